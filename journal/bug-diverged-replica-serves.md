@@ -31,12 +31,9 @@ its own memory is damaged and the snapshot is true, and then it used to answer w
 (`of_three_members_a_damaged_one_answers_no_read_while_another_has_a_borrowed_state`). The cure is to start the misled node on an empty disk.
 The third could rule out a flipped bit by replaying its log from [its last snapshot](bug-damage-spread-by-a-snapshot.md). It could not rule out a fault that repeats, such as a wrong build, so it would still have to wait.
 
-**What is open.** Both are known issues, as more waiting or more checksums would narrow them.
+**What this left open.**
 
-- A work stream, a job's inputs and the receipt for a repeat wait only for the latest checkpoint. So they can tell of damage that is younger than that.
-  To wait for the next would add those times to every offer, twice over at each level of a tree, and a lease's clock runs meanwhile. The daemon [checks what it is told](bug-one-coordinator-answers.md).
-  `a_prover_hears_nothing_from_a_market_that_has_just_been_damaged` is expected to fail, and
-  `a_prover_hears_nothing_from_a_market_that_was_damaged_a_tenth_of_a_second_ago` shows the bound.
+- Work streams and receipts for repeats [now wait for the next checkpoint](bug-welcome-from-damaged-memory.md).
 - History and recent events are checked when they are made and when they come from the disk, but not while a copy rests in memory. A checksum on each row would narrow that, so it is not the limit below.
   `no_ledger_is_read_from_history_that_was_damaged_in_memory` is expected to fail.
 

@@ -74,3 +74,31 @@ tests:
           - { labels: '{alertname="CoppiceDiskFilling"}', value: 1 }
           - { labels: '{alertname="CoppiceDiskShort"}', value: 1 }
           - { labels: '{alertname="CoppiceOutOfSpace"}', value: 1 }
+
+  - name: a batch is late after an outage of 11 minutes
+    interval: 1m
+    input_series:
+      - { series: 'coppice_batches_total{change="late"}', values: 1x10 stale _x10 1x10 }
+      - { series: coppice_market_time_seconds, values: 0+60x10 stale _x10 1320+60x10 }
+      - { series: coppice_last_late_time_seconds, values: 1x10 stale _x10 1319x10 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="CoppiceBatchLate"})', eval_time: 23m, exp_samples: [{ labels: '{}', value: 1 }] }
+      - { expr: 'count(ALERTS{alertname="CoppiceBatchLate"})', eval_time: 30m, exp_samples: [] }
+
+  - name: the same on a node of release 0.1
+    interval: 1m
+    input_series:
+      - { series: 'coppice_batches_total{change="late"}', values: 0x10 stale _x10 1x10 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="CoppiceBatchLate"})', eval_time: 23m, exp_samples: [{ labels: '{}', value: 1 }] }
+      - { expr: 'count(ALERTS{alertname="CoppiceBatchLate"})', eval_time: 30m, exp_samples: [] }
+
+  - name: a gap in the scrapes does not bring back an old late batch
+    interval: 1m
+    input_series:
+      - { series: 'coppice_batches_total{change="late"}', values: 1x10 stale _x10 1x10 }
+      - { series: coppice_market_time_seconds, values: 0+60x10 stale _x10 1320+60x10 }
+      - { series: coppice_last_late_time_seconds, values: 1x10 stale _x10 1x10 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="CoppiceBatchLate"})', eval_time: 23m, exp_samples: [] }
+      - { expr: 'count(ALERTS{alertname="CoppiceBatchLate"})', eval_time: 30m, exp_samples: [] }

@@ -44,7 +44,14 @@ groups:
           summary: '{{ $labels.rollup }} has under a fifth of its window to spare.'
 
       - alert: CoppiceBatchLate
-        expr: max(increase(coppice_batches_total{change="late"}[5m])) > 0
+        # After a long outage the counter may have risen before its first scrape, so `increase` sees
+        # nothing. The time of the last late batch does not have that gap. The last part is for nodes of
+        # release 0.1, which lack that time.
+        expr: |
+          max(increase(coppice_batches_total{change="late"}[5m])) > 0
+            or abs(max(coppice_market_time_seconds) - max(coppice_last_late_time_seconds > 0)) < 300
+            or max(coppice_batches_total{change="late"} > 0 unless coppice_batches_total offset 5m
+              unless on (instance) coppice_last_late_time_seconds)
         labels: { severity: page }
         annotations:
           summary: A batch has missed its deadline. It goes on proving.

@@ -18,6 +18,11 @@ from coppice.v1.coordinator_pb2_grpc import CoordinatorStub
 
 SERVER_NAME = "coordinator.coppice.invalid"
 OPTIONS = [("grpc.max_receive_message_length", 256 << 20), ("grpc.max_reconnect_backoff_ms", 1000)]
+# gRPC gives these by itself, with no ErrorInfo, and would give them again.
+PERMANENT = {
+    grpc.StatusCode.OUT_OF_RANGE: "too_large",
+    grpc.StatusCode.UNIMPLEMENTED: "unsupported",
+}
 
 
 class Refused(Exception):
@@ -71,6 +76,8 @@ class Network:
             for detail in Status.FromString(details).details:
                 if detail.Unpack(info := ErrorInfo()) and info.metadata["retryable"] != "true":
                     raise Refused(info.reason, error.details()) from None
+            if error.code() in PERMANENT:
+                raise Refused(PERMANENT[error.code()], error.details()) from None
         logging.info("%s gave no answer: %r", url, error)
         self.move_on(url)
         await asyncio.sleep(random.uniform(0.05, 0.2))

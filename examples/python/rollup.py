@@ -10,7 +10,7 @@ import sys
 import time
 
 import stand_in
-from coppice.v1.batch_pb2 import Submission
+from coppice.v1.batch_pb2 import Submission, SubmissionWithStart
 from coppice.v1.proof_pb2 import BatchId
 from coppice.v1.request_pb2 import BatchPiece
 from coppice.v1.rollup_pb2 import BATCH_CHANGE_FINAL, Registration, WatchQuery
@@ -21,11 +21,13 @@ PROFILE = stand_in.profile(depth=3, leaf_work=1000, merge_work=500)
 CHUNK_BYTES = 1 << 20
 
 
-async def submit(wallet: Wallet, batch: BatchId, data: bytes):
+async def submit(wallet: Wallet, batch: BatchId, start: bytes, data: bytes):
+    """The batch is refused, and costs nothing, if the rollup's state is not `start`."""
     submission = Submission(batch=batch, data=blob(data), sealed_at=int(time.time() * 1000))
-    pieces = [BatchPiece(request=wallet.sign(await wallet.expiry(), submit=submission))]
-    for start in range(0, len(data), CHUNK_BYTES):
-        pieces.append(BatchPiece(chunk=data[start : start + CHUNK_BYTES]))
+    action = SubmissionWithStart(submission=submission, start=start)
+    pieces = [BatchPiece(request=wallet.sign(await wallet.expiry(), submit_with_start=action))]
+    for offset in range(0, len(data), CHUNK_BYTES):
+        pieces.append(BatchPiece(chunk=data[offset : offset + CHUNK_BYTES]))
     await wallet.network.call(lambda stub: stub.SubmitBatch(iter(pieces)))
 
 
@@ -52,7 +54,7 @@ async def main(name: str):
             return await final.aclose()
         batch = BatchId(rollup=name, sequence=sequence)
         transactions = stand_in.sealed([line.removesuffix(b"\n") for line in lines])
-        await submit(wallet, batch, encode_transactions(transactions))
+        await submit(wallet, batch, state, encode_transactions(transactions))
         await anext(final)
         proof = (await wallet.network.call(lambda stub: stub.GetFinalProof(batch))).bytes
         state = stand_in.check_final(wallet.genesis, PROFILE, batch, state, transactions, proof)

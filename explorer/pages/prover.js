@@ -21,6 +21,7 @@ const OUTLOOKS = {
   held_back: ['Waiting for the coordinators', 'stalled'],
   distrusted: ['Getting little work: recent misses', 'stalled'],
   outpaced: ['Getting less work: slower than most', 'idle'],
+  kept_free: ['Kept free for short windows', 'idle'],
   on_trial: ['Waiting for its first job', 'working'],
   in_reserve: ['Getting work: kept in reserve', 'proved'],
   in_line: ['Getting work', 'proved'],

@@ -76,7 +76,8 @@ impl Failure {
         if self.code == code { self.advising(advice) } else { self }
     }
 
-    fn advising(self, advice: &str) -> Self {
+    /// Adds a line of `advice`.
+    pub(crate) fn advising(self, advice: &str) -> Self {
         Self { message: format!("{}\n{advice}", self.message), ..self }
     }
 }
@@ -91,7 +92,7 @@ impl From<coppice_client::Error> for Failure {
     fn from(error: coppice_client::Error) -> Self {
         use coppice_client::Error;
         let exit = match error {
-            Error::Api(_) => Exit::Refused,
+            Error::Api(_) | Error::StartNeeded { .. } => Exit::Refused,
             Error::Unreachable { .. } | Error::Unsettled(_) => Exit::Unreachable,
             Error::BadUrl(..) | Error::BadBackend { .. } => Exit::BadInput,
             Error::BadProof { .. } => Exit::Failed,

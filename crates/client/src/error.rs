@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coppice_market::Span;
+use coppice_market::{Rewind, Span};
 use coppice_proof::{BatchId, CheckError};
 use coppice_protocol::{ApiError, ErrorCode, InvalidUrl};
 
@@ -46,6 +46,16 @@ pub enum Error {
         /// What is wrong with the checker.
         reason: String,
     },
+    /// An abandon has undone a rewind, and the next batch names no start. Nothing was signed.
+    #[error(
+        "an abandon has undone the rewind to the state {}, so the rollup is back on the fork that it \
+         had left; rewind again, or name the start that you expect",
+        rewind.state
+    )]
+    StartNeeded {
+        /// The rewind that was undone.
+        rewind: Rewind,
+    },
 }
 
 impl Error {
@@ -70,6 +80,7 @@ impl Error {
             Self::BadUrl(..) => "bad_url",
             Self::BadProof { .. } => "bad_proof",
             Self::BadBackend { .. } => "bad_backend",
+            Self::StartNeeded { .. } => "start_needed",
         }
     }
 

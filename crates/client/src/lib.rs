@@ -49,6 +49,7 @@ mod quote;
 mod read;
 mod settle;
 mod signer;
+mod start;
 mod transport;
 mod watch;
 mod work;

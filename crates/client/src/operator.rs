@@ -30,6 +30,10 @@ pub struct Operator {
 pub struct BatchOptions {
     /// An earlier final state from which it starts.
     pub rewind: Option<Rewind>,
+    /// The state from which the caller expects it to start. Any other start is refused with
+    /// [`RefusalCode::WrongStart`]. A network of release 0.1.0 cannot check that, and refuses the
+    /// batch as malformed.
+    pub start: Option<State>,
     /// A smaller tree than the rollup's. The batch pays for that tree alone.
     pub depth: Option<Depth>,
 }
@@ -134,20 +138,26 @@ impl Operator {
     /// Does as [`Operator::quote`], with these options.
     pub async fn quote_with(
         &self,
-        BatchOptions { rewind, depth }: BatchOptions,
+        options @ BatchOptions { rewind, depth, .. }: BatchOptions,
         transactions: &Transactions,
     ) -> Result<Quote, Error> {
         let transactions = &sealed(transactions, &self.registration.profile)?;
         let (client, bytes) = (self.signer.client(), transactions.bytes().len() as u64);
         let query = QuoteQuery { depth, ..QuoteQuery::new(self.registration.name, bytes) };
         let (systems, start) = (client.genesis().await?.systems(), rewind.map(|it| it.state));
-        client.quote_transactions(query, systems, start, transactions).await
+        let quote = client.quote_transactions(query, systems, start, transactions).await?;
+        let refusal = client.start_refusal(quote.batch, options).await?.or(quote.refusal);
+        Ok(Quote { refusal, ..quote })
     }
 
     /// Gives up the batch numbered `from` and every batch after it. The next batch takes that number.
     ///
     /// It fails with [`RefusalCode::AlreadyFinal`] if that batch became final first, and then
     /// abandons nothing. After [`Error::Unreachable`] it is safe to call it again.
+    ///
+    /// The next batch starts at [`crate::Client::start_of`] the receipt's `next`. If an abandoned batch had
+    /// rewound, that rewind is undone. The next batch must then have a [`BatchOptions::rewind`] or a
+    /// [`BatchOptions::start`], or it fails with [`Error::StartNeeded`].
     pub async fn abandon(&mut self, from: Sequence) -> Result<AbandonReceipt, Error> {
         let BatchId { rollup, epoch, .. } = self.next;
         let receipt = self.signer.abandon(Abandon { rollup, from, epoch, data: None }).await?;

@@ -1,5 +1,6 @@
 //! Acting for one account.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,8 @@ use coppice_market::{
     LeaseOutcome, LeaseTime, Receipt, RefusalCode, Rewind, Submission, Timestamp,
 };
 use coppice_proof::{
-    Address, BatchId, BatchQuery, Digest, MachineName, Profile, SystemName, Transactions,
+    Address, BatchId, BatchQuery, Digest, Epoch, MachineName, Profile, RollupName, SystemName,
+    Transactions,
 };
 use coppice_protocol::{
     Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, MachineQuery, Malformed, NetworkId,
@@ -33,6 +35,8 @@ pub struct Signer {
     /// Holding this is the turn to give an order.
     pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
     pub(crate) doubts: Arc<Mutex<Doubts>>,
+    /// For each rollup, the epoch of the last batch that it has had admitted.
+    pub(crate) admitted_epochs: Arc<Mutex<BTreeMap<RollupName, Epoch>>>,
     /// Whether another process may have signed its requests already.
     pub(crate) is_repeating: bool,
     /// The work stream on which it makes its calls when it can.
@@ -48,7 +52,19 @@ impl Signer {
     /// Acts for `account` with the hot key that it authorized, which can do all but give orders.
     pub fn with_hot_key(client: Client, account: Address, key: Key) -> Self {
         let (machine, instance, turn, doubts, is_repeating, shortcut) = Default::default();
-        Self { client, account, key, machine, instance, turn, doubts, is_repeating, shortcut }
+        let admitted_epochs = Arc::default();
+        Self {
+            client,
+            account,
+            key,
+            machine,
+            instance,
+            turn,
+            doubts,
+            admitted_epochs,
+            is_repeating,
+            shortcut,
+        }
     }
 
     /// Takes it that an earlier process may have signed the same requests, as after a crash. So a
@@ -242,20 +258,27 @@ impl Signer {
     /// Does as [`Signer::submit`], with these options.
     pub async fn submit_with(
         &self,
-        BatchOptions { rewind, depth }: BatchOptions,
+        BatchOptions { rewind, start, depth }: BatchOptions,
         batch: BatchId,
         transactions: &Transactions,
         sealed_at: Timestamp,
     ) -> Result<Admission, Error> {
+        if rewind.is_none() && start.is_none() {
+            self.allow_implicit_start(batch).await?;
+        }
         let mut transactions = transactions.clone();
         if transactions.has_stray_declaration() {
             let profile = self.client.agreed_rollup(batch.rollup).await?.registration.profile;
             transactions = sealed(&transactions, &profile)?;
         }
         let data = transactions.bytes();
-        let submission = Submission { batch, data: Blob::of(data), sealed_at, rewind, depth };
+        let submission =
+            Submission { batch, data: Blob::of(data), sealed_at, rewind, start, depth };
         match self.settle(submission.into(), Some(data)).await? {
-            Receipt::Admitted(admission) => Ok(admission),
+            Receipt::Admitted(admission) => {
+                self.admitted_epochs.lock().insert(batch.rollup, batch.epoch);
+                Ok(admission)
+            }
             other => Err(unexpected(other)),
         }
     }

@@ -171,6 +171,7 @@ impl World {
             data: Blob::of(b"data"),
             sealed_at: self.market.now(),
             rewind: None,
+            start: None,
             depth: None,
         };
         self.apply(Command::Submit(self.vetted(

@@ -90,7 +90,7 @@ pub use provers::{
 };
 pub use quote::{Quote, QuoteQuery, QuotedRefusal};
 pub use receipt::{AbandonReceipt, Admission, Receipt};
-pub use refusal::{Refusal, RefusalCode};
+pub use refusal::{Bonded, Refusal, RefusalCode};
 pub use rollup::{AtRiskPage, look_of};
 pub use rules::{BatchFees, Rules};
 pub use settled::*;

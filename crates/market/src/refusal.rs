@@ -1,6 +1,6 @@
 //! Why a command was refused. A refusal changes nothing and is not remembered.
 
-use coppice_proof::{Address, BatchId, RollupName, Sequence, SystemName};
+use coppice_proof::{Address, BatchId, RollupName, Sequence, State, SystemName};
 use strum::{EnumDiscriminants, EnumIter, EnumString, IntoStaticStr};
 
 use crate::{Amount, LeaseId, LeaseOutcome, Span};
@@ -35,10 +35,8 @@ pub enum Refusal {
     InsufficientFunds { needed: Amount, available: Amount },
     #[error("this needs {needed} of free stake and there is {available}; deposit more stake")]
     InsufficientStake { needed: Amount, available: Amount },
-    #[error(
-        "only {free} of the stake is free of bonds; wait for its leases to end, or ask for less"
-    )]
-    StakeBonded { free: Amount },
+    #[error(transparent)]
+    StakeBonded(Bonded),
     #[error("only {unbonded} has been unbonded; unbond the stake first, then wait out the delay")]
     NotUnbonded { unbonded: Amount },
     #[error("the stake is still unbonding; try again in {retry_after}")]
@@ -128,6 +126,27 @@ pub enum Refusal {
     /// [`crate::OrderRecord::answer`] and its like, so a client never sees this.
     #[error("this was settled long ago; ask history for the answer")]
     Forgotten,
+
+    #[error(
+        "the batch would start from the state {actual}, and not from {expected}; abandon the batches \
+         that you did not expect, or rewind to a final state"
+    )]
+    WrongStart { expected: State, actual: State },
+}
+
+/// How bonds keep stake from leaving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Bonded {
+    #[error(
+        "only {free} of the stake is free of bonds; wait for its leases to end, or ask for less"
+    )]
+    Unbond { free: Amount },
+    #[error(
+        "no amount can be withdrawn while any bond is held, and offers and leases hold {bonded}; \
+         stop all of the prover's machines, and wait for those to end"
+    )]
+    Withdraw { bonded: Amount },
 }
 
 impl Refusal {
@@ -143,6 +162,14 @@ impl Refusal {
             | Refusal::OutOfSpace { retry_after }
             | Refusal::StillUnbonding { retry_after } => Some(*retry_after),
             _ => None,
+        }
+    }
+
+    /// Refuses a batch whose `actual` start is not the one that its operator has `expected`.
+    pub fn check_start(expected: Option<State>, actual: State) -> Result<(), Refusal> {
+        match expected {
+            Some(expected) if expected != actual => Err(Refusal::WrongStart { expected, actual }),
+            _ => Ok(()),
         }
     }
 

@@ -77,10 +77,11 @@ impl BatchRecord {
     /// The answer to another submission under this number and epoch. One that names no depth is
     /// a repeat whatever the tree, since its transactions have been accepted.
     pub fn answer(&self, submission: &Submission) -> Result<Receipt, Refusal> {
-        let Admission { rewind, depth, .. } = self.admission;
+        let Admission { start, rewind, depth, .. } = self.admission;
         let asked_depth = submission.depth.unwrap_or(depth);
         if (submission.data, submission.effective_rewind(), asked_depth)
             == (self.data, rewind, depth)
+            && submission.start.is_none_or(|expected| expected == start)
         {
             Ok(Receipt::Admitted(self.admission))
         } else if self.abandonment.is_some() {

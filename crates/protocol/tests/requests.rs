@@ -77,6 +77,30 @@ fn a_malformed_field_is_named() {
     assert!(message.starts_with("action.claim.lease.job.position.level: 256 is"), "{message}");
 }
 
+/// Release 0.1.0 ignores unknown fields, and knows the actions numbered 1 to 9.
+#[test]
+fn an_expected_start_is_an_action_that_an_older_coordinator_cannot_take_for_a_submission() {
+    #[derive(Message)]
+    struct OlderAction {
+        #[prost(message, optional, tag = "4")]
+        submit: Option<proto::Submission>,
+    }
+    for start in [None, Some(coppice_proof::State(coppice_proof::Digest::ZERO))] {
+        let action = Action::Submit(coppice_market::Submission {
+            batch: "kestrel/0".parse().unwrap(),
+            data: coppice_market::Blob::of(b"data"),
+            sealed_at: Default::default(),
+            rewind: None,
+            start,
+            depth: None,
+        });
+        let wire: proto::Action = action.clone().to_wire();
+        let older = OlderAction::decode(&wire.encode_to_vec()[..]).unwrap();
+        assert_eq!(older.submit.is_some(), start.is_none());
+        assert_eq!(Action::from_wire(wire), Ok(action));
+    }
+}
+
 #[test]
 fn every_error_survives_a_grpc_status() {
     let backlog = Refusal::BacklogFull { limit: 3, retry_after: Span(1_500) };

@@ -68,7 +68,8 @@ impl Scrape {
         self.0.register(name, help, histogram.clone());
     }
 
-    pub(crate) fn text(&self) -> String {
+    /// Every value so far, as Prometheus reads it.
+    pub fn text(&self) -> String {
         let mut text = String::new();
         encode(&mut text, &self.0).expect("a string takes whatever is written to it");
         text

@@ -159,8 +159,15 @@ fn abandoning(offer: &Assignment) -> Result<Value> {
     let rewind = Some(Rewind { after: Some(Sequence(290)), state: START });
     let actions: [Action; 2] = [
         Abandon { rollup: batch.rollup, from: batch.sequence, epoch: Epoch(11), data: None }.into(),
-        Submission { batch, data: Blob::of(b"data"), sealed_at: Timestamp(1), rewind, depth: None }
-            .into(),
+        Submission {
+            batch,
+            data: Blob::of(b"data"),
+            sealed_at: Timestamp(1),
+            rewind,
+            start: None,
+            depth: None,
+        }
+        .into(),
     ];
     Ok(json!({
         "requests": actions.map(request),
@@ -196,6 +203,7 @@ fn vectors() -> Result<Value> {
             data: Blob::of(data.bytes()),
             sealed_at,
             rewind: None,
+            start: None,
             depth: None,
         }
         .into(),
@@ -208,6 +216,7 @@ fn vectors() -> Result<Value> {
     Ok(json!({
         "abandoning": abandoning(&offer)?,
         "expiring": expiring(id, &data),
+        "expected_start": request(Submission { batch: id, data: Blob::of(data.bytes()), sealed_at, rewind: None, start: Some(START), depth: None }.into()),
         "network": NETWORK,
         "key": { "secret": hex(key().secret()), "address": key().address() },
         "requests": actions.map(request),

@@ -34,7 +34,8 @@ genesis = {"stand_in": {"hashes_per_second": batch["hashes_per_second"]}}
 
 wallet = Wallet(None, Account.from_key(vectors["key"]["secret"]), network, genesis)
 assert wallet.address == vectors["key"]["address"]
-for request in vectors["requests"] + vectors["abandoning"]["requests"] + [vectors["expiring"]]:
+others = [vectors["expiring"], vectors["expected_start"]]
+for request in vectors["requests"] + vectors["abandoning"]["requests"] + others:
     payload = Request.FromString(request["payload"]["protobuf"])
     ((field, action),) = payload.action.ListFields()
     signed = wallet.sign(payload.expires_at or None, **{field.name: action})

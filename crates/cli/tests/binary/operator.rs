@@ -154,6 +154,48 @@ fn an_operator_abandons_batches_and_later_rewinds_to_an_earlier_final_state() {
 }
 
 #[test]
+fn an_abandon_that_undoes_a_rewind_says_so_and_the_next_batch_must_name_its_start() {
+    let network = Network::start(1);
+    let operator = network.newcomer();
+    operator.run("coppice rollup register demo --depth 1; seq 10 > one.txt; seq 20 > two.txt");
+    let orphan = operator.json("coppice batch submit one.txt");
+    let [start, end] = ["start", "end"].map(|key| orphan[key].as_str().unwrap());
+    operator.run("coppice batch submit --rewind-to start two.txt");
+
+    let said = operator.run("coppice batch abandon demo/1");
+    assert!(said.contains(end) && said.contains("--rewind-to start"), "{said}");
+    let repeat = operator.json("coppice batch abandon demo/1 --epoch 0");
+    assert_eq!([&repeat["start"], &repeat["undone_rewind"]["state"]], [end, start]);
+    for submit in ["coppice batch submit two.txt", "coppice batch submit --dry-run two.txt"] {
+        operator.fails(submit, REFUSED, "start_needed");
+        operator.fails(&format!("{submit} --start {start}"), REFUSED, "wrong_start");
+    }
+    let again = format!("coppice batch submit two.txt --rewind-to start --start {start}");
+    assert_eq!(operator.json(&again)["start"], start);
+    operator.run("coppice batch submit one.txt");
+}
+
+#[test]
+fn blank_lines_are_no_transactions_unless_an_earlier_release_had_them_proved() {
+    let network = Network::start(1);
+    let (operator, _prover) = (network.newcomer(), network.prover());
+    operator.run("coppice rollup register demo --depth 0");
+    operator.write("a.hex", "\u{feff}0x61\r\n\r\n62\r\n\r\n");
+    let proved = operator.json("coppice batch submit --format hex --wait a.hex");
+    operator.write("a.hex", "61\n62\n");
+    assert_eq!(operator.json(proved["verify"].as_str().unwrap())["transaction_count"], 2);
+
+    // This is the batch that release 0.1.0 made of either file below.
+    operator.write("b.txt", "a\n\nb\n");
+    let proved = operator.json("coppice batch submit --format raw-lines --wait b.txt");
+    for (format, contents) in [("lines", "a\n\nb\n"), ("hex", "61\n\n62\n")] {
+        operator.write("b.txt", contents);
+        let verify = proved["verify"].as_str().unwrap().replace("raw-lines", format);
+        assert_eq!(operator.json(&verify)["transaction_count"], 3);
+    }
+}
+
+#[test]
 fn silence_is_not_taken_for_a_refusal() {
     let mut network = Network::start(3);
     let user = network.newcomer();

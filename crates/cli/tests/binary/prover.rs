@@ -86,7 +86,7 @@ pub(crate) const ONE_LONG_JOB: &str = "coppice rollup register demo --depth 0 --
 
 #[test]
 fn a_lease_holds_its_bond_and_its_prover_until_a_second_signal() {
-    let network = Network::with_rules(1, &[HOPELESS]);
+    let network = Network::with_rules(1, &[HOPELESS, ("unbonding_delay", 3_600_000)]);
     let owner = network.newcomer();
     let mut prover = owner.start("coppice prover run --stake 1000000");
     network.newcomer().run(ONE_LONG_JOB);
@@ -94,6 +94,11 @@ fn a_lease_holds_its_bond_and_its_prover_until_a_second_signal() {
     let status = || owner.json("coppice prover status")["prover"].clone();
     eventually("the prover holds a lease", || status()["assignments"][0]["expires_at"].is_u64());
     owner.fails("coppice stake unbond 1000000", REFUSED, "stake_bonded");
+    owner.run("coppice stake unbond 1");
+    let withdrawal = owner.start("coppice stake withdraw --wait");
+    eventually("the reason is given before the wait", || {
+        withdrawal.log().contains("any bond is held")
+    });
 
     send(prover.id(), Signal::SIGTERM);
     eventually("the prover takes no more jobs", || status()["slots"] == 0);

@@ -95,7 +95,7 @@ impl Transport {
         let limit = waits::attempt_limit(0, waits::longest_upload(size));
         let attempt = attempt(self.stub(ticket.index), Progress::since(started));
         match self.limit(ticket.index, limit, attempt).await {
-            Err(error) if error.retryable => {
+            Err(error) if error.retryable || error.is(ErrorCode::Unsupported) => {
                 self.leave(ticket.index);
                 let last_failure = format!("{}: {}", self.url(ticket.index), error.reason());
                 Err(Error::Unreachable { waited: started.elapsed(), last_failure })
@@ -127,16 +127,17 @@ impl Transport {
                 });
             }
             tokio::select! {
-                biased;
-                Some((index, outcome, took)) = attempts.next() => match outcome {
-                    Err(error) if error.retryable => hedge.fail(index, &error),
-                    answer => {
-                        hedge.finish(index, took);
-                        return Ok((index, answer?));
-                    }
-                },
-                () = sleep_until(hedge.set_timer()) => {}
-            }
+                            biased;
+                            Some((index, outcome, took)) = attempts.next() => match outcome {
+                                Err(error) if error.retryable => hedge.fail(index, &error),
+            Err(error) if error.is(ErrorCode::Unsupported) && hedge.may_find_support(index) => hedge.fail(index, &error),
+                                answer => {
+                                    hedge.finish(index, took);
+                                    return Ok((index, answer?));
+                                }
+                            },
+                            () = sleep_until(hedge.set_timer()) => {}
+                        }
         }
     }
 }
@@ -157,6 +158,8 @@ struct Hedge<'a> {
     failures: usize,
     /// Those who have failed it, other than by being busy.
     down: BTreeSet<Index>,
+    /// Those who do not implement the call.
+    unsupporting: BTreeSet<Index>,
     last_failure: Option<String>,
     /// Set while a failed attempt waits to be replaced.
     retry_at: Option<Instant>,
@@ -182,6 +185,7 @@ impl<'a> Hedge<'a> {
             launches: 0,
             failures: 0,
             down: BTreeSet::new(),
+            unsupporting: BTreeSet::new(),
             last_failure: None,
             retry_at: Some(started),
             timer: started,
@@ -192,6 +196,14 @@ impl<'a> Hedge<'a> {
 
     fn elapsed(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    /// Notes that `index` does not implement the call. That is final only when most coordinators say
+    /// so, and never for a call on which a bond depends.
+    fn may_find_support(&mut self, index: Index) -> bool {
+        self.unsupporting.insert(index);
+        self.haste == Haste::Urgent
+            || self.unsupporting.len() <= self.transport.after(index).len() / 2
     }
 
     /// The coordinator to try now, if it is time for another attempt.

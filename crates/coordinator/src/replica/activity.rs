@@ -1,6 +1,6 @@
 //! Counts of what has happened while this node was in service.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use coppice_market::{BatchChange, Event, LeaseOutcome, RollupEvent};
@@ -17,6 +17,9 @@ const OUTCOMES: [&str; 8] =
 pub(crate) struct Activity {
     /// A node that replays the log must not count, and alert on, old events a second time.
     is_counting: AtomicBool,
+    /// The market's time, in Unix milliseconds, when a batch was last marked late. A replay sets it
+    /// too: the first readings after an outage mark batches late before this node is counting.
+    last_late: AtomicU64,
     batches: [Counter; CHANGES.len()],
     leases: [Counter; OUTCOMES.len()],
     offers: Counter,
@@ -31,6 +34,7 @@ impl Activity {
     pub(crate) fn new() -> Activity {
         Activity {
             is_counting: AtomicBool::new(false),
+            last_late: AtomicU64::new(0),
             batches: Default::default(),
             leases: Default::default(),
             offers: Counter::default(),
@@ -54,11 +58,15 @@ impl Activity {
     }
 
     pub(crate) fn note(&self, events: &[Event]) {
-        if !self.is_counting.load(Ordering::Relaxed) {
-            return;
-        }
+        let is_counting = self.is_counting.load(Ordering::Relaxed);
         for event in events {
+            if let Event::Rollup(event) = event
+                && event.change == BatchChange::Late
+            {
+                self.last_late.store(event.time.0, Ordering::Relaxed);
+            }
             match event {
+                _ if !is_counting => {}
                 Event::Offered(_) => _ = self.offers.inc(),
                 Event::Ended(record) => self.note_ending(record.outcome),
                 Event::Rollup(event) => self.note_batch(event),
@@ -117,6 +125,9 @@ impl Activity {
             "outcome",
             leases,
         );
+        let last_late = self.last_late.load(Ordering::Relaxed) as f64 / 1000.0;
+        let help = "The market's time when this process last saw a batch marked late, or zero";
+        scrape.gauge("coppice_last_late_time_seconds", help, last_late);
         scrape.counter("coppice_offers", "Offers made, races included", self.offers.get() as f64);
         scrape.counter("coppice_rewards", "Money paid to provers", self.rewards.get() as f64);
         scrape.counter("coppice_slashed", "Stake burnt", self.slashed.get() as f64);

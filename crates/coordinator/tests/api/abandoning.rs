@@ -1,7 +1,7 @@
 //! An operator abandons batches, or starts one from an earlier final state.
 
 use anyhow::Result;
-use coppice_client::Operator;
+use coppice_client::{BatchOptions, Error, Operator};
 use coppice_market::RefusalCode::*;
 use coppice_market::{Abandon, Amount, BatchChange, LeaseOutcome, Rewind};
 use coppice_proof::{BatchId, BatchQuery, Epoch, Sequence};
@@ -118,5 +118,37 @@ async fn a_batch_starts_from_an_earlier_final_state_under_the_next_number() -> R
     assert_eq!(scene.operator.verified_proof(Sequence(2), first.end, &data).await?.end, third.end);
     assert!(scene.operator.verified_proof(Sequence(2), second.end, &data).await.is_err());
     scene.operator.verified_proof(Sequence(1), first.end, &transactions("undone")).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_rewind_is_abandoned_the_next_batch_must_name_its_start() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let (client, data) = (scene.client.clone(), transactions("any"));
+    let rewind = Rewind { after: None, state: START };
+    let orphan = scene.operator.submit(&transactions("orphan")).await?;
+    scene.operator.submit(&transactions("second orphan")).await?;
+    scene.operator.submit_from(Some(rewind), &data).await?;
+
+    // A second abandon, of a batch that did not rewind, leaves the rewind just as undone.
+    for from in [2, 1] {
+        scene.operator.abandon(Sequence(from)).await?;
+        assert_eq!(scene.operator.submit(&data).await, Err(Error::StartNeeded { rewind }));
+    }
+    let next = BatchId { epoch: Epoch(2), ..batch(1) };
+    assert_eq!(client.start_of(next).await?, Some(orphan.end));
+    assert_eq!(scene.operator.quote(&data).await?.refusal.unwrap().code, "start_needed");
+
+    let from = |start| BatchOptions { start: Some(start), ..BatchOptions::default() };
+    scene.refuses(WrongStart, scene.owner.submit_with(from(START), next, &data, NOW)).await;
+    let quote = scene.operator.quote_with(from(START), &data).await?;
+    assert_eq!(quote.refusal.unwrap().code, "wrong_start");
+    let admission = scene.operator.submit_with(from(orphan.end), &data).await?;
+    assert_eq!((admission.batch, admission.start), (next, orphan.end));
+
+    // The operator has chosen its fork, and the older abandoned batch under number 2 no longer counts.
+    assert_eq!(client.undone_rewind(next).await?, None);
+    scene.operator.abandon(Sequence(1)).await?;
+    assert_eq!(scene.operator.submit(&data).await?.start, orphan.end);
     Ok(())
 }

@@ -95,6 +95,7 @@ async fn an_empty_oversized_or_mangled_batch() -> Result<()> {
             data: Blob::of(named),
             sealed_at: NOW,
             rewind: None,
+            start: None,
             depth: None,
         };
         let request = scene.owner.sign(submission).await?;
@@ -253,6 +254,7 @@ async fn a_batch_that_is_refused_after_its_vetting_cannot_be_vetted_without_end(
         data: Blob::of(&junk),
         sealed_at: NOW,
         rewind: None,
+        start: None,
         depth: None,
     };
     let pieces =

@@ -84,6 +84,7 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
         data: Blob::of(&data),
         sealed_at: NOW,
         rewind: None,
+        start: None,
         depth: None,
     };
     let rules = scene.cluster.genesis().rules.clone();

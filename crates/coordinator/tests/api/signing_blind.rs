@@ -19,8 +19,14 @@ async fn send(signer: &Signer, action: impl Into<Action>) -> Result<Receipt, Err
 
 async fn submit(signer: &Signer, batch: BatchId, rewind: Option<Rewind>) -> Result<Receipt, Error> {
     let data = transactions("blind").bytes().clone();
-    let submission =
-        Submission { batch, data: Blob::of(&data), sealed_at: NOW, rewind, depth: None };
+    let submission = Submission {
+        batch,
+        data: Blob::of(&data),
+        sealed_at: NOW,
+        rewind,
+        start: None,
+        depth: None,
+    };
     signer.client().submit(&signer.sign(submission).await?, data).await
 }
 

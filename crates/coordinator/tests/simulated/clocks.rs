@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use coppice_market::{Amount, Assignment, Instruction, Order, Receipt, Span, Submission};
 use coppice_protocol::Key;
+use coppice_telemetry::{Monitored, Scrape};
 use futures::stream;
 use tokio::time::{Instant, advance, sleep};
 
@@ -201,5 +202,27 @@ async fn a_slow_log_or_a_restless_clock_in_a_bare_majority_starves_no_read_and_n
             () = meddle => {}
             () = work => {}
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_an_outage_every_node_tells_prometheus_when_a_batch_was_marked_late() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
+    (0..3).for_each(|node| stage.behave(node, Manner::CutOff));
+    stage.clocks.iter().for_each(|clock| clock.set_skew(DAY_MS));
+    stage.cut_power(&[0, 1, 2]).await;
+    sleep(10 * SECOND).await;
+
+    for node in &stage.nodes {
+        let mut scrape = Scrape::default();
+        node.measure(&mut scrape);
+        let text = scrape.text();
+        let value =
+            |name| text.lines().find_map(|it| it.strip_prefix(name)?.trim().parse::<f64>().ok());
+        println!("COUNTER {:?}", value("coppice_batches_total{change=\"late\"}"));
+        let marked_at = value("coppice_last_late_time_seconds").unwrap();
+        let age = value("coppice_market_time_seconds").unwrap() - marked_at;
+        assert!((0.0..60.0).contains(&age), "it was marked {age} s ago");
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppice_coordinator::Node;
-use coppice_market::{Amount, Instruction, Order, Span};
+use coppice_market::{Amount, Instruction, Order, Receipt, Span};
 use coppice_proof::{Address, Digest};
 use coppice_protocol::{ErrorCode, GenesisFile, Hello, LedgerQuery, Notice};
 use futures::{StreamExt, stream};
@@ -14,7 +14,7 @@ use crate::divergence::{
     HOT_KEY, assert_it_never_misstates_the_hot_key, catch_up_by_snapshot, hot_keys_stated, order,
 };
 use crate::network::Manner;
-use crate::stage::{Stage, member};
+use crate::stage::{Stage, member, transactions};
 
 const WRONG_KEY: Address = Address([8; 20]);
 
@@ -103,6 +103,18 @@ async fn no_request_is_refused_because_of_damage() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_repeat_gets_no_receipt_from_a_market_that_has_just_been_damaged() {
+    let (stage, _) = market_with(0).await;
+    let submit = || stage.submit(&stage.operator, transactions().bytes().clone());
+    let Ok(Receipt::Admitted(admission)) = submit().await else { panic!("it was not admitted") };
+    until_entries_pause(&stage.nodes[0]).await;
+    let mut wrong = admission;
+    wrong.fee.0 ^= 1;
+    replace(&stage.nodes[0], admission, wrong);
+    assert_eq!(submit().await.map_err(|error| error.code), Err(ErrorCode::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_is_not_let_go_because_its_damage_has_been_overwritten() {
     let (stage, victim) = market_with(0).await;
     let node = &stage.nodes[victim];
@@ -128,16 +140,20 @@ async fn a_read_waits_for_no_entry_in_a_small_market_and_for_few_in_a_large_one(
     }
 }
 
-/// Whether a prover is told of a wrong rule, if it connects so long after the damage.
-async fn is_welcome_wrong(delay: Duration) -> bool {
-    let (stage, victim) = market_with(0).await;
-    let (prover, node) = (stage.hire("prover", 1).await, &stage.nodes[victim]);
-    // The longest wait for a checkpoint begins when the entries of one moment have all come.
+/// The longest wait for a checkpoint begins when the entries of one moment have all come.
+async fn until_entries_pause(node: &Node) {
     let applied = || node.inspect(|_, index| index);
     let mut before = None;
     while before.replace(applied()) != Some(applied()) {
         sleep(Duration::from_millis(10)).await;
     }
+}
+
+/// Whether a prover is told of a wrong rule, if it connects so long after the damage.
+async fn is_welcome_wrong(delay: Duration) -> bool {
+    let (stage, victim) = market_with(0).await;
+    let (prover, node) = (stage.hire("prover", 1).await, &stage.nodes[victim]);
+    until_entries_pause(node).await;
     let rules = node.inspect(|market, _| market.rules().clone());
     let mut wrong = rules.clone();
     wrong.heartbeat_interval = Span(rules.heartbeat_interval.0 ^ 1);
@@ -155,9 +171,7 @@ async fn a_prover_hears_nothing_from_a_market_that_was_damaged_a_tenth_of_a_seco
     assert!(!is_welcome_wrong(Duration::from_millis(100)).await);
 }
 
-// Known issue: a work stream waits for the latest checkpoint, and not for the next.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was told what a damaged market says")]
 async fn a_prover_hears_nothing_from_a_market_that_has_just_been_damaged() {
     assert!(!is_welcome_wrong(Duration::ZERO).await, "it was told what a damaged market says");
 }

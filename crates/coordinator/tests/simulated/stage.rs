@@ -301,6 +301,7 @@ impl Stage {
             data: Blob::of(data),
             sealed_at: self.clocks[0].true_time(),
             rewind: None,
+            start: None,
             depth: None,
         }
     }

@@ -129,7 +129,7 @@ impl SimulatedRollup {
         let pending = self.outbox.pending().expect("only a sealed batch is sent");
         let batch = pending.batch;
         let (data, sealed_at) = (self.data(batch), TIMELINE.timestamp(pending.sealed));
-        (pending, Submission { batch, data, sealed_at, rewind: None, depth: None })
+        (pending, Submission { batch, data, sealed_at, rewind: None, start: None, depth: None })
     }
 }
 

@@ -45,6 +45,7 @@ impl Market {
         self.check_fees(signed.account, &profile, registered_work, data.size)?;
         self.backpressure.check_space(Space::Ample)?;
         let start = start_of_next_batch(rollup, rewind)?;
+        Refusal::check_start(signed.request.start, start)?;
         Ok(Preview::Vet(BatchTask { rollup: id.rollup, profile, start }))
     }
 

@@ -29,6 +29,8 @@ pub enum Outlook {
     Distrusted,
     /// It is slower than the provers that take the work.
     Outpaced,
+    /// The waiting jobs are long, and must leave it free for rollups with shorter windows.
+    KeptFree,
     /// It is new, and waits for its first job.
     OnTrial,
     /// No longer given: the best machines are not kept free for races.
@@ -125,6 +127,13 @@ impl Market {
             let text = "Jobs are waiting, but the coordinators are checking all the proofs that \
                         they can. Offers resume as they catch up.";
             (Outlook::HeldBack, text.into())
+        } else if self.scheduler.is_kept_free(system, prover.id(index)) {
+            let text = format!(
+                "It is kept free for rollups whose windows are too short to wait for a long job. The \
+                 {} waiting jobs are long, and may not take the whole fleet.",
+                self.scheduler.waiting_jobs(system)
+            );
+            (Outlook::KeptFree, text)
         } else if measured.pace.is_none() && !measured.is_distrusted {
             (Outlook::OnTrial, format!("It is new, and has no record yet. {}", trial()))
         } else if measured.is_distrusted {

@@ -1,6 +1,6 @@
 //! What readers are told of provers' records. It decides nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use coppice_proof::{Address, MachineName, SystemName};
@@ -22,7 +22,8 @@ pub struct ProverReport {
     pub performance: Vec<Performance>,
     /// Why it is or is not getting work. That of a farm is its best machine's.
     pub outlook: Outlook,
-    /// The same in a sentence or two, with the figures, and what to do about it.
+    /// The same in a sentence or two, with the figures, and what to do about it. A farm's has a line
+    /// for each outlook that any of its machines has.
     pub explanation: String,
     /// The present lease time.
     pub lease_time: LeaseTime,
@@ -124,9 +125,8 @@ impl Market {
         };
         let machines = prover.iter().flat_map(|it| indexes.clone().map(|index| report(it, index)));
         let machines = Vec::from_iter(machines);
-        let best = machines.iter().max_by_key(|machine| machine.outlook);
-        let (outlook, explanation) = best
-            .map_or_else(|| self.before_start(address), |it| (it.outlook, it.explanation.clone()));
+        let (outlook, explanation) =
+            sum_up(&machines).unwrap_or_else(|| self.before_start(address));
         ProverReport {
             account: self.account(address),
             prover: view,
@@ -185,4 +185,24 @@ impl Market {
         };
         self.systems.iter().copied().filter_map(in_system).collect()
     }
+}
+
+/// The best machine's outlook, and an explanation that is true of all the `machines`.
+fn sum_up(machines: &[MachineReport]) -> Option<(Outlook, String)> {
+    if let [only] = machines {
+        return Some((only.outlook, only.explanation.clone()));
+    }
+    let mut groups = BTreeMap::new();
+    for machine in machines {
+        groups.entry(machine.outlook).or_insert((machine, 0)).1 += 1;
+    }
+    let lines = groups.iter().rev().map(|(outlook, (first, count))| {
+        let name = first.name.map_or("the one with no name".into(), |name| name.to_string());
+        format!(
+            "{outlook}: {count} of {} machines, such as {name}. {}",
+            machines.len(),
+            first.explanation
+        )
+    });
+    Some((*groups.last_key_value()?.0, Vec::from_iter(lines).join("\n")))
 }

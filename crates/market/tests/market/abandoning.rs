@@ -196,3 +196,20 @@ fn a_batch_rewinds_only_to_a_final_state_and_takes_the_next_number() {
     assert_eq!(admission(world.submit_from(Some(1), second.end)).rewind, None, "it skips nothing");
     assert!(admission(world.submit_from(None, State(Digest::ZERO))).rewind.is_some());
 }
+
+#[test]
+fn a_batch_is_admitted_only_on_the_start_that_it_expects() {
+    let mut world = World::new(Policy::Timeout, 0);
+    let first = admission(world.submit(kestrel(0)));
+    let mut submit = |start| {
+        let mut submission = world.submission(kestrel(1), "second");
+        submission.signed.request.start = start;
+        world.apply(Command::Submit(submission))
+    };
+    let wrong = Refusal::WrongStart { expected: first.start, actual: first.end };
+    assert_eq!(submit(Some(first.start)), Err(wrong));
+
+    let second = admission(submit(Some(first.end)));
+    assert_eq!([Some(first.end), None].map(|start| admission(submit(start))), [second; 2]);
+    assert_eq!(refused(submit(Some(first.start))), RefusalCode::BatchConflict);
+}

@@ -12,6 +12,8 @@ use crate::world::*;
 pub(crate) struct Fleet {
     pub world: World,
     pub honest: BTreeSet<Address>,
+    /// The speed of each prover that is not the reference prover, in hundredths of that one's.
+    pub speeds: BTreeMap<Address, u64>,
     extra: Span,
     stake: Amount,
     seen: usize,
@@ -47,6 +49,7 @@ impl Fleet {
         let mut fleet = Fleet {
             world,
             honest: BTreeSet::new(),
+            speeds: BTreeMap::new(),
             extra,
             stake,
             seen: 0,
@@ -84,7 +87,8 @@ impl Fleet {
                 {
                     self.claim(&offer);
                     let work = Span(offer.work.0 / if is_poisoned(&offer) { 2 } else { 1 });
-                    let done = self.world.market.now() + work + self.extra;
+                    let speed = self.speeds.get(&offer.prover()).copied().unwrap_or(100);
+                    let done = self.world.market.now() + work.scaled(100, speed) + self.extra;
                     self.proving.insert((done, offer.lease), *offer);
                 }
             }

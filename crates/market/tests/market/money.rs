@@ -54,7 +54,9 @@ fn stake_leaves_after_a_delay_and_never_under_a_lease() {
     world.submit(kestrel(0)).unwrap();
     let lease = world.take(ADA);
     assert_eq!(refused(world.order(ADA, Unbond(half))), RefusalCode::StakeBonded);
-    assert_eq!(refused(world.order(ADA, Withdraw(half))), RefusalCode::StakeBonded);
+    let refusal = world.order(ADA, Withdraw(half)).unwrap_err();
+    assert_eq!(refusal.code(), RefusalCode::StakeBonded);
+    assert!(refusal.to_string().contains(&format!("leases hold {}", lease.bond)), "{refusal}");
 
     world.deliver(&lease).unwrap();
     world.order(ADA, Withdraw(half)).unwrap();

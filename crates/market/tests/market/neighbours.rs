@@ -159,3 +159,38 @@ fn an_idle_registration_does_not_make_long_jobs_late() {
 fn very_long_jobs_get_nine_tenths_of_the_fleet_beside_an_idle_registration() {
     assert!(time_beside_an_idle_rollup(Span::seconds(700)) > Span::seconds(1_400));
 }
+
+#[test]
+fn experiment() {
+    for speeds in [&[54, 33, 31][..], &[100, 100, 100], &[100, 100], &[100, 100, 100, 100, 100]] {
+        for idle in [0, 30, 120, 400, 1000] {
+            let mut fleet = Fleet::without_rollups(speeds.len() as u8, Span(100));
+            fleet.speeds = fleet.honest.iter().copied().zip(speeds.iter().copied()).collect();
+            for name in ["one", "two"] {
+                fleet.register(name, WINDOW, false);
+            }
+            for name in ["one", "two"] {
+                fleet.prove(name, 3, Work(6000), Work(3000));
+            }
+            fleet.wait(Span::seconds(idle));
+            fleet.register("zk", Span::seconds(7200), false);
+            for _ in 0..4 {
+                fleet.submit("zk", 1, Work(600_000), Work(120_000));
+            }
+            let mut last = 99;
+            let mut line = String::new();
+            for t in 0..9000 {
+                fleet.wait(Span::seconds(1));
+                let h = fleet.world.market.headroom();
+                if h.busy_slots != last {
+                    last = h.busy_slots;
+                    line += &format!(" {t}s:{}/{}w", h.busy_slots, h.waiting_jobs);
+                }
+                if h.open_batches == 0 {
+                    break;
+                }
+            }
+            println!("{speeds:?} idle {idle}: late {} {line}", fleet.late("zk"));
+        }
+    }
+}

@@ -242,7 +242,14 @@ impl World {
         Vetted {
             signed: signed(
                 OPERATOR,
-                Submission { batch, data, sealed_at: self.market.now(), rewind: None, depth: None },
+                Submission {
+                    batch,
+                    data,
+                    sealed_at: self.market.now(),
+                    rewind: None,
+                    start: None,
+                    depth: None,
+                },
             ),
             finding: BatchFinding { profile, manifest },
             verdicts: self.verdicts(),

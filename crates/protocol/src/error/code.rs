@@ -37,6 +37,8 @@ pub enum ErrorCode {
     Busy,
     /// A code from a later version of Coppice.
     Unknown,
+    /// The server does not implement the call, as an earlier release may not.
+    Unsupported,
 }
 
 impl ErrorCode {
@@ -94,6 +96,7 @@ impl ErrorCode {
             ) => Code::AlreadyExists,
             Self::NotFinal | Self::Abandoned | Self::Refused(_) => Code::FailedPrecondition,
             Self::Unknown => Code::Unknown,
+            Self::Unsupported => Code::Unimplemented,
         }
     }
 }

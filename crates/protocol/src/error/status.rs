@@ -65,6 +65,12 @@ fn from_transport(status: &Status) -> ApiError {
         let message = format!("{}; send something smaller", status.message());
         return ApiError::new(RefusalCode::TooLarge.into(), message);
     }
+    // tonic also gives this code for a bare HTTP 404, which a proxy sends while it is being set up.
+    if status.code() == Code::Unimplemented && !status.message().contains("HTTP status") {
+        let message = "the server does not implement this call, or its compression; check the URL, \
+                       and the release that the network runs";
+        return ApiError::new(ErrorCode::Unsupported, message);
+    }
     let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
     ApiError::unavailable(causes.last().map_or(status.message().into(), ToString::to_string))
 }

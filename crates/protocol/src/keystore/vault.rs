@@ -4,20 +4,30 @@ use aes::Aes128;
 use aes::cipher::{KeyIvInit, StreamCipher};
 use ctr::Ctr128BE;
 use pbkdf2::sha2::Sha256;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use sha3::{Digest, Keccak256};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Vault {
     cipher: Cipher,
     cipherparams: CipherParameters,
-    #[serde(with = "hex")]
-    ciphertext: [u8; 32],
+    /// At most 32 bytes. Early versions of geth left out a key's leading zeroes.
+    #[serde(serialize_with = "hex::serialize", deserialize_with = "ciphertext")]
+    ciphertext: Vec<u8>,
     #[serde(flatten)]
     stretch: Stretch,
     #[serde(with = "hex")]
     mac: [u8; 32],
+}
+
+fn ciphertext<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    let bytes: Vec<u8> = hex::deserialize(deserializer)?;
+    match bytes.len() {
+        1..=32 => Ok(bytes),
+        length => Err(de::Error::invalid_length(length, &"a key of at most 32 bytes")),
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,13 +84,22 @@ impl Vault {
         let (salt, iv) = (rand::random::<[u8; 32]>().into(), rand::random());
         let stretch = Stretch::Scrypt { dklen: 32, n, r: 8, p, salt };
         let key = stretch.apply(password).ok().expect("our own costs are reasonable");
-        let ciphertext = *transform(&key, iv, secret);
+        let ciphertext = transform(&key, iv, secret).to_vec();
         let (cipher, cipherparams) = (Cipher::Aes128Counter, CipherParameters { iv });
         Vault { cipher, cipherparams, ciphertext, stretch, mac: mac(&key, &ciphertext) }
     }
 
-    /// The secret, if this is the password.
+    /// The secret, if this is the password. Geth takes a password's bytes as they are typed, and
+    /// ethers takes its Unicode form NFKC.
     pub(super) fn unlock(&self, password: &str) -> Result<Option<Secret>, Unreasonable> {
+        let normalized = Zeroizing::new(String::from_iter(password.nfkc()));
+        match self.unlock_exactly(password)? {
+            None if *normalized != password => self.unlock_exactly(&normalized),
+            secret => Ok(secret),
+        }
+    }
+
+    fn unlock_exactly(&self, password: &str) -> Result<Option<Secret>, Unreasonable> {
         let key = self.stretch.apply(password)?;
         let fits = mac(&key, &self.ciphertext) == self.mac;
         Ok(fits.then(|| transform(&key, self.cipherparams.iv, &self.ciphertext)))
@@ -110,14 +129,43 @@ impl Stretch {
     }
 }
 
-/// Encrypts, or decrypts, with the first half of `key`.
-fn transform(key: &Secret, iv: [u8; 16], text: &[u8; 32]) -> Secret {
-    let mut text = Secret::new(*text);
+/// Encrypts, or decrypts, with the first half of `key`. A short result is padded on the left.
+fn transform(key: &Secret, iv: [u8; 16], text: &[u8]) -> Secret {
+    let mut result = Secret::default();
+    let tail = &mut result[32 - text.len()..];
+    tail.copy_from_slice(text);
     let cipher = Ctr128BE::<Aes128>::new_from_slices(&key[..16], &iv);
-    cipher.expect("both have 16 bytes").apply_keystream(&mut *text);
-    text
+    cipher.expect("both have 16 bytes").apply_keystream(tail);
+    result
 }
 
 fn mac(key: &Secret, ciphertext: &[u8]) -> [u8; 32] {
     Keccak256::new().chain_update(&key[16..]).chain_update(ciphertext).finalize().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_password_opens_a_vault_that_was_locked_with_it_as_typed_or_normalized() {
+        let typed = "n\u{ba}1-5\u{b5}m";
+        for locked_with in [typed, "no1-5\u{3bc}m"] {
+            let vault = Vault::lock(&[7; 32], locked_with, Cost::NONE);
+            assert_eq!(vault.unlock(typed).ok().flatten().as_deref(), Some(&[7; 32]));
+        }
+    }
+
+    #[test]
+    fn a_key_of_31_bytes_gets_its_leading_zero_back() {
+        let whole = Vault::lock(&[7; 32], "x", Cost::NONE);
+        let (key, short) = (whole.stretch.apply("x").ok().unwrap(), &whole.ciphertext[..31]);
+        let mut json = serde_json::to_value(&whole).unwrap();
+        json["ciphertext"] = hex::encode(short).into();
+        json["mac"] = hex::encode(mac(&key, short)).into();
+
+        let vault: Vault = serde_json::from_value(json).unwrap();
+        let secret = vault.unlock("x").ok().flatten().unwrap();
+        assert_eq!((secret[0], &secret[1..]), (0, &[7; 31][..]));
+    }
 }

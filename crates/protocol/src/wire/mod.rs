@@ -4,6 +4,7 @@
 //! `messages.rs`. Both directions list every field and variant: adding one on either side fails to
 //! compile until the other has it too.
 
+mod action;
 mod macros;
 mod messages;
 mod scalars;
@@ -30,14 +31,17 @@ impl Malformed {
     pub fn new(problem: impl ToString) -> Self {
         Self { path: Vec::new(), problem: problem.to_string() }
     }
+
+    /// The same problem, in a message that has this one as its field `name`.
+    fn within(mut self, name: &'static str) -> Self {
+        self.path.insert(0, name);
+        self
+    }
 }
 
 /// Converts the field called `name`.
 fn field<T: Wire<W>, W>(name: &'static str, wire: W) -> Result<T, Malformed> {
-    T::from_wire(wire).map_err(|mut error| {
-        error.path.insert(0, name);
-        error
-    })
+    T::from_wire(wire).map_err(|error| error.within(name))
 }
 
 fn present<W>(wire: Option<W>) -> Result<W, Malformed> {

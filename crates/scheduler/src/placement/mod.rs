@@ -16,14 +16,14 @@
 
 mod trials;
 
-use coppice_proof::{JobId, Span};
+use coppice_proof::{BatchId, JobId, Span};
 
 use crate::batch::{Batch, Job, Need, Place};
 use crate::calendar::Calendar;
 use crate::fleet::Scored;
 use crate::forecast::Forecast;
 use crate::reserve::Reserve;
-use crate::shares::Shares;
+use crate::shares::{Shares, Vacancy};
 use crate::{MachineId, Purpose, Ratio, race};
 
 pub(crate) enum Decision {
@@ -42,21 +42,9 @@ pub(crate) fn decide(
 ) -> Option<Decision> {
     let untouched = Job::default();
     for id in forecast.rollup.waiting.iter().take(forecast.params.search_limit) {
-        let (batch, demand) = (&*forecast.rollup.batches[id], shares.get(id.rollup).demand);
-        let decide = |Place { position, need, .. }, rank| {
-            let is_race = need != Need::Machine;
-            let (id, job) = (id.job(position), batch.jobs.get(&position).unwrap_or(&untouched));
-            let work = forecast.work(batch, position);
-            // The target will move by as long as a leaf has waited for its first offer.
-            let is_first = position.is_leaf() && job.offers == 0;
-            let start = if is_first { batch.origin } else { forecast.now.lease };
-            // The budget is left out. It is there to save races, and a slower machine saves none.
-            let slack = race::last_call(forecast, batch, position, Ratio::ZERO) - start;
-            let params = forecast.params;
-            let growth = job.slot_growth(params);
-            let room = shares.room(id.batch.rollup, work * growth, params);
-            let reserve = reserve.against(forecast, work * growth, demand);
-            Candidate { forecast, batch, id, job, is_race, work, slack, room, reserve }
+        let batch = &*forecast.rollup.batches[id];
+        let decide = |place, rank| {
+            Candidate::new(forecast, shares, reserve, (*id, batch), place, &untouched)
                 .decide(calendar, rank)
         };
         let first = *batch.queue.first().expect("a waiting batch has a job in its queue");
@@ -76,6 +64,20 @@ pub(crate) fn decide(
     None
 }
 
+/// Whether the rollup's first waiting job must leave this idle `machine` to other rollups.
+pub(crate) fn must_leave(
+    forecast: Forecast<'_>,
+    shares: &Shares,
+    reserve: &Reserve,
+    machine: MachineId,
+) -> bool {
+    let Some(&id) = forecast.rollup.waiting.first() else { return false };
+    let (batch, untouched) = (&*forecast.rollup.batches[&id], Job::default());
+    let first = *batch.queue.first().expect("a waiting batch has a job in its queue");
+    let candidate = Candidate::new(forecast, shares, reserve, (id, batch), first, &untouched);
+    !candidate.leaves_room((forecast.fleet.score(machine, forecast.params), machine))
+}
+
 /// A waiting job.
 struct Candidate<'a> {
     forecast: Forecast<'a>,
@@ -87,12 +89,36 @@ struct Candidate<'a> {
     /// The time until its last call.
     slack: Span,
     /// The capacity that it has to leave idle.
-    room: Ratio,
+    room: Vacancy,
     /// The capacity that has to be idle before it starts. So a fleet of a few slots keeps none.
     reserve: Ratio,
 }
 
-impl Candidate<'_> {
+impl<'a> Candidate<'a> {
+    /// The job at `place` in a batch's queue. One that has had no offer has the state `untouched`.
+    fn new(
+        forecast: Forecast<'a>,
+        shares: &Shares,
+        reserve: &Reserve,
+        (id, batch): (BatchId, &'a Batch),
+        Place { position, need, .. }: Place,
+        untouched: &'a Job,
+    ) -> Candidate<'a> {
+        let is_race = need != Need::Machine;
+        let (id, job) = (id.job(position), batch.jobs.get(&position).unwrap_or(untouched));
+        let work = forecast.work(batch, position);
+        // The target will move by as long as a leaf has waited for its first offer.
+        let is_first = position.is_leaf() && job.offers == 0;
+        let start = if is_first { batch.origin } else { forecast.now.lease };
+        // The budget is left out. It is there to save races, and a slower machine saves none.
+        let slack = race::last_call(forecast, batch, position, Ratio::ZERO) - start;
+        let params = forecast.params;
+        let growth = job.slot_growth(params);
+        let room = shares.room(id.batch.rollup, work * growth, params);
+        let reserve = reserve.against(forecast, work * growth, shares.get(id.batch.rollup).demand);
+        Candidate { forecast, batch, id, job, is_race, work, slack, room, reserve }
+    }
+
     /// What to do with it, if it is number `rank` in line for a faster machine.
     fn decide(&self, calendar: &Calendar, rank: u64) -> Option<Decision> {
         let forecast @ Forecast { params, fleet, .. } = self.forecast;
@@ -170,10 +196,11 @@ impl Candidate<'_> {
         // A few misses pass, so they do not make a machine useless.
         let own = fleet.get(machine).record.pace.get().unwrap_or(score);
         let [busy, free] = fleet.capacity(params);
-        self.room.max(self.reserve).min(busy) == Ratio::ZERO
+        let slot = Ratio::ONE / score;
+        let room = self.room.rounded_to(slot);
+        room.max(self.reserve).min(busy) == Ratio::ZERO
             || fleet.usual_pace.get().is_some_and(|pace| own > pace * params.far_slower)
-            || free > self.reserve
-                && (self.room == Ratio::ZERO || free >= self.room + Ratio::ONE / score)
+            || free > self.reserve && (room == Ratio::ZERO || free >= room + slot)
     }
 
     fn is_free(&self, machine: MachineId) -> bool {

@@ -95,16 +95,17 @@ impl<'a> Operator<'a> {
             Rewind { after: Some(batch.sequence), state: end }
         });
         let (batch, last) = (self.next, self.chain.last().map_or(self.terms.start, |it| it.end));
-        let admission = match self
-            .signer()
-            .submit_with(options(batch, rewind), batch, &data(batch)?, NOW)
-            .await
-        {
+        let start = rewind.map_or(last, |rewind| rewind.state);
+        // The first batch after an abandon names its start, in case a rewind has been undone.
+        let follows_abandon =
+            self.abandons.last().is_some_and(|(_, receipt)| receipt.next == batch);
+        let options =
+            BatchOptions { start: follows_abandon.then_some(start), ..options(batch, rewind) };
+        let admission = match self.signer().submit_with(options, batch, &data(batch)?, NOW).await {
             // A copy of the refused request may yet succeed, so the same one has to be sent again.
-            Err(error) if says_to_wait(&error) => self.insist(rewind).await?,
+            Err(error) if says_to_wait(&error) => self.insist(options).await?,
             answer => answer.with_context(|| format!("{batch} was refused"))?,
         };
-        let start = rewind.map_or(last, |rewind| rewind.state);
         ensure!((admission.batch, admission.start) == (batch, start), "{batch} got {admission:?}");
         if admission.rewind.is_some() {
             log_watch::count("market: batch rewound".into());
@@ -114,14 +115,10 @@ impl<'a> Operator<'a> {
         Ok(())
     }
 
-    async fn insist(&mut self, rewind: Option<Rewind>) -> Result<Admission> {
+    async fn insist(&mut self, options: BatchOptions) -> Result<Admission> {
         loop {
             sleep(SETTLING_INTERVAL).await;
-            match self
-                .signer()
-                .submit_with(options(self.next, rewind), self.next, &data(self.next)?, NOW)
-                .await
-            {
+            match self.signer().submit_with(options, self.next, &data(self.next)?, NOW).await {
                 Err(error) if says_to_wait(&error) => {}
                 answer => return Ok(answer?),
             }
@@ -244,7 +241,7 @@ fn own_depth(batch: BatchId) -> Option<Depth> {
 }
 
 fn options(batch: BatchId, rewind: Option<Rewind>) -> BatchOptions {
-    BatchOptions { rewind, depth: own_depth(batch) }
+    BatchOptions { rewind, start: None, depth: own_depth(batch) }
 }
 
 fn key(seed: Seed) -> Key {

@@ -100,6 +100,7 @@ impl Story {
             data: Blob::of(&self.data),
             sealed_at: NOON,
             rewind: None,
+            start: None,
             depth: None,
         };
         let request = self.sign(node, &operator, submission);

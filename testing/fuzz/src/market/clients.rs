@@ -144,8 +144,14 @@ impl Clients {
             transaction_count: 1,
             merge_work,
         };
-        let submission =
-            Submission { batch, data, sealed_at: self.market().now(), rewind: None, depth: None };
+        let submission = Submission {
+            batch,
+            data,
+            sealed_at: self.market().now(),
+            rewind: None,
+            start: None,
+            depth: None,
+        };
         Vetted {
             signed: signed(rollup.operator, submission),
             finding: BatchFinding { profile, manifest },

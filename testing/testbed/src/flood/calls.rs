@@ -167,6 +167,7 @@ pub(super) async fn submit_unpaid(plot: &Plot, victim: &Member) -> Result<()> {
         data: Blob::of(&data),
         sealed_at: Timestamp(0),
         rewind: None,
+        start: None,
         depth: None,
     };
     let pieces = [BatchPiece::Request(sign(plot, &pauper, submission)), BatchPiece::Chunk(data)];

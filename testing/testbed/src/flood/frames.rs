@@ -38,6 +38,7 @@ pub(super) async fn dribble(plot: &Plot, victim: &Member) -> Result<()> {
 pub(super) async fn hoard(plot: &Plot, victim: &Member) -> Result<()> {
     let submission = Submission {
         rewind: None,
+        start: None,
         depth: None,
         batch: BatchId::new(plot.rollup, Sequence(0)),
         data: Blob { digest: Digest::ZERO, size: plot.max_batch_bytes },

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use coppice_client::{Client, Signer};
-use coppice_market::{Admission, Quote, QuoteQuery, Refusal, Rewind, Timestamp};
+use coppice_client::{BatchOptions, Client, Signer};
+use coppice_market::{Admission, Quote, QuoteQuery, Refusal, Timestamp};
 use coppice_proof::{Epoch, Sequence, Transactions};
 
 use crate::failure::{Failure, Outcome};
@@ -20,7 +20,7 @@ pub(super) struct DryRun<'a> {
     pub(super) query: QuoteQuery,
     /// The number and epoch that the user named.
     pub(super) name: (Option<Sequence>, Option<Epoch>),
-    pub(super) rewind: Option<Rewind>,
+    pub(super) options: BatchOptions,
     pub(super) transactions: &'a Transactions,
     pub(super) backends: &'a BackendOptions,
 }
@@ -38,7 +38,7 @@ impl DryRun<'_> {
             }
             tracing::warn!("without --backend, this quotes the work of {name}'s last final batch");
         }
-        let start = self.rewind.map(|rewind| rewind.state);
+        let start = self.options.rewind.map(|rewind| rewind.state);
         let mut quote =
             client.quote_transactions(self.query, systems, start, self.transactions).await?;
 
@@ -54,11 +54,14 @@ impl DryRun<'_> {
             sequence
                 .filter(|&it| it > next.sequence)
                 .map(|_| Refusal::SequenceGap { expected: next.sequence }),
-            self.rewind
+            self.options
+                .rewind
                 .filter(|it| it.after >= Some(rollup.next_final))
                 .map(|_| Refusal::BadRewind(name)),
         ];
-        quote.refusal = refusals.into_iter().flatten().next().map(Into::into).or(quote.refusal);
+        let for_start = client.start_refusal(next, self.options).await?;
+        quote.refusal =
+            refusals.into_iter().flatten().next().map(Into::into).or(for_start).or(quote.refusal);
 
         output.print(&quote, format!("{}\nNothing was sent or paid.", table(&quote)));
         if quote.is_at_risk() {

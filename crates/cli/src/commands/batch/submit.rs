@@ -5,7 +5,8 @@ use std::time::SystemTime;
 
 use coppice_client::{BatchOptions, Client, Signer};
 use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Span, Timestamp};
-use coppice_proof::{BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, Transactions};
+use coppice_proof::{BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Transactions};
+use coppice_protocol::ErrorCode;
 use serde::Serialize;
 
 use super::quote::{DryRun, warn_if_at_risk};
@@ -20,6 +21,8 @@ use crate::time::date;
 
 /// How often the next number is read afresh because another submission took it first.
 const MOST_CLASHES: usize = 16;
+
+const START_ADVICE: &str = "Give --rewind-to, or to stay on this fork give --start with the state in `coppice rollup show`.";
 
 const EXAMPLES: &str = "\
 Examples:
@@ -52,6 +55,10 @@ pub(crate) struct Arguments {
     /// registration. The batch still takes the next number [default: where the last batch ends]
     #[arg(long, value_name = "N|start", value_parser = parse_target)]
     rewind_to: Option<Target>,
+    /// The state from which you expect the batch to start. Any other start is refused. After an
+    /// abandon has undone a rewind, give this or --rewind-to
+    #[arg(long, value_name = "STATE")]
+    start: Option<State>,
     /// Give this batch a smaller tree, of 2^N leaves, and pay for that alone [default: the rollup's]
     #[arg(long, value_name = "N")]
     depth: Option<Depth>,
@@ -98,7 +105,9 @@ struct Proved {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let transactions = arguments.format.read(&arguments.file)?;
+    let limit =
+        async { Ok(arguments.signing.network.client()?.genesis().await?.rules.max_batch_bytes) };
+    let transactions = arguments.format.read_within(&arguments.file, limit).await?;
     let signer = arguments.signing.connect(arguments.sequence.is_some()).await?;
     let rollup = match arguments.rollup {
         Some(rollup) => rollup,
@@ -107,10 +116,19 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let registered = signer.client().agreed_rollup(rollup).await?.registration.profile;
     let profile = registered.with_depth(arguments.depth.unwrap_or(registered.depth));
     let transactions = arguments.leaf_work.declare(&profile, transactions)?;
+    let rewind = match arguments.rewind_to {
+        Some(target) => Some(rewind(signer.client(), rollup, target).await?),
+        None => None,
+    };
+    let options = BatchOptions { rewind, start: arguments.start, depth: arguments.depth };
+    let advise = |failure: Failure| failure.if_code("start_needed", START_ADVICE);
     if arguments.dry_run {
-        return dry_run(&arguments, &signer, rollup, &transactions, output).await;
+        return dry_run(&arguments, options, &signer, rollup, &transactions, output)
+            .await
+            .map_err(advise);
     }
-    let admission = submit(&arguments, &signer, rollup, &transactions).await?;
+    let admission =
+        submit(&arguments, options, &signer, rollup, &transactions).await.map_err(advise)?;
     let output = output.once_applied();
     warn_if_at_risk(signer.client(), admission).await;
 
@@ -166,17 +184,12 @@ async fn rewind(client: &Client, rollup: RollupName, Target(after): Target) -> O
 
 async fn submit(
     arguments: &Arguments,
+    options: BatchOptions,
     signer: &Signer,
     rollup: RollupName,
     transactions: &Transactions,
 ) -> Outcome<Admission> {
     let sealed_at = timestamp(arguments.sealed_at.unwrap_or_else(SystemTime::now));
-
-    let rewind = match arguments.rewind_to {
-        Some(target) => Some(rewind(signer.client(), rollup, target).await?),
-        None => None,
-    };
-    let options = BatchOptions { rewind, depth: arguments.depth };
 
     let mut clashes_left = if arguments.sequence.is_some() { 0 } else { MOST_CLASHES };
     loop {
@@ -198,6 +211,10 @@ async fn submit(
             Err(error) if error.is(RefusalCode::BatchConflict) && clashes_left > 0 => {
                 clashes_left -= 1;
             }
+            Err(error) if error.is(ErrorCode::Malformed) && options.start.is_some() => {
+                let advice = "A network of release 0.1.0 cannot check --start, and refuses it.";
+                return Err(Failure::from(error).advising(advice));
+            }
             answer => {
                 let advice = format!(
                     "It may yet be accepted. To repeat it safely, add --sequence {sequence} \
@@ -211,22 +228,19 @@ async fn submit(
 
 async fn dry_run(
     arguments: &Arguments,
+    options: BatchOptions,
     signer: &Signer,
     rollup: RollupName,
     transactions: &Transactions,
     output: Output,
 ) -> Outcome {
-    let rewind = match arguments.rewind_to {
-        Some(target) => Some(rewind(signer.client(), rollup, target).await?),
-        None => None,
-    };
     let query = QuoteQuery {
         sealed_at: arguments.sealed_at.map(timestamp),
         depth: arguments.depth,
         ..QuoteQuery::new(rollup, transactions.bytes().len() as u64)
     };
     let (name, backends) = ((arguments.sequence, arguments.epoch), &arguments.backends);
-    DryRun { query, name, rewind, transactions, backends }.run(signer, output).await
+    DryRun { query, name, options, transactions, backends }.run(signer, output).await
 }
 
 fn timestamp(time: SystemTime) -> Timestamp {

@@ -12,6 +12,9 @@ use crate::files;
 use crate::options::{BackendOptions, Format, LeafWorkOptions, ProfileOptions};
 use crate::output::Output;
 
+const EVERY_LINE_COUNTS: &str = "the proof covers the file as release 0.1.0 read it: blank lines, \
+    carriage returns and a byte order mark are part of the transactions";
+
 const EXAMPLES: &str = "\
 This asks no coordinator, and believes nothing that the proof says of itself: the transactions, the
 starting state and the difficulty are all yours to give. `batch submit --wait` and `batch proof`
@@ -72,11 +75,20 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
         (.., identity) => Standard::Identity(identity.expect("clap asks for one of the three")),
     };
     let proof = files::read(proof)?;
-    let transactions = arguments.leaf_work.declare(&profile, format.read(transactions)?)?;
+    let contents = files::read(transactions)?;
     let terms = Terms { batch: *batch, profile, start: *start, previous: *previous, standard };
-    let end = terms.check(&arguments.backends, &transactions, &proof)?;
+    let check = |transactions| -> Outcome<_> {
+        let transactions = arguments.leaf_work.declare(&terms.profile, transactions)?;
+        Ok((terms.check(&arguments.backends, &transactions, &proof)?, transactions.count()))
+    };
+    let parsed = format.parse(&contents);
+    let tried = parsed.as_ref().ok().cloned();
+    let (end, count) = parsed.and_then(check).or_else(|failure| {
+        let literal = format.parse_every_line(&contents).filter(|it| Some(it) != tried.as_ref());
+        let checked = literal.and_then(|transactions| check(transactions).ok());
+        checked.inspect(|_| tracing::warn!("{EVERY_LINE_COUNTS}")).ok_or(failure)
+    })?;
 
-    let count = transactions.count();
     let rewound = previous.map(|previous| previous != *start);
     let continuity = match rewound {
         Some(true) => " (REWOUND: the batch before ends in another state)",

@@ -1,6 +1,6 @@
 //! `coppice stake withdraw`
 
-use coppice_market::{Amount, Instruction, Span};
+use coppice_market::{Amount, Bonded, Instruction, Span};
 
 use crate::failure::Outcome;
 use crate::options::OrderOptions;
@@ -8,6 +8,8 @@ use crate::output::Output;
 use crate::time::length;
 
 const EXAMPLES: &str = "\
+No amount can be withdrawn while an offer or a lease holds a bond, so stop every machine first.
+
 Example:
   coppice stake unbond && coppice stake withdraw --wait";
 
@@ -29,7 +31,14 @@ pub(crate) async fn run(Arguments { amount, wait, order }: Arguments, output: Ou
     loop {
         let account = client.account(signer.account()).await?;
         let left = account.withdrawable_at - client.market().await?.time;
-        if !wait || left == Span::ZERO {
+        // Without a delay, or for too much, the order's own refusal gives the reason at once.
+        if left == Span::ZERO || amount.unwrap_or(Amount(1)) > account.unbonding {
+            break;
+        }
+        if account.bonded > Amount::ZERO {
+            tracing::warn!("{}", Bonded::Withdraw { bonded: account.bonded });
+        }
+        if !wait {
             break;
         }
         let text = format!("Waiting {} for the stake to unbond.", length(left));

@@ -59,6 +59,15 @@ async fn a_refusal_is_an_answer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_call_is_unsupported_once_most_coordinators_say_so() {
+    assert!(
+        hedge(&transport(0), &[NotImplement, NotImplement, AnswerAfter(10)]).await.winner.is_ok()
+    );
+    let outcome = hedge(&transport(0), &[NotImplement]).await;
+    assert_eq!((outcome.winner.unwrap_err().code(), outcome.attempts), ("unsupported", 3));
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_coordinator_cannot_put_a_call_off_for_long() {
     let outcome = hedge(&transport(0), &[PutOff, AnswerAfter(10)]).await;
     assert_eq!((outcome.winner.is_ok(), outcome.millis), (true, 2_010));

@@ -26,6 +26,8 @@ enum Reaction {
     AnswerAfter(u64),
     UploadFor(u64),
     Refuse,
+    /// Answers as gRPC does for an unknown method.
+    NotImplement,
     Fail,
     FailAfter(u64),
     /// Says that it is busy, and to come back in a day.
@@ -59,6 +61,7 @@ async fn hedge_with(haste: Haste, transport: &Arc<Transport>, script: &[Reaction
                     }
                 }
                 Refuse => return Err(Refusal::OwnerOnly.into()),
+                NotImplement => return Err(tonic::Status::unimplemented("").into()),
                 Fail => return Err(ApiError::unavailable("no majority")),
                 FailAfter(millis) => {
                     sleep(Duration::from_millis(millis)).await;

@@ -3,7 +3,7 @@
 use coppice_proof::Address;
 
 use super::{Movement, check_positive};
-use crate::{AccountView, Amount, Pot, Reason, Refusal, Span};
+use crate::{AccountView, Amount, Bonded, Pot, Reason, Refusal, Span};
 
 pub(super) fn stake(account: Address, amount: Amount) -> Result<Movement, Refusal> {
     check_positive(amount)?;
@@ -22,7 +22,7 @@ pub(super) fn unbond(
         return Err(Refusal::InsufficientStake { needed: amount, available: free });
     }
     if amount > free {
-        return Err(Refusal::StakeBonded { free });
+        return Err(Refusal::StakeBonded(Bonded::Unbond { free }));
     }
     let (from, to) = (Pot::Stake(account), Pot::Unbonding(account));
     Ok(Movement { from, to, amount, reason: Reason::Unbond })
@@ -43,7 +43,7 @@ pub(super) fn withdraw(
     }
     // Any open lease could end in a forgery, whose slash reaches beyond its bond.
     if state.bonded > Amount::ZERO {
-        return Err(Refusal::StakeBonded { free: Amount::ZERO });
+        return Err(Refusal::StakeBonded(Bonded::Withdraw { bonded: state.bonded }));
     }
     let (from, to) = (Pot::Unbonding(account), Pot::Balance(account));
     Ok(Movement { from, to, amount, reason: Reason::Withdrawal })
