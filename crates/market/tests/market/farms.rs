@@ -182,3 +182,20 @@ fn names_alone_do_not_make_a_farm_larger() {
     let stakes = (STAKE.0 / Rules::default().minimum_stake.0) as usize;
     assert_eq!(size, FarmSize { staked_machines: stakes, bonded_machines: 0 });
 }
+
+#[test]
+fn a_farm_s_explanation_covers_its_idle_machines_too() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.order(ADA, Instruction::Stake(STAKE)).unwrap();
+    for (serial, name) in (1..).zip(["one", "two", "three"]) {
+        let (systems, machine) = (vec![system()], Some(name.parse().unwrap()));
+        let announcement = Announcement { serial, slots: 1, systems, machine, instance: 0 };
+        world.apply(Command::Announce(signed(ADA, announcement))).unwrap();
+    }
+    world.submit(kestrel(0)).unwrap();
+    let text = world.market.prover_report(ADA).explanation;
+    assert!(
+        text.starts_with("busy: 1 of 3 machines") && text.contains("on_trial: 2 of 3"),
+        "{text}"
+    );
+}

@@ -160,37 +160,33 @@ fn very_long_jobs_get_nine_tenths_of_the_fleet_beside_an_idle_registration() {
     assert!(time_beside_an_idle_rollup(Span::seconds(700)) > Span::seconds(1_400));
 }
 
-#[test]
-fn experiment() {
-    for speeds in [&[54, 33, 31][..], &[100, 100, 100], &[100, 100], &[100, 100, 100, 100, 100]] {
-        for idle in [0, 30, 120, 400, 1000] {
-            let mut fleet = Fleet::without_rollups(speeds.len() as u8, Span(100));
-            fleet.speeds = fleet.honest.iter().copied().zip(speeds.iter().copied()).collect();
-            for name in ["one", "two"] {
-                fleet.register(name, WINDOW, false);
-            }
-            for name in ["one", "two"] {
-                fleet.prove(name, 3, Work(6000), Work(3000));
-            }
-            fleet.wait(Span::seconds(idle));
-            fleet.register("zk", Span::seconds(7200), false);
-            for _ in 0..4 {
-                fleet.submit("zk", 1, Work(600_000), Work(120_000));
-            }
-            let mut last = 99;
-            let mut line = String::new();
-            for t in 0..9000 {
-                fleet.wait(Span::seconds(1));
-                let h = fleet.world.market.headroom();
-                if h.busy_slots != last {
-                    last = h.busy_slots;
-                    line += &format!(" {t}s:{}/{}w", h.busy_slots, h.waiting_jobs);
-                }
-                if h.open_batches == 0 {
-                    break;
-                }
-            }
-            println!("{speeds:?} idle {idle}: late {} {line}", fleet.late("zk"));
-        }
+/// Three slow machines, with eight long leaves to prove. Two rollups with short windows have been quiet for minutes.
+fn small_fleet_with_long_jobs() -> Fleet {
+    let mut fleet = Fleet::without_rollups(3, Span(100));
+    fleet.speeds = fleet.honest.iter().copied().zip([54, 33, 31]).collect();
+    for name in ["one", "two"] {
+        fleet.register(name, WINDOW, false);
+        fleet.prove(name, 3, Work(6_000), Work(3_000));
     }
+    fleet.wait(Span::seconds(400));
+    fleet.register("long", Span::seconds(7_200), false);
+    for _ in 0..4 {
+        fleet.submit("long", 1, Work(600_000), Work(120_000));
+    }
+    fleet.wait(Span::seconds(1));
+    fleet
+}
+
+#[test]
+fn room_for_a_quarter_of_three_machines_idles_one_and_that_is_enough() {
+    let mut fleet = small_fleet_with_long_jobs();
+    assert_eq!(fleet.world.market.headroom().busy_slots, 2);
+    assert!(fleet.prove("one", 3, Work(6_000), Work(3_000)) < WINDOW);
+}
+
+#[test]
+fn a_machine_that_idles_as_room_is_told_so() {
+    let fleet = small_fleet_with_long_jobs();
+    let outlooks = fleet.honest.iter().map(|&it| fleet.world.market.prover_report(it).outlook);
+    assert_eq!(Vec::from_iter(outlooks), [Outlook::Busy, Outlook::Busy, Outlook::KeptFree]);
 }

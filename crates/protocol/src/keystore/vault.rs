@@ -86,7 +86,7 @@ impl Vault {
         let key = stretch.apply(password).ok().expect("our own costs are reasonable");
         let ciphertext = transform(&key, iv, secret).to_vec();
         let (cipher, cipherparams) = (Cipher::Aes128Counter, CipherParameters { iv });
-        Vault { cipher, cipherparams, ciphertext, stretch, mac: mac(&key, &ciphertext) }
+        Vault { cipher, cipherparams, mac: mac(&key, &ciphertext), ciphertext, stretch }
     }
 
     /// The secret, if this is the password. Geth takes a password's bytes as they are typed, and

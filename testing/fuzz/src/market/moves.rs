@@ -173,6 +173,8 @@ impl Clients {
         let mut vetted = self.submission(rollup, works);
         let (submission, manifest) = (&mut vetted.signed.request, &mut vetted.finding.manifest);
         match dice.below(32) {
+            19 => submission.start = Some(manifest.start),
+            20 => submission.start = Some(State(Digest::ZERO)),
             21 | 22 => {
                 let after = (!dice.one_in(4)).then(|| Sequence(dice.below(4) as u64));
                 manifest.start = State(Digest::ZERO);

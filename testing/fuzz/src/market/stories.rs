@@ -279,6 +279,7 @@ impl Stories {
                     (None, Some(last)) => start == last.end,
                 };
                 assert!(is_sound, "{batch} starts from neither the last state nor a final one");
+                assert!(vetted.signed.request.start.is_none_or(|expected| expected == start));
                 stream.chain.push(event.batch.admission);
                 self.deadlines.insert(batch, deadline);
             }

@@ -9,6 +9,7 @@ use coppice_proof::{Digest, Settings, State, Transactions};
 use serde_json::json;
 
 use crate::failure::{Exit, Failure, Outcome};
+use crate::files;
 use crate::options::{Format, parse_settings};
 use crate::output::Output;
 
@@ -64,7 +65,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
 
 fn options(arguments: Arguments) -> Outcome<Options> {
     let transactions = match &arguments.transactions {
-        Some(path) => arguments.format.read(path)?,
+        Some(path) => arguments.format.parse(&files::read(path)?)?,
         None => Transactions::new((1..=18).map(|number| format!("transaction {number}")))
             .expect("they are few and short"),
     };
