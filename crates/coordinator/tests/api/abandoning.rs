@@ -127,6 +127,7 @@ async fn after_a_rewind_is_abandoned_the_next_batch_must_name_its_start() -> Res
     let (client, data) = (scene.client.clone(), transactions("any"));
     let rewind = Rewind { after: None, state: START };
     let orphan = scene.operator.submit(&transactions("orphan")).await?;
+    scene.win_jobs(3).await?;
     scene.operator.submit(&transactions("second orphan")).await?;
     scene.operator.submit_from(Some(rewind), &data).await?;
 
