@@ -220,7 +220,6 @@ async fn after_an_outage_every_node_tells_prometheus_when_a_batch_was_marked_lat
         let text = scrape.text();
         let value =
             |name| text.lines().find_map(|it| it.strip_prefix(name)?.trim().parse::<f64>().ok());
-        println!("COUNTER {:?}", value("coppice_batches_total{change=\"late\"}"));
         let marked_at = value("coppice_last_late_time_seconds").unwrap();
         let age = value("coppice_market_time_seconds").unwrap() - marked_at;
         assert!((0.0..60.0).contains(&age), "it was marked {age} s ago");
