@@ -149,7 +149,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A node that missed a removal goes on hearing the removed key after it is back in touch](bug-thief-outlasts-the-cut.md)
 - [On a full disk, a new member said that it had history which was only in its memory](bug-ready-with-history-in-memory.md)
 - [Removed keys capture a node as it starts, though all its members are up](bug-stranger-heard-first.md)
-- [Old members whose anchors are restored too can serve without a change that they have forgotten (open)](bug-restored-anchors-fork.md)
+- [Old members whose anchors are restored too can serve without a change that they have forgotten](bug-restored-anchors-fork.md)
 
 ## Wrong answers
 
@@ -257,7 +257,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Input that crashed a backend held up another rollup's batches](bug-batch-held-for-another-rollup.md)
 - [A node stopped for good when its history met a disk that was full for a moment](bug-full-disk-taken-for-broken.md)
 - [Introductions keep the members from connecting to a node that is not ready](bug-introductions-hold-the-door.md)
-- [After a restore of every disk and anchor, a newcomer of a lost change stops the founders (open)](bug-newcomer-of-a-lost-change.md)
+- [After a restore of every disk and anchor, a newcomer of a lost change stops the founders](bug-newcomer-of-a-lost-change.md)
 - [Beside a dead member, a coordinator that was removed is slow to exit](bug-ten-seconds-become-fifteen.md)
 - [A rollup could register a starting state from which it can never submit](bug-bad-start-state.md)
 - [A lying leader can make a follower skip entries](bug-leader-with-two-logs.md)

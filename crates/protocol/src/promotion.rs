@@ -4,6 +4,7 @@
 //! changes of members for it. Consents prove nothing here, since a cancelled change has them too.
 
 use coppice_market::{Endorsement, Membership, Proposal, Stage};
+use coppice_proof::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::is_endorsed;
@@ -22,6 +23,13 @@ pub struct Promotion {
     pub proposal: Proposal,
     /// Of [`Stage::Learning`], by a majority of the members before the change.
     pub endorsements: Vec<Endorsement>,
+}
+
+/// Damage that only spoilt a signature would look like a promotion that the anchor has voided.
+#[derive(Serialize, Deserialize)]
+struct PromotionFile {
+    checksum: Digest,
+    promotion: Promotion,
 }
 
 impl Promotion {
@@ -50,14 +58,22 @@ impl Promotion {
             || membership.stage() == Some(Stage::Joint) && *membership.latest() == self.proposal
     }
 
+    fn checksum(&self) -> Digest {
+        Digest::of_value("promotion", self)
+    }
+
     /// The text of its file.
     pub fn to_toml(&self) -> Result<String, Malformed> {
-        let text = toml::to_string(self).map_err(|error| Malformed::new(error.to_string()))?;
+        let file = PromotionFile { checksum: self.checksum(), promotion: self.clone() };
+        let text = toml::to_string(&file).map_err(|error| Malformed::new(error.to_string()))?;
         Ok(format!("{HEADER}\n{text}"))
     }
 
     /// Reads its file. The signatures are left to [`Self::outdates`].
     pub fn from_toml(text: &str) -> Result<Promotion, Malformed> {
-        toml::from_str(text).map_err(|error| Malformed::new(error.message()))
+        let PromotionFile { checksum, promotion } =
+            toml::from_str(text).map_err(|error| Malformed::new(error.message()))?;
+        let is_sound = checksum == promotion.checksum();
+        is_sound.then_some(promotion).ok_or_else(|| Malformed::new("its checksum is wrong"))
     }
 }

@@ -1,8 +1,8 @@
 """lost_change.py [apart|together|in_turn]: every founder's disk and anchor is restored from before a replacement, whose newcomer is left running.
 
-The founders serve again. Then they reboot: one after another, or all together, or so with one cut off from the other two for ten seconds.
+The founders serve again until the newcomer reaches them, and then sign a rollback. Then they reboot: one after another, or all together, or so with one cut off from the other two for ten seconds.
 
-Must hold (promises 18 and 24): once they reach each other, every founder serves, and has the payment that they acknowledged.
+Must hold (promises 18, 24 and 79): no founder serves between the meeting and the rollback. After it, once they reach each other, every founder serves, and has the payment that they acknowledged.
 """
 
 from council import *
@@ -41,8 +41,18 @@ async def main():
     assert await L.pay(payer, L.founders, 60)
     L.cut()
     await asyncio.sleep(3)
+    if await L.pay(payer, L.founders, 10) or any([await L.nonce(payer, n) is not None for n in L.founders]):
+        return [f"a founder serves though the newcomer has reached it: {conditions()}"]
+    if "coppice coordinator rollback" not in L.get(0, "/readyz"):
+        return [f"a founder does not say how to go on: {conditions()}"]
+    for n in 0, 1, 2, 0:
+        said = L.tool("coordinator", "rollback", "rollback.toml", "--config", f"n{n}/node.toml")
+        assert said.startswith("rc=0"), said
+    L.kill(*L.founders)
+    for n in L.founders:
+        L.start(n)
     if await L.healthy(30, L.founders) is None:
-        return [f"a founder stops serving once the newcomer reaches it: {conditions()}"]
+        return [f"a founder does not serve after the rollback: {conditions()}"]
     L.cut(link for n in (0, 2) for link in [(1, n), (n, 1)] if START == "apart")
     for nodes in [[0], [1], [2]] if START == "in_turn" else [L.founders]:
         power_cut(nodes)

@@ -1,4 +1,4 @@
-//! Five parties found a network, and only public things pass between them.
+//! Several parties found a network or roll it back, and only public things pass between them.
 
 use coppice_lab::live::cluster::PortBlock;
 
@@ -33,4 +33,35 @@ fn five_founders_share_only_cards_and_notice_a_doctored_genesis_file() {
     let settings =
         founders[0].run("COPPICE_RETENTION=2m coppice node --config node.toml --print-config");
     assert!(settings.contains(r#"retention = "2m""#), "{settings}");
+}
+
+#[test]
+fn a_rollback_is_installed_only_with_the_signatures_of_a_majority_for_the_same_thing() {
+    let (user, mut line) = (User::new(), "coppice genesis new --name three".to_owned());
+    for name in ["oak", "ash", "elm"] {
+        let card = user.run(&format!("coppice coordinator init {name} --host {name}.invalid"));
+        line += &format!(" --coordinator {card}");
+    }
+    let announced = user.json(&line);
+    let id = announced["network"].as_str().unwrap();
+    for name in ["oak", "ash"] {
+        user.write(&format!("{name}/genesis.toml"), user.read("genesis.toml"));
+        user.run(&format!("coppice genesis found --config {name} --network {id}"));
+    }
+    let sign = |name: &str| format!("coppice coordinator rollback signed.toml --config {name}");
+    let installs = |name: &str| {
+        user.run(&sign(name));
+        user.path(&format!("{name}/anchor.rollback.toml")).exists()
+    };
+    assert!(!installs("oak") && !installs("oak"));
+    let by_oak = user.read("signed.toml");
+
+    user.write("signed.toml", by_oak.replace("next_serial = ", "next_serial = 1"));
+    assert!(!installs("ash"), "oak has signed for another serial");
+    for spoilt in [&by_oak.replace("elm.invalid", "yew.invalid"), "junk"] {
+        user.write("signed.toml", spoilt);
+        user.fails(&sign("ash"), BAD_INPUT, "bad_rollback");
+    }
+    user.write("signed.toml", by_oak);
+    assert!(installs("ash") && installs("oak"));
 }

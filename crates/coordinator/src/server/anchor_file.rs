@@ -180,6 +180,32 @@ mod tests {
         (config, genesis, path)
     }
 
+    #[tokio::test]
+    async fn a_promotion_outlasts_a_restart_and_a_damaged_one_is_refused_by_its_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let (config, genesis, path) = founder(folder.path());
+        let file = AnchorFile::open(&config, &genesis).unwrap();
+        let proposal = file.saved().membership().propose(genesis.coordinators.clone());
+        let (key, stage) = (Key::from_seed(b"oak"), coppice_market::Stage::Learning);
+        let word = coppice_protocol::log::endorse(&key, genesis.id(), proposal.digest(), stage);
+        let promotion = Promotion { proposal, endorsements: vec![word] };
+        file.save_promotion(&promotion).await.unwrap();
+        let read = || AnchorFile::open(&config, &genesis).map(|file| file.promotion());
+        assert_eq!(read().unwrap(), Some(promotion.clone()));
+
+        let path = path.with_extension(PROMOTION);
+        let sound = fs::read(&path).unwrap();
+        for place in 0..sound.len() {
+            let mut flipped = sound.clone();
+            flipped[place] ^= 1;
+            fs::write(&path, flipped).unwrap();
+            match read() {
+                Ok(read) => assert_eq!(read.as_ref(), Some(&promotion)),
+                Err(error) => assert!(error.to_string().contains(PROMOTION), "{error}"),
+            }
+        }
+    }
+
     /// Only the draft ever has bytes that are not synced.
     #[test]
     fn a_thousand_power_cuts_during_a_save_leave_the_anchor_as_it_was() {

@@ -106,6 +106,23 @@ fn a_consent_is_worth_nothing_once_it_is_replaced_spent_or_a_day_old() {
 }
 
 #[test]
+fn serials_skip_only_ahead_to_a_whole_stride_and_that_voids_the_consents_before() {
+    let mut world = World::new(Policy::Timeout, 0);
+    let lost = world.propose(&SUCCESSORS);
+    let numbered = |serial| Proposal { serial, ..lost.clone() };
+    for serial in [0, 2, 5_001, u64::MAX / 1_000 * 1_000] {
+        let answer = world.consent(COORDINATORS[0], &numbered(serial));
+        assert_eq!(refused(answer), RefusalCode::StaleConsent);
+    }
+    COORDINATORS[2..].iter().for_each(|&it| _ = world.consent(it, &numbered(5_000)).unwrap());
+    assert_eq!(world.propose(&SUCCESSORS), numbered(5_001));
+    for serial in [lost.serial, 4_000] {
+        let answer = world.consent(COORDINATORS[0], &numbered(serial));
+        assert_eq!(refused(answer), RefusalCode::StaleConsent);
+    }
+}
+
+#[test]
 fn newcomers_count_for_nothing_then_as_well_as_the_old_members_then_instead() {
     let mut world = World::new(Policy::Timeout, 0);
     world.agree(&SUCCESSORS);

@@ -1,0 +1,68 @@
+"""restored_machine.py one|three reachable|down [keep]: whole machines are restored from a backup made before the network grew.
+
+All settings are defaults, and the backup is of the folder that `coordinator init` made.
+  one    One founder grows to three. Only the founder is restored. Nobody is away.
+  three  Three founders grow to five while one is away. The other two are restored, and the absent one returns.
+  reachable  The newcomers run throughout, and no link is ever cut.      down  They are off, and start 10 s after the founders.
+  keep   A control: only data/ is restored, and the anchor is kept.
+
+Must hold (promises 4, 15, 19 and 79): no node answers without the five acknowledged payments, and no nonce is paid twice.
+"""
+
+from council import *
+
+SIZE, NEWCOMERS, KEEP = {"one": 1, "three": 3}[sys.argv[1]], sys.argv[2], "keep" in sys.argv
+del sys.argv[1:]
+L = Council("restored_machine", 23100, SIZE, spare=2)
+new, restored = [SIZE, SIZE + 1], [0] if SIZE == 1 else [0, 1]
+
+
+async def main():
+    payer, _ = L.client("payer"), L.wallet("default")
+
+    async def stock_payment():
+        return await asyncio.to_thread(L.tool, "wallet", "transfer", "0x" + "07" * 20, 1000, "--json", timeout=40)
+
+    assert await L.up() is not None
+    for n in restored:
+        L.stop(n)
+        await L.copy(f"n{n}", f"backup{n}")
+        L.start(n)
+        assert await L.healthy() is not None
+    if SIZE == 3:
+        L.reboot(2)
+    for n in new:
+        L.start(n)
+    for n in restored:
+        said = await asyncio.to_thread(L.consent, n, "add", *(L.cards[m] for m in new), *["--wait"] * (n == restored[-1]), timeout=120)
+        assert said.startswith("rc=0"), said
+    for _ in range(5):
+        assert await L.pay(payer, restored, 30)
+    assert await L.healthy(30, restored + new) is not None
+    say("the command line, before:", await stock_payment())
+    L.reboot(*restored, *new * (NEWCOMERS == "down"))
+    for n in restored:
+        await L.copy(*(f"{place}{n}" + "/data" * KEEP for place in ("backup", "n")))
+    await asyncio.sleep(5)
+    for n in L.founders:
+        L.start(n)
+    await asyncio.sleep(10)
+    for n in new * (NEWCOMERS == "down"):
+        L.start(n)
+    broken = []
+    for wait in 0, 30:
+        await asyncio.sleep(wait)
+        nonces = [await L.nonce(payer, n) for n in L.nodes]
+        say("payments that each node shows:", nonces, {n: L.get(n, "/readyz").strip()[:90] for n in L.nodes}, L.dead())
+        broken += [f"5 payments were acknowledged, and {10 + wait} s after the restore the nodes show {nonces}"] * any(x is not None and x < 5 for x in nonces)
+    if broken:
+        broken += ["a founder acknowledged another payment under a used nonce"] * await L.pay(payer, [0], 5)
+        broken += ["the newcomers acknowledge payments too"] * await L.pay(payer, new, 5)
+    say("the same wallet, after:", await stock_payment())
+    say(L.tool("audit"))
+    say(L.tool("status"))
+    say("lines about a fork:", {n: L.log(n).lower().count("fork") for n in L.nodes})
+    return broken
+
+
+L.run(main)
