@@ -26,13 +26,15 @@ A restore that is meant now needs [a rollback](bug-newcomer-of-a-lost-change.md)
 | Consents as the proof | Not built. A cancelled change has them too |
 | Silence by the market's clock | Tried, and 2 of the 11 tests failed. That clock stands still when the restored nodes are a majority, so the newcomer said nothing until it fell out of service, after 2.5 to 10 s. Each member now counts readings by its own clock, twice a second |
 | Listen for 3 s after every reboot | Tried. `booting_one_node_after_another_with_a_fast_clock_moves_nothing` failed, since a reboot beside a healthy majority took over 3 s. That majority has been listening all along, so only a start with no leader waits |
+| Leave the report of a fork to consensus | Tried. With real processes the newcomers had rebooted and sent the founders no entry, so all five nodes stopped and none said why. A node now reports a fork when it passes a read barrier and still lacks the change |
 | Rounds of introductions, as before | One member that does not answer makes a round take 4.5 s, by its time limits, which is longer than the listening. Attempts now overlap |
 
 **Cost.** 3 s at the founding of a network, and at a start after a majority has rebooted. A folder that was just founded looks like a backup of one.
 The peer port completes a handshake with any key, and hangs up afterwards.
 
 **What remains.** Let one member grow to three, and be restored while nobody who knows of that can reach it. Every byte that it can read is that of a network of one
-after a reboot, which must serve. It stops when it is reached, and reports a fork. Members do not dial removed nodes, so only clients tell those.
+after a reboot, which must serve. It stops when it is reached, and reports a fork. Three founders whose newcomers were off for 10 s did just that. A longer wait would
+only move that limit, and slow every start after a power cut. Members do not dial removed nodes, so only clients tell those.
 Removed keys that are a majority of a restored anchor can forge a promotion; the present anchor voids it.
 
 **Test.** `crates/coordinator/tests/simulated/later_eras.rs`, and the outside case `restored_machine`.

@@ -1,12 +1,13 @@
-"""restored_machine.py one|three reachable|down [keep]: whole machines are restored from a backup made before the network grew.
+"""restored_machine.py one|three reachable|down|client [keep]: whole machines are restored from a backup made before the network grew.
 
 All settings are defaults, and the backup is of the folder that `coordinator init` made.
   one    One founder grows to three. Only the founder is restored. Nobody is away.
   three  Three founders grow to five while one is away. The other two are restored, and the absent one returns.
   reachable  The newcomers run throughout, and no link is ever cut.      down  They are off, and start 10 s after the founders.
+  client     The same as down, but meanwhile the stock wallet, which saw the change, tries to pay.
   keep   A control: only data/ is restored, and the anchor is kept.
 
-Must hold (promises 4, 15, 19 and 79): no node answers without the five acknowledged payments, and no nonce is paid twice.
+Must hold (promises 4, 15, 19 and 79): once anybody who knows of the change is in reach, no node answers without the five acknowledged payments, and no nonce is paid twice.
 """
 
 from council import *
@@ -40,16 +41,22 @@ async def main():
         assert await L.pay(payer, restored, 30)
     assert await L.healthy(30, restored + new) is not None
     say("the command line, before:", await stock_payment())
-    L.reboot(*restored, *new * (NEWCOMERS == "down"))
+    L.reboot(*restored, *new * (NEWCOMERS != "reachable"))
     for n in restored:
         await L.copy(*(f"{place}{n}" + "/data" * KEEP for place in ("backup", "n")))
     await asyncio.sleep(5)
     for n in L.founders:
         L.start(n)
     await asyncio.sleep(10)
-    for n in new * (NEWCOMERS == "down"):
-        L.start(n)
     broken = []
+    if NEWCOMERS == "client":
+        broken += ["the wallet paid again under a used nonce"] * (await stock_payment()).startswith("rc=0")
+    for n in new * (NEWCOMERS != "reachable"):
+        L.start(n)
+    if NEWCOMERS == "down":
+        # Until a newcomer runs, nothing tells the founders from a network that never grew.
+        assert await L.until(60, lambda: any("ready" in L.get(n, "/readyz") for n in new))
+        await asyncio.sleep(3)
     for wait in 0, 30:
         await asyncio.sleep(wait)
         nonces = [await L.nonce(payer, n) for n in L.nodes]

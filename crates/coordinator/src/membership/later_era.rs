@@ -4,7 +4,7 @@
 //! members have changed since. So a node takes a [`Promotion`] from anybody at any time, and saves it.
 //! Until the node has applied that change it answers nothing, confirms nothing and does not campaign.
 //! It still votes and takes entries, from the change's newcomers too. If its log has diverged,
-//! consensus refuses their entries and reports a fork.
+//! consensus refuses their entries, and the node reports a fork.
 //!
 //! A promotion counts only while it outdates the *saved* anchor, and is judged again whenever that
 //! is renewed. So removed keys cannot stop a node unless they are a majority of that anchor.
@@ -86,6 +86,27 @@ impl Steward {
         let Some(promotion) = unsaved else { return true };
         let saved = self.anchor.save_promotion(&promotion).await;
         saved.inspect_err(|error| tracing::error!(%error, "cannot save a promotion")).is_ok()
+    }
+
+    /// The change was committed before its proof came. So a log that is current after that, and still
+    /// lacks the change, is a fork. Consensus cannot see this while no newcomer is able to campaign.
+    pub(super) async fn detect_fork(self: Arc<Self>) {
+        loop {
+            sleep(GLANCE).await;
+            let Some(promotion) = self.promotion.lock().clone() else { continue };
+            let is_lacked = || !promotion.is_applied_in(&self.replica.membership());
+            if is_lacked()
+                && self.log.barrier().await.is_ok()
+                && is_lacked()
+                && !self.replica.has_forked.swap(true, Ordering::Relaxed)
+            {
+                tracing::error!(
+                    change = promotion.proposal.serial,
+                    "this log is a fork: it has gone on without a change of the members; see \
+                     \"A restore loses a change of members\" in the runbook"
+                );
+            }
+        }
     }
 
     pub(super) async fn mind_promotion(self: Arc<Self>) {

@@ -306,6 +306,7 @@ async fn founders_that_have_met_no_newcomer_do_not_serve_without_a_payment_that_
         founder.show_promotion(stage.promotion_after(3, 0)).await;
     }
     stage.assert_stopped(&[0, 1, 2]).await;
+    assert!(stage.nodes[..3].iter().all(|founder| founder.status().fork.is_some()));
 }
 
 #[tokio::test(start_paused = true)]
