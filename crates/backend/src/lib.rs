@@ -32,7 +32,7 @@ pub mod wire;
 pub use backend::Backend;
 pub use pin::{Greeting, Pin};
 pub use pool::checking_threads;
-pub use process::{Deadlines, Process};
+pub use process::{Deadlines, OUTPUT_TARGET, Process, kill_all};
 pub use program::{InvalidProgram, Program, Programs};
 pub use serve::serve;
 

@@ -61,6 +61,7 @@ struct State {
     /// Why it is not fit for work. It stays until a rehearsal has gone well.
     outage: Option<String>,
     condition: Condition,
+    /// Whether a rehearsal is due. It outlasts the process.
     is_doubted: bool,
     /// Whether this process has answered a call that was not its supervisor's own, or taken a stranger's.
     has_served: bool,
@@ -83,7 +84,7 @@ impl Supervisor {
     }
 
     fn vacant(outage: String, condition: Condition) -> Self {
-        let state = State { outage: Some(outage), condition, ..State::default() };
+        let state = State { outage: Some(outage), condition, is_doubted: true, ..State::default() };
         Self(Arc::new(Post { state: Mutex::new(state), changed: Condvar::new() }))
     }
 
@@ -159,7 +160,10 @@ impl Shift<'_> {
         let reply = self.process.call(call, cancelled);
         match &reply {
             Err(ProveError::Unable(_) | ProveError::Failed(CheckError::Unavailable(_))) => {
-                self.supervisor.doubt()
+                // A prover's test is costly, so whoever gave the job decides on it.
+                if self.process.purpose() == Purpose::Check {
+                    self.supervisor.doubt();
+                }
             }
             Err(ProveError::Cancelled) => {}
             _ => self.supervisor.0.state.lock().has_served = true,
@@ -189,7 +193,10 @@ impl Minder {
             if reported.replace(reason.clone()).as_ref() != Some(&reason) {
                 tracing::warn!(%system, "a backend is out, and will be started again: {reason}");
             }
-            state.process.take().inspect(|process| process.kill(&reason));
+            let process = state.process.take().inspect(|process| process.kill(&reason));
+            // If a fit process died during a job, whoever gave the job decides on a rehearsal.
+            let was_fit = state.outage.is_none();
+            state.is_doubted |= !(was_fit && process.is_some_and(|it| it.died_during_a_job()));
             state.outage = Some(reason);
             state.condition = match state.condition {
                 Condition::Living => Condition::Restarting,
@@ -214,14 +221,23 @@ impl Minder {
         let process = Arc::new(Process::start(program, *purpose, *deadlines, &is_dismissed)?);
         self.earlier.push(process.remains());
         process.greeting().mismatch(*name, *pin).map_or(Ok(()), Err)?;
-        self.change(|state| (state.process, state.is_doubted) = (Some(process.clone()), true));
+        self.change(|state| {
+            state.process = Some(process.clone());
+            if !state.is_doubted {
+                (state.outage, state.condition) = (None, Condition::Living);
+            }
+        });
 
         let mut idle_since = Instant::now();
         while !is_dismissed() {
             process.death().map_or(Ok(()), Err)?;
             if std::mem::take(&mut self.post.state.lock().is_doubted) {
                 repertoire.rehearse(&process, *purpose, deadlines.batch, &is_dismissed)?;
-                self.change(|state| (state.outage, state.condition) = (None, Condition::Living));
+                self.change(|state| {
+                    state.condition = Condition::Living;
+                    // This rehearsal also answers the doubts that came while it ran.
+                    (state.outage, state.is_doubted) = (None, false);
+                });
                 let version = &process.greeting().version;
                 tracing::info!(system = %name, version, "a backend is fit for work");
                 *reported = None;

@@ -151,6 +151,10 @@ impl From<DaemonError> for Failure {
         match error {
             DaemonError::Refused(refusal) => refusal.into(),
             DaemonError::HotKeyCannotStake => Self::bad_input("owner_only", error),
+            DaemonError::Interrupted { left_open, .. } => {
+                let advice = if left_open > 0 { "; start again before those expire" } else { "" };
+                Self::new(Exit::Failed, "interrupted", format!("{error}{advice}"))
+            }
             DaemonError::NameTaken => Self::bad_input(
                 "machine_in_use",
                 format!("{error}; give each its own with --machine"),

@@ -13,6 +13,7 @@ mod options;
 mod output;
 mod runtime;
 mod shell;
+mod streams;
 mod table;
 mod time;
 
@@ -60,8 +61,22 @@ fn main() -> ExitCode {
     if !matches!(command, Command::Backend(_)) {
         coppice_lab::live::process::die_with_parent();
     }
+    if command.is_long_running() {
+        streams::never_block();
+    }
     logging::start(command.log_level(), output);
+    let _cleanup = Cleanup;
     command.run(output).map_or_else(|failure| output.fail(&failure), |()| ExitCode::SUCCESS)
+}
+
+/// What must happen before the process exits, after a panic too. An exit waits for no other thread.
+struct Cleanup;
+
+impl Drop for Cleanup {
+    fn drop(&mut self) {
+        coppice_backend::kill_all();
+        streams::drain();
+    }
 }
 
 /// People get clap's own help and errors, and scripts get an error like any other.

@@ -14,6 +14,7 @@ use serde_json::json;
 
 use crate::failure::{Exit, Failure};
 use crate::shell;
+use crate::streams::{self, Stderr};
 
 /// The form in which the user asked for results.
 #[derive(Clone, Copy, Args)]
@@ -57,16 +58,22 @@ impl Output {
             let message = format!("cannot write the result: {error}");
             self.fail(&Failure::new(Exit::Failed, "cannot_write", message));
             if !self.has_applied {
+                drop(crate::Cleanup);
                 std::process::exit(Exit::Failed as i32);
             }
         }
         ControlFlow::Break(())
     }
 
+    /// Prints one event of a long-running command. The command goes on even if nobody can read it.
+    pub(crate) fn print_event(self, data: &impl Serialize, text: impl Display) {
+        streams::queue_for_stdout(self.render(data, text).trim_end());
+    }
+
     /// Tells of progress, on stderr.
     pub(crate) fn note(self, data: &impl Serialize, text: impl Display) {
         // A closed stderr is no reason to abandon the work that it tells of.
-        let _ = writeln!(io::stderr(), "{}", self.render(data, text));
+        let _ = writeln!(Stderr, "{}", self.render(data, text));
     }
 
     /// Tells a person, on stderr, which of our commands comes next.

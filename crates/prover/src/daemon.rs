@@ -34,6 +34,16 @@ pub enum DaemonError {
     /// A process that started later has announced itself under the same machine name.
     #[error("another daemon has started on this account under the same machine name")]
     NameTaken,
+    /// It was told not to finish its leases: see [`Daemon::interrupted_by`].
+    #[error(
+        "stopped before its leases were finished: {given_back} given back at no cost, {left_open} left open"
+    )]
+    Interrupted {
+        /// The jobs that the market took back.
+        given_back: usize,
+        /// The leases that may still bind the prover.
+        left_open: usize,
+    },
 }
 
 /// One machine of a prover. It is a single future with a task for each job, so thousands fit in a process.
@@ -45,6 +55,7 @@ pub struct Daemon {
     observer: Option<Arc<dyn Observer>>,
     caution: Option<Caution>,
     input_folder: Option<PathBuf>,
+    interrupted: CancellationToken,
 }
 
 impl Daemon {
@@ -52,7 +63,15 @@ impl Daemon {
     /// that share an account each need a name: see [`Signer::on_machine`].
     pub fn new(signer: Signer, executor: Arc<dyn Executor>, config: Config) -> Self {
         let signer = signer.with_new_instance();
-        Self { signer, executor, config, observer: None, caution: None, input_folder: None }
+        Self {
+            signer,
+            executor,
+            config,
+            observer: None,
+            caution: None,
+            input_folder: None,
+            interrupted: CancellationToken::new(),
+        }
     }
 
     /// Has it pass on offers that it would not finish, or that would put too much at risk.
@@ -71,11 +90,17 @@ impl Daemon {
         Self { observer: Some(observer), ..self }
     }
 
+    /// Cuts a shutdown short once `interrupted` is cancelled. The daemon then gives back the jobs
+    /// for which that is still free, and leaves the other leases to its next run.
+    pub fn interrupted_by(self, interrupted: CancellationToken) -> Self {
+        Self { interrupted, ..self }
+    }
+
     /// Works until `shutdown` is cancelled, then finishes the leases that it holds.
     ///
     /// Dropping the future instead is a crash. The next run finds the leases again.
     pub async fn run(self, shutdown: CancellationToken) -> Result<(), DaemonError> {
-        let Self { signer, executor, config, observer, caution, input_folder } = self;
+        let Self { signer, executor, config, observer, caution, input_folder, interrupted } = self;
         if config.stake_target.is_some() && !signer.is_owner() {
             return Err(DaemonError::HotKeyCannotStake);
         }
@@ -93,7 +118,8 @@ impl Daemon {
         let shelf = input_folder.map(|folder| Arc::new(Shelf::open(folder)));
         let session =
             Session::new(signer, executor, observer, prudence, shelf, &upkeep, config.slots);
-        let (refusal, ()) = tokio::try_join!(keep_up, session.run(&draining))?;
-        refusal.map_or(Ok(()), Err)
+        let (refusal, interruption) =
+            tokio::try_join!(keep_up, session.run(&draining, &interrupted))?;
+        refusal.or(interruption).map_or(Ok(()), Err)
     }
 }

@@ -5,11 +5,10 @@
 //! only answer to any breach of the protocol, and fails every call that is open.
 //!
 //! A killed program can take minutes to go, say in a wait on a device. Only the third thread waits
-//! for that, and it holds no lock meanwhile.
+//! for that, and it holds no lock meanwhile. A fourth thread logs the program's standard error.
 
 use std::collections::BTreeMap;
 use std::io::{BufReader, ErrorKind};
-use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, ChildStdout, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Weak};
@@ -17,16 +16,17 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use coppice_proof::Cancelled;
-use nix::sys::signal::{Signal, killpg};
-use nix::unistd::Pid;
 use parking_lot::Mutex;
 
-use super::{Deadlines, TICK};
+use super::{Deadlines, TICK, group, output};
 use crate::Program;
 use crate::wire::{self, Call, Empty, Reply, call, reply};
 
 /// How many ticks a program that has closed its pipes gets to show its exit status.
 const TICKS_TO_EXIT: u32 = 20;
+/// How long to wait for the end of a killed program's standard error. A process that has left the
+/// group can keep that stream open.
+const OUTPUT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What is left of a program in the operating system.
 #[derive(Clone, Debug)]
@@ -45,6 +45,8 @@ pub(super) struct Line {
     shared: Arc<Shared>,
     /// It holds a call and a cancel for each caller's thread at most.
     outbox: mpsc::Sender<Call>,
+    /// Disconnects once all of the program's standard error is in the log.
+    output_ended: Mutex<mpsc::Receiver<()>>,
 }
 
 #[derive(Debug)]
@@ -59,6 +61,7 @@ struct Life {
     next_id: u64,
     open: BTreeMap<u64, Open>,
     death: Option<String>,
+    died_during_a_job: bool,
 }
 
 #[derive(Debug)]
@@ -67,25 +70,40 @@ struct Open {
     since: Instant,
     allowed: Duration,
     is_cancelled: bool,
+    is_job: bool,
 }
 
 impl Line {
     pub(super) fn open(program: &Program) -> std::io::Result<Self> {
-        Self::open_with(program, kill_group)
+        Self::open_with(program, group::kill)
     }
 
     fn open_with(program: &Program, kill: fn(&mut Child)) -> std::io::Result<Self> {
         let mut command = program.command();
-        // In a group of its own, so that killing a script kills the prover behind it.
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
-        let mut child = command.spawn()?;
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = group::spawn(&mut command)?;
+        let errors = child.stderr.take().expect("it is piped");
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
         let (process_id, presence) = (child.id(), Arc::new(()));
         let (child, kill) = (Some(child), Some(kill));
-        let life = Life { child, kill, next_id: 0, open: BTreeMap::new(), death: None };
+        let life = Life {
+            child,
+            kill,
+            next_id: 0,
+            open: BTreeMap::new(),
+            death: None,
+            died_during_a_job: false,
+        };
+        let (is_logging, output_ended) = mpsc::channel();
         let (outbox, calls) = mpsc::channel();
         let remains = Remains(Arc::downgrade(&presence));
-        let line = Self { process_id, remains, shared: Arc::new(Shared(Mutex::new(life))), outbox };
+        let line = Self {
+            process_id,
+            remains,
+            shared: Arc::new(Shared(Mutex::new(life))),
+            outbox,
+            output_ended: output_ended.into(),
+        };
 
         let thread = || (thread::Builder::new().name("backend".into()), line.shared.clone());
         let (builder, shared) = thread();
@@ -99,6 +117,10 @@ impl Line {
             _ = child.expect("only this thread takes it").wait();
             drop(presence);
         })?;
+        thread().0.spawn(move || {
+            output::forward(process_id, errors);
+            drop(is_logging);
+        })?;
         Ok(line)
     }
 
@@ -111,7 +133,13 @@ impl Line {
     ) -> Result<reply::Kind, String> {
         let (reply, replied) = mpsc::sync_channel(1);
         let allowed = deadlines.of(&kind);
-        let open = Open { reply, since: Instant::now(), allowed, is_cancelled: false };
+        let open = Open {
+            reply,
+            since: Instant::now(),
+            allowed,
+            is_cancelled: false,
+            is_job: kind.is_job(),
+        };
         let id = self.shared.0.lock().begin(open)?;
         // If the writer has gone, so has the program, and the wait below says why.
         let _ = self.outbox.send(Call { id, kind: Some(kind) });
@@ -135,6 +163,15 @@ impl Line {
 
     pub(super) fn death(&self) -> Option<String> {
         self.shared.0.lock().death.clone()
+    }
+
+    pub(super) fn died_during_a_job(&self) -> bool {
+        self.shared.0.lock().died_during_a_job
+    }
+
+    /// Waits until a killed program's last lines are in the log, since they may explain its failure.
+    pub(super) fn wait_for_output(&self) {
+        _ = self.output_ended.lock().recv_timeout(OUTPUT_PATIENCE);
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -239,13 +276,9 @@ impl Life {
     fn end(&mut self, reason: &str) {
         self.kill();
         self.death.get_or_insert_with(|| reason.into());
+        self.died_during_a_job |= self.open.values().any(|open| open.is_job && !open.is_cancelled);
         self.open.clear();
     }
-}
-
-fn kill_group(child: &mut Child) {
-    let _ = killpg(Pid::from_raw(child.id().cast_signed()), Signal::SIGKILL);
-    let _ = child.kill();
 }
 
 #[cfg(test)]

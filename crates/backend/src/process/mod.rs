@@ -1,15 +1,19 @@
 //! One run of a backend program: its greeting, its calls and its death.
 
 mod deadlines;
+mod group;
 mod line;
+mod output;
 
 use std::time::{Duration, Instant};
 
 use coppice_proof::{Cancelled, CheckError, ProveError};
 
 pub use self::deadlines::Deadlines;
+pub use self::group::kill_all;
 use self::line::Line;
 pub(crate) use self::line::Remains;
+pub use self::output::OUTPUT_TARGET;
 use crate::wire::{self, call, reply};
 use crate::{Greeting, Program, Purpose};
 
@@ -22,6 +26,7 @@ pub struct Process {
     line: Line,
     greeting: Greeting,
     deadlines: Deadlines,
+    purpose: Purpose,
 }
 
 impl Process {
@@ -41,9 +46,15 @@ impl Process {
             Ok(_) => Err("its first reply is not a greeting".into()),
             Err(death) => Err(death),
         };
-        let greeting = greeting.map_err(|reason| format!("{program} did not start: {reason}"))?;
+        let greeting = greeting.map_err(|reason| {
+            line.kill(&reason);
+            line.wait_for_output();
+            format!("{program} did not start: {reason}")
+        })?;
+        // A wrapper may have started the real program before its own score was raised.
+        group::raise_oom_score(line.process_id);
         deadlines.cancel = deadlines.cancel.max(started.elapsed());
-        Ok(Self { line, greeting, deadlines })
+        Ok(Self { line, greeting, deadlines, purpose })
     }
 
     /// What the program said of itself.
@@ -58,7 +69,7 @@ impl Process {
         cancelled: Cancelled<'_>,
     ) -> Result<reply::Kind, ProveError> {
         let unavailable = |reason| Err(CheckError::Unavailable(reason).into());
-        let is_job = matches!(call, call::Kind::ProveLeaf(_) | call::Kind::Merge(_));
+        let is_job = call.is_job();
         match self.line.call(call, &self.deadlines, cancelled) {
             Ok(reply::Kind::Cancelled(_)) if cancelled() => Err(ProveError::Cancelled),
             Ok(reply::Kind::Cancelled(_)) => unavailable("it dropped a call unasked".into()),
@@ -87,6 +98,15 @@ impl Process {
     /// Whether it owes no reply, not even for a call that was cancelled.
     pub fn is_idle(&self) -> bool {
         self.line.is_idle()
+    }
+
+    pub(crate) fn purpose(&self) -> Purpose {
+        self.purpose
+    }
+
+    /// Whether its death failed a leaf or a merge that had not been cancelled.
+    pub(crate) fn died_during_a_job(&self) -> bool {
+        self.line.died_during_a_job()
     }
 
     pub(crate) fn remains(&self) -> Remains {

@@ -57,3 +57,10 @@ pub(crate) fn printable(text: &str) -> String {
     const LONGEST: usize = 400;
     text.chars().take(LONGEST).map(|it| if it.is_control() { ' ' } else { it }).collect()
 }
+
+impl call::Kind {
+    /// Whether the call asks for a proof.
+    pub(crate) fn is_job(&self) -> bool {
+        matches!(self, Self::ProveLeaf(_) | Self::Merge(_))
+    }
+}

@@ -55,7 +55,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         }
         () = signals.next() => {}
     }
-    output.print(&json!({ "event": "stopped" }), "\nEvery process has stopped.");
+    output.print_event(&json!({ "event": "stopped" }), "\nEvery process has stopped.");
     Ok(())
 }
 
@@ -73,7 +73,7 @@ fn show(network: &DevNetwork, news: &News, output: Output) {
         News::Restarting { reason, .. } => format!("{reason}; starting it again in a moment"),
     };
     let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-    output.print(news, format!("{}  {line}", &now["2000-01-01T".len()..]));
+    output.print_event(news, format!("{}  {line}", &now["2000-01-01T".len()..]));
 }
 
 fn describe(Pulse { headroom, jobs, slashed, latest_slash }: &Pulse) -> String {
@@ -129,7 +129,7 @@ Ctrl-C stops everything. Meanwhile, here is what happens:",
         "event": "ready", "network": genesis.id(), "rpc_urls": urls, "directory": directory,
         "provers": provers, "rollups": rollups, "explorer": explorer,
     });
-    output.print(&data, text);
+    output.print_event(&data, text);
 }
 
 fn how_to_use((system, program): (&SystemName, &Program)) -> String {

@@ -102,6 +102,19 @@ impl Command {
         }
     }
 
+    /// Whether the command has work with deadlines, which must not wait for a reader of its log.
+    pub(crate) fn is_long_running(&self) -> bool {
+        matches!(
+            self,
+            Self::Node(_)
+                | Self::Prover(prover::Command::Run(_))
+                | Self::Dev(_)
+                | Self::Drill(_)
+                | Self::Bench(_)
+                | Self::LabProvers
+        )
+    }
+
     /// Whatever runs for long tells what it does; other commands speak only of trouble.
     pub(crate) fn log_level(&self) -> Level {
         match self {

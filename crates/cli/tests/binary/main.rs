@@ -17,4 +17,6 @@ mod operator;
 mod prover;
 mod sim;
 mod slips;
+mod systemd;
+mod unread_output;
 mod user;

@@ -9,7 +9,7 @@ use coppice_client::Signer;
 use coppice_market::{Amount, Span};
 use coppice_proof::SystemName;
 use coppice_protocol::Key;
-use coppice_prover::{Caution, Config, Daemon, Executor, GaveUp, HonestExecutor, Job};
+use coppice_prover::{Caution, Config, Daemon, DaemonError, Executor, GaveUp, HonestExecutor, Job};
 use coppice_testbed::eventually;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -47,6 +47,29 @@ async fn a_job_that_never_finishes_is_given_back_before_its_lease_expires() {
     eventually("its bond to wait", async || view().await?.waiting_bonds.first().map(drop)).await;
     let left = expiry - client.market().await.unwrap().lease_time;
     assert!((Span(500)..=Span(3_000)).contains(&left), "it was given back with {left} left");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_daemon_gives_a_job_back_only_while_that_is_free() {
+    for (seconds, given_back, left_open) in [(3, 1, 0), (90, 0, 1)] {
+        let (stage, address) = stage_with_a_stake().await;
+        let executor = Arc::new(Endless(HonestExecutor::new(stage.nodes[0].genesis().systems())));
+        let signer =
+            Signer::new(Line::to(&stage, Duration::ZERO).client(), Key::from_seed(b"prover"));
+        let daemon = Daemon::new(signer, executor, Config { slots: 1, stake_target: None });
+        let stop = CancellationToken::new();
+        let run = tokio::spawn(daemon.interrupted_by(stop.clone()).run(stop.clone()));
+        submit_to(&stage, "heron", (0, 60_000), transactions().bytes().clone()).await;
+
+        let view = async || stage.nodes[0].reads.prover(address).await.ok();
+        eventually("a lease", async || view().await?.assignments.first()?.expires_at).await;
+        sleep(Duration::from_secs(seconds)).await;
+        stop.cancel();
+        assert_eq!(run.await.unwrap(), Err(DaemonError::Interrupted { given_back, left_open }));
+        let view = view().await.unwrap();
+        let held = view.assignments.iter().filter(|it| it.expires_at.is_some()).count();
+        assert_eq!((held, view.waiting_bonds.len()), (left_open, 0));
+    }
 }
 
 /// Needs two minutes for any job, and watches the time as the stock executor does.

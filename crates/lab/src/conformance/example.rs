@@ -157,6 +157,8 @@ impl ProofSystem for Example {
         let proof = self.hand_over(proof, work(input.len()), cancelled)?;
         match self.flaw().filter(|_| is_poisoned) {
             Some(Flaw::OutOfMemory) => Err(ProveError::Unable("out of memory".into())),
+            Some(Flaw::RejectsPoison) => Err(CheckError::rejected("a false statement").into()),
+            Some(Flaw::CrashesOnPoison) => crash(),
             Some(Flaw::GarblesPoison) => Ok(proof.iter().map(|byte| !byte).collect()),
             _ => Ok(proof),
         }

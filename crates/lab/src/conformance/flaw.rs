@@ -19,6 +19,10 @@ pub(super) enum Flaw {
     CrashesProving,
     /// It runs out of memory on any leaf with [`POISON`] in its transactions.
     OutOfMemory,
+    /// It rejects any leaf with [`POISON`] in its transactions, as if its statement were false.
+    RejectsPoison,
+    /// It exits on any leaf with [`POISON`] in its transactions.
+    CrashesOnPoison,
     /// It answers every merge with `failed`, and still proves leaves.
     FailsMerging,
     /// It works on any leaf with [`POISON`] in its transactions until that is cancelled.

@@ -2,6 +2,7 @@
 
 mod endings;
 mod inputs;
+mod interruption;
 mod offers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +28,7 @@ use crate::prudence::{Audit, Prudence, Statement};
 use crate::retry::until_answered;
 use crate::shelf::Shelf;
 use crate::upkeep::Upkeep;
-use crate::{Executor, GaveUp, Job, Observer, Qualm, Step};
+use crate::{DaemonError, Executor, GaveUp, Job, Observer, Qualm, Step};
 
 /// What a task brings back.
 enum Done {
@@ -108,8 +109,13 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Works until `draining` is cancelled and nothing is left in progress.
-    pub(crate) async fn run(mut self, draining: &CancellationToken) -> Result<(), Error> {
+    /// Works until `draining` is cancelled and nothing is left in progress, or until the drain is
+    /// `interrupted`. Only a refusal is an error: an interruption must not cut off the farewell.
+    pub(crate) async fn run(
+        mut self,
+        draining: &CancellationToken,
+        interrupted: &CancellationToken,
+    ) -> Result<Option<DaemonError>, Error> {
         while !(self.book.is_drained() && self.promises.are_settled()) {
             self.audit();
             let look_at = self.promises.next_look(self.book.is_drained());
@@ -120,6 +126,9 @@ impl<'a> Session<'a> {
             tokio::select! {
                 biased;
                 () = draining.cancelled(), if !self.book.is_draining() => self.drain(),
+                () = interrupted.cancelled(), if self.book.is_draining() => {
+                    return Ok(Some(Box::pin(self.interrupt()).await));
+                }
                 Some(joined) = self.tasks.join_next() => match joined {
                     Ok((lease, done)) => self.finish(lease, done),
                     Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
@@ -152,7 +161,7 @@ impl<'a> Session<'a> {
             self.work.working_on(self.book.in_progress().collect());
         }
         self.shelf.iter().for_each(|shelf| shelf.keep_only(&BTreeSet::new()));
-        Ok(())
+        Ok(None)
     }
 
     fn drain(&mut self) {

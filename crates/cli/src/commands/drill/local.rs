@@ -1,6 +1,6 @@
 //! `coppice drill FILE`
 
-use std::io::{self, Write};
+use std::io::Write;
 
 use coppice_lab::drill::{self, Options};
 
@@ -9,6 +9,7 @@ use super::options::progress_printer;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::runtime::{block_on, this_program, unless_stopped};
+use crate::streams::Stderr;
 
 pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
     let given = arguments.scenario.as_ref().expect("clap asks for a file or a subcommand");
@@ -29,7 +30,7 @@ pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
     block_on(async {
         let outcome = unless_stopped(drill::run(scenario, &options, progress_printer())).await??;
         if let Some(logs) = outcome.logs {
-            _ = writeln!(io::stderr(), "the logs are in {}", logs.display());
+            _ = writeln!(Stderr, "the logs are in {}", logs.display());
         }
         arguments.reporting.conclude(given, &outcome.report, output)
     })

@@ -1,11 +1,13 @@
 //! What several kinds of drill have in common.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::{Duration, Instant};
 
 use coppice_lab::drill::Progress;
 use coppice_lab::live::Pace;
+
+use crate::streams::Stderr;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -38,7 +40,7 @@ pub(super) fn progress_printer() -> impl FnMut(&Progress) {
     move |progress| {
         if due <= Instant::now() {
             due = Instant::now() + PROGRESS_INTERVAL;
-            _ = writeln!(io::stderr(), "{progress}");
+            _ = writeln!(Stderr, "{progress}");
         }
     }
 }

@@ -1,6 +1,6 @@
 //! `coppice drill share`
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 
 use coppice_lab::drill::shares::{Plan, Share};
@@ -10,6 +10,7 @@ use super::options::{PackingOptions, progress_printer};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::runtime::{block_on, this_program, unless_stopped};
+use crate::streams::Stderr;
 
 const EXAMPLE: &str = "\
 The shares wait for each other, so start them in any order.
@@ -36,10 +37,10 @@ pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
     let plan = Plan::load(plan, *number).map_err(|error| Failure::bad_input("bad_plan", error))?;
     let (program, packing) = (this_program()?, packing.provers_per_process.get());
     let play = async {
-        _ = writeln!(io::stderr(), "waiting for the cluster and the other shares");
+        _ = writeln!(Stderr, "waiting for the cluster and the other shares");
         let share = Share::set_up(plan, *number, &program, packing, out).await?;
         _ = writeln!(
-            io::stderr(),
+            Stderr,
             "the scenario starts at {:.3} (Unix time)",
             share.start().0 as f64 / 1000.0
         );

@@ -1,7 +1,10 @@
 //! Three coordinators, whose network has the example backend beside the stand-in.
 
+use nix::sys::signal::Signal;
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 
+use super::supervision::is_running;
 use crate::network::{Network, backend_flag, flags};
 use crate::user::{BAD_INPUT, FAILED, Terminal, User, eventually};
 
@@ -281,4 +284,42 @@ fn a_job_that_a_backend_never_finishes_is_given_back() {
     eventually("it says why", || {
         prover.terminal.log().contains("giving the job back: out of time")
     });
+}
+
+#[test]
+fn a_job_that_fails_again_and_again_costs_a_prover_one_self_test_at_most() {
+    let network = Network::with_backend(1, &[ENDLESS]);
+    let (operator, prover) = (operator(&network), Prover::start(&network, ""));
+    prove(&operator, "real");
+    operator.run("coppice rollup register bad --system example --depth 0 && echo poison > bad.txt");
+    let count = |text| prover.terminal.log().matches(text).count();
+    for flaw in ["rejects-poison", "garbles-poison", "out-of-memory", "crashes-on-poison"] {
+        let (tests, failures) = (count("is fit for work"), count("a try at a job failed"));
+        prover.owner.write("flaw", flaw);
+        operator.run("coppice batch submit --rollup bad bad.txt");
+        eventually("it has failed four times", || count("a try at a job failed") >= failures + 4);
+        prove(&operator, "real");
+        operator.run("coppice batch abandon bad/0");
+        // The daemon has one slot, so after this batch it holds no job of the abandoned one.
+        prove(&operator, "real");
+        assert!(count("is fit for work") <= tests + 1, "{flaw}");
+    }
+}
+
+#[test]
+fn a_backend_that_is_still_starting_ends_with_its_node_or_daemon() {
+    let mut network = Network::with_backend(1, &[]);
+    let stop = |user: &User, command: &str| {
+        let stuck = "--backend 'example=sh -c \"echo $$ >> stuck; exec sleep 600\"'";
+        user.write("stuck", "");
+        let mut host = user.start(&format!("{command} {stuck}"));
+        eventually("its backend has started", || user.read("stuck").contains('\n'));
+        assert_eq!(host.stop(Signal::SIGTERM), Some(0));
+        for id in user.read("stuck").lines() {
+            eventually("its backend has ended", || !is_running(Pid::from_raw(id.parse().unwrap())));
+        }
+    };
+    stop(&network.newcomer(), "coppice prover run --stake 5000000");
+    network.nodes.clear();
+    stop(&network.founder, &format!("coppice node {}", flags(0)));
 }

@@ -86,7 +86,7 @@ fn is_unavailable<T>(answer: Result<T, CheckError>) -> bool {
 }
 
 /// An orphan may linger as a zombie, which uses nothing.
-fn is_running(process: Pid) -> bool {
+pub(super) fn is_running(process: Pid) -> bool {
     let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
     kill(process, None).is_ok() && !status.contains("zombie")
 }
@@ -182,6 +182,18 @@ fn a_frozen_program_is_replaced_and_a_dropped_backend_leaves_none() {
     eventually("all have ended", || !bench.starts().into_iter().any(is_running));
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn the_kernel_kills_a_backend_before_its_host_when_memory_runs_out() {
+    let score = |process: Pid| -> i32 {
+        let text = fs::read_to_string(format!("/proc/{process}/oom_score_adj")).unwrap();
+        text.trim().parse().unwrap()
+    };
+    let bench = Bench::new("");
+    let _backend = bench.patient_backend(Purpose::Prove);
+    assert_eq!(score(bench.starts()[0]), (score(Pid::this()) + 500).min(1_000));
+}
+
 #[test]
 fn a_job_that_failed_is_not_the_test_of_its_backend() {
     let (bench, (mut task, _)) = (Bench::new("out-of-memory"), leaf(ADA));
@@ -190,6 +202,7 @@ fn a_job_that_failed_is_not_the_test_of_its_backend() {
     task.statement = manifest.leaf_statement(task.statement.job.batch, 0);
     let failure = ProveError::Unable("out of memory".into());
     assert_eq!(backend.prove_leaf(&task, poison.bytes(), NEVER), Err(failure));
+    backend.doubt();
     eventually("it is fit again", || backend.outage().is_none());
     assert_eq!(bench.starts().len(), 1);
 }

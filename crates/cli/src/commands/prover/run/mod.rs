@@ -30,8 +30,9 @@ With neither, it holds one job at a time, and leaves its stake as it is.
 
 Any number of daemons may work for one account, on one host or on many. Each gets its own jobs.
 
-On SIGTERM or Ctrl-C it takes no more jobs, and finishes those that it holds. A second signal stops
-it at once. It waits out any outage of the network, also as it starts.
+On SIGTERM or Ctrl-C it takes no more jobs, and finishes those that it holds. At a second signal it
+gives back the jobs for which that is still free, and stops within seconds. It waits out any outage
+of the network, also as it starts.
 
 Examples:
   coppice prover run --stake 5000000 --slots 4 --max-at-risk 200000
@@ -94,8 +95,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         let text = format!("Proving for {account} as {machine} on {}. Ctrl-C stops.", genesis.name);
         let start =
             json!({ "account": account, "machine": machine, "network": network, "slots": slots });
-        // It may hold leases from an earlier run, so it goes on even if it cannot say so.
-        output.once_applied().print(&start, text);
+        output.print_event(&start, text);
         let signer = signer.clone().on_machine(machine);
         let watch = diary.keep_up(&client, signer.machine(), interval);
         let inputs = format!("inputs/{network}/{account}-{machine}");
@@ -126,7 +126,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
 fn sign_off(how: &str, diary: &Diary, output: Output) -> Outcome {
     let (earned, lost) = diary.summary();
     let text = format!("Stopped {how}. This run earned {earned}, and lost {lost}.");
-    output.print(&json!({ "earned": earned, "lost": lost }), text);
+    output.print_event(&json!({ "earned": earned, "lost": lost }), text);
     Ok(())
 }
 
@@ -135,17 +135,18 @@ async fn work_until_signalled(
     signals: &mut StopSignals,
     shutdown: &CancellationToken,
 ) -> Outcome<Result<(), DaemonError>> {
-    let mut daemon = pin!(daemon.run(shutdown.clone()));
+    let interrupted = CancellationToken::new();
+    let mut daemon = pin!(daemon.interrupted_by(interrupted.clone()).run(shutdown.clone()));
     loop {
         tokio::select! {
             ended = &mut daemon => return Ok(ended),
             () = signals.next() => {}
         }
         if shutdown.is_cancelled() {
-            let advice = "stopped with leases open; start again before they expire";
-            return Err(Failure::new(Exit::Failed, "interrupted", advice));
+            interrupted.cancel();
+        } else {
+            tracing::info!("finishing the leases in hand; signal again to stop sooner");
+            shutdown.cancel();
         }
-        tracing::info!("finishing the leases in hand; signal again to abandon them");
-        shutdown.cancel();
     }
 }

@@ -1,0 +1,67 @@
+//! A backend's process group: the program, and every process that the program starts.
+//!
+//! Every group that has not been killed is in one list, so that an exit can kill them all without
+//! waiting for any other thread. A group leaves the list before its leader is reaped, so an id in
+//! the list cannot have passed to another process.
+
+use std::collections::BTreeSet;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command};
+use std::{fs, io};
+
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::{Pid, getpgid};
+use parking_lot::Mutex;
+
+/// Linux counts a backend as if it used this many thousandths of all memory more than it does. So
+/// the kernel kills a backend before its host, and kills the largest backend first.
+const OOM_SCORE_ADJUSTMENT: i32 = 500;
+/// The greatest adjustment that Linux accepts.
+const MOST_OOM_SCORE_ADJUSTMENT: i32 = 1_000;
+
+/// The living groups, or nothing after [`kill_all`].
+static LIVING: Mutex<Option<BTreeSet<Pid>>> = Mutex::new(Some(BTreeSet::new()));
+
+/// Kills every backend of this process, and lets no other start. Call it before the process exits:
+/// a backend that is starting, or that hangs, does not notice the end of its input.
+pub fn kill_all() {
+    let mut living = LIVING.lock();
+    living.take().into_iter().flatten().for_each(|group| _ = killpg(group, Signal::SIGKILL));
+}
+
+/// Starts `command` as the leader of a new group, so that killing a script kills the prover behind it.
+pub(super) fn spawn(command: &mut Command) -> io::Result<Child> {
+    let mut living = LIVING.lock();
+    let groups = living.as_mut().ok_or_else(|| io::Error::other("this process is exiting"))?;
+    let leader = command.process_group(0).spawn()?;
+    groups.insert(pid(leader.id()));
+    drop(living);
+    raise_oom_score(leader.id());
+    Ok(leader)
+}
+
+/// Kills the group of a `leader` that has not been reaped.
+pub(super) fn kill(leader: &mut Child) {
+    let group = pid(leader.id());
+    let _ = killpg(group, Signal::SIGKILL);
+    let _ = leader.kill();
+    LIVING.lock().iter_mut().for_each(|groups| _ = groups.remove(&group));
+}
+
+/// Makes the group's processes the kernel's first choice when memory runs out. Processes that they
+/// start later inherit the score. A system without `/proc` has no such score.
+pub(super) fn raise_oom_score(leader: u32) {
+    let Ok(own) = fs::read_to_string("/proc/self/oom_score_adj") else { return };
+    let score = own.trim().parse().unwrap_or(0) + OOM_SCORE_ADJUSTMENT;
+    let score = score.min(MOST_OOM_SCORE_ADJUSTMENT).to_string();
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let processes = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).map(pid);
+    for member in processes.filter(|&process| getpgid(Some(process)) == Ok(pid(leader))) {
+        // The member may have ended, or may belong to another user.
+        let _ = fs::write(format!("/proc/{member}/oom_score_adj"), &score);
+    }
+}
+
+fn pid(process_id: u32) -> Pid {
+    Pid::from_raw(process_id.cast_signed())
+}

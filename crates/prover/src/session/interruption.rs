@@ -1,0 +1,42 @@
+//! Leaving at once, with leases still in hand.
+//!
+//! A job is given back only if that is free. A late give-back costs the bond as an expiry does, and
+//! would also take away the chance that a restarted daemon has to finish the job.
+
+use std::time::Duration;
+
+use coppice_market::FailureCause;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Session, endings};
+use crate::honest::is_early;
+use crate::{DaemonError, Step};
+
+/// Enough for an election. A machine that is reclaimed may have only 10 s of notice.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+impl Session<'_> {
+    /// Stops all proving, and gives back each job for which that costs nothing.
+    pub(super) async fn interrupt(mut self) -> DaemonError {
+        let (deadline, mut reports) = (Instant::now() + PATIENCE, JoinSet::new());
+        for (lease, (task, job)) in std::mem::take(&mut self.proving) {
+            task.abort();
+            // Nothing reads the work stream any more, so the report is a call of its own.
+            let (signer, terms) = (self.signer.clone(), self.promises.terms(lease));
+            reports.spawn(async move {
+                let report = || endings::give_back(&signer, terms, FailureCause::Other);
+                (is_early(&job).await && report().await.is_ok()).then_some(lease)
+            });
+        }
+        let mut given_back = 0;
+        while let Ok(Some(report)) = timeout_at(deadline, reports.join_next()).await {
+            if let Ok(Some(lease)) = report {
+                self.report(lease, Step::GivenBack);
+                self.book.given_back(lease);
+                given_back += 1;
+            }
+        }
+        DaemonError::Interrupted { given_back, left_open: self.book.in_progress().count() }
+    }
+}
