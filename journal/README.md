@@ -239,6 +239,12 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Fetching a final proof never ends](bug-split-final-proof.md)
 - [After a steep fall in capacity, queues are long for more than 90 seconds](bug-steep-fall.md)
 - [A node or a daemon crashed when its log could not be written](bug-unwritable-log.md)
+- [One bad batch kept provers in their self-tests](bug-self-test-loop.md)
+- [Output that nobody read froze its writer](bug-unread-log.md)
+- [Provers took every connection](bug-provers-fill-the-door.md)
+- [systemd stopped a unit for its backend's memory, and did not wait for the disk](bug-systemd-units.md)
+- [A backend that was starting outlived a clean stop](bug-backend-outlives-its-host.md)
+- [A daemon that had to leave lost bonds that it could have saved](bug-leaving-daemon-keeps-its-leases.md)
 - [A node crashed if its anchor was renewed while it asked who the members are](bug-anchor-renewed-during-a-survey.md)
 - [A newcomer became a member before it could answer clients](bug-promoted-in-doubt.md)
 - [A network can hang if every machine reboots just as a newcomer gets its vote](bug-growing-from-one-hangs.md)

@@ -3,12 +3,13 @@
 //! Keys are free, and thousands of honest provers may share an address with an attacker, so neither
 //! a signature nor an address sets the two apart. Stake does. Every connection starts as a
 //! *stranger*, and becomes a *regular* once it is seen to act for an account that the market has a
-//! use for. The two classes share nothing that can run out, except the number of connections, and
-//! there a stranger always gives way.
+//! use for. The two classes share nothing that can run out, except the number of connections. There a
+//! stranger gives way, but some seats are never a regular's, since every client begins as a stranger.
 //!
 //! | what runs out | how it is shared | see |
 //! |---|---|---|
 //! | connections | a newcomer displaces the oldest stranger of the most crowded source | `lobby` |
+//! | regulars' seats | no [`Role`] may have them all; a connection that finds none stays a stranger | `limits` |
 //! | handshakes | so many a second for each source, and for the port | [`Visitor::turn_to_shake_hands`] |
 //! | CPU, bandwidth | all is charged to the connection, which is not read while it is in debt | `charges` |
 //! | memory for answers | it is taken before the read, and whoever asks for least goes first | `room` |
@@ -43,6 +44,7 @@ use self::charges::Purses;
 pub use self::charges::{CALL, CALL_MEMORY, Class};
 pub use self::limits::Limits;
 use self::lobby::Lobby;
+pub use self::lobby::Role;
 pub use self::metered::Metered;
 use self::room::Room;
 pub use self::room::Share;

@@ -33,11 +33,26 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// Every operator, prover and probe begins as a stranger. So regulars leave strangers their
+    /// limit, or a quarter of the seats if that is less.
+    pub(crate) fn regulars(&self) -> usize {
+        self.connections - self.strangers.min(self.connections.div_ceil(4))
+    }
+
+    /// Provers and operators are of no use without each other. So each role leaves the others an
+    /// eighth of the regulars' seats, which is ample for operators: a rollup needs hundreds of provers.
+    pub(crate) fn regulars_of_one_role(&self) -> usize {
+        self.regulars() - self.regulars().div_ceil(8)
+    }
+
     /// Raises the limit on open files as far as it goes, and fits the connections within it.
     pub fn fit_open_files(self) -> Limits {
         let Ok((soft, hard)) = getrlimit(Resource::RLIMIT_NOFILE) else { return self };
         let files = setrlimit(Resource::RLIMIT_NOFILE, hard, hard).map_or(soft, |()| hard);
         let spare = files.saturating_sub(RESERVED_FILES).max(files / 8);
+        if spare < self.connections as u64 {
+            tracing::info!("the limit of {files} open files leaves room for {spare} connections");
+        }
         Limits { connections: self.connections.min(spare as usize), ..self }
     }
 }

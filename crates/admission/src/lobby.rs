@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use coppice_market::FarmSize;
 use coppice_proof::Address;
@@ -16,6 +17,19 @@ use crate::{Allowance, Class, Door, Visitor};
 const REGULARS_PER_STAKE: usize = 8;
 /// A machine at work has its stream, and perhaps a dead one, or a call that was hedged to this node.
 const REGULARS_PER_BOND: usize = 2;
+/// The least time between two warnings that the seats are taken.
+const WARNING_INTERVAL: Duration = Duration::from_mins(1);
+
+/// What a regular does for its account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It takes jobs, or delivers their proofs.
+    Prover,
+    /// It submits batches.
+    Operator,
+    /// It is another server of the network.
+    Peer,
+}
 
 /// How many regulars one account may have. A farm gets what its stake would buy if it were divided,
 /// or else enough for every machine that the market has given work to.
@@ -36,13 +50,16 @@ pub(crate) struct Lobby {
     crowds: BTreeSet<(usize, Reverse<Number>)>,
     strangers: usize,
     regulars: BTreeMap<Address, VecDeque<Number>>,
+    /// The number of regulars in each [`Role`].
+    regulars_by_role: [usize; 3],
+    warned_at: Option<Instant>,
 }
 
 struct Seat {
     visitor: Arc<Visitor>,
     source: IpAddr,
-    /// Whom a regular acts for.
-    account: Option<Address>,
+    /// Whom a regular acts for, and how.
+    account: Option<(Address, Role)>,
 }
 
 struct Source {
@@ -77,10 +94,12 @@ impl Lobby {
             crowds: BTreeSet::new(),
             strangers: 0,
             regulars: BTreeMap::new(),
+            regulars_by_role: [0; 3],
+            warned_at: None,
         }
     }
 
-    /// Seats a stranger, unless regulars have every seat.
+    /// Seats a stranger, in another stranger's place if the seats are taken.
     ///
     /// One that would only wait in line for a handshake displaces nobody. The oldest of its source is
     /// the one whose turn has just come, so no handshake would ever be finished.
@@ -102,24 +121,40 @@ impl Lobby {
         Some(visitor)
     }
 
-    /// Makes a stranger a regular of `account`.
-    pub(crate) fn promote(&mut self, number: Number, account: Address, size: FarmSize) {
+    /// Makes a stranger a regular of `account`, if its `role` has a seat left.
+    pub(crate) fn promote(&mut self, number: Number, account: Address, role: Role, size: FarmSize) {
         if self.seats.get(&number).is_none_or(|seat| seat.account.is_some()) {
             return;
         }
-        let regulars = self.regulars.entry(account).or_default();
-        regulars.push_back(number);
-        if regulars.len() > most_regulars(size)
-            && let Some(oldest) = regulars.pop_front()
+        if let Some(regulars) = self.regulars.get(&account)
+            && regulars.len() >= most_regulars(size)
         {
-            self.reseat(oldest, None);
+            self.demote(regulars[0]);
         }
-        self.reseat(number, Some(account));
+        if self.regulars_by_role.iter().sum::<usize>() >= self.limits.regulars()
+            || self.regulars_by_role[role as usize] >= self.limits.regulars_of_one_role()
+        {
+            return self.warn_of_no_seat(role);
+        }
+        self.regulars.entry(account).or_default().push_back(number);
+        self.reseat(number, Some((account, role)));
+    }
+
+    fn warn_of_no_seat(&mut self, role: Role) {
+        if self.warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
+            self.warned_at = Some(Instant::now());
+            tracing::warn!(
+                ?role,
+                connections = self.limits.connections,
+                "there are too many clients, so some may be disconnected; \
+                 raise `limits.connections` and the limit on open files"
+            );
+        }
     }
 
     /// Makes a regular a stranger.
     pub(crate) fn demote(&mut self, number: Number) {
-        if let Some(account) = self.seats.get(&number).and_then(|seat| seat.account) {
+        if let Some((account, _)) = self.seats.get(&number).and_then(|seat| seat.account) {
             self.strike_off(number, account);
             self.reseat(number, None);
         }
@@ -129,7 +164,10 @@ impl Lobby {
     pub(crate) fn dismiss(&mut self, number: Number) {
         let Some(Seat { visitor, source, account }) = self.seats.remove(&number) else { return };
         visitor.dismissal.cancel();
-        let Some(account) = account else { return self.set_stranger(number, source, false) };
+        let Some((account, role)) = account else {
+            return self.set_stranger(number, source, false);
+        };
+        self.regulars_by_role[role as usize] -= 1;
         self.strike_off(number, account);
     }
 
@@ -184,9 +222,14 @@ impl Lobby {
         }
     }
 
-    fn reseat(&mut self, number: Number, account: Option<Address>) {
+    fn reseat(&mut self, number: Number, account: Option<(Address, Role)>) {
         let seat = self.seats.get_mut(&number).expect("only the seated are moved");
-        seat.account = account;
+        if let Some((_, role)) = std::mem::replace(&mut seat.account, account) {
+            self.regulars_by_role[role as usize] -= 1;
+        }
+        if let Some((_, role)) = account {
+            self.regulars_by_role[role as usize] += 1;
+        }
         seat.visitor.move_to(if account.is_some() { Class::Regular } else { Class::Stranger });
         let source = seat.source;
         self.set_stranger(number, source, account.is_none());
@@ -207,8 +250,6 @@ impl Lobby {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::FutureExt;
 
     use super::*;
@@ -222,8 +263,12 @@ mod tests {
     }
 
     fn regular(door: &Arc<Door>, account: u8) -> Arc<Visitor> {
+        acting_as(Role::Prover, door, account)
+    }
+
+    fn acting_as(role: Role, door: &Arc<Door>, account: u8) -> Arc<Visitor> {
         enter(door, 1)
-            .inspect(|visitor| visitor.promote([account; 20].into(), FarmSize::default))
+            .inspect(|visitor| visitor.promote([account; 20].into(), role, FarmSize::default))
             .unwrap()
     }
 
@@ -241,12 +286,29 @@ mod tests {
     }
 
     #[test]
-    fn one_account_cannot_take_every_seat_but_many_can() {
-        let door = door(10, 10);
+    fn one_account_cannot_take_every_seat() {
+        let door = door(20, 20);
         let replays: Vec<_> = (0..100).map(|_| regular(&door, 1)).collect();
         assert_eq!(replays.iter().filter(|it| it.class() == Class::Regular).count(), 8);
         let others = [2, 3].map(|account| regular(&door, account));
-        assert!(enter(&door, 2).is_none() && others.iter().all(|other| stays(other)));
+        assert!(others.iter().all(|other| stays(other) && other.class() == Class::Regular));
+    }
+
+    #[test]
+    fn no_role_takes_the_seats_of_strangers_or_of_another_role() {
+        for (many, few) in [(Role::Prover, Role::Operator), (Role::Operator, Role::Prover)] {
+            let door = door(128, 8_192);
+            let crowd = Vec::from_iter((0..200).map(|account| acting_as(many, &door, account)));
+            let (probe, other) = (enter(&door, 2).unwrap(), acting_as(few, &door, 255));
+            (0..1_000).for_each(|_| _ = acting_as(many, &door, 200));
+            assert!(stays(&probe) && stays(&other));
+            assert_eq!(crowd.iter().position(|visitor| !stays(visitor)), Some(84));
+
+            drop(crowd[0].clone().stay(async {}));
+            crowd[1].demote();
+            let next = [201, 202, 203].map(|account| acting_as(many, &door, account).class());
+            assert_eq!(next, [Class::Regular, Class::Regular, Class::Stranger]);
+        }
     }
 
     #[test]
@@ -254,7 +316,7 @@ mod tests {
         let regulars = |staked_machines, bonded_machines| {
             let (door, size) = (door(1_000, 1_000), FarmSize { staked_machines, bonded_machines });
             let farm: Vec<_> = (0..500).filter_map(|_| enter(&door, 1)).collect();
-            farm.iter().for_each(|machine| machine.promote(Address::ZERO, || size));
+            farm.iter().for_each(|machine| machine.promote(Address::ZERO, Role::Prover, || size));
             farm.iter().filter(|machine| machine.class() == Class::Regular).count()
         };
         assert_eq!([regulars(1, 1), regulars(10, 0), regulars(1, 250)], [8, 80, 500]);

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::charges::Tab;
 use crate::lobby::Number;
 use crate::room::{Backlog, Room, Share};
-use crate::{Allowance, Class, Door};
+use crate::{Allowance, Class, Door, Role};
 
 /// How long a connection may take over its handshakes and the start of its first call.
 const FIRST_CALL_PATIENCE: Duration = Duration::from_secs(10);
@@ -91,11 +91,11 @@ impl Visitor {
         self.tab.lock().class()
     }
 
-    /// Makes it a regular, for acting for `account`.
-    pub fn promote(&self, account: Address, size: impl FnOnce() -> FarmSize) {
+    /// Makes it a regular, for acting for `account`, if its `role` has a seat left.
+    pub fn promote(&self, account: Address, role: Role, size: impl FnOnce() -> FarmSize) {
         if self.class() == Class::Stranger {
             let size = size();
-            self.door.lobby.lock().promote(self.number, account, size);
+            self.door.lobby.lock().promote(self.number, account, role, size);
         }
     }
 

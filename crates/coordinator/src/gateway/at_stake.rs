@@ -3,6 +3,7 @@
 //! A request that has been answered shows nothing, since anybody may have a copy: a slash's
 //! evidence is public.
 
+use coppice_admission::Role;
 use coppice_market::{Amount, FarmSize, Preview};
 use coppice_proof::Address;
 use coppice_protocol::log::Request;
@@ -11,11 +12,13 @@ use coppice_protocol::{Action, ApiError, SignedRequest};
 use super::Writes;
 
 impl Writes {
-    /// The account behind a staked prover's hello, or behind a claim, a give-back, a delivery or a
+    /// The account and role behind a staked prover's hello, or behind a claim, a give-back, a delivery or a
     /// batch that the market is waiting for.
-    pub(crate) fn worker_behind(&self, sealed: &SignedRequest) -> Option<Address> {
+    pub(crate) fn account_behind(&self, sealed: &SignedRequest) -> Option<(Address, Role)> {
         let signed = sealed.open::<Action>(self.opener.network()).ok()?;
         let (account, market) = (signed.account, self.replica.market());
+        let role =
+            if matches!(signed.request, Action::Submit(_)) { Role::Operator } else { Role::Prover };
         let is_working = match signed.request {
             Action::Order(_) | Action::Announce(_) | Action::Consent(_) | Action::Abandon(_) => {
                 false
@@ -30,7 +33,7 @@ impl Writes {
                 matches!(Request::new(signed).ok()?.preview(&market), Ok(Preview::Vet(_)))
             }
         };
-        is_working.then_some(account)
+        is_working.then_some((account, role))
     }
 
     /// How much the account has at stake, in machines.

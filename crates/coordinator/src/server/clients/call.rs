@@ -20,7 +20,7 @@ use super::intake::{Intake, SMALL_MESSAGE_BYTES};
 use super::outflow::Outflow;
 use super::{health, reflection};
 use crate::server::service::{Outbox, Service};
-use coppice_admission::{CALL, CALL_MEMORY, Class};
+use coppice_admission::{CALL, CALL_MEMORY, Class, Role};
 
 /// The most that a heartbeat needs to name a lease.
 const LEASE_BYTES: usize = 64;
@@ -105,7 +105,7 @@ async fn screen_delivery(service: &Service, mut intake: Intake) -> Result<Intake
     let start = intake.peek(SMALL_MESSAGE_BYTES).await?;
     let Some((field, sealed)) = first_field(start) else { return Ok(intake) };
     match service.node.writes.screen_delivery(&sealed).await? {
-        Some(account) => service.promote(account, sealed.signer),
+        Some(account) => service.promote(account, Role::Prover, sealed.signer),
         None => {
             let mut message = BytesMut::zeroed(1);
             message.put_u32(field.len() as u32);

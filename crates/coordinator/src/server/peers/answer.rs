@@ -37,7 +37,7 @@ use super::{
 use crate::machine::Unreachable;
 use crate::peers::Topic;
 use crate::{Limits, Node};
-use coppice_admission::{self as admission, CALL, Visitor};
+use coppice_admission::{self as admission, CALL, Role, Visitor};
 
 const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 const PING_INTERVAL: Duration = Duration::from_secs(30);
@@ -143,7 +143,7 @@ async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
         return spawn_blocking(check).await.ok().map(drop);
     }
     host.knows(sender).then_some(())?;
-    visitor.promote(sender, Default::default);
+    visitor.promote(sender, Role::Peer, Default::default);
     // A lane may be silent for hours. Pings tell whether it is alive.
     let _never_idle = visitor.hold(1);
     let is_heavy = stream.get_ref().1.server_name() == Some(HEAVY_NAME);

@@ -12,7 +12,7 @@ use coppice_protocol::{ApiError, SignedRequest};
 
 pub(super) use self::read_costs::Outbox;
 use crate::Node;
-use coppice_admission::{CALL, Class, Visitor};
+use coppice_admission::{CALL, Class, Role, Visitor};
 
 /// What an order or an announcement costs on top of its call, for the work of every coordinator.
 const LOG_COST: u64 = 4 * CALL;
@@ -33,16 +33,16 @@ impl Service {
     /// Makes a stranger a regular, if the market is waiting for its `request`.
     fn recognize(&self, request: &SignedRequest) {
         if self.visitor.class() == Class::Stranger
-            && let Some(account) = self.node.writes.worker_behind(request)
+            && let Some((account, role)) = self.node.writes.account_behind(request)
         {
-            self.promote(account, request.signer);
+            self.promote(account, role, request.signer);
         }
     }
 
     /// Makes the connection a regular of `account`, on the word of `signer`.
-    pub(super) fn promote(&self, account: Address, signer: Address) {
+    pub(super) fn promote(&self, account: Address, role: Role, signer: Address) {
         self.visitor.note_voucher(account, signer);
-        self.visitor.promote(account, || self.node.writes.farm_size(account));
+        self.visitor.promote(account, role, || self.node.writes.farm_size(account));
     }
 
     /// Makes a regular a stranger again, if the key that vouched for it has been revoked.
