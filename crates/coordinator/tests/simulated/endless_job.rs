@@ -6,8 +6,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Signer;
-use coppice_market::{Amount, Span};
-use coppice_proof::SystemName;
+use coppice_market::{Amount, Registration, Span};
+use coppice_proof::{BatchId, Depth, Digest, StandInSettings, State, SystemName, Work};
 use coppice_protocol::Key;
 use coppice_prover::{Caution, Config, Daemon, DaemonError, Executor, GaveUp, HonestExecutor, Job};
 use coppice_testbed::eventually;
@@ -49,6 +49,20 @@ async fn a_job_that_never_finishes_is_given_back_before_its_lease_expires() {
     assert!((Span(500)..=Span(3_000)).contains(&left), "it was given back with {left} left");
 }
 
+async fn submit_a_minute_of_work(stage: &Stage) {
+    let (key, batch) = (Key::from_seed(b"heron"), "heron/0".parse::<BatchId>().unwrap());
+    let registration = Registration {
+        name: batch.rollup,
+        profile: StandInSettings::new(Work(60_000), Work(500)).profile(Depth::new(0).unwrap()),
+        start: State(Digest::ZERO),
+        window: Span::seconds(3_600),
+        backlog_limit: 1,
+        thrifty: false,
+    };
+    stage.open_account(&key, Instruction::Register(registration)).await;
+    stage.submit_as(batch, &key, transactions().bytes().clone()).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_interrupted_daemon_gives_a_job_back_only_while_that_is_free() {
     for (seconds, given_back, left_open) in [(3, 1, 0), (90, 0, 1)] {
@@ -59,7 +73,7 @@ async fn an_interrupted_daemon_gives_a_job_back_only_while_that_is_free() {
         let daemon = Daemon::new(signer, executor, Config { slots: 1, stake_target: None });
         let stop = CancellationToken::new();
         let run = tokio::spawn(daemon.interrupted_by(stop.clone()).run(stop.clone()));
-        submit_to(&stage, "heron", (0, 60_000), transactions().bytes().clone()).await;
+        submit_a_minute_of_work(&stage).await;
 
         let view = async || stage.nodes[0].reads.prover(address).await.ok();
         eventually("a lease", async || view().await?.assignments.first()?.expires_at).await;
