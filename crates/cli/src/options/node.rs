@@ -39,7 +39,7 @@ pub(crate) struct NodeOptions {
     #[arg(value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
     /// Whether to keep the latest vote and log position in memory, so that a restart needs only a
-    /// majority. Turn it off if the machine may be restored with its memory [default: true]
+    /// majority. If it is off, every start counts as a reboot [default: true]
     #[arg(long, env = "COPPICE_WATERMARK", value_name = "BOOL")]
     watermark: Option<bool>,
     /// A directory on tmpfs for the watermark, which outlasts the process [default: /dev/shm]
@@ -62,10 +62,15 @@ pub(crate) struct NodeOptions {
 
 impl NodeOptions {
     pub(crate) fn load(self) -> Outcome<(Config, Key)> {
+        self.load_with(None)
+    }
+
+    /// Asks for no password if the `key` is known.
+    pub(crate) fn load_with(self, key: Option<Key>) -> Outcome<(Config, Key)> {
         let file =
             self.config.as_deref().map(|path| Config::load(&config_file(path))).transpose()?;
         let keystore = self.keystore.path_or(file.as_ref().map(|file| file.key.as_path()))?;
-        let key = self.keystore.unlock_at(&keystore)?;
+        let key = key.map_or_else(|| self.keystore.unlock_at(&keystore), Ok)?;
         let base = match file {
             Some(file) => file,
             None => self.config_from_genesis(&key)?,
