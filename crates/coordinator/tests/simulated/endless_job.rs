@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Signer;
-use coppice_market::{Amount, Registration, Span};
+use coppice_market::{Amount, Instruction, Registration, Span};
 use coppice_proof::{BatchId, Depth, Digest, StandInSettings, State, SystemName, Work};
 use coppice_protocol::Key;
 use coppice_prover::{Caution, Config, Daemon, DaemonError, Executor, GaveUp, HonestExecutor, Job};
@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::daemon::{Line, stage_with_a_stake, submit_to};
-use crate::stage::transactions;
+use crate::stage::{Stage, transactions};
 
 /// Never finishes a job, and watches the time as the stock executor does.
 struct Endless(HonestExecutor);
