@@ -8,6 +8,7 @@ mod init;
 mod list;
 mod remove;
 mod replace;
+mod rollback;
 mod upgrade;
 
 use crate::failure::Outcome;
@@ -40,6 +41,8 @@ pub(crate) enum Command {
     Replace(replace::Arguments),
     /// Consent to giving up a change whose newcomers have yet to catch up
     Cancel(cancel::Arguments),
+    /// Sign, offline, for giving up the changes of members that a restore has lost
+    Rollback(rollback::Arguments),
     /// Try this release's migration, and consent to its rules
     Upgrade(upgrade::Arguments),
 }
@@ -54,6 +57,7 @@ impl Command {
             Self::Add(arguments) => add::run(arguments, output).await,
             Self::Remove(arguments) => remove::run(arguments, output).await,
             Self::Replace(arguments) => replace::run(arguments, output).await,
+            Self::Rollback(arguments) => rollback::run(arguments, output),
             Self::Cancel(arguments) => cancel::run(arguments, output).await,
         }
     }
