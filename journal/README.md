@@ -24,6 +24,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
 - [A worker has one link, and a credential that is not a coordinator's](worker-link.md)
+- [A drill's provers wait out their own checks](load-for-workers.md) · `d660bdf`
 
 ## Proofs, clients and the command line
 
@@ -47,6 +48,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 
 ## Coordinators
 
+- [An entry is only ever applied under its own rules](upgrades.md) · `a65e6da`
 - [The boot gate asks everybody twice](boot-gate.md) · `f20e3ec`
 - [A restart need not wait for everybody](watermark.md)
 - [Batching, pipelining and failover in the replicated log](consensus-speed.md) · `f20e3ec`
