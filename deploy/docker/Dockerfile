@@ -3,7 +3,8 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
-RUN cargo build --release --locked --package coppice
+# The earlier release is built from its commit, so the context must be a whole clone.
+RUN cargo xtask install /programs
 
 FROM debian:bookworm-slim
 RUN apt-get update \
@@ -11,7 +12,7 @@ RUN apt-get update \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --create-home --home-dir /var/lib/coppice coppice \
     && install --directory --owner coppice /cards /var/lib/coppice/data
-COPY --from=build /source/target/release/coppice /usr/local/bin/
+COPY --from=build /programs/ /usr/local/bin/
 USER coppice
 WORKDIR /var/lib/coppice
 EXPOSE 7400 7500

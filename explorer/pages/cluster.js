@@ -58,6 +58,11 @@ function condition({ status, catching_up }) {
   return status.repairing ? [['Repairing', 'working'], status.repairing] : [['Serving', 'proved']];
 }
 
+function release({ status }) {
+  const [number, commit] = status?.version.split('+') ?? ['–'];
+  return [muted(number), commit && h('small', {}, commit)];
+}
+
 function list(members, own, role) {
   const readings = members.map(it => Number(it.last_reading)).sort((a, b) => b - a);
   // One wild clock must not make all the others look stale.
@@ -77,6 +82,6 @@ function list(members, own, role) {
     ['Lag', ({ lag }) => (lag === null ? muted('–') : plural(lag, 'entry', 'entries')), 'number'],
     ['Last in the log', ({ last_reading }) => muted(last_reading === '0' ? 'never' : ago(last_reading, present)), 'number wide'],
     ['Clock skew', ({ status }) => muted(status ? `${(Number(status.clock_skew_ms) / 1000).toFixed(1)} s` : '–'), 'number wide'],
-    ['Version', ({ status }) => muted(status?.version ?? '–'), 'number wide'],
+    ['Release', release, 'number wide'],
   ]);
 }

@@ -2,11 +2,14 @@
 
 mod check;
 mod fuzz;
+mod install;
 mod layout;
 mod mutants;
 mod outside;
 mod plonky2;
+mod releases;
 mod tidy;
+mod upgrade;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,7 +18,13 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 
 const USAGE: &str = "\
-usage: cargo xtask check   tidiness, formatting, clippy, every test, some simulation and real proofs
+usage: cargo xtask check   tidiness, formatting, clippy, every test, some simulation, real proofs
+                           and upgrades
+       cargo xtask install [FOLDER]
+                           builds coppice, and the earlier release that a node runs until its
+                           network upgrades, and puts both into FOLDER or ~/.cargo/bin
+       cargo xtask upgrade [CASE...] [--benchmark]
+                           upgrades networks of the first release under load (--help says more)
        cargo xtask tidy    tidiness alone
        cargo xtask plonky2 the real proofs alone
        cargo xtask layout [--compatible]
@@ -40,6 +49,9 @@ fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["check"] => check::everything(root),
+        ["install"] => install::install(root, None),
+        ["install", folder] if !folder.starts_with('-') => install::install(root, Some(folder)),
+        ["upgrade", ref arguments @ ..] => upgrade::check(root, arguments),
         ["tidy"] => tidy::check(root),
         ["plonky2"] => check::real_proofs(root),
         ["layout"] => layout::record(root, false),

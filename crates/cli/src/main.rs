@@ -29,6 +29,9 @@ use crate::output::Output;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The release and its commit, from `build.rs`.
+const VERSION: &str = env!("COPPICE_VERSION");
+
 const AFTER_HELP: &str = "\
 To try it, run `coppice dev` in one terminal. It prints what to type in another.
 
@@ -43,7 +46,7 @@ Exit status:
 
 /// An open proving network for rollups: staked provers, leased jobs, one proof for each batch.
 #[derive(Parser)]
-#[command(name = "coppice", version, max_term_width = 100, after_help = AFTER_HELP)]
+#[command(name = "coppice", version = VERSION, max_term_width = 100, after_help = AFTER_HELP)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -52,6 +55,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    coppice_telemetry::set_version(VERSION);
     let Cli { command, output } = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) => return reject(error),

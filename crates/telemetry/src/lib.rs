@@ -11,6 +11,7 @@
 mod process;
 mod scrape;
 mod scraper;
+mod version;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use tokio::time::{sleep, timeout};
 
 pub use crate::scrape::Scrape;
 use crate::scraper::Scraper;
+pub use crate::version::{set_version, version};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const MAX_CONNECTIONS: usize = 32;

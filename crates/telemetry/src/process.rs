@@ -15,7 +15,7 @@ pub(crate) fn measure(scrape: &mut Scrape) {
     if let Some(bytes) = resident_bytes() {
         scrape.gauge("process_resident_memory_bytes", "Resident memory", bytes);
     }
-    let version = [(env!("CARGO_PKG_VERSION"), 1.0)];
+    let version = [(crate::version(), 1.0)];
     scrape.gauges("coppice_build", "Always 1, and labelled with the version", "version", version);
 }
 

@@ -50,6 +50,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
 
     let mut table = Table::with_header(&[
         "coordinator",
+        "release",
         "term",
         "applied",
         "anchor",
@@ -71,6 +72,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
             status.as_ref().map_or("-".into(), |it| format!("{} MiB", it.spare_bytes >> 20));
         table.row(&[
             url,
+            &status.as_ref().map_or("-", |node| &node.version),
             &term,
             &applied,
             &anchor,

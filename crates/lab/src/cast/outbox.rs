@@ -76,6 +76,12 @@ impl Outbox {
         self.use_seal();
     }
 
+    /// The rollup seals no further batch.
+    pub(crate) fn stop_sealing(&mut self) {
+        let none: Box<dyn Iterator<Item = Duration> + Send> = Box::new(std::iter::empty());
+        self.seals = none.peekable();
+    }
+
     fn use_seal(&mut self) {
         self.replacements.pop_front().or_else(|| self.seals.next());
     }

@@ -8,6 +8,7 @@ use coppice_protocol::GenesisFile;
 use futures::future::try_join_all;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::Probe;
 use crate::live::network::Uplink;
@@ -25,6 +26,8 @@ pub(super) struct Clients {
     pub(super) readers: Vec<Client>,
     pub(super) probe: Probe,
     operators: Vec<Operator>,
+    /// Cuts the scenario's `duration` short.
+    stopped: CancellationToken,
 }
 
 impl Clients {
@@ -43,7 +46,7 @@ impl Clients {
         let operators = operators.context("the rollups' registrations were never answered")??;
         let readers = (0..urls.len()).map(client).collect::<Result<_, _>>()?;
         let probe = Probe::new(seed, client(0)?);
-        Ok(Self { uplink, readers, probe, operators })
+        Ok(Self { uplink, readers, probe, operators, stopped: CancellationToken::new() })
     }
 
     /// Plays the rollups until the scenario's `duration` is over and every proof has been checked.
@@ -60,8 +63,14 @@ impl Clients {
             operator.read_during(work, &self.readers, &checked, recorder).await
         }))
         .await?;
-        recorder.clock.sleep_until(stage.scenario.duration).await;
+        self.stopped.run_until_cancelled(recorder.clock.sleep_until(stage.scenario.duration)).await;
         Ok(())
+    }
+
+    /// Has every rollup seal no further batch.
+    pub(super) fn stop_sealing(&self) {
+        self.operators.iter().for_each(Operator::stop_sealing);
+        self.stopped.cancel();
     }
 
     /// Waits until every rollup that starts before this `moment` has had its first batch answered.

@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::Drill;
+use super::{Drill, Load};
 use crate::history::Fact;
 use crate::live::cluster::Node;
 use crate::scenario::cut::{Cut, Cuts, Party};
@@ -37,13 +37,13 @@ pub(super) struct Faults<'a> {
 
 impl<'a> Faults<'a> {
     pub(super) fn new(drill: &'a Drill, program: &'a Path) -> Self {
-        let undone = drill.stage.scenario.faults.iter().map(|_| CancellationToken::new()).collect();
+        let undone = drill.load.stage.scenario.faults.iter().map(|_| CancellationToken::new()).collect();
         Self { drill, program, cuts: Mutex::default(), undone }
     }
 
     /// Waits for the real end of every skew that the scenario ends by this `moment`.
     pub(super) async fn wait_for_skews_before(&self, moment: Duration) {
-        for (fault, undone) in self.drill.stage.scenario.faults.iter().zip(&self.undone) {
+        for (fault, undone) in self.drill.load.stage.scenario.faults.iter().zip(&self.undone) {
             if fault.kind == FaultKind::Skew && fault.end() <= moment {
                 undone.cancelled().await;
             }
@@ -52,12 +52,12 @@ impl<'a> Faults<'a> {
 
     /// Plays every fault that starts before the run has `drained`, to the end of its aftermath.
     pub(super) async fn inflict_until(&self, drained: &CancellationToken) -> Result<()> {
-        let faults = self.drill.stage.scenario.faults.iter().enumerate();
+        let faults = self.drill.load.stage.scenario.faults.iter().enumerate();
         try_join_all(faults.map(|(index, fault)| self.play(index, fault, drained))).await.map(drop)
     }
 
     async fn play(&self, index: usize, fault: &Fault, drained: &CancellationToken) -> Result<()> {
-        let Drill { recorder, cluster, clients, .. } = self.drill;
+        let Drill { cluster, load: Load { recorder, clients, .. }, .. } = self.drill;
         let clock = recorder.clock;
         let comes =
             async |moment| drained.run_until_cancelled(clock.sleep_until(moment)).await.is_some();
@@ -114,7 +114,7 @@ impl<'a> Faults<'a> {
                 _ => {}
             }
         }
-        let provers = self.drill.stage.cast.provers_cut_by(index, fault.share.unwrap_or(0.0));
+        let provers = self.drill.load.stage.cast.provers_cut_by(index, fault.share.unwrap_or(0.0));
         self.set_cut(index, Cut::of(fault.kind, targets, &provers)).await
     }
 
@@ -137,12 +137,12 @@ impl<'a> Faults<'a> {
         if !cuts.set(index, cut) {
             return Ok(());
         }
-        let links = self.drill.mesh.as_ref().zip(self.drill.clients.uplink.as_ref());
+        let links = self.drill.mesh.as_ref().zip(self.drill.load.clients.uplink.as_ref());
         let (mesh, operators) = links.expect("faults call for links");
         mesh.reach(|from, to| cuts.reaches(Party::Node(from), Party::Node(to)));
         operators.reach(|node| cuts.reaches(Party::Operators, Party::Node(node)));
         self.drill
-            .fleet
+            .load.fleet
             .reach(|prover, node| cuts.reaches(Party::Prover(prover), Party::Node(node)))
             .await
     }

@@ -68,7 +68,7 @@ impl fmt::Display for Progress {
 /// The observations of every process. They arrive out of order, so they are judged only at the end.
 pub(super) struct History {
     recorder: Recorder,
-    observations: Vec<Observation>,
+    pub(super) observations: Vec<Observation>,
     progress: Progress,
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::{sleep, timeout};
 
-use super::{Drill, History, Progress};
+use super::{Drill, History, Load, Progress};
 use crate::live::Stage;
 
 pub(super) const ROUND: Duration = Duration::from_millis(250);
@@ -14,28 +14,30 @@ const CALLING_INTERVAL: Duration = Duration::from_secs(5);
 /// In real time, since neither Raft nor a restart is sped up.
 const LONGEST_SILENCE: Duration = Duration::from_mins(1);
 
-/// Gathers the history and tells of progress, until the run breaks down.
-pub(super) async fn watch(
-    drill: &Drill,
-    history: &mut History,
-    tell: impl FnMut(&Progress),
-) -> Result<Infallible> {
+/// Ends when a coordinator has crashed, or the cluster has stopped answering.
+pub(super) async fn watch_cluster(drill: &Drill) -> Result<Infallible> {
+    let watch_processes = async {
+        loop {
+            drill.cluster.check().await?;
+            sleep(ROUND).await;
+        }
+    };
     tokio::select! {
-        breakdown = watch_progress(drill, history, tell) => breakdown,
+        breakdown = watch_processes => breakdown,
         breakdown = watch_answers(drill) => breakdown,
     }
 }
 
-async fn watch_progress(
-    drill: &Drill,
+/// Gathers the history and tells of progress, until a prover has crashed or nothing moves.
+pub(super) async fn watch_progress(
+    load: &Load,
     history: &mut History,
     mut tell: impl FnMut(&Progress),
 ) -> Result<Infallible> {
-    let Drill { stage, cluster, fleet, .. } = drill;
+    let Load { stage, fleet, .. } = load;
     loop {
         let progress = history.gather();
         tell(progress);
-        cluster.check().await?;
         fleet.check().await?;
         check_movement(progress, stage)?;
         sleep(ROUND).await;
@@ -52,10 +54,10 @@ pub(super) fn check_movement(progress: &Progress, stage: &Stage) -> Result<()> {
 
 /// A cluster that is left alone and still does not answer need not be waited for any longer.
 async fn watch_answers(drill: &Drill) -> Result<Infallible> {
-    let (clock, faults) = (drill.recorder.clock, &drill.stage.scenario.faults);
+    let (clock, faults) = (drill.load.recorder.clock, &drill.load.stage.scenario.faults);
     loop {
         let asked = clock.now();
-        let answered = timeout(LONGEST_SILENCE, drill.clients.readers[0].market()).await.is_ok();
+        let answered = timeout(LONGEST_SILENCE, drill.load.clients.readers[0].market()).await.is_ok();
         let excused = faults.iter().any(|fault| fault.at < clock.now() && asked < fault.end());
         ensure!(answered || excused, "no coordinator has answered since {asked:.0?}");
         sleep(CALLING_INTERVAL).await;

@@ -17,7 +17,8 @@ mod stage;
 
 pub use backends::Backends;
 pub use clock::Clock;
+pub use network::Mesh;
 pub use recorder::Recorder;
-pub(crate) use run_directory::RunDirectory;
+pub use run_directory::RunDirectory;
 pub(crate) use stage::prover_key;
 pub use stage::{Pace, Stage};

@@ -36,11 +36,11 @@ static SPAWNER: LazyLock<mpsc::Sender<Spawn>> = LazyLock::new(|| {
 
 /// A running child, killed when this is dropped.
 #[derive(Debug)]
-pub(crate) struct Process(Child);
+pub struct Process(Child);
 
 impl Process {
     /// Starts `command` in a process group of its own, so that Ctrl-C reaches only the parent.
-    pub(crate) async fn spawn(mut command: Command) -> io::Result<Self> {
+    pub async fn spawn(mut command: Command) -> io::Result<Self> {
         command.env(PARENT_VARIABLE, std::process::id().to_string()).process_group(0);
         let (reply, spawned) = oneshot::channel();
         SPAWNER.send((command, reply)).expect("the spawner runs for ever");
@@ -52,7 +52,7 @@ impl Process {
     }
 
     /// Sends `signal`, unless the child has already ended.
-    pub(crate) fn signal(&mut self, signal: Signal) {
+    pub fn signal(&mut self, signal: Signal) {
         if self.exit_status().is_none() {
             // An unreaped child keeps its id, so this cannot hit a stranger.
             let _ = kill(Pid::from_raw(self.id().cast_signed()), signal);
@@ -60,7 +60,7 @@ impl Process {
     }
 
     /// How the child ended, if it has.
-    pub(crate) fn exit_status(&mut self) -> Option<ExitStatus> {
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
         self.0.try_wait().ok().flatten()
     }
 }
@@ -74,7 +74,7 @@ impl Drop for Process {
 
 /// A command that runs `program` with its errors appended to `log`, and without the user's
 /// `COPPICE_*` variables, which speak of some other network.
-pub(crate) fn command(program: &Path, log: &Path) -> io::Result<Command> {
+pub fn command(program: &Path, log: &Path) -> io::Result<Command> {
     let log: File = OpenOptions::new().create(true).append(true).open(log)?;
     let mut command = Command::new(program);
     for (name, _) in std::env::vars_os() {

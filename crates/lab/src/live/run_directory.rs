@@ -7,7 +7,7 @@ use tempfile::TempDir;
 
 /// A fresh directory under `TMPDIR`, deleted when this is dropped unless it is kept.
 #[derive(Debug)]
-pub(crate) struct RunDirectory(TempDir, Sweep);
+pub struct RunDirectory(TempDir, Sweep);
 
 /// Deletes the nodes' watermarks. Fields are dropped in order, so their data has gone by then.
 #[derive(Debug)]
@@ -20,11 +20,13 @@ impl Drop for Sweep {
 }
 
 impl RunDirectory {
-    pub(crate) fn new(purpose: &str) -> io::Result<Self> {
+    /// Makes one, with `purpose` in its name.
+    pub fn new(purpose: &str) -> io::Result<Self> {
         TempDir::with_prefix(format!("coppice-{purpose}-")).map(|directory| Self(directory, Sweep))
     }
 
-    pub(crate) fn path(&self) -> &Path {
+    /// Where it is.
+    pub fn path(&self) -> &Path {
         self.0.path()
     }
 
@@ -33,7 +35,7 @@ impl RunDirectory {
     }
 
     /// Passes `result` on, and if it is an error keeps the directory and says where.
-    pub(crate) fn keep_on_error<T>(self, result: anyhow::Result<T>) -> anyhow::Result<(T, Self)> {
+    pub fn keep_on_error<T>(self, result: anyhow::Result<T>) -> anyhow::Result<(T, Self)> {
         match result {
             Ok(value) => Ok((value, self)),
             Err(error) => Err(error.context(format!("the logs are in {}", self.keep().display()))),

@@ -21,7 +21,7 @@ pub struct NodeStatus {
     pub term: u64,
     /// The index of the last log entry that it has applied.
     pub applied: u64,
-    /// The version of its software.
+    /// The release that it runs, and after a `+` the commit, if its program knows that.
     pub version: String,
     /// What it lacks a copy of and is fetching from its peers, if anything.
     pub repairing: Option<String>,

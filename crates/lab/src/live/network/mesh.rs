@@ -16,12 +16,17 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// A proxy for each ordered pair of coordinators. Dropping it ends them all.
 #[derive(Debug)]
-pub(crate) struct Mesh {
+pub struct Mesh {
     proxies: BTreeMap<(usize, usize), (SocketAddr, Link)>,
     _tasks: JoinSet<()>,
 }
 
 impl Mesh {
+    /// Starts proxies that can be cut, and add no delay.
+    pub async fn without_delay(nodes: &[SocketAddr]) -> io::Result<Self> {
+        Self::start(nodes, Conditions { network: Default::default(), speedup: 1 }, Seed(0)).await
+    }
+
     /// Starts proxies between the coordinators that listen for their peers at `nodes`.
     pub(crate) async fn start(
         nodes: &[SocketAddr],
@@ -41,12 +46,12 @@ impl Mesh {
     }
 
     /// What coordinator `from` dials to reach `to`.
-    pub(crate) fn address(&self, from: usize, to: usize) -> SocketAddr {
+    pub fn address(&self, from: usize, to: usize) -> SocketAddr {
         self.proxies[&(from, to)].0
     }
 
     /// Opens the link from one coordinator to another if it `reaches` it, and cuts it if not.
-    pub(crate) fn reach(&self, reaches: impl Fn(usize, usize) -> bool) {
+    pub fn reach(&self, reaches: impl Fn(usize, usize) -> bool) {
         for (&(from, to), (_, link)) in &self.proxies {
             link.set_open(reaches(from, to));
         }

@@ -11,5 +11,5 @@ mod uplink;
 
 pub(crate) use link::Conditions;
 use link::Link;
-pub(crate) use mesh::Mesh;
+pub use mesh::Mesh;
 pub(crate) use uplink::Uplink;

@@ -1,0 +1,31 @@
+//! `cargo xtask upgrade`: builds every release, and gives the programs to `testing/upgrade`.
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+
+use crate::install::place;
+use crate::releases::{Profile, Release};
+use crate::{cargo, run, target_directory};
+
+const HARNESS: &str = "coppice-upgrade";
+
+pub(crate) fn check(root: &Path, arguments: &[&str]) -> Result<()> {
+    let (profile, harness) = match arguments.contains(&"--benchmark") {
+        true => (Profile::Release, format!("--package {HARNESS}")),
+        false => (Profile::Test, format!("--bin {HARNESS}")),
+    };
+    let built = target_directory(root).join(profile.folder());
+    let programs = target_directory(root).join("releases").join(profile.folder());
+    cargo(root, &format!("{} {harness}", profile.build()))?;
+    place(&built.join("coppice"), &programs, "coppice")?;
+    let releases = Release::all(root)?;
+    for release in &releases {
+        place(&release.build(root, profile)?, &programs, &release.program_name())?;
+    }
+
+    let mut command = Command::new(built.join(HARNESS));
+    command.arg("--programs").arg(programs).arg("--first-source").arg(releases[0].source(root));
+    run(command.args(arguments)).context("an upgrade failed")
+}
