@@ -83,7 +83,10 @@ impl Release {
     /// tells their own crates apart by the version alone.
     pub(crate) fn build(&self, root: &Path, profile: Profile) -> Result<PathBuf> {
         let Release { version, commit, .. } = self;
-        ensure!(version != env!("CARGO_PKG_VERSION"), "raise the workspace's version past {version}");
+        ensure!(
+            version != env!("CARGO_PKG_VERSION"),
+            "raise the workspace's version past {version}"
+        );
         eprintln!("==> building release {version}, from commit {commit}");
         self.unpack(root)?;
         // From inside the source, cargo would join both `.cargo/config.toml` files' flags.

@@ -26,7 +26,8 @@ pub fn python(requirements: &Path) -> Option<PathBuf> {
     }
     let wanted = fs::read(requirements).expect("the requirements can be read");
     let program = std::env::current_exe().expect("a test knows where it is");
-    let target = program.ancestors().nth(3).expect("a test is in target/PROFILE/deps");
+    let mut folders = program.ancestors().filter(|folder| !folder.ends_with("deps"));
+    let target = folders.nth(2).expect("a test is in target/PROFILE, or in its deps");
     let home = target.join("python").join(&Digest::of(&wanted).to_string()[2..18]);
     let (python, finished) = (home.join("bin/python"), home.join("finished"));
 

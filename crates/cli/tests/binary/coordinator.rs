@@ -9,6 +9,15 @@ use crate::network::{Network, flags};
 use crate::user::{BAD_INPUT, REFUSED, eventually};
 
 #[test]
+fn a_node_shows_the_release_and_commit_of_its_program() {
+    let network = Network::start(1);
+    let (user, version) = (network.stranger(), env!("COPPICE_VERSION"));
+    assert_eq!(user.run("coppice --version"), format!("coppice {version}"));
+    assert!(user.run("coppice status").contains(version));
+    assert_eq!(user.json("coppice status")["coordinators"][0]["status"]["version"], version);
+}
+
+#[test]
 fn three_coordinators_carry_on_while_one_is_stopped_and_its_disk_replaced() {
     let mut network = Network::start(3);
     let (_prover, operator) = (network.prover(), network.newcomer());

@@ -282,11 +282,14 @@ async fn a_proved_batch_says_that_it_waits_for_an_earlier_one() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_cluster_page_works_without_a_majority_and_shows_who_is_catching_up() {
+    coppice_telemetry::set_version("9.8.7+1a2b3c4d");
     let Some(mut browser) = Browser::open().await else { return };
     let mut cluster = Cluster::start(3).await;
     browser.go(&format!("{}#/cluster", first_coordinator(&cluster).explorer())).await;
     browser.sees(".badge", "Healthy").await;
     browser.sees("td", "Leader").await;
+    browser.sees("td", "9.8.7").await;
+    browser.sees("small", "1a2b3c4d").await;
 
     cluster.kill(1);
     browser.sees(".badge", "Degraded").await;

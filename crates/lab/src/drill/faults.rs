@@ -37,7 +37,8 @@ pub(super) struct Faults<'a> {
 
 impl<'a> Faults<'a> {
     pub(super) fn new(drill: &'a Drill, program: &'a Path) -> Self {
-        let undone = drill.load.stage.scenario.faults.iter().map(|_| CancellationToken::new()).collect();
+        let undone =
+            drill.load.stage.scenario.faults.iter().map(|_| CancellationToken::new()).collect();
         Self { drill, program, cuts: Mutex::default(), undone }
     }
 
@@ -142,7 +143,8 @@ impl<'a> Faults<'a> {
         mesh.reach(|from, to| cuts.reaches(Party::Node(from), Party::Node(to)));
         operators.reach(|node| cuts.reaches(Party::Operators, Party::Node(node)));
         self.drill
-            .load.fleet
+            .load
+            .fleet
             .reach(|prover, node| cuts.reaches(Party::Prover(prover), Party::Node(node)))
             .await
     }

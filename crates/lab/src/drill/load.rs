@@ -1,7 +1,6 @@
 //! All of a scenario's clients, on a cluster that somebody else runs, and the judging of what they saw.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use coppice_market::Rules;

@@ -57,7 +57,8 @@ async fn watch_answers(drill: &Drill) -> Result<Infallible> {
     let (clock, faults) = (drill.load.recorder.clock, &drill.load.stage.scenario.faults);
     loop {
         let asked = clock.now();
-        let answered = timeout(LONGEST_SILENCE, drill.load.clients.readers[0].market()).await.is_ok();
+        let answered =
+            timeout(LONGEST_SILENCE, drill.load.clients.readers[0].market()).await.is_ok();
         let excused = faults.iter().any(|fault| fault.at < clock.now() && asked < fault.end());
         ensure!(answered || excused, "no coordinator has answered since {asked:.0?}");
         sleep(CALLING_INTERVAL).await;

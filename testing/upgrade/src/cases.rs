@@ -1,0 +1,123 @@
+//! The ways in which a network of five gets from the first release to the latest.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::time::sleep;
+
+use crate::network::MEMBERS;
+use crate::steps::UPGRADE;
+use crate::terminal::wait_for;
+use crate::trial::{Switch, Trial};
+use crate::{CARRIER, FIRST, LATEST};
+
+/// Longer than the 40 s for which the members keep a log entry.
+const LONG_ABSENCE: Duration = Duration::from_secs(45);
+/// For the benchmark's load to become steady: longer than one of its batches takes.
+const WARM_UP: Duration = Duration::from_secs(60);
+/// A pause that begins this soon after the switch counts against the benchmark too.
+const AFTERMATH: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(crate) enum Case {
+    /// The nodes are upgraded in turn, and one goes back. Afterwards some lose their disks
+    Rolling,
+    /// All are killed, and one stays down until long after the switch
+    Killed,
+    /// Two switch before two others have heard of it, and the fifth is down
+    Split,
+    #[value(skip)]
+    Benchmark,
+}
+
+impl Case {
+    pub(crate) async fn play(self, trial: &mut Trial<'_>) -> Result<Switch> {
+        match self {
+            Self::Rolling => trial.rolling().await,
+            Self::Killed => trial.killed().await,
+            Self::Split => trial.split().await,
+            Self::Benchmark => trial.benchmark().await,
+        }
+    }
+}
+
+impl Trial<'_> {
+    async fn rolling(&mut self) -> Result<Switch> {
+        self.start_without_the_carrier(0).await?;
+        for node in MEMBERS {
+            self.restart(node, LATEST, CARRIER, "tar -cSf backup.tar data anchor.toml").await?;
+        }
+        self.restart(3, FIRST, FIRST, "").await?;
+        self.restart(3, LATEST, CARRIER, "").await?;
+        self.narrator.say("each node has the new programs, and one has gone back meanwhile");
+
+        let switch = self.switch(async |trial| trial.agree(&MEMBERS).await).await?;
+        for (node, loss) in [
+            (0, "rm -r data"),
+            (1, "rm -r data; tar -xf backup.tar data"),
+            (2, "rm -r data; tar -xf backup.tar data anchor.toml"),
+            (4, "rm -r data; tar -xf backup.tar anchor.toml"),
+        ] {
+            self.restart(node, LATEST, LATEST, loss).await?;
+            self.narrator.say(&format!("node {node} is whole after `{loss}`"));
+        }
+        Ok(switch)
+    }
+
+    async fn killed(&mut self) -> Result<Switch> {
+        let (returning, absent) = ([0, 1, 2, 4], 3);
+        self.kill_all_and_start(&returning, CARRIER).await?;
+        let switch = self.switch(async |trial| trial.agree(&returning).await).await?;
+        self.kill_all_and_start(&returning, LATEST).await?;
+        sleep(LONG_ABSENCE).await;
+        self.start(absent, LATEST).await?;
+        Ok(switch)
+    }
+
+    /// The deciding consent needs a third copy. The node that has it still runs the first release,
+    /// which cannot hand over and exits. So the two that switch get a majority only with nodes that
+    /// were cut off, and still run the old rules.
+    async fn split(&mut self) -> Result<Switch> {
+        let (early, unaware, doomed) = ([0, 1], [2, 4], 3);
+        for node in [early, unaware].concat() {
+            self.restart(node, LATEST, CARRIER, "").await?;
+        }
+        let upgrade = async |trial: &mut Self| {
+            trial.consent(unaware[0]).await?;
+            trial.network.mesh.reach(|from, to| unaware.contains(&from) == unaware.contains(&to));
+            trial.consent(early[0]).await?;
+            trial.move_the_lead_from(doomed).await?;
+            // The command cannot end while there is no majority.
+            let terminal = &trial.network.nodes[early[1]].terminal;
+            let _deciding = terminal.start(&trial.options.program(LATEST), UPGRADE).await?;
+            trial.network.nodes[doomed].wait_for_exit().await?;
+            for node in early {
+                trial.wait_for_log(node, "took over").await?;
+            }
+            for node in unaware {
+                let status =
+                    wait_for("a status", async || Ok(trial.network.nodes[node].status().await));
+                ensure!(status.await?.version == CARRIER, "node {node} has switched in a cut");
+            }
+            trial.narrator.say("two nodes have switched, two have not heard, and one is down");
+            trial.network.mesh.reach(|_, _| true);
+            trial.network.wait_until_whole(&[early, unaware].concat(), LATEST).await
+        };
+        let switch = self.switch(upgrade).await?;
+        self.start(doomed, LATEST).await?;
+        Ok(switch)
+    }
+
+    async fn benchmark(&mut self) -> Result<Switch> {
+        for node in MEMBERS {
+            self.restart(node, LATEST, CARRIER, "").await?;
+        }
+        sleep(WARM_UP).await;
+        let upgrade = async |trial: &mut Self| {
+            trial.agree(&MEMBERS).await?;
+            sleep(AFTERMATH).await;
+            Ok(())
+        };
+        self.switch(upgrade).await
+    }
+}

@@ -1,0 +1,108 @@
+//! Users who never upgrade: the first release's command line, prover and Python examples.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use coppice_lab::live::process::Process;
+use nix::sys::signal::Signal;
+
+use crate::terminal::{Terminal, exit_of};
+
+/// The batch that is final before the upgrade. It replaces one that was abandoned.
+pub(crate) const EARLY_BATCH: &str = "heron/0@1";
+
+pub(crate) struct OldUsers {
+    program: PathBuf,
+    operator: Terminal,
+    prover: Terminal,
+    daemon: Process,
+    /// The final proof of [`EARLY_BATCH`], as the first release served it.
+    pub(crate) early_proof: Vec<u8>,
+}
+
+impl OldUsers {
+    /// Abandons a batch and has its replacement proved, on a network that has no other prover. The
+    /// prover keeps running.
+    pub(crate) async fn begin(program: PathBuf, directory: &Path, urls: String) -> Result<Self> {
+        let operator = Terminal::new(directory.join("operator"), urls.clone())?;
+        let prover = Terminal::new(directory.join("prover"), urls)?;
+        let transactions: String = (0..1_000).map(|number| format!("{number}\n")).collect();
+        fs::write(operator.home.join("batch.txt"), transactions)?;
+        for line in [
+            "wallet new",
+            "wallet faucet",
+            "rollup register heron --window 1h --depth 2",
+            "batch submit batch.txt",
+            "batch abandon heron/0",
+        ] {
+            operator.run(&program, line).await?;
+        }
+        prover.run(&program, "prover init --slots 1").await?;
+        let daemon = prover.start(&program, "prover run").await?;
+        operator.run(&program, "batch submit --wait batch.txt --out early.proof").await?;
+        let early_proof = fs::read(operator.home.join("early.proof"))?;
+        Ok(Self { program, operator, prover, daemon, early_proof })
+    }
+
+    /// Does the main job again with the same wallets, notes and settings, while the network has no
+    /// other prover: with the daemon that ran through the upgrade, and then with a restarted one.
+    pub(crate) async fn carry_on(&mut self) -> Result<()> {
+        let Self { program, operator, prover, daemon, .. } = self;
+        let submit = async || operator.run(program, "batch submit --wait batch.txt").await;
+        let stop = async |daemon: &mut Process| {
+            daemon.signal(Signal::SIGTERM);
+            ensure!(
+                exit_of(daemon).await?.success(),
+                "the prover failed:\n{}",
+                prover.end_of_log()
+            );
+            Ok(())
+        };
+        submit().await?;
+        stop(daemon).await?;
+        *daemon = prover.start(program, "prover run").await?;
+        submit().await?;
+        prover.run(program, "prover status").await?;
+        stop(daemon).await?;
+
+        let abandoned = operator.run(program, "batch status heron/0@0").await?;
+        ensure!(abandoned.contains("abandoned"), "the abandon is forgotten:\n{abandoned}");
+        for line in ["status --wait", "coordinator list", &format!("batch proof {EARLY_BATCH}")] {
+            operator.run(program, line).await?;
+        }
+        Ok(())
+    }
+
+    /// Has the Python prover in `source` prove a batch for the Python operator, which checks it.
+    pub(crate) async fn run_python_examples(&self, source: &Path) -> Result<()> {
+        let (Self { operator, .. }, examples) = (self, source.join("examples/python"));
+        let Some(python) = coppice_testbed::python(&examples.join("requirements.txt")) else {
+            return Ok(());
+        };
+        let stubs = "-m grpc_tools.protoc --python_out=. --grpc_python_out=. -I";
+        let mut protoc = operator.command(&python, stubs)?;
+        protoc.arg(source.join("proto"));
+        for file in fs::read_dir(source.join("proto/coppice/v1"))? {
+            protoc.arg(file?.path());
+        }
+        operator.finish(protoc).await?;
+
+        let script = |name: &str| {
+            let mut command = operator.command(&python, "-B")?;
+            command.arg(examples.join(name)).env("PYTHONPATH", &operator.home);
+            anyhow::Ok(command)
+        };
+        let _prover = Process::spawn(script("prover.py")?).await?;
+        let mut rollup = script("rollup.py")?;
+        rollup.arg("osprey").stdin(File::open(operator.home.join("batch.txt"))?);
+        let printed = operator.finish(rollup).await?;
+        ensure!(printed.starts_with("osprey/0 is proved"), "the Python operator said: {printed}");
+        Ok(())
+    }
+
+    /// Audits the whole history with `program`, which reads the notes that the first release left.
+    pub(crate) async fn audit_with(&self, program: &Path) -> Result<()> {
+        self.operator.run(program, "audit").await.map(drop)
+    }
+}

@@ -1,0 +1,141 @@
+//! What the coordinators' operators do in the course of a case.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use coppice_proof::Digest;
+
+use crate::network::MEMBERS;
+use crate::terminal::wait_for;
+use crate::trial::{Switch, Trial};
+use crate::{FIRST, LATEST};
+
+/// The command with which a node's operator consents to the upgrade.
+pub(crate) const UPGRADE: &str = "coordinator upgrade --config node.toml";
+
+impl Trial<'_> {
+    /// Runs `upgrade`, and meanwhile watches for the moment at which the rules change.
+    pub(crate) async fn switch(
+        &mut self,
+        upgrade: impl AsyncFnOnce(&mut Self) -> Result<()>,
+    ) -> Result<Switch> {
+        let (client, began) = (self.network.client.clone(), self.clock.now());
+        let mut before = client.market().await?.lease_time;
+        let old_version = client.membership().await?.latest().version;
+        let after = wait_for("the new rules", async || {
+            let lease_time = client.market().await?.lease_time;
+            if client.membership().await?.latest().version == old_version {
+                before = lease_time;
+                return Ok(None);
+            }
+            Ok(Some(client.market().await?.lease_time))
+        });
+        let ((), after) = tokio::try_join!(upgrade(self), after)?;
+        self.narrator.say("the network has switched");
+        Ok(Switch { during: began..self.clock.now(), lease_time: before..after })
+    }
+
+    /// Has a bare majority consent, and waits until all the `running` nodes have switched.
+    pub(crate) async fn agree(&mut self, running: &[usize]) -> Result<()> {
+        for &node in &running[..MEMBERS.len() / 2 + 1] {
+            self.consent(node).await?;
+        }
+        self.network.wait_until_whole(running, LATEST).await
+    }
+
+    pub(crate) async fn consent(&self, node: usize) -> Result<()> {
+        self.network.nodes[node]
+            .terminal
+            .run(&self.options.program(LATEST), UPGRADE)
+            .await
+            .map(drop)
+    }
+
+    pub(crate) async fn start(&mut self, node: usize, release: &str) -> Result<()> {
+        self.network.nodes[node].start(&self.options.program(release)).await
+    }
+
+    /// Stops a node, runs a shell's `script` in its folder, starts the program of one release, and
+    /// waits until the node is whole on the release that it should then run.
+    pub(crate) async fn restart(
+        &mut self,
+        node: usize,
+        start: &str,
+        runs: &str,
+        script: &str,
+    ) -> Result<()> {
+        self.network.nodes[node].stop().await?;
+        let terminal = &self.network.nodes[node].terminal;
+        let mut shell = terminal.command(Path::new("sh"), "-ec")?;
+        shell.arg(script);
+        terminal.finish(shell).await?;
+        self.start(node, start).await?;
+        self.network.wait_until_whole(&[node], runs).await
+    }
+
+    pub(crate) async fn kill_all_and_start(&mut self, nodes: &[usize], runs: &str) -> Result<()> {
+        self.network.nodes.iter_mut().for_each(|node| node.kill());
+        for &node in nodes {
+            self.start(node, LATEST).await?;
+        }
+        self.network.wait_until_whole(nodes, runs).await?;
+        self.narrator.say(&format!("all were killed, and nodes {nodes:?} serve on {runs}"));
+        Ok(())
+    }
+
+    /// Restarts a node of the first release until it follows another.
+    pub(crate) async fn move_the_lead_from(&mut self, node: usize) -> Result<()> {
+        wait_for("another leader", async || {
+            let Some(status) = self.network.nodes[node].status().await else { return Ok(None) };
+            if status.leader == Some(status.coordinator) {
+                return self.restart(node, FIRST, FIRST, "").await.map(|()| None);
+            }
+            Ok(status.leader.map(drop))
+        })
+        .await
+    }
+
+    pub(crate) async fn wait_for_log(&mut self, node: usize, text: &str) -> Result<()> {
+        wait_for(&format!("node {node} to log `{text}`"), async || {
+            self.network.check_processes()?;
+            Ok(self.network.nodes[node].terminal.log().contains(text).then_some(()))
+        })
+        .await
+    }
+
+    /// The latest program alone must fail, say how to install the carrier, and change no file.
+    pub(crate) async fn start_without_the_carrier(&mut self, number: usize) -> Result<()> {
+        let node = &mut self.network.nodes[number];
+        let (alone, data) = (node.terminal.home.join("coppice"), node.terminal.home.join("data"));
+        // A file that this process had open for writing could not be executed while a child has it.
+        let mut copy = node.terminal.command(Path::new("cp"), "")?;
+        copy.arg(self.options.program(LATEST)).arg(&alone);
+        node.terminal.finish(copy).await?;
+        node.stop().await?;
+
+        let before = digests(&data)?;
+        node.start(&alone).await?;
+        let has_succeeded =
+            node.wait_for_exit().await.context("a node runs without its carrier")?;
+        let said = node.terminal.end_of_log();
+        ensure!(!has_succeeded && said.contains("cargo xtask install"), "no advice in:\n{said}");
+        ensure!(digests(&data)? == before, "a node without its carrier has changed its data");
+        fs::remove_file(alone)?;
+        self.start(number, FIRST).await?;
+        self.network.wait_until_whole(&[number], FIRST).await
+    }
+}
+
+/// The digest of every file under `directory`.
+fn digests(directory: &Path) -> Result<BTreeMap<PathBuf, Digest>> {
+    let mut found = BTreeMap::new();
+    for entry in fs::read_dir(directory)? {
+        match entry?.path() {
+            path if path.is_dir() => found.extend(digests(&path)?),
+            path => _ = found.insert(path.clone(), Digest::of(&fs::read(path)?)),
+        }
+    }
+    Ok(found)
+}

@@ -1,0 +1,89 @@
+//! Runs programs as one user would: in that user's own folder, with a log of all that they print.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use coppice_lab::live::process::{self, Process};
+use tokio::time::{sleep, timeout};
+
+/// Only a case that has failed waits this long, however starved the machine is.
+pub(crate) const PATIENCE: Duration = Duration::from_mins(5);
+const POLL: Duration = Duration::from_millis(100);
+/// How many of a log's last lines an error quotes.
+const QUOTED_LINES: usize = 8;
+
+pub(crate) struct Terminal {
+    pub(crate) home: PathBuf,
+    /// The value of `COPPICE_RPC_URL`.
+    pub(crate) urls: String,
+}
+
+impl Terminal {
+    pub(crate) fn new(home: PathBuf, urls: String) -> Result<Self> {
+        fs::create_dir_all(&home)?;
+        Ok(Self { home, urls })
+    }
+
+    pub(crate) fn command(&self, program: &Path, arguments: &str) -> Result<Command> {
+        let mut command = process::command(program, &self.home.join("log"))?;
+        command.args(arguments.split_whitespace()).current_dir(&self.home).env("HOME", &self.home);
+        command.env("COPPICE_RPC_URL", &self.urls).env("COPPICE_PASSWORD", "play-money");
+        command.env("COPPICE_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
+        Ok(command)
+    }
+
+    pub(crate) async fn start(&self, program: &Path, arguments: &str) -> Result<Process> {
+        Ok(Process::spawn(self.command(program, arguments)?).await?)
+    }
+
+    /// Runs a program that must succeed, and returns its standard output.
+    pub(crate) async fn run(&self, program: &Path, arguments: &str) -> Result<String> {
+        self.finish(self.command(program, arguments)?).await
+    }
+
+    /// The same for a command that has been prepared.
+    pub(crate) async fn finish(&self, mut command: Command) -> Result<String> {
+        let name = format!("{:?} {:?}", command.get_program(), Vec::from_iter(command.get_args()));
+        let output = self.home.join("output");
+        command.stdout(File::create(&output)?);
+        let status = exit_of(&mut Process::spawn(command).await?).await;
+        let printed = fs::read_to_string(output)?;
+        let has_succeeded = status.as_ref().is_ok_and(ExitStatus::success);
+        ensure!(has_succeeded, "{name} failed ({status:?}):\n{printed}{}", self.end_of_log());
+        Ok(printed.trim_end().to_owned())
+    }
+
+    pub(crate) fn log(&self) -> String {
+        fs::read_to_string(self.home.join("log")).unwrap_or_default()
+    }
+
+    pub(crate) fn end_of_log(&self) -> String {
+        let log = self.log();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(QUOTED_LINES)..].join("\n")
+    }
+}
+
+pub(crate) async fn exit_of(process: &mut Process) -> Result<ExitStatus> {
+    wait_for("the end of a process", async || Ok(process.exit_status())).await
+}
+
+/// Asks `probe` until it has what is `wanted`, or fails.
+pub(crate) async fn wait_for<T>(
+    wanted: &str,
+    mut probe: impl AsyncFnMut() -> Result<Option<T>>,
+) -> Result<T> {
+    let poll = async {
+        loop {
+            match probe().await? {
+                Some(found) => return anyhow::Ok(found),
+                None => sleep(POLL).await,
+            }
+        }
+    };
+    let found = timeout(PATIENCE, poll).await.map_err(anyhow::Error::from).flatten();
+    found.with_context(|| format!("waiting for {wanted}"))
+}

@@ -1,0 +1,94 @@
+//! What must hold after every upgrade, judged by the public API alone.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use coppice_lab::history::{Fact, Observation};
+use coppice_lab::live::Stage;
+use coppice_lab::report::Report;
+use coppice_market::{Entry, Reason};
+use coppice_proof::{Address, BatchId};
+use coppice_protocol::{AttemptsQuery, LedgerQuery};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+
+use crate::network::{MEMBERS, Network};
+use crate::old_users::EARLY_BATCH;
+use crate::trial::Switch;
+
+/// Nothing acknowledged is lost, no job is redone, and every batch is final inside its window.
+pub(crate) fn check_report(report: &Report) -> Result<()> {
+    let service = report.service;
+    let is_served = service.late == 0 && service.finalized == service.accepted;
+    ensure!(report.passed() && is_served && report.redone_jobs == 0, "{report}");
+    Ok(())
+}
+
+/// The provers that may deserve a slash.
+pub(crate) fn cheats(stage: &Stage) -> BTreeSet<Address> {
+    let provers = stage.cast.provers.iter();
+    let cheats = provers.filter(|it| it.group.forge + it.group.stall + it.group.drag > 0.0);
+    cheats.map(|prover| stage.address_of(prover)).collect()
+}
+
+pub(crate) fn check_slashes(ledger: &[Entry], cheats: &BTreeSet<Address>) -> Result<()> {
+    for entry in ledger.iter().filter(|entry| matches!(entry.reason, Reason::Slash(_))) {
+        let is_deserved = entry.from.account().is_some_and(|prover| cheats.contains(&prover));
+        ensure!(is_deserved, "an honest prover was slashed: {entry:?}");
+    }
+    Ok(())
+}
+
+/// Returns the ledger, once each member alone has given all of it, the evidence for its slashes,
+/// and the `early_proof` from before the upgrade.
+pub(crate) async fn read_from_each_member(
+    network: &Network,
+    early_proof: &[u8],
+) -> Result<Vec<Entry>> {
+    let length = network.client.market().await?.supply.next_serial as usize;
+    let read = async |member: usize| {
+        let client = &network.nodes[member].client;
+        let proof = client.final_proof(EARLY_BATCH.parse::<BatchId>()?).await?;
+        ensure!(proof == early_proof, "node {member} has another proof of {EARLY_BATCH}");
+        let ledger = client.follow_ledger(LedgerQuery::default()).take(length);
+        let (ledger, mut evidence) = (ledger.try_collect::<Vec<_>>().await?, Vec::new());
+        for entry in &ledger {
+            if let Reason::Slash(lease) = entry.reason {
+                evidence.push(client.slash(lease).await?);
+            }
+        }
+        Ok((ledger, evidence))
+    };
+    let mut histories = try_join_all(MEMBERS.map(read)).await?;
+    ensure!(histories.iter().all(|it| *it == histories[0]), "the members' histories differ");
+    Ok(histories.swap_remove(0).0)
+}
+
+/// How many leases were claimed under the old rules and won under the new.
+pub(crate) async fn leases_won_across(
+    switch: &Switch,
+    ledger: &[Entry],
+    network: &Network,
+) -> Result<usize> {
+    let Range { start, end } = switch.lease_time;
+    let rewarded = ledger.iter().filter_map(|entry| match entry.reason {
+        Reason::Reward(lease) => Some(lease),
+        _ => None,
+    });
+    let counts = futures::stream::iter(rewarded).map(async |lease| {
+        let attempts = network.client.attempts(AttemptsQuery { job: lease.job, from: 0 }).await?;
+        let won_after = attempts.ended.iter().filter(|it| it.lease == lease && it.ended_at > end);
+        anyhow::Ok(won_after.filter(|it| it.term.is_some_and(|it| it.claimed_at < start)).count())
+    });
+    Ok(counts.buffer_unordered(16).try_collect::<Vec<_>>().await?.into_iter().sum())
+}
+
+/// The longest time without an acknowledged write, of those that reach into `period`.
+pub(crate) fn longest_pause(observations: &[Observation], period: &Range<Duration>) -> Duration {
+    let is_write = |it: &&Observation| matches!(it.fact, Fact::Probed { .. } | Fact::ProbeStopped);
+    let writes: Vec<_> = observations.iter().filter(is_write).map(|it| it.at).collect();
+    let pauses = writes.windows(2).filter(|pair| pair[0] < period.end && period.start < pair[1]);
+    pauses.map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
+}
