@@ -5,7 +5,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-use crate::{beside, cargo, plonky2, run, simulate, tidy};
+use crate::{beside, cargo, plonky2, run, simulate, tidy, upgrade};
 
 /// How many seeds of the simulation every check runs.
 pub(crate) const SEEDS_PER_CHECK: u32 = 200;
@@ -29,7 +29,9 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
     beside(|| plonky2::check_alone(root), || cargo(root, clippy))?;
     // Naming no target is what makes cargo run the documentation's examples too.
     cargo(root, "test --workspace --locked --no-fail-fast")?;
-    beside(|| plonky2::check_plugged_in(root), || simulate_each_kind(root))?;
+    let real_processes =
+        || beside(|| upgrade::check(root, &[]), || plonky2::check_plugged_in(root));
+    beside(real_processes, || simulate_each_kind(root))?;
     eprintln!("==> every check passed");
     for (program, probe, subject) in OPTIONAL_PROGRAMS {
         // A variable of the same name, in capitals, may say where the program is.

@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::network::MEMBERS;
-use crate::steps::UPGRADE;
 use crate::terminal::wait_for;
 use crate::trial::{Switch, Trial};
 use crate::{CARRIER, FIRST, LATEST};
 
 /// Longer than the 40 s for which the members keep a log entry.
 const LONG_ABSENCE: Duration = Duration::from_secs(45);
+/// A node that has not taken over by now has not heard of the switch.
+const TAKE_OVER: Duration = Duration::from_secs(60);
 /// For the benchmark's load to become steady: longer than one of its batches takes.
 const WARM_UP: Duration = Duration::from_secs(60);
 /// A pause that begins this soon after the switch counts against the benchmark too.
@@ -26,6 +27,8 @@ pub(crate) enum Case {
     Killed,
     /// Two switch before two others have heard of it, and the fifth is down
     Split,
+    /// All are killed in the middle of the hand-over
+    Crashed,
     #[value(skip)]
     Benchmark,
 }
@@ -36,6 +39,7 @@ impl Case {
             Self::Rolling => trial.rolling().await,
             Self::Killed => trial.killed().await,
             Self::Split => trial.split().await,
+            Self::Crashed => trial.crashed().await,
             Self::Benchmark => trial.benchmark().await,
         }
     }
@@ -82,30 +86,45 @@ impl Trial<'_> {
         for node in [early, unaware].concat() {
             self.restart(node, LATEST, CARRIER, "").await?;
         }
+        let mut switched = 0;
         let upgrade = async |trial: &mut Self| {
             trial.consent(unaware[0]).await?;
             trial.network.mesh.reach(|from, to| unaware.contains(&from) == unaware.contains(&to));
             trial.consent(early[0]).await?;
             trial.move_the_lead_from(doomed).await?;
-            // The command cannot end while there is no majority.
-            let terminal = &trial.network.nodes[early[1]].terminal;
-            let _deciding = terminal.start(&trial.options.program(LATEST), UPGRADE).await?;
+            let _deciding = trial.begin_consent(early[1])?;
             trial.network.nodes[doomed].wait_for_exit().await?;
+            // The leader may hand over before it has told its follower of the commit.
             for node in early {
-                trial.wait_for_log(node, "took over").await?;
+                let took_over = timeout(TAKE_OVER, trial.wait_for_log(&[node], "took over")).await;
+                switched += usize::from(took_over.ok().transpose()?.is_some());
             }
             for node in unaware {
                 let status =
                     wait_for("a status", async || Ok(trial.network.nodes[node].status().await));
                 ensure!(status.await?.version == CARRIER, "node {node} has switched in a cut");
             }
-            trial.narrator.say("two nodes have switched, two have not heard, and one is down");
+            trial
+                .narrator
+                .say(&format!("{switched} nodes have switched, 2 have not heard, and 1 is down"));
             trial.network.mesh.reach(|_, _| true);
             trial.network.wait_until_whole(&[early, unaware].concat(), LATEST).await
         };
         let switch = self.switch(upgrade).await?;
         self.start(doomed, LATEST).await?;
-        Ok(switch)
+        Ok(Switch { is_staged: switched == early.len(), ..switch })
+    }
+
+    async fn crashed(&mut self) -> Result<Switch> {
+        self.kill_all_and_start(&MEMBERS, CARRIER).await?;
+        let upgrade = async |trial: &mut Self| {
+            trial.consent(0).await?;
+            trial.consent(1).await?;
+            let _deciding = trial.begin_consent(2)?;
+            trial.wait_for_log(&MEMBERS, "handing over").await?;
+            trial.kill_all_and_start(&MEMBERS, LATEST).await
+        };
+        self.switch(upgrade).await
     }
 
     async fn benchmark(&mut self) -> Result<Switch> {

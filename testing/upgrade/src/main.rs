@@ -70,7 +70,7 @@ fn main() -> ExitCode {
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
         let played = runtime.map(|it| it.block_on(trial::run(case, options, first_port)));
         let played = played.map_err(anyhow::Error::from).flatten();
-        played.inspect_err(|error| eprintln!("upgrade, {case:?}: FAILED: {error:?}")).is_ok()
+        played.inspect_err(|error| eprintln!("upgrade, {case:?}: FAILED: {error:#}")).is_ok()
     };
     let passed: Vec<bool> = thread::scope(|scope| {
         let start = |(number, &case)| scope.spawn(move || play(number, case));

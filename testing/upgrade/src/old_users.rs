@@ -67,7 +67,7 @@ impl OldUsers {
         stop(daemon).await?;
 
         let abandoned = operator.run(program, "batch status heron/0@0").await?;
-        ensure!(abandoned.contains("abandoned"), "the abandon is forgotten:\n{abandoned}");
+        ensure!(abandoned.contains("ABANDONED"), "the abandon is forgotten:\n{abandoned}");
         for line in ["status --wait", "coordinator list", &format!("batch proof {EARLY_BATCH}")] {
             operator.run(program, line).await?;
         }

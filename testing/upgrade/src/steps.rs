@@ -6,14 +6,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use coppice_proof::Digest;
+use tokio::process::Child;
 
 use crate::network::MEMBERS;
-use crate::terminal::wait_for;
+use crate::terminal::{spawn_briefly, wait_for};
 use crate::trial::{Switch, Trial};
 use crate::{FIRST, LATEST};
 
 /// The command with which a node's operator consents to the upgrade.
-pub(crate) const UPGRADE: &str = "coordinator upgrade --config node.toml";
+const UPGRADE: &str = "coordinator upgrade --config node.toml";
 
 impl Trial<'_> {
     /// Runs `upgrade`, and meanwhile watches for the moment at which the rules change.
@@ -34,7 +35,7 @@ impl Trial<'_> {
         });
         let ((), after) = tokio::try_join!(upgrade(self), after)?;
         self.narrator.say("the network has switched");
-        Ok(Switch { during: began..self.clock.now(), lease_time: before..after })
+        Ok(Switch { during: began..self.clock.now(), lease_time: before..after, is_staged: true })
     }
 
     /// Has a bare majority consent, and waits until all the `running` nodes have switched.
@@ -51,6 +52,12 @@ impl Trial<'_> {
             .run(&self.options.program(LATEST), UPGRADE)
             .await
             .map(drop)
+    }
+
+    /// Gives a consent whose command may never end, for lack of a majority after the switch.
+    pub(crate) fn begin_consent(&self, node: usize) -> Result<Child> {
+        let terminal = &self.network.nodes[node].terminal;
+        spawn_briefly(terminal.command(&self.options.program(LATEST), UPGRADE)?)
     }
 
     pub(crate) async fn start(&mut self, node: usize, release: &str) -> Result<()> {
@@ -97,10 +104,11 @@ impl Trial<'_> {
         .await
     }
 
-    pub(crate) async fn wait_for_log(&mut self, node: usize, text: &str) -> Result<()> {
-        wait_for(&format!("node {node} to log `{text}`"), async || {
+    pub(crate) async fn wait_for_log(&mut self, nodes: &[usize], text: &str) -> Result<()> {
+        wait_for(&format!("one of the nodes {nodes:?} to log `{text}`"), async || {
             self.network.check_processes()?;
-            Ok(self.network.nodes[node].terminal.log().contains(text).then_some(()))
+            let has_logged = |&node: &usize| self.network.nodes[node].terminal.log().contains(text);
+            Ok(nodes.iter().any(has_logged).then_some(()))
         })
         .await
     }

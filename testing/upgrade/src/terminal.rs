@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coppice_lab::live::process::{self, Process};
+use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
 /// Only a case that has failed waits this long, however starved the machine is.
@@ -49,9 +50,9 @@ impl Terminal {
         let name = format!("{:?} {:?}", command.get_program(), Vec::from_iter(command.get_args()));
         let output = self.home.join("output");
         command.stdout(File::create(&output)?);
-        let status = exit_of(&mut Process::spawn(command).await?).await;
+        let status = timeout(PATIENCE, spawn_briefly(command)?.wait()).await;
         let printed = fs::read_to_string(output)?;
-        let has_succeeded = status.as_ref().is_ok_and(ExitStatus::success);
+        let has_succeeded = matches!(status, Ok(Ok(status)) if status.success());
         ensure!(has_succeeded, "{name} failed ({status:?}):\n{printed}{}", self.end_of_log());
         Ok(printed.trim_end().to_owned())
     }
@@ -65,6 +66,11 @@ impl Terminal {
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(QUOTED_LINES)..].join("\n")
     }
+}
+
+/// Starts a command that ends by itself. Unlike a [`Process`], it may run `coppice` in turn.
+pub(crate) fn spawn_briefly(command: Command) -> Result<Child> {
+    Ok(tokio::process::Command::from(command).kill_on_drop(true).spawn()?)
 }
 
 pub(crate) async fn exit_of(process: &mut Process) -> Result<ExitStatus> {

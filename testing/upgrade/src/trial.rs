@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use coppice_lab::drill::Load;
 use coppice_lab::live::cluster::PortBlock;
 use coppice_lab::live::{Clock, Pace, RunDirectory, Stage};
@@ -19,6 +19,10 @@ use crate::terminal::wait_for;
 use crate::{FIRST, LATEST, Options, verdict};
 
 const PROVERS_PER_PROCESS: usize = 50;
+/// A case that passes without having been staged is played again. One that fails never is.
+const STAGING_ATTEMPTS: usize = 4;
+/// Unoptimised nodes would spend most of their time on a drill's 50 writes a second.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A network under load, as a case sees it.
 pub(crate) struct Trial<'a> {
@@ -35,6 +39,8 @@ pub(crate) struct Switch {
     pub(crate) during: Range<Duration>,
     /// By the market's lease clock.
     pub(crate) lease_time: Range<LeaseTime>,
+    /// False if a race among the nodes kept the case from the situation that it is about.
+    pub(crate) is_staged: bool,
 }
 
 /// Says how far a case has come.
@@ -53,12 +59,17 @@ pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) 
         Some(port) => (port, None),
         None => PortBlock::reserve(network::PORTS.into()).map(|it| (it.first(), Some(it)))?,
     };
-    let directory = RunDirectory::new("upgrade")?;
-    let played = play(case, options, directory.path(), first_port).await;
-    directory.keep_on_error(played).map(drop)
+    for _ in 0..STAGING_ATTEMPTS {
+        let directory = RunDirectory::new("upgrade")?;
+        let played = play(case, options, directory.path(), first_port).await;
+        if directory.keep_on_error(played)?.0.is_staged {
+            return Ok(());
+        }
+    }
+    bail!("every upgrade passed, but none went through the situation that the case is about")
 }
 
-async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) -> Result<()> {
+async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) -> Result<Switch> {
     let narrator = Narrator(case, Instant::now());
     let (first, latest) = (options.program(FIRST), options.program(LATEST));
     let (scenario, rules) = match case {
@@ -77,8 +88,11 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
     let mut old_users = OldUsers::begin(first.clone(), directory, network.urls()).await?;
     narrator.say("founded, with a change of members, an abandon and a final proof");
 
-    let load =
+    let mut load =
         Load::start(stage, &network.genesis, &latest, PROVERS_PER_PROCESS, directory).await?;
+    if !options.benchmark {
+        load.probe_every(PROBE_INTERVAL);
+    }
     let (mut trial, mut switch) = (Trial { options, network, clock: load.clock(), narrator }, None);
     let work = async {
         trial.wait_for_a_slash().await?;
@@ -107,7 +121,7 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
         "passed: {batches} batches on time, {entries} ledger entries, {carried} leases won across \
          the switch, where writes paused for {pause:.2?}"
     ));
-    Ok(())
+    Ok(switch)
 }
 
 impl Trial<'_> {

@@ -1,6 +1,7 @@
 //! All of a scenario's clients, on a cluster that somebody else runs, and the judging of what they saw.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use coppice_market::Rules;
@@ -53,6 +54,11 @@ impl Load {
             Fleet::start(program, directory, &stage, genesis, provers_per_process).await?;
         let (genesis, directory) = (genesis.clone(), directory.to_owned());
         Ok(Self { stage, fleet, clients, recorder, genesis, directory })
+    }
+
+    /// Has the probe write once in each `interval`, in place of every 20 ms.
+    pub fn probe_every(&mut self, interval: Duration) {
+        self.clients.probe.interval = interval;
     }
 
     /// The clock of the observations.

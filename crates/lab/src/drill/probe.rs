@@ -26,11 +26,14 @@ const FUNDS: Amount = Amount(10_000_000_000_000);
 /// Pays one unit from one of its accounts to the next every 20 ms, through an ordinary client.
 pub(super) struct Probe {
     signers: Vec<Signer>,
+    /// The time between writes, which bounds how exactly a pause is measured.
+    pub(super) interval: Duration,
 }
 
 impl Probe {
     pub(super) fn new(seed: Seed, client: Client) -> Self {
-        Self { signers: keys(seed).map(|key| Signer::new(client.clone(), key)).collect() }
+        let signers = keys(seed).map(|key| Signer::new(client.clone(), key)).collect();
+        Self { signers, interval: WRITING_INTERVAL }
     }
 
     /// The opening balances that it needs.
@@ -54,7 +57,7 @@ impl Probe {
     async fn write(&self, recorder: &Recorder) -> Result<Infallible> {
         let mut idle: Vec<(usize, u64)> = (0..self.signers.len()).map(|turn| (turn, 0)).collect();
         let mut waiting = JoinSet::new();
-        let mut ticks = interval(WRITING_INTERVAL);
+        let mut ticks = interval(self.interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             tokio::select! {
