@@ -6,6 +6,7 @@ mod headroom;
 mod log_files;
 #[cfg(test)]
 mod power_cuts;
+mod sightings_file;
 mod simulated;
 mod snapshot_file;
 mod torn_tail;
@@ -40,6 +41,7 @@ pub struct Disk {
     /// The snapshot that was read, and checked, when the disk was opened.
     pub(crate) snapshot: Option<SavedSnapshot>,
     pub(crate) watermark: Option<Box<dyn WatermarkStore>>,
+    pub(crate) sightings: Box<dyn SightingStore>,
 }
 
 impl Disk {
@@ -67,6 +69,13 @@ impl Disk {
         let disk = Self::open_with_headroom(directory, headroom).await?;
         let watermark = WatermarkFile::new(place, directory.canonicalize()?);
         Ok(Self { watermark: Some(Box::new(watermark)), ..disk })
+    }
+
+    /// [Rewrites](coppice_disk::rewrite) every file of the log in `directory`, where opening
+    /// rewrites only the newest. No replica can open the directory until the result is dropped.
+    /// This blocks.
+    pub fn rewrite_all(directory: &Path) -> Result<impl Sized + use<>, Fatal> {
+        directory::rewrite_all(directory)
     }
 
     /// Makes this the disk of a founder of a new cluster. Do it once on every founder, each time
@@ -148,6 +157,14 @@ pub(crate) trait WatermarkStore: Send {
     fn save(&mut self, mark: Mark) -> io::Result<()>;
 }
 
+/// Holds the latest moments that this node has seen of its peers. It may lose them.
+#[async_trait]
+pub(crate) trait SightingStore: Send + Sync {
+    /// Contents that were saved earlier, or none.
+    fn load(&self) -> Vec<u8>;
+    async fn save(&self, contents: Vec<u8>);
+}
+
 #[derive(Clone)]
 pub(crate) struct SavedSnapshot {
     pub(crate) meta: SnapshotMeta,
@@ -162,8 +179,4 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
         // The runtime is shutting down, and takes our caller with it.
         Err(Err(_)) => std::future::pending().await,
     }
-}
-
-fn damaged(what: impl ToString) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, what.to_string())
 }

@@ -135,14 +135,11 @@ impl Ballast {
 
     /// A copy from a backup has no space behind it, and a power cut may have left anything.
     fn stock(&self) -> MutexGuard<'_, Stock> {
-        let is_sound = |it: fs::Metadata| {
-            it.len() == 0 && it.nlink() == 1 && allocated_ahead(&it) > SPARE_PAYLOAD_BYTES
-        };
         let take_stock = || {
             let mut stock = Stock::default();
             for entry in fs::read_dir(self.folder()).into_iter().flatten().flatten() {
                 match entry.file_name().to_string_lossy().parse() {
-                    Ok(spare) if entry.metadata().is_ok_and(is_sound) => stock.spares.push(spare),
+                    Ok(spare) if entry.metadata().is_ok_and(is_spare) => stock.spares.push(spare),
                     _ => _ = fs::remove_file(entry.path()),
                 }
             }
@@ -175,6 +172,10 @@ impl Ballast {
 
     /// Only one thread may call it at a time.
     pub fn resize(&self, bytes: u64) -> io::Result<()> {
+        self.resize_with(bytes, allocate)
+    }
+
+    fn resize_with(&self, bytes: u64, allocate: fn(&File) -> io::Result<()>) -> io::Result<()> {
         let wanted = bytes.min(self.most_bytes()).div_ceil(SPARE_BYTES) as usize;
         while self.stock().spares.len() > wanted {
             self.give_up_one();
@@ -189,7 +190,7 @@ impl Ballast {
                     file => break file?,
                 }
             };
-            allocate(&file).inspect_err(|_| _ = fs::remove_file(self.path(spare)))?;
+            make_spare(&file, allocate).inspect_err(|_| _ = fs::remove_file(self.path(spare)))?;
             let mut stock = self.stock();
             stock.spares.push(spare);
             stock.gift = None;
@@ -278,6 +279,16 @@ fn most_shared_bytes(held: u64, unused: u64) -> u64 {
     (unused / UNUSED_PER_SHARED_BYTE).max(LEAST_SHARED_BYTES).max(held)
 }
 
+/// Only allocated blocks count. ZFS reports that it has allocated ahead, and reserves nothing.
+fn is_spare(file: fs::Metadata) -> bool {
+    file.len() == 0 && file.nlink() == 1 && allocated_ahead(&file) > SPARE_PAYLOAD_BYTES
+}
+
+fn make_spare(file: &File, allocate: fn(&File) -> io::Result<()>) -> io::Result<()> {
+    allocate(file)?;
+    if is_spare(file.metadata()?) { Ok(()) } else { Err(ErrorKind::Unsupported.into()) }
+}
+
 #[cfg(target_os = "linux")]
 fn allocate(file: &File) -> io::Result<()> {
     use nix::fcntl::{FallocateFlags, fallocate};
@@ -306,6 +317,15 @@ mod tests {
         ballast.most_unused.store(1 << 20, Relaxed);
         assert!(ballast.make(1 << 20).is_none());
         assert_eq!(held(), 4 * SPARE_BYTES);
+    }
+
+    #[test]
+    fn where_allocating_ahead_reserves_nothing_no_ballast_is_counted() {
+        let folder = tempfile::tempdir().unwrap();
+        let ballast = Ballast::of(folder.path(), true);
+        assert!(ballast.resize_with(6 * SPARE_BYTES, |_| Ok(())).is_err());
+        assert_eq!(ballast.capacity().unwrap().ballast, 0);
+        assert_eq!(fs::read_dir(ballast.folder()).unwrap().count(), 0);
     }
 
     #[test]
