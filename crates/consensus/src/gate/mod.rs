@@ -95,9 +95,11 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
             sleep(ROUND_PAUSE).await;
             continue;
         }
+        let has_listened = node.peers.transport.has_listened();
         let (latest, contacts) = probe(node, &earlier).await;
         let waiting = match conclude(&earlier, &latest, config.trust_disk) {
-            Ok(floor) => return (floor, latest),
+            Ok(floor) if has_listened => return (floor, latest),
+            Ok(_) => Gate::WaitingFor(BTreeSet::new()),
             Err(waiting) => waiting,
         };
         if most_others(&latest, (config.id, counts_itself(node)), |report| report.is_attester)
@@ -105,7 +107,9 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         {
             return (floor, latest);
         }
-        if let Some(floor) = partial.attempt(node, (&earlier, &latest), &contacts).await {
+        if has_listened
+            && let Some(floor) = partial.attempt(node, (&earlier, &latest), &contacts).await
+        {
             return (floor, latest);
         }
         // One that has begun to answer need only answer again, which is no news and no reason to wait.
@@ -159,7 +163,7 @@ pub(crate) async fn catch_up(
     node.terms.take_word_for(Members::new());
     *node.log_floor.lock() = None;
     *node.leader_seen.lock() = Instant::now();
-    raft.runtime_config().elect(true);
+    raft.runtime_config().elect(node.peers.transport.may_lead());
     node.set_gate(Gate::Open);
     Ok(())
 }
