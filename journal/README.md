@@ -24,6 +24,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
 - [A worker has one link, and a credential that is not a coordinator's](worker-link.md)
+- [A drill's provers wait out their own checks](load-for-workers.md) · `d660bdf`
 
 ## Proofs, clients and the command line
 
@@ -68,6 +69,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 
 ## Finding out whether it holds
 
+- [Upgrades are tested with each release's real program](upgrade-test.md)
 - [The checker folds a history into stories, and forgets the settled ones](history-checker.md) · `3d926a3`
 - [The simulator runs the real market and models the rest](simulator.md) · `4549c26`
 - [Drills break real processes from user space](drills.md) · `58ff85a`
@@ -242,6 +244,12 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Fetching a final proof never ends](bug-split-final-proof.md)
 - [After a steep fall in capacity, queues are long for more than 90 seconds](bug-steep-fall.md)
 - [A node or a daemon crashed when its log could not be written](bug-unwritable-log.md)
+- [One bad batch kept provers in their self-tests](bug-self-test-loop.md)
+- [Output that nobody read froze its writer](bug-unread-log.md)
+- [Provers took every connection](bug-provers-fill-the-door.md)
+- [systemd stopped a unit for its backend's memory, and did not wait for the disk](bug-systemd-units.md)
+- [A backend that was starting outlived a clean stop](bug-backend-outlives-its-host.md)
+- [A daemon that had to leave lost bonds that it could have saved](bug-leaving-daemon-keeps-its-leases.md)
 - [A node crashed if its anchor was renewed while it asked who the members are](bug-anchor-renewed-during-a-survey.md)
 - [A newcomer became a member before it could answer clients](bug-promoted-in-doubt.md)
 - [A network can hang if every machine reboots just as a newcomer gets its vote](bug-growing-from-one-hangs.md)

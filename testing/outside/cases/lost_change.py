@@ -46,8 +46,7 @@ async def main():
     if "coppice coordinator rollback" not in L.get(0, "/readyz"):
         return [f"a founder does not say how to go on: {conditions()}"]
     for n in 0, 1, 2, 0:
-        said = L.tool("coordinator", "rollback", "rollback.toml", "--config", f"n{n}/node.toml")
-        assert said.startswith("rc=0"), said
+        L.cli("coordinator", "rollback", "rollback.toml", "--config", f"n{n}/node.toml")
     L.kill(*L.founders)
     for n in L.founders:
         L.start(n)
