@@ -368,3 +368,5 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [The short drills failed on late marks when the machine was starved](bug-drills-judged-a-starved-machine.md)
 - [A test of late inputs failed now and then (no bug in this code)](bug-late-inputs-test.md)
 - [A test of a lying coordinator failed now and then, because its own observer was lied to](bug-onlooker-heard-the-liar.md)
+- [A flipped bit in cached history gave a wrong page](bug-cached-history.md)
+- [Formats that never change again](frozen-formats.md)

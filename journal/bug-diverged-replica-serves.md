@@ -38,7 +38,7 @@ The third could rule out a flipped bit by replaying its log from [its last snaps
   `a_prover_hears_nothing_from_a_market_that_has_just_been_damaged` is expected to fail, and
   `a_prover_hears_nothing_from_a_market_that_was_damaged_a_tenth_of_a_second_ago` shows the bound.
 - History and recent events are checked when they are made and when they come from the disk, but not while a copy rests in memory. A checksum on each row would narrow that, so it is not the limit below.
-  `no_ledger_is_read_from_history_that_was_damaged_in_memory` is expected to fail.
+  They are [checked now](bug-cached-history.md).
 
 **What has no fix.**
 

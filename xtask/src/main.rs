@@ -21,6 +21,8 @@ usage: cargo xtask check   tidiness, formatting, clippy, every test, some simula
        cargo xtask layout [--compatible]
                            after a stored type has changed, raises the data directory's layout
                            number, or keeps it if old bytes still mean the same
+       cargo xtask layout --freeze
+                           for a release, freezes the variants that the frozen types have gained
        cargo xtask rules [--same]
                            records what the market makes of fixed commands, while its VERSION is
                            unreleased, or after only the fuzzer's moves have changed
@@ -44,6 +46,7 @@ fn main() -> Result<()> {
         ["plonky2"] => check::real_proofs(root),
         ["layout"] => layout::record(root, false),
         ["layout", "--compatible"] => layout::record(root, true),
+        ["layout", "--freeze"] => layout::freeze(root),
         ["rules"] => record_rules(root, "new"),
         ["rules", "--same"] => record_rules(root, "same"),
         ["simulate", ref options @ ..] => simulate(root, &options.join(" ")),

@@ -51,7 +51,7 @@ pub fn check_slash(
     let largest_bond = rules.working_stake();
     match &slash.evidence {
         Evidence::Expiry { claim, term, settled_at } => {
-            let claim = SignedRequest::decode(claim.clone())?.open::<Claim>(genesis.id())?;
+            let claim = SignedRequest::open_stored::<Claim>(claim, genesis.id())?;
             let claimed = (claim.account, claim.request.lease);
             ensure!(claimed == (slash.prover, slash.lease), "the claim is for another lease");
             ensure!(!claim.request.is_renewal, "the claim only renews the offer");
@@ -61,7 +61,7 @@ pub fn check_slash(
         }
         Evidence::Forgery { delivery, task, .. } => {
             let proof = proof.as_ref().context("the bad proof is missing")?;
-            let signed = SignedRequest::decode(delivery.clone())?.open::<Delivery>(genesis.id())?;
+            let signed = SignedRequest::open_stored::<Delivery>(delivery, genesis.id())?;
             let delivered = (signed.account, signed.request.lease, signed.request.proof);
             let expected = (slash.prover, slash.lease, Blob::of(proof));
             ensure!(delivered == expected, "the delivery is of another proof");

@@ -96,7 +96,7 @@ pub(crate) fn signers(
     network: NetworkId,
 ) -> BTreeMap<Address, Timestamp> {
     let signer = |envelope: &bytes::Bytes| {
-        let signed = SignedRequest::decode(envelope.clone()).ok()?.open::<Consent>(network).ok()?;
+        let signed = SignedRequest::open_stored::<Consent>(envelope, network).ok()?;
         let Consent { proposal, signed_at, .. } = signed.request;
         (proposal == after.proposal).then_some((signed.signer, signed_at))
     };

@@ -115,3 +115,33 @@ proptest! {
         }
     }
 }
+
+/// `message`, once for each message inside it, with a junk field there that 0.1.0 did not know.
+fn with_junk(message: &[u8], shape: &[(u32, u32)]) -> Vec<Vec<u8>> {
+    use prost::encoding::{bytes, fixed32};
+    let Some((&(first_free, inner), rest)) = shape.split_first() else { return Vec::new() };
+    let mut here = message.to_vec();
+    fixed32::encode(first_free, &7, &mut here);
+    // A second occurrence of a message field is merged into the first.
+    let nested = with_junk(&[], rest).into_iter().map(|junk| {
+        let mut outer = message.to_vec();
+        bytes::encode(inner, &junk, &mut outer);
+        outer
+    });
+    nested.chain([here]).collect()
+}
+
+#[test]
+fn a_stored_envelope_takes_no_meaning_from_field_numbers_that_were_free_when_it_was_signed() {
+    let key = Key::from_seed(b"anyone");
+    let claim = Claim::from("kestrel/3@2/0.1/4".parse::<coppice_market::LeaseId>().unwrap());
+    let (terms, input_digest) = (Some(Digest::of(b"terms")), Some(Digest::of(b"input")));
+    let claim = Claim { terms, input_bytes: Some(9), input_digest, ..claim };
+    let payload = SignedRequest::new(&key, NETWORK, key.address(), claim).payload;
+    // Request, Action, Claim, LeaseId, JobId, BatchId: the first free number, and the next one's field.
+    for payload in with_junk(&payload, &[(4, 2), (10, 3), (6, 1), (3, 1), (3, 1), (4, 0)]) {
+        let envelope = signed_payload(payload.clone()).encode();
+        let signed = SignedRequest::open_stored::<Claim>(&envelope, NETWORK).unwrap();
+        assert_eq!((signed.request, signed.digest), (claim, Digest::of(&payload)));
+    }
+}

@@ -162,9 +162,7 @@ async fn a_prover_hears_nothing_from_a_market_that_has_just_been_damaged() {
     assert!(!is_welcome_wrong(Duration::ZERO).await, "it was told what a damaged market says");
 }
 
-// Known issue: the table checks what it reads from the disk, but not what it has in its cache.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it gave a ledger that no other node has")]
 async fn no_ledger_is_read_from_history_that_was_damaged_in_memory() {
     let (stage, victim) = market_with(0).await;
     let query = LedgerQuery { from: 0, account: None, limit: 0 };

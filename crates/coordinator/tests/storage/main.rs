@@ -4,6 +4,7 @@
 
 mod archive;
 mod blobs;
+mod damaged_rows;
 mod files;
 mod full;
 mod hearsay;

@@ -22,7 +22,7 @@ impl Storage {
         &self,
         keepsake: Keepsake,
     ) -> Result<Option<Bytes>, Stopped> {
-        Ok(self.history.view().await?.kept(keepsake).await)
+        Ok(self.history.view().await?.kept(keepsake).await.map(|(bytes, _)| bytes))
     }
 
     /// For each keepsake, its digest if this node's copy would survive a power cut.
@@ -38,8 +38,9 @@ impl Storage {
         let Some(_claim) = self.gauge.claim(bytes.len() as u64, Watermark::History) else {
             return Ok(());
         };
+        let digest = Change::Put(Key::Shelved(keepsake).encode(), encode(&Digest::of(&bytes)));
         let put = Change::Put(Key::Kept(keepsake).encode(), bytes);
-        self.history.view().await?.change(vec![put]).await
+        self.history.view().await?.change(vec![digest, put]).await
     }
 
     /// Syncs this node's copies, all at once, and only then tells peers that it holds them. Returns
@@ -47,16 +48,16 @@ impl Storage {
     pub(super) async fn vouch(&self, keepsakes: Vec<Keepsake>) -> Result<Vec<Keepsake>, Stopped> {
         let view = &self.history.view().await?;
         let rows = stream::iter(keepsakes).map(|keepsake| async move {
-            let bytes = view.kept(keepsake).await?;
-            let digest = self.pool.run(move || Digest::of(&bytes)).await;
-            Some((keepsake, Change::Put(Key::Held(keepsake).encode(), encode(&digest))))
+            let (_, digest) = view.kept(keepsake).await?;
+            let held = Change::Put(Key::Held(keepsake).encode(), encode(&digest));
+            Some((keepsake, [held, Change::Delete(Key::Shelved(keepsake).encode())]))
         });
-        let (held, rows): (Vec<_>, _) =
+        let (held, rows): (Vec<_>, Vec<_>) =
             rows.buffered(OBTAINED_AT_ONCE).filter_map(ready).unzip().await;
         if held.is_empty() || !self.history.sync().await? {
             return Ok(Vec::new());
         }
-        view.change(rows).await.map(|()| held)
+        view.change(rows.into_flattened()).await.map(|()| held)
     }
 
     /// Deletes the keepsakes' pending rows, unless the table has lost the copies meanwhile. Returns
@@ -76,8 +77,20 @@ impl Storage {
 }
 
 impl View<'_> {
-    async fn kept(&self, keepsake: Keepsake) -> Option<Bytes> {
-        self.read(|table| table.get(Key::Kept(keepsake).encode())).await?
+    /// A copy that does not match its digest counts as none, and so is made again.
+    async fn kept(&self, keepsake: Keepsake) -> Option<(Bytes, Digest)> {
+        let get = |key: Key| self.read(move |table| table.get(key.encode()));
+        let bytes = get(Key::Kept(keepsake)).await??;
+        let noted = match get(Key::Shelved(keepsake)).await? {
+            Some(noted) => noted,
+            None => get(Key::Held(keepsake)).await??,
+        };
+        let digest = Digest::of(&bytes);
+        if decode(&noted) != Some(digest) {
+            tracing::warn!(?keepsake, "an archived proof does not match its digest");
+            return None;
+        }
+        Some((bytes, digest))
     }
 
     async fn holdings(&self, keepsakes: &[Keepsake]) -> Option<Vec<Option<Digest>>> {

@@ -9,10 +9,12 @@ use coppice_proof::Digest;
 use coppice_protocol::codec::decode;
 use serde::{Deserialize, Serialize};
 
-use super::page::{Page, first_page};
+use super::page::{EncodedPage, Page, first_page};
 use super::{Chapter, View, keys::Key};
 
 const EXCERPT_BYTES: usize = 1 << 20;
+/// Precedes a page's bytes in its digest. It is the postcard form of the word "page".
+const DOMAIN: &[u8] = b"\x04page";
 
 /// Stands for all of history up to the end of some page. The default stands for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,12 +27,18 @@ impl Link {
         self
     }
 
-    /// Moves on in the same way, and gives the chapter's pages with their numbers.
-    pub(super) fn extend(&mut self, index: u64, chapter: Chapter) -> Vec<(u64, Page)> {
-        let mut pages = Vec::from_iter((first_page(index)..).zip(chapter.into_pages()));
-        for (number, page) in &mut pages {
-            page.previous = *self;
-            *self = Link(Some((*number, page.digest())));
+    /// The link to the page with this `number`, whose stored bytes are `row`.
+    pub(super) fn to(number: u64, row: &[u8]) -> Link {
+        Link(Some((number, Digest::of(&[DOMAIN, row].concat()))))
+    }
+
+    /// Moves on as [`Link::after`] does, and gives the chapter's pages.
+    pub(super) fn extend(&mut self, index: u64, chapter: Chapter) -> Vec<EncodedPage> {
+        let mut pages = Vec::new();
+        for (number, page) in (first_page(index)..).zip(chapter.into_pages()) {
+            let page = EncodedPage::new(number, Page { previous: *self, ..page });
+            *self = page.link();
+            pages.push(page);
         }
         pages
     }
@@ -41,16 +49,10 @@ impl Link {
     }
 }
 
-impl Page {
-    fn digest(&self) -> Digest {
-        Digest::of_value("page", self)
-    }
-}
-
 /// Every page in a range that is not empty.
 pub(in crate::storage) struct Excerpt {
     pub(super) range: Range<u64>,
-    pub(super) pages: Vec<(u64, Page)>,
+    pub(super) pages: Vec<EncodedPage>,
 }
 
 impl Excerpt {
@@ -63,10 +65,11 @@ impl Excerpt {
     ) -> Option<Excerpt> {
         let mut checked = Vec::new();
         for page in pages {
-            let (number, digest) = link.0.filter(|(number, _)| gap.contains(number))?;
-            (page.digest() == digest).then_some(())?;
-            link = page.previous;
-            checked.push((number, page));
+            let (number, _) = link.0.filter(|(number, _)| gap.contains(number))?;
+            let (previous, page) = (page.previous, EncodedPage::new(number, page));
+            (page.link() == link).then_some(())?;
+            link = previous;
+            checked.push(page);
         }
         let is_progress = !checked.is_empty() || link.end() <= gap.start;
         let range = link.end().max(gap.start)..gap.end;

@@ -57,6 +57,10 @@ pub(in crate::storage) enum Key {
     Held(Keepsake),
     /// The keepsake's bytes.
     Kept(Keepsake),
+    /// The link that [ends](super::Link::end) at this number, if a gap opened after it.
+    Edge(u64),
+    /// The keepsake's digest, written with its bytes. [`Key::Held`] takes its place.
+    Shelved(Keepsake),
 }
 
 impl Key {

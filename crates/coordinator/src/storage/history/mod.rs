@@ -11,10 +11,11 @@
 //! A node that installs a snapshot never sees the chapters before it. Its [`Coverage`] records the
 //! gap, in the same writes as the rows. A [`Search`] that a gap could affect asks the peers about
 //! that gap, and fails unless two agree, while repair copies the pages across and checks them by
-//! their [`chain`].
+//! their [`chain`]. Every read is [`checked`] by that chain too.
 
 mod chain;
 mod chapter;
+mod checked;
 mod copies;
 mod coverage;
 mod keys;
@@ -24,6 +25,7 @@ mod recall;
 mod recent;
 mod record;
 mod search;
+mod stored;
 mod writer;
 
 use std::{
@@ -67,6 +69,8 @@ pub(super) struct History {
 pub(super) struct View<'a> {
     history: &'a History,
     pub(super) coverage: Coverage,
+    /// Whether a row that was read through this view has failed its check.
+    has_met_damage: AtomicBool,
     _steady: RwLockReadGuard<'a, ()>,
 }
 
@@ -141,7 +145,8 @@ impl History {
 
     pub(super) async fn view(&self) -> Result<View<'_>, Stopped> {
         let _steady = self.replacement.read().await;
-        Ok(View { history: self, coverage: self.coverage().await?, _steady })
+        let (coverage, has_met_damage) = (self.coverage().await?, AtomicBool::new(false));
+        Ok(View { history: self, coverage, has_met_damage, _steady })
     }
 
     async fn perform(&self, step: Step) -> Result<(), Stopped> {

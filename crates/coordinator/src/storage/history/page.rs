@@ -8,7 +8,11 @@ use bytes::Bytes;
 use coppice_protocol::codec::encode;
 use serde::{Deserialize, Serialize};
 
-use super::{Chapter, Link, keys::Key, record::Record};
+use super::{
+    Chapter, Link,
+    keys::{Key, Topic},
+    record::Record,
+};
 use crate::machine::disk::Change;
 
 const MOST_RECORDS: usize = 64;
@@ -26,11 +30,19 @@ pub(in crate::storage) fn first_page(index: u64) -> u64 {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(in crate::storage) struct Page {
     pub(super) records: Vec<Record>,
+    /// It comes last, so that a row can be seen to end with it.
     pub(super) previous: Link,
 }
 
+/// A page that is encoded once, so that the bytes that are hashed are the bytes that are stored.
+pub(super) struct EncodedPage {
+    number: u64,
+    page: Page,
+    row: Bytes,
+}
+
 /// Leads from a topic to a page.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Pointer {
     pub(super) page: u64,
     /// How many of the page's records are on that topic.
@@ -59,21 +71,36 @@ impl Chapter {
 }
 
 impl Page {
-    /// The records once, and one pointer to them for each topic, however often it comes up.
-    pub(super) fn rows(&self, number: u64, changes: &mut Vec<Change>) {
-        changes.push(Change::Put(Key::Page(number).encode(), encode(self)));
-        let mut topics = BTreeMap::new();
+    /// For each topic, however often it comes up, its last position here and the pointer to this page.
+    pub(super) fn pointers(&self, number: u64) -> BTreeMap<Topic, (u64, Pointer)> {
+        let mut pointers = BTreeMap::new();
         for (topic, position) in self.records.iter().flat_map(Record::topics) {
+            let first = (position, Pointer { page: number, records: 1 });
+            let (last_position, pointer) = pointers.entry(topic).or_insert(first);
             // An entry between two pots of one account names that account twice.
-            let (last_position, records) = topics.entry(topic).or_insert((position, 1));
-            *records += usize::from(*last_position != position);
+            pointer.records += usize::from(*last_position != position);
             *last_position = position;
         }
-        for (topic, (position, records)) in topics {
-            let pointer = Pointer { page: number, records };
+        pointers
+    }
+}
+
+impl EncodedPage {
+    pub(super) fn new(number: u64, page: Page) -> Self {
+        Self { number, row: encode(&page), page }
+    }
+
+    pub(super) fn link(&self) -> Link {
+        Link::to(self.number, &self.row)
+    }
+
+    /// The page's own row, its pointers, and a row for each keepsake that it calls for.
+    pub(super) fn rows(self, changes: &mut Vec<Change>) {
+        changes.push(Change::Put(Key::Page(self.number).encode(), self.row));
+        for (topic, (position, pointer)) in self.page.pointers(self.number) {
             changes.push(Change::Put(Key::Pointer(topic, position).encode(), encode(&pointer)));
         }
-        for (keepsake, _) in self.records.iter().filter_map(Record::keepsake) {
+        for (keepsake, _) in self.page.records.iter().filter_map(Record::keepsake) {
             changes.push(Change::Put(Key::Pending(keepsake).encode(), Bytes::new()));
         }
     }

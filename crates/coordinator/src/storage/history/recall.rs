@@ -4,6 +4,7 @@ use coppice_market::{Receipt, Refusal, Rewind};
 use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
 
+use super::stored::Stored;
 use crate::storage::{Storage, Unavailable};
 
 impl Storage {
@@ -29,7 +30,10 @@ impl Storage {
                 // The first batch shows whether this is the request that ended the epoch.
                 let end = self.end_of_epoch(signed.request.rollup, signed.request.epoch).await?;
                 end.map(|end| {
-                    signed.request.answer(&[end.first]).and(Ok(Receipt::Abandoned(end.receipt)))
+                    signed
+                        .request
+                        .answer(&[end.first.load()])
+                        .and(Ok(Receipt::Abandoned(end.receipt.load())))
                 })
             }
             Request::Claim(signed) => Some(lease(signed.request.lease).await?.answer_claim(signed)),

@@ -5,10 +5,8 @@
 
 use coppice_market::Entry;
 use coppice_proof::Address;
-use coppice_protocol::codec::decode;
 
 use super::keys::{Key, Topic};
-use super::page::Pointer;
 use crate::storage::{Storage, Unavailable};
 
 /// How far a page may turn out to be from its suggested start. Only a gap puts it further.
@@ -65,11 +63,10 @@ impl Storage {
         let (mut position, mut passed, mut beside) = (before, 0, 0);
         while passed < steps {
             let row = view.read(|table| table.last(key(0)..key(position))).await.flatten();
-            let row = row.and_then(|(key, to)| decode(&key).zip(decode::<Pointer>(&to)));
-            let Some((Key::Pointer(_, earlier), Pointer { records, .. })) = row else {
-                return Ok(0);
-            };
-            (position, passed, beside) = (earlier, passed + beside + 1, records.saturating_sub(1));
+            let Some(row) = row else { return Ok(0) };
+            let Some(earlier) = view.follow(row).await else { return Ok(0) };
+            (position, passed) = (earlier.position, passed + beside + 1);
+            beside = earlier.pointer.records - 1;
         }
         Ok(position)
     }

@@ -1,29 +1,30 @@
 //! The things that history holds, and the topics under which each is found.
 
 use bytes::Bytes;
-use coppice_market::{
-    AbandonReceipt, BatchRecord, BatchView, Blob, Entry, Evidence, LeaseId, LeaseRecord,
-    OrderRecord, Pot, ProvedBatch, Reason, RollupEvent, Slash,
-};
+use coppice_market::{Blob, Evidence, LeaseId, Pot, ProvedBatch, Reason};
 use coppice_proof::{BatchId, Epoch};
 use serde::{Deserialize, Serialize};
 
 use super::keys::Topic;
+use super::stored::{
+    AbandonReceiptV1, BatchRecordV1, BatchViewV1, EntryV1, LeaseRecordV1, OrderRecordV1,
+    ProvedBatchV1, RollupEventV1, SlashV1, Stored,
+};
 use crate::storage::keepsake::Keepsake;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Record {
-    Entry(Entry),
-    Order(OrderRecord),
-    Rollup(Box<RollupEvent>),
-    Proved(Box<ProvedBatch>),
-    Lease(LeaseRecord),
+    Entry(EntryV1),
+    Order(OrderRecordV1),
+    Rollup(Box<RollupEventV1>),
+    Proved(Box<ProvedBatchV1>),
+    Lease(LeaseRecordV1),
     /// A forgery says under which lease its verdicts are filed.
     Slash {
-        slash: Box<Slash>,
+        slash: Box<SlashV1>,
         verdicts: Option<LeaseId>,
     },
-    Unfinished(Box<BatchView>),
+    Unfinished(Box<BatchViewV1>),
     /// The verdicts on all the forgeries in one command, filed under the first one's lease.
     Verdicts(LeaseId, Bytes),
     EndOfEpoch(Box<EndOfEpoch>),
@@ -34,8 +35,8 @@ pub(super) enum Record {
 pub(super) struct EndOfEpoch {
     pub(super) epoch: Epoch,
     /// The first batch that was abandoned, as it stood then.
-    pub(super) first: BatchRecord,
-    pub(super) receipt: AbandonReceipt,
+    pub(super) first: BatchRecordV1,
+    pub(super) receipt: AbandonReceiptV1,
 }
 
 impl Record {
@@ -80,7 +81,10 @@ impl Record {
     /// What must now be kept for good, with the blobs from which it is made.
     pub(super) fn keepsake(&self) -> Option<(Keepsake, Vec<Blob>)> {
         match self {
-            Record::Proved(proved) => Some((Keepsake::FinalProof(proved.batch), blobs_of(proved))),
+            Record::Proved(proved) => Some((
+                Keepsake::FinalProof(proved.batch),
+                blobs_of(&ProvedBatchV1::clone(proved).load()),
+            )),
             Record::Slash { slash, .. } => match slash.evidence {
                 Evidence::Forgery { proof, .. } => Some((Keepsake::Forgery(proof), vec![proof])),
                 Evidence::Expiry { .. } => None,

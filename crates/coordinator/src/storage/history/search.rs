@@ -1,15 +1,15 @@
 //! Finding the next few pages on a topic, without ever skipping one that lies in a gap.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering::Relaxed};
 
-use coppice_protocol::codec::decode;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{
     View,
+    checked::Followed,
     keys::{Key, Topic},
-    page::{Page, Pointer},
+    page::Page,
     record::Record,
 };
 use crate::storage::{Storage, Unavailable, peers::Request};
@@ -55,6 +55,8 @@ impl Storage {
         let view = self.history.view().await?;
         let (mut hits, gaps) = match view.search_with_gaps(search).await {
             Some(found) => found,
+            // This node's memory is suspect, so another coordinator had better answer.
+            None if view.has_met_damage.load(Relaxed) => return Err(Unavailable::History),
             None => (Hits::new(), view.coverage.emptied().gaps),
         };
         let (next, is_own) = (view.coverage.next, gaps.is_empty());
@@ -81,15 +83,11 @@ impl View<'_> {
     pub(in crate::storage) async fn search(&self, search: Search) -> Option<Hits> {
         let keys = search.key(search.from)..search.key(u64::MAX);
         let pointers = self.read(|table| table.scan(keys, search.limit())).await?;
-        let numbers = pointers.iter().map(|(_, to)| Some(decode::<Pointer>(to)?.page));
-        let numbers: Vec<u64> = numbers.collect::<Option<_>>()?;
-        let keys = numbers.iter().map(|number| Key::Page(*number).encode());
-        let rows = self.read(|table| try_join_all(keys.map(|key| table.get(key)))).await?;
         let mut hits = Hits::new();
-        for (number, row) in numbers.into_iter().zip(rows) {
-            let mut page: Page = decode(&row?)?;
+        for followed in join_all(pointers.into_iter().map(|row| self.follow(row))).await {
+            let Followed { pointer, mut page, .. } = followed?;
             page.records.retain(|record| search.matches(record));
-            hits.insert(number, page);
+            hits.insert(pointer.page, page);
         }
         Some(hits)
     }
@@ -103,7 +101,7 @@ impl View<'_> {
         // It is read first: one that repair added later could belong among the hits.
         let keys = search.key(0)..search.key(search.from.saturating_add(1));
         let start = match self.read(|table| table.last(keys)).await? {
-            Some((_, pointer)) => decode::<Pointer>(&pointer)?.page,
+            Some(row) => self.follow(row).await?.pointer.page,
             None => 0,
         };
         let hits = self.search(search).await?;

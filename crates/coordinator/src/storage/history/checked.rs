@@ -1,0 +1,82 @@
+//! Reads that check each row, because the table checks only what comes from the disk.
+//!
+//! A row may rest in the table's cache for days. The chain of pages already holds a digest of every
+//! page, so rows need no checksum of their own, and those of earlier releases are covered too:
+//!
+//! | row | is checked against |
+//! |---|---|
+//! | a page | the link at the end of the next page, or the coverage's head |
+//! | the last page before a gap | its [`Key::Edge`] |
+//! | a pointer | the page that it leads to |
+
+use std::{io, sync::atomic::Ordering::Relaxed};
+
+use coppice_protocol::codec::{decode, encode};
+
+use super::keys::Key;
+use super::page::{Page, Pointer};
+use super::{Coverage, Link, View, note_damage};
+use crate::machine::disk::Row;
+
+/// A pointer and its page, both intact.
+pub(super) struct Followed {
+    /// That of the page's last record on the pointer's topic.
+    pub(super) position: u64,
+    pub(super) pointer: Pointer,
+    pub(super) page: Page,
+}
+
+impl View<'_> {
+    /// Follows a pointer's row. It gives nothing if a row is unreadable, or not shown to be intact.
+    pub(super) async fn follow(&self, (key, value): Row) -> Option<Followed> {
+        let Some((Key::Pointer(topic, position), pointer)) =
+            decode(&key).zip(decode::<Pointer>(&value))
+        else {
+            return self.damaged("a pointer does not decode");
+        };
+        let page = self.page(pointer.page).await?;
+        if page.pointers(pointer.page).get(&topic) != Some(&(position, pointer)) {
+            return self.damaged("a pointer does not match its page");
+        }
+        Some(Followed { position, pointer, page })
+    }
+
+    async fn page(&self, number: u64) -> Option<Page> {
+        let later;
+        let coverage = if self.coverage.has(number) {
+            &self.coverage
+        } else {
+            // The page may have been written since this view was taken.
+            later = self.history.coverage().await.ok()?;
+            &later
+        };
+        let row = self.read(|table| table.get(Key::Page(number).encode())).await?;
+        let Some(row) = row.filter(|_| coverage.has(number)) else {
+            return self.damaged("a pointer leads to no page");
+        };
+        if !self.is_in_chain(Link::to(number, &row), coverage).await? {
+            return self.damaged("a page does not match its digest");
+        }
+        decode(&row)
+    }
+
+    /// Whether the chain has `link`. It gives nothing if this node cannot tell.
+    async fn is_in_chain(&self, link: Link, coverage: &Coverage) -> Option<bool> {
+        if coverage.head.end() == link.end() {
+            return Some(coverage.head == link);
+        }
+        let run = coverage.run_after(&(link.end()..link.end()));
+        let keys = Key::Page(run.start).encode()..Key::Page(run.end).encode();
+        let successor = match self.read(|table| table.scan(keys, 1)).await?.pop() {
+            Some((_, page)) => page,
+            None => self.read(|table| table.get(Key::Edge(link.end()).encode())).await??,
+        };
+        Some(successor.ends_with(&encode(&link)))
+    }
+
+    fn damaged<T>(&self, sign: &str) -> Option<T> {
+        self.has_met_damage.store(true, Relaxed);
+        note_damage(&self.history.is_damaged, &io::Error::other(sign));
+        None
+    }
+}

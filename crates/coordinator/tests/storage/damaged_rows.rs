@@ -1,0 +1,106 @@
+//! Rows that change in the table's cache, where no checksum of the table's covers them.
+
+use coppice_coordinator::machine::disk::{Change, Row, Table};
+use coppice_market::Event;
+
+use crate::{
+    story::{Batch, commit_payments, noise, payment},
+    world::{Conduct, World, address, wait},
+};
+
+async fn rows(world: &World) -> Vec<Row> {
+    world.node(0).flush().await.unwrap();
+    world.disks[0].scan(vec![]..vec![0xff], usize::MAX).await.unwrap()
+}
+
+/// One answer of each kind, or nothing where the node says that it cannot answer.
+async fn answers(world: &World, batch: &Batch) -> Vec<Option<String>> {
+    fn shown<T: std::fmt::Debug, E>(answer: Result<T, E>) -> Option<String> {
+        answer.ok().map(|answer| format!("{answer:?}"))
+    }
+    let (node, forgery) = (world.node(0), coppice_market::Blob::of(&noise(0, 50)));
+    vec![
+        shown(node.ledger(0, None, 100).await),
+        shown(node.ledger(1, Some(address(1)), 100).await),
+        shown(node.recent_entries(Some(address(1)), 10, 2).await),
+        shown(node.rollup_events(batch.id.rollup, 0, 100).await),
+        shown(node.batch(batch.id).await),
+        shown(node.slash(batch.forgery(forgery).lease).await),
+        shown(node.forged_proof(forgery).await),
+        shown(node.final_proof(batch.id).await),
+    ]
+}
+
+async fn world_with_history() -> (World, Batch) {
+    let (mut world, batch) = (World::of(1).await, Batch::prove(0));
+    commit_payments(&mut world, 0..10);
+    batch.vet(&world, &[0]).await;
+    world.commit(batch.finality());
+    let slash = batch.forgery(world.vet(&[0], &noise(0, 50)).await);
+    world.commit(vec![Event::Slashed(Box::new(slash))]);
+    wait(2).await;
+    (world, batch)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_flipped_byte_in_any_row_s_value_changes_an_answer() {
+    let (world, batch) = world_with_history().await;
+    let sound = answers(&world, &batch).await;
+    assert!(sound.iter().all(Option::is_some));
+    let rows = rows(&world).await;
+    for (key, value) in &rows {
+        for place in 0..value.len() {
+            let mut flipped = value.to_vec();
+            flipped[place] ^= 1 << (place % 8);
+            world.disks[0].write(vec![Change::Put(key.clone(), flipped.into())]).await.unwrap();
+            for (answer, sound) in answers(&world, &batch).await.iter().zip(&sound) {
+                assert!(answer.is_none() || answer == sound, "byte {place} of {key:?}: {answer:?}");
+            }
+        }
+        world.disks[0].write(vec![Change::Put(key.clone(), value.clone())]).await.unwrap();
+    }
+    assert_eq!(answers(&world, &batch).await, sound, "a node without peers gives up nothing");
+}
+
+// Known issue: a row is checked when it is read, and a row under a damaged key is not found.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a record was hidden")]
+async fn no_flipped_bit_in_a_row_s_key_hides_a_record() {
+    let (world, batch) = world_with_history().await;
+    let sound = answers(&world, &batch).await;
+    for (key, value) in rows(&world).await {
+        let flipped = [&[key[0] ^ 0x40], &key[1..]].concat();
+        let damage = vec![Change::Delete(key.clone()), Change::Put(flipped, value.clone())];
+        world.disks[0].write(damage).await.unwrap();
+        for (answer, sound) in answers(&world, &batch).await.iter().zip(&sound) {
+            assert!(answer.is_none() || answer == sound, "a record was hidden: {answer:?}");
+        }
+        world.disks[0].write(vec![Change::Put(key, value)]).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_page_fails_the_read_and_is_then_replaced() {
+    let mut world = World::of(3).await;
+    commit_payments(&mut world, 0..10);
+    let sound = rows(&world).await;
+    world.disks[0].with(|disk| disk.flip_in_cached_rows(address(1).as_bytes()));
+    assert!(world.node(0).ledger(0, None, 100).await.is_err());
+    wait(30).await;
+    assert_eq!(rows(&world).await, sound);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_page_before_a_gap_is_checked_without_any_peer() {
+    let mut world = World::of(3).await;
+    commit_payments(&mut world, 0..2);
+    world.node(0).flush().await.unwrap();
+    world.cut_power(0).await;
+    commit_payments(&mut world, 2..6);
+    world.set_conduct(&[1, 2], Conduct::Unreachable);
+    world.start(0).await;
+    world.install_snapshot(0);
+    assert_eq!(world.node(0).ledger(1, None, 1).await, Ok(vec![payment(1)]));
+    world.disks[0].with(|disk| disk.flip_in_cached_rows(address(1).as_bytes()));
+    assert!(world.node(0).ledger(1, None, 1).await.is_err());
+}

@@ -1,0 +1,1 @@
+# Formats that never change again
