@@ -29,6 +29,8 @@ mod disk;
 mod error;
 mod fork;
 mod gate;
+#[cfg(test)]
+mod golden;
 mod lifecycle;
 mod lineup;
 mod member;

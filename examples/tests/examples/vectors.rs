@@ -230,3 +230,26 @@ fn the_published_vectors_are_what_the_code_makes() -> Result<()> {
     }
     Ok(())
 }
+
+/// Asserts that `now` has everything that `then` has. Objects may have gained keys, and lists items.
+fn assert_extends(now: &Value, then: &Value, path: &str) {
+    match then {
+        Value::Object(fields) => fields
+            .iter()
+            .for_each(|(key, then)| assert_extends(&now[key], then, &format!("{path}.{key}"))),
+        Value::Array(items) => (0..).zip(items).for_each(|(at, then): (usize, _)| {
+            assert_extends(&now[at], then, &format!("{path}.{at}"))
+        }),
+        _ => assert_eq!(now, then, "{path} is hashed or signed, and must never change"),
+    }
+}
+
+#[test]
+fn every_vector_of_the_first_release_still_holds() -> Result<()> {
+    assert_extends(
+        &vectors()?,
+        &serde_json::from_str(&coppice_golden::text("vectors.json"))?,
+        "vectors",
+    );
+    Ok(())
+}

@@ -26,6 +26,10 @@ coppice batch submit --wait transactions.txt
 sleep 15 # for a snapshot
 
 mkdir out
-echo "$id" > out/network-id
-curl -sSfk "https://127.0.0.1:$1/v1/network" > out/network.json
-cp north/{genesis.toml,anchor.toml,node.toml,key.json} home/prover.toml heron-0.proof transactions.txt out/
+curl -sSf "http://127.0.0.1:$1/v1/network" > out/network.json
+cp north/{genesis.toml,anchor.toml,node.toml,key.json} north/data/{certificate.pem,log/format-1/snapshot} out/
+cmp home/anchors/*/*.toml out/anchor.toml # A client's note is the same text.
+cp north/data/blobs/000000000000.segment out/segment
+cp heron-0.proof out/final-proof
+sed "s|$COPPICE_HOME/||" home/prover.toml > out/prover.toml
+sed -E 's/^#([a-z_0-9"x.]+ = |\[)/\1/' north/node.toml > out/node-in-full.toml

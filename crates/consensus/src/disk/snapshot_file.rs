@@ -66,3 +66,17 @@ impl SnapshotStore for SnapshotFile {
         blocking(move || file.read()).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_snapshot_of_the_first_release_is_read_and_written_alike() {
+        let file = |path| SnapshotFile { path, headroom: Arc::new(()) };
+        let folder = tempfile::tempdir().unwrap();
+        let copy = file(folder.path().join("snapshot"));
+        copy.write(&file(coppice_golden::path("snapshot")).read().unwrap()).unwrap();
+        assert_eq!(fs::read(copy.path).unwrap(), coppice_golden::bytes("snapshot"));
+    }
+}

@@ -239,4 +239,13 @@ mod tests {
         let (_, loaded) = load(&format!("retension = \"1m\"\n{}", example().to_toml()));
         assert!(loaded.unwrap_err().to_string().contains("retension"));
     }
+
+    #[test]
+    fn a_config_of_the_first_release_is_read_with_every_setting() {
+        assert_eq!(
+            Config::load(&coppice_golden::path("node.toml")).unwrap().key,
+            coppice_golden::path("key.json")
+        );
+        Config::load(&coppice_golden::path("node-in-full.toml")).unwrap();
+    }
 }

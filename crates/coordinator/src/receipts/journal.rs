@@ -45,6 +45,21 @@ struct Memo {
     number: (BootId, u64),
 }
 
+impl Memo {
+    /// Clients choose the bytes of other blobs, so a memo is stamped.
+    fn encode(&self, identity: &Identity) -> Content {
+        let memo = codec::encode(self);
+        let mut bytes = codec::encode(&(identity.stamp(&memo), memo)).to_vec();
+        bytes.resize(bytes.len().next_multiple_of(MEMO_UNIT_BYTES), 0);
+        Content::new(bytes.into())
+    }
+
+    fn decode(bytes: &[u8], identity: &Identity) -> Option<Memo> {
+        let ((stamp, memo), _padding) = postcard::take_from_bytes::<(Digest, &[u8])>(bytes).ok()?;
+        (stamp == identity.stamp(memo)).then(|| codec::decode(memo))?
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct ReceiptJournal {
     pub(crate) identity: Arc<Identity>,
@@ -96,7 +111,7 @@ impl ReceiptJournal {
     pub(crate) async fn write_memo(&self, request: &Request, held_at: LeaseTime) {
         let make = |lease, envelope: &Bytes, received_at, serial| {
             let number = (self.identity.boot, serial);
-            self.encode(&Memo { lease, envelope: envelope.clone(), received_at, number })
+            Memo { lease, envelope: envelope.clone(), received_at, number }.encode(&self.identity)
         };
         let memo = self.replica.holdings.lock().keep_memo(request, make);
         if let Some((memo, serial)) = memo {
@@ -141,7 +156,8 @@ impl ReceiptJournal {
         let may_be_memo =
             |length: usize| length.is_multiple_of(MEMO_UNIT_BYTES) && length <= LONGEST_MEMO_BYTES;
         let blobs = self.storage.read_all_of_length(may_be_memo);
-        let memos: Vec<_> = blobs.filter_map(|bytes| ready(self.decode(&bytes))).collect().await;
+        let memos: Vec<_> =
+            blobs.filter_map(|bytes| ready(Memo::decode(&bytes, &self.identity))).collect().await;
         let stamps = self.storage.read_all_of_length(|length| length == size_of::<Digest>());
         let stamps: BTreeSet<_> = stamps.collect().await;
         self.replica.until_in_service_is(true).await;
@@ -180,21 +196,26 @@ impl ReceiptJournal {
             None => Memory::Own,
         }
     }
-
-    /// Clients choose the bytes of other blobs, so a memo is stamped.
-    fn encode(&self, memo: &Memo) -> Content {
-        let memo = codec::encode(memo);
-        let mut bytes = codec::encode(&(self.identity.stamp(&memo), memo)).to_vec();
-        bytes.resize(bytes.len().next_multiple_of(MEMO_UNIT_BYTES), 0);
-        Content::new(bytes.into())
-    }
-
-    fn decode(&self, bytes: &[u8]) -> Option<Memo> {
-        let ((stamp, memo), _padding) = postcard::take_from_bytes::<(Digest, &[u8])>(bytes).ok()?;
-        (stamp == self.identity.stamp(memo)).then(|| codec::decode(memo))?
-    }
 }
 
 fn is_wanted(request: &Request, market: &Market) -> bool {
     matches!(request.preview(market), Ok(Preview::Vet(_)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_memo_of_the_first_release_is_read_and_written_alike() {
+        type Sample = ([u8; 32], coppice_protocol::NetworkId, Bytes);
+        for (secret, network, bytes) in coppice_golden::values::<Sample>("memo") {
+            let key = coppice_protocol::Key::from_secret(&secret).unwrap();
+            let identity = Identity::new(key, network, BootId(0));
+            assert_eq!(
+                Memo::decode(&bytes, &identity).unwrap().encode(&identity).into_bytes(),
+                bytes
+            );
+        }
+    }
 }

@@ -101,3 +101,23 @@ pub(super) fn stored_length(length: u32) -> u64 {
 fn prelude_length(length: u32) -> usize {
     HEADER_BYTES + (length as usize).div_ceil(CHUNK_BYTES) * CHECKSUM_BYTES
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_segment_of_the_first_release_is_read_whole() {
+        let (mut segment, mut blobs) = (Bytes::from(coppice_golden::bytes("segment")), 0);
+        while !segment.is_empty() {
+            let header = Header::decode(&segment).unwrap();
+            let stored = segment.split_to(stored_length(header.length) as usize);
+            let whole = 0..header.length as usize;
+            let Extent { checksums, chunks, .. } = header.extent(&whole);
+            let bytes = header.extract(&whole, &stored[checksums], &stored.slice(chunks)).unwrap();
+            assert_eq!(Digest::of(&bytes), header.digest);
+            blobs += 1;
+        }
+        assert!(blobs >= 8, "it holds a batch and its seven proofs");
+    }
+}

@@ -187,4 +187,10 @@ mod tests {
             assert_eq!(toml::from_str(&settings.commented()), Ok(settings));
         }
     }
+
+    #[test]
+    fn a_config_of_the_first_release_is_read() {
+        let settings: Settings = toml::from_str(&coppice_golden::text("prover.toml")).unwrap();
+        assert_eq!((settings.slots, settings.stake), (Some(2), Some(Amount(1_200_000))));
+    }
 }

@@ -18,6 +18,8 @@ mod chapter;
 mod checked;
 mod copies;
 mod coverage;
+#[cfg(test)]
+mod golden;
 mod keys;
 mod page;
 mod queries;
