@@ -126,6 +126,9 @@ impl NodeError {
 
     /// Whether the config, the key or the genesis file is at fault, rather than the machine.
     pub fn is_bad_input(&self) -> bool {
+        if let NodeError::Storage(failure) = self {
+            return failure.is_unknown_format();
+        }
         matches!(
             self,
             NodeError::Genesis(_)
@@ -138,8 +141,8 @@ impl NodeError {
                 | NodeError::AnchorConflict(_)
                 | NodeError::ForeignData { .. }
                 | NodeError::ForeignLayout(_)
+                | NodeError::Consensus(Fatal::AlreadyFounded | Fatal::UnknownFormat(_))
                 | NodeError::NoPreviousRelease(_)
-                | NodeError::Consensus(Fatal::AlreadyFounded)
         )
     }
 }

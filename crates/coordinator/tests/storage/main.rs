@@ -5,6 +5,7 @@
 mod archive;
 mod blobs;
 mod damaged_rows;
+mod failing;
 mod files;
 mod full;
 mod hearsay;
