@@ -10,7 +10,7 @@ use tokio::{sync::OnceCell, time::Instant};
 
 use crate::{
     Dial, Error, Roots,
-    electorate::{Chains, noted_urls},
+    electorate::Chains,
     transport::{Connector, Stub, Transport, decode, insist, no_answer, parse_url},
 };
 
@@ -21,7 +21,6 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
     known: Arc<Known>,
-    pub(crate) chains: Arc<Mutex<Chains>>,
     /// The last lease time on which a majority agreed, and when that was.
     pub(crate) lease_clock: Arc<Mutex<Option<(LeaseTime, Instant)>>>,
     pub(crate) order_ids: Arc<Mutex<SmallRng>>,
@@ -50,6 +49,11 @@ impl Client {
             seed: None,
             order_id_seed: None,
         }
+    }
+
+    /// A client with the same settings, which has heard of no change of members and keeps no notes.
+    pub(crate) fn on_first_use(&self) -> Self {
+        Self { transport: Arc::new(self.transport.anew()), ..self.clone() }
     }
 
     /// The coordinator that this client is using at present, and whose explorer should answer.
@@ -178,11 +182,13 @@ impl Builder {
         let seed = self.seed.unwrap_or_else(rand::random);
         let order_ids = SmallRng::seed_from_u64(self.order_id_seed.unwrap_or_else(rand::random));
         let transport = Arc::new(Transport::new(urls, self.connector, self.patience, seed));
-        if let Some((folder, network)) = self.anchors.as_ref().zip(self.network) {
-            transport.enlist(&noted_urls(folder, network));
+        let mut chains = Chains::kept_in(self.anchors);
+        if let Some(network) = self.network {
+            chains.recall_once(network);
+            transport.enlist(&chains.confirmed_urls());
         }
+        *transport.chains.lock() = chains;
         Ok(Client {
-            chains: Arc::new(Mutex::new(Chains::kept_in(self.anchors))),
             lease_clock: Arc::default(),
             order_ids: Arc::new(Mutex::new(order_ids)),
             transport,

@@ -7,23 +7,24 @@
 //! - A chain that another continues is out of date, however many show it.
 //! - If two chains part, nothing says which is true. An answer then needs half the members of each.
 //! - A chain that a majority has confirmed is remembered, and counts as one more that is shown.
+//! - From then on only its continuations are confirmed, and only answers that come from them count.
+//!   No coordinator can take it back. Only the user can, with [`Client::accept_rollback`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
-use std::{fs, io};
 
 use coppice_market::{Membership, Proposal};
 use coppice_proof::Digest;
-use coppice_protocol::{Anchor, ApiError, GenesisFile, NetworkId, RpcUrl, durable};
+use coppice_protocol::{ApiError, GenesisFile, NetworkId, Promotion, RpcUrl, era_header};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::membership::checked_membership;
 use crate::transport::{Electorate, Haste, Index, Progress, urls_of};
-use crate::{Client, Error};
+use crate::{Client, Error, notes};
 
 /// How long the members are taken to stay the same, while a majority of them answers.
 const SURVEY_LIFETIME: Duration = Duration::from_secs(60);
@@ -44,6 +45,7 @@ pub(crate) struct Chains {
     surveyed_at: Option<Instant>,
     /// Where confirmed chains are kept, a file for each.
     folder: Option<PathBuf>,
+    has_recalled: bool,
 }
 
 impl Chains {
@@ -72,18 +74,65 @@ impl Chains {
         electorates
     }
 
-    fn is_news(&self, chain: &Membership) -> bool {
+    fn covers(&self, chain: &Membership) -> bool {
         let covers = |known: &Membership| proposals(known).starts_with(&proposals(chain));
-        chain.eras.len() > 1 && !self.confirmed.iter().any(covers)
+        chain.eras.len() <= 1 || self.confirmed.iter().any(covers)
+    }
+
+    /// Whether `chain` adds an era to what is confirmed, and takes none back.
+    fn is_news(&self, chain: &Membership) -> bool {
+        !self.covers(chain)
+            && (self.confirmed.is_empty() || self.confirmed.iter().any(|it| continues(chain, it)))
     }
 
     fn confirm(&mut self, chain: Membership) {
-        self.confirmed.retain(|known| !continues(&chain, known));
-        self.confirmed.push(chain);
+        if !self.covers(&chain) {
+            self.confirmed.retain(|known| !continues(&chain, known));
+            self.confirmed.push(chain);
+        }
+    }
+
+    /// Takes in what other processes have noted.
+    fn recall(&mut self, genesis: &GenesisFile) {
+        let noted = self.folder.as_ref().map(|folder| notes::read(folder, genesis));
+        noted.into_iter().flatten().for_each(|chain| self.confirm(chain));
+    }
+
+    /// The same, as soon as the `network` is known. A plain read never fetches the genesis file.
+    pub(crate) fn recall_once(&mut self, network: NetworkId) {
+        if !std::mem::replace(&mut self.has_recalled, true) {
+            let noted = self.folder.as_ref().map(|folder| notes::read_by_name(folder, network));
+            noted.into_iter().flatten().for_each(|chain| self.confirm(chain));
+        }
+    }
+
+    /// Where the latest confirmed members are. All that the user named may have left since.
+    pub(crate) fn confirmed_urls(&self) -> Vec<RpcUrl> {
+        let latest = self.confirmed.iter().map(Membership::present).max_by_key(|it| it.serial);
+        latest.map(urls_of).unwrap_or_default()
+    }
+
+    /// The header by which a request demands the confirmed era, if there is one.
+    pub(crate) fn demand(&self) -> Option<String> {
+        (!self.confirmed.is_empty()).then(|| era_header::demanding(&self.confirmed))
+    }
+
+    /// Whether the era of this `proposal` is the last of a confirmed chain, or nothing is confirmed.
+    pub(crate) fn ends_at(&self, proposal: Digest) -> bool {
+        self.confirmed.is_empty()
+            || self.confirmed.iter().any(|it| it.present().digest() == proposal)
+    }
+
+    /// The proof that the era of this `proposal` is over, if a confirmed chain has one.
+    pub(crate) fn promotion_after(&self, proposal: Digest) -> Option<Promotion> {
+        self.confirmed.iter().filter(|it| it.present().digest() != proposal).find_map(|chain| {
+            let era = proposals(chain).into_iter().find(|it| it.digest() == proposal)?;
+            Promotion::after(chain, era.serial)
+        })
     }
 }
 
-fn proposals(chain: &Membership) -> Vec<&Proposal> {
+pub(crate) fn proposals(chain: &Membership) -> Vec<&Proposal> {
     chain.eras.iter().map(|era| &era.agreement.proposal).collect()
 }
 
@@ -118,7 +167,7 @@ impl Client {
         Attempt: Future<Output = Result<T, ApiError>>,
     {
         let genesis = self.genesis().await?;
-        let surveyed_at = self.chains.lock().surveyed_at;
+        let surveyed_at = self.transport.chains.lock().surveyed_at;
         if surveyed_at.is_none_or(|it| it.elapsed() >= SURVEY_LIFETIME) {
             Box::pin(self.learn_the_members(&genesis, surveyed_at.is_none())).await?;
         }
@@ -134,7 +183,7 @@ impl Client {
     where
         Attempt: Future<Output = Result<T, ApiError>>,
     {
-        let electorates = Mutex::new(self.chains.lock().electorates());
+        let electorates = Mutex::new(self.transport.chains.lock().electorates());
         let answer = tokio::select! {
             biased;
             answer = self.transport.poll(&electorates, manner, attempt) => answer,
@@ -145,7 +194,7 @@ impl Client {
 
     /// Says what to do if it is in dispute who the members are.
     fn explain(&self, mut error: Error) -> Error {
-        let chains = self.chains.lock();
+        let chains = self.transport.chains.lock();
         let shown = |members| chains.shown.values().any(|it| it.present() == members);
         if let Error::Unreachable { last_failure, .. } = &mut error {
             match &chains.electorates()[..] {
@@ -170,20 +219,20 @@ impl Client {
         loop {
             sleep(SUSPICION + self.transport.haste().leisure()).await;
             Box::pin(self.survey(genesis, [WAIT_FOR_A_MEMBER; 2])).await;
-            *electorates.lock() = self.chains.lock().electorates();
+            *electorates.lock() = self.transport.chains.lock().electorates();
         }
     }
 
     /// If one coordinator's `chain` has a new era, asks the others, so that it is remembered.
     pub(crate) async fn confirm_if_news(&self, chain: &Membership) -> Result<(), Error> {
-        if self.chains.lock().is_news(chain) {
+        if self.transport.chains.lock().is_news(chain) {
             Box::pin(self.learn_the_members(&*self.genesis().await?, true)).await?;
         }
         Ok(())
     }
 
     async fn learn_the_members(&self, genesis: &GenesisFile, is_first: bool) -> Result<(), Error> {
-        self.recall(genesis);
+        self.transport.chains.lock().recall(genesis);
         let waits = if is_first {
             let ask = |_, stub, _| checked_membership(stub, genesis, true);
             let (index, chain) = self.transport.hedge_with(self.transport.haste(), 0, ask).await?;
@@ -195,14 +244,14 @@ impl Client {
         self.survey(genesis, waits).await;
 
         let has_news = |chains: &Chains| chains.shown.values().any(|it| chains.is_news(it));
-        if has_news(&self.chains.lock()) {
+        if has_news(&self.transport.chains.lock()) {
             let ask = async |index| {
                 checked_membership(self.transport.stub(index), genesis, true).await.map(ByEras)
             };
             let agreed = self.poll_the_known(genesis, (Haste::Usual, 0), |index, _| ask(index));
             self.remember(genesis, agreed.await?.0);
         }
-        self.chains.lock().surveyed_at = Some(Instant::now());
+        self.transport.chains.lock().surveyed_at = Some(Instant::now());
         Ok(())
     }
 
@@ -223,7 +272,7 @@ impl Client {
             let ever = |chains: &Chains| {
                 chains.all().flat_map(proposals).flat_map(Proposal::addresses).collect()
             };
-            let ever = ever(&self.chains.lock());
+            let ever = ever(&self.transport.chains.lock());
             let deadline =
                 if transport.awaits_a_stranger(&ever, &silent, &failed) { long } else { short };
             let Ok(Some((index, answer))) = timeout_at(deadline, answers.next()).await else {
@@ -238,64 +287,41 @@ impl Client {
     }
 
     fn hear(&self, index: Index, chain: Membership) {
-        let chains = &mut *self.chains.lock();
+        let chains = &mut *self.transport.chains.lock();
         chains.shown.insert(index, chain);
         for latest in chains.electorates().iter().filter(|it| it.is_latest) {
             self.transport.enlist(&urls_of(&latest.members));
         }
     }
 
-    /// Takes in what earlier processes have kept.
-    fn recall(&self, genesis: &GenesisFile) {
-        let chains = &mut *self.chains.lock();
-        let Some(folder) = &chains.folder else { return };
-        for path in notes(folder, genesis.id()) {
-            match read(&path, genesis) {
-                Ok(chain) if chains.is_news(&chain) => chains.confirm(chain),
-                Ok(_) => {}
-                Err(error) => tracing::warn!("cannot use {}: {error}", path.display()),
-            }
+    /// Gives up the changes of members that this client has seen and a majority no longer has. Call it
+    /// only if the coordinators have announced a rollback: the client then believes whichever members
+    /// its URLs lead to, as on its first use. Nothing is given up unless a majority answers.
+    pub async fn accept_rollback(&self) -> Result<(), Error> {
+        let genesis = self.genesis().await?;
+        let chain = self.on_first_use().agreed_membership().await?;
+        let folder = self.transport.chains.lock().folder.clone();
+        if let Some(folder) = &folder
+            && let Err(error) = notes::void(folder, genesis.id())
+        {
+            tracing::warn!("cannot set aside the notes in {}: {error}", folder.display());
         }
+        *self.transport.chains.lock() = Chains::kept_in(folder);
+        self.transport.enlist(&urls_of(chain.present()));
+        self.remember(&genesis, chain);
+        Ok(())
     }
 
     /// Takes note of a chain on which a majority has agreed.
     pub(crate) fn remember(&self, genesis: &GenesisFile, chain: Membership) {
-        let chains = &mut *self.chains.lock();
+        let chains = &mut *self.transport.chains.lock();
         if chains.is_news(&chain) {
             if let Some(folder) = &chains.folder
-                && let Err(error) = write(folder, genesis, &chain)
+                && let Err(error) = notes::write(folder, genesis, &chain)
             {
                 tracing::warn!("cannot note the present members in {}: {error}", folder.display());
             }
             chains.confirm(chain);
         }
     }
-}
-
-fn notes(folder: &Path, network: NetworkId) -> impl Iterator<Item = PathBuf> + use<> {
-    let files = fs::read_dir(folder.join(network.to_string())).into_iter().flatten();
-    let paths = files.flatten().map(|file| file.path());
-    paths.filter(|path| path.extension().is_some_and(|it| it == "toml"))
-}
-
-/// Where the members were when an earlier process last heard of them. All that the user named may
-/// have left since.
-pub(crate) fn noted_urls(folder: &Path, network: NetworkId) -> Vec<RpcUrl> {
-    let hints =
-        notes(folder, network).filter_map(|it| Anchor::hint_in(&fs::read_to_string(it).ok()?));
-    hints.max_by_key(|members| members.serial).as_ref().map(urls_of).unwrap_or_default()
-}
-
-fn read(path: &Path, genesis: &GenesisFile) -> io::Result<Membership> {
-    let anchor = Anchor::from_toml(&fs::read_to_string(path)?, genesis);
-    Ok(anchor.map_err(io::Error::other)?.membership())
-}
-
-/// Each chain has a name of its own, so a slow process cannot undo what another has learnt.
-fn write(folder: &Path, genesis: &GenesisFile, chain: &Membership) -> io::Result<()> {
-    let anchor = Anchor::of_founders(genesis).advanced_to(chain).expect("it has been checked");
-    let folder = folder.join(genesis.id().to_string());
-    durable::create_folder(&folder)?;
-    let (serial, digest) = (chain.present().serial, Digest::of_value("eras", &proposals(chain)));
-    durable::replace(&folder.join(format!("{serial}-{digest}.toml")), anchor.to_toml().as_bytes())
 }

@@ -43,6 +43,7 @@ mod expiry;
 mod lists;
 mod majority;
 mod membership;
+mod notes;
 mod operator;
 mod orders;
 mod quote;

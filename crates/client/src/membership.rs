@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Client, Error, Signer,
-    transport::{Stub, decode, no_answer, urls_of},
+    transport::{AnyEra, Stub, decode, no_answer, urls_of},
 };
 
 /// The longest and the shortest that a client goes between two looks at the membership.
@@ -26,6 +26,14 @@ impl Client {
     /// The same as one coordinator sees it. That may be out of date, but needs no majority.
     pub async fn local_membership(&self) -> Result<Membership, Error> {
         self.ask_membership(true).await
+    }
+
+    /// The same from each coordinator, asked once, and listed as by [`Client::node_statuses`].
+    pub async fn local_memberships(
+        &self,
+    ) -> Result<Vec<(String, Result<Membership, ApiError>)>, Error> {
+        let genesis = self.genesis().await?;
+        Ok(self.transport.ask_each(|stub| checked_membership(stub, &genesis, true)).await)
     }
 
     /// Learns the present coordinators from any that answers, and forgets those who have left.
@@ -68,7 +76,11 @@ pub(crate) async fn checked_membership(
     genesis: &GenesisFile,
     local: bool,
 ) -> Result<Membership, ApiError> {
-    let answer = stub.get_membership(tonic::Request::new(local.to_wire())).await;
+    let mut request = tonic::Request::new(local.to_wire());
+    if local {
+        request.extensions_mut().insert(AnyEra);
+    }
+    let answer = stub.get_membership(request).await;
     let membership = decode(answer.map_err(no_answer)?.into_inner())?;
     genesis.check_membership(&membership).map_err(ApiError::unavailable)?;
     Ok(membership)

@@ -9,8 +9,8 @@ use coppice_protocol::{
     ApiError, ErrorCode, JobInputs, LedgerPage, LedgerQuery, MachineQuery, MarketStatus,
     NodeStatus, SlashReport, Wire,
 };
-use tonic::transport::Channel;
 
+use crate::transport::Channel;
 use crate::{
     Client, Error,
     transport::{Haste, Stub, call, decode, download::Meter, insist},

@@ -177,9 +177,9 @@ impl Anchor {
         format!("{HEADER}\n{}", toml::to_string(self).expect("an anchor has a TOML form"))
     }
 
-    /// The members that an anchor's file names last. Nothing is checked, so they are only worth dialling.
-    pub fn hint_in(text: &str) -> Option<Proposal> {
-        Some(toml::from_str::<Anchor>(text).ok()?.eras.pop()?.agreement.proposal)
+    /// The chain in an anchor's file, if it has an era. No signature is checked.
+    pub fn unchecked_chain(text: &str) -> Option<Membership> {
+        Some(toml::from_str::<Anchor>(text).ok()?.membership()).filter(|it| !it.eras.is_empty())
     }
 
     /// Reads an anchor's file, and checks its signatures back to the founders.

@@ -1,13 +1,13 @@
 //! `coppice status`
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coppice_client::Client;
 use coppice_market::{Headroom, Membership, Supply};
 use coppice_protocol::{ApiError, BackendStatus, MarketStatus, NodeStatus};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::failure::{Exit, Failure, Outcome};
 use crate::options::NetworkOptions;
@@ -17,6 +17,8 @@ use crate::time::date;
 
 const DISCOVERY_PATIENCE: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);
+/// An election or a change of members can look like a split, but for less time than this.
+const SPLIT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Each URL, and what its coordinator said.
 type Statuses = Vec<(String, Result<NodeStatus, ApiError>)>;
@@ -43,9 +45,11 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let is_overdue = wait && timeout(network.patience(), until_whole(&client)).await.is_err();
     let statuses = async {
         let _ = timeout(DISCOVERY_PATIENCE, client.discover()).await;
-        each_once(client.node_statuses().await)
+        let nodes = each_once(client.node_statuses().await);
+        let split = lasting_split(&client, &nodes).await;
+        (nodes, split)
     };
-    let (market, nodes) = tokio::join!(client.market(), statuses);
+    let (market, (nodes, split)) = tokio::join!(client.market(), statuses);
     drop(progress);
 
     let mut table = Table::with_header(&[
@@ -86,6 +90,11 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let data = json!({ "coordinators": coordinators, "market": market.as_ref().ok() });
     let notes = [forks(&nodes), abstentions(&nodes), shortages(&nodes)].concat();
     output.print(&data, format!("{table}\n{notes}{summary}"));
+    if let Some(split) = split {
+        let advice = "a coordinator may have been restored from a backup. Stop the side that lacks \
+                      acknowledged writes, and follow the runbook's part on forks";
+        return Err(Failure::new(Exit::Failed, "split", format!("{split}; {advice}")));
+    }
     market?;
     if is_overdue {
         let advice = "not every coordinator is whole yet; see its /readyz, or raise --timeout";
@@ -99,6 +108,45 @@ fn each_once(mut nodes: Statuses) -> Statuses {
     let mut seen = BTreeSet::new();
     nodes.retain(|(_, status)| status.as_ref().map_or(true, |node| seen.insert(node.coordinator)));
     nodes
+}
+
+/// How the coordinators are split, if they are at every look for a while.
+async fn lasting_split(client: &Client, first_look: &Statuses) -> Option<String> {
+    let (mut nodes, mut since) = (first_look.clone(), None);
+    loop {
+        let chains = timeout(2 * DISCOVERY_PATIENCE, client.local_memberships()).await;
+        let chains = chains.into_iter().flatten().flatten();
+        let chains = chains.filter_map(|(url, chain)| Some((url, chain.ok()?))).collect();
+        let split = two_eras(&nodes, &chains).or_else(|| two_leaders(&nodes))?;
+        if since.get_or_insert_with(Instant::now).elapsed() >= SPLIT_PATIENCE {
+            return Some(split);
+        }
+        sleep(POLL).await;
+        nodes = each_once(client.node_statuses().await);
+    }
+}
+
+fn two_leaders(nodes: &Statuses) -> Option<String> {
+    let mut leaders = nodes.iter().filter(|(_, it)| condition(it) == "leader").map(|(url, _)| url);
+    Some(format!("the network has two leaders, {} and {}", leaders.next()?, leaders.next()?))
+}
+
+/// Finds a coordinator that serves without a change of members that another has. One that is not
+/// ready may only be catching up.
+fn two_eras(nodes: &Statuses, chains: &BTreeMap<String, Membership>) -> Option<String> {
+    let views = nodes.iter().filter_map(|(url, status)| {
+        let (node, chain) = (status.as_ref().ok()?, chains.get(url)?);
+        let eras = Vec::from_iter(chain.eras.iter().map(|era| &era.agreement.proposal));
+        Some((url, node.ready, eras, node.anchor.max(chain.present().serial)))
+    });
+    views.clone().filter(|(_, is_ready, ..)| *is_ready).find_map(|(url, _, eras, serial)| {
+        let (other, ..) = views
+            .clone()
+            .find(|(_, _, theirs, later)| !eras.starts_with(theirs) || *later > serial)?;
+        Some(format!(
+            "the network has two eras: {url} serves without a change of members that {other} has"
+        ))
+    })
 }
 
 async fn until_whole(client: &Client) {

@@ -15,6 +15,7 @@ mod network;
 mod offline;
 mod operator;
 mod prover;
+mod restored;
 mod sim;
 mod slips;
 mod user;

@@ -15,10 +15,10 @@ use coppice_protocol::{
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use tonic::{body::Body, codegen::http, transport::Channel};
+use tonic::{body::Body, codegen::http};
 use tower::{ServiceExt, util::BoxCloneService};
 
-use super::{Haste, Index, Progress, Transport};
+use super::{Channel, Haste, Index, Progress, Transport};
 use crate::Error;
 
 /// How much an answer is expected to weigh, before its first bytes say.

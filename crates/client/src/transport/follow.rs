@@ -6,9 +6,9 @@ use coppice_protocol::{ApiError, PULSE};
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use tonic::{Status, transport::Channel};
+use tonic::Status;
 
-use super::{Haste, Index, Stub, Transport, waits};
+use super::{Channel, Haste, Index, Stub, Transport, waits};
 use crate::Error;
 
 /// A coordinator's streams all break together. This spreads their return.

@@ -1,5 +1,6 @@
 //! `coppice coordinator`
 
+mod accept_rollback;
 mod add;
 mod anchor;
 mod cancel;
@@ -33,6 +34,8 @@ pub(crate) enum Command {
     Anchor(anchor::Arguments),
     /// Show the coordinators, and any change that is proposed or under way
     List(list::Arguments),
+    /// As a client, believe the coordinators again after they have announced a rollback
+    AcceptRollback(accept_rollback::Arguments),
     /// Consent to adding coordinators
     Add(add::Arguments),
     /// Consent to removing coordinators
@@ -54,6 +57,7 @@ impl Command {
             Self::Init(arguments) => init::run(arguments, output).await,
             Self::Anchor(arguments) => anchor::run(arguments, output).await,
             Self::List(arguments) => list::run(arguments, output).await,
+            Self::AcceptRollback(arguments) => accept_rollback::run(arguments, output).await,
             Self::Add(arguments) => add::run(arguments, output).await,
             Self::Remove(arguments) => remove::run(arguments, output).await,
             Self::Replace(arguments) => replace::run(arguments, output).await,

@@ -1,10 +1,11 @@
-//! What surrounds every call: its price, and how much it may send.
+//! What surrounds every call: its price, its era, and how much it may send.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::proto::coordinator_server::CoordinatorServer;
 use coppice_protocol::{ApiError, MAX_ERRAND_PROOF_BYTES, SignedRequest};
 use hyper::body::Incoming;
@@ -43,10 +44,21 @@ pub(super) fn answer(
         let refuse = |error| Status::from(error).into_http();
         let response = match web {
             Some(web) => Box::pin(browse(web, service.clone(), request)).await,
-            None => route(service.clone(), request).await.unwrap_or_else(refuse),
+            None => {
+                name_era(&service, route(service.clone(), request).await.unwrap_or_else(refuse))
+            }
         };
         Ok(response.map(|body| Outflow::new(body, service, hold)))
     }
+}
+
+/// The era is read after the answer is made, so it is no earlier than any that the answer shows.
+fn name_era(service: &Service, mut response: Response<Body>) -> Response<Body> {
+    let proposal = service.node.core.replica.market().membership().present().digest();
+    let era = PresentEra { network: service.node.core.identity.network, proposal }.to_string();
+    let value = era.try_into().expect("digests are fit for a header");
+    response.headers_mut().insert(era_header::NAME, value);
+    response
 }
 
 fn is_grpc(request: &Request<Incoming>) -> bool {
@@ -68,6 +80,10 @@ async fn route(
     request: Request<Incoming>,
 ) -> Result<Response<Body>, ApiError> {
     let (head, body) = request.into_parts();
+    if let Some(demand) = head.headers.get(era_header::NAME) {
+        let market = service.node.core.replica.market();
+        era_header::check(demand.to_str().unwrap_or_default(), market.membership())?;
+    }
     let (genesis, visitor) = (service.node.genesis(), service.visitor.clone());
     let (limit, intake) = match head.uri.path().rsplit('/').next() {
         Some("Check" | "Watch") => {

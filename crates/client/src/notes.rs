@@ -1,0 +1,60 @@
+//! The chains of eras that earlier processes have confirmed: a folder for each network, and in it an
+//! anchor's file for each chain. Every release reads and writes the same format.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use coppice_market::Membership;
+use coppice_proof::Digest;
+use coppice_protocol::{Anchor, GenesisFile, NetworkId, durable};
+
+use crate::electorate::proposals;
+
+/// A note that an accepted rollback has voided keeps its contents, under this extension.
+const VOIDED: &str = "rolled-back";
+
+fn paths(folder: &Path, network: NetworkId) -> impl Iterator<Item = PathBuf> + use<> {
+    let files = fs::read_dir(folder.join(network.to_string())).into_iter().flatten();
+    let paths = files.flatten().map(|file| file.path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == "toml"))
+}
+
+/// Each chain has a name of its own, so a slow process cannot undo what another has learnt.
+fn name_of(chain: &Membership) -> String {
+    format!("{}-{}.toml", chain.present().serial, Digest::of_value("eras", &proposals(chain)))
+}
+
+/// The noted chains whose signatures hold.
+pub(crate) fn read(folder: &Path, genesis: &GenesisFile) -> Vec<Membership> {
+    let read = |path: &Path| {
+        Anchor::from_toml(&fs::read_to_string(path)?, genesis).map_err(io::Error::other)
+    };
+    let usable = |path: PathBuf| {
+        read(&path)
+            .inspect_err(|error| tracing::warn!("cannot use {}: {error}", path.display()))
+            .ok()
+    };
+    paths(folder, genesis.id()).filter_map(usable).map(|anchor| anchor.membership()).collect()
+}
+
+/// The same for a client that lacks the genesis file. The signatures were checked when a note was
+/// written, and its name shows that its eras have not been damaged since.
+pub(crate) fn read_by_name(folder: &Path, network: NetworkId) -> Vec<Membership> {
+    let intact = |path: PathBuf| {
+        let chain = Anchor::unchecked_chain(&fs::read_to_string(&path).ok()?)?;
+        path.ends_with(name_of(&chain)).then_some(chain)
+    };
+    paths(folder, network).filter_map(intact).collect()
+}
+
+pub(crate) fn write(folder: &Path, genesis: &GenesisFile, chain: &Membership) -> io::Result<()> {
+    let anchor = Anchor::of_founders(genesis).advanced_to(chain).expect("it has been checked");
+    let folder = folder.join(genesis.id().to_string());
+    durable::create_folder(&folder)?;
+    durable::replace(&folder.join(name_of(chain)), anchor.to_toml().as_bytes())
+}
+
+/// Puts every note of `network` out of use.
+pub(crate) fn void(folder: &Path, network: NetworkId) -> io::Result<()> {
+    paths(folder, network).try_for_each(|path| fs::rename(&path, path.with_extension(VOIDED)))
+}

@@ -1,0 +1,121 @@
+//! A connection that takes no answer from before the era that its client has confirmed.
+//!
+//! Each call names that era, as [`era_header`] describes. A coordinator that answers from an earlier
+//! one is sent the proof of the next change. The proof stops a coordinator that was restored from a
+//! backup, for the sake of clients that never saw the change, and does nothing to one that lags.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use coppice_protocol::era_header::{self, PresentEra};
+use coppice_protocol::proto::coordinator_client::CoordinatorClient;
+use coppice_protocol::{Promotion, Wire};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+use tonic::codegen::http::{HeaderValue, Request, Response};
+use tonic::{Status, body::Body, transport};
+use tower::Service;
+
+use crate::electorate::Chains;
+
+/// The least time between two proofs on one connection.
+const PROOF_INTERVAL: Duration = Duration::from_millis(500);
+const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
+/// These calls ask about the coordinator itself, so its answer counts in any era.
+const CALLS_FOR_ANY_ERA: [&str; 3] = ["/GetNetwork", "/GetNodeStatus", "/GetCluster"];
+
+/// In a request's extensions, marks one more such call.
+#[derive(Clone, Copy)]
+pub(crate) struct AnyEra;
+
+/// A channel to one coordinator.
+#[derive(Clone)]
+pub(crate) struct Channel {
+    inner: transport::Channel,
+    chains: Arc<Mutex<Chains>>,
+    /// Rung when the coordinator's era changes, so that the client soon confirms the new one.
+    new_era: Arc<Notify>,
+    heard: Arc<Mutex<Heard>>,
+}
+
+#[derive(Default)]
+struct Heard {
+    era: Option<PresentEra>,
+    proof_sent_at: Option<Instant>,
+}
+
+impl Channel {
+    pub(super) fn new(
+        inner: transport::Channel,
+        chains: Arc<Mutex<Chains>>,
+        new_era: Arc<Notify>,
+    ) -> Self {
+        Self { inner, chains, new_era, heard: Arc::default() }
+    }
+
+    /// Takes in the `era` of an answer, and says whether a confirmed chain has left it behind.
+    fn is_outdated(&self, era: PresentEra) -> bool {
+        let proof = {
+            let mut chains = self.chains.lock();
+            chains.recall_once(era.network);
+            chains.promotion_after(era.proposal)
+        };
+        let mut heard = self.heard.lock();
+        if heard.era.replace(era).is_some_and(|last| last != era) {
+            self.new_era.notify_one();
+        }
+        let Some(proof) = proof else { return false };
+        if heard.proof_sent_at.is_none_or(|it| it.elapsed() >= PROOF_INTERVAL) {
+            heard.proof_sent_at = Some(Instant::now());
+            tokio::spawn(show(self.inner.clone(), proof));
+        }
+        true
+    }
+}
+
+async fn show(channel: transport::Channel, proof: Promotion) {
+    tracing::debug!("showing a coordinator a change of members that it lacks");
+    let mut stub = CoordinatorClient::new(channel);
+    _ = timeout(PROOF_TIMEOUT, stub.show_promotion(tonic::Request::new(proof.to_wire()))).await;
+}
+
+impl Service<Request<Body>> for Channel {
+    type Response = Response<Body>;
+    type Error = transport::Error;
+    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
+        self.inner.poll_ready(context)
+    }
+
+    fn call(&mut self, mut request: Request<Body>) -> Self::Future {
+        let is_for_any_era = request.extensions().get::<AnyEra>().is_some()
+            || CALLS_FOR_ANY_ERA.iter().any(|name| request.uri().path().ends_with(name));
+        let demand = self.chains.lock().demand().filter(|_| !is_for_any_era);
+        if let Some(demand) = &demand {
+            let value = HeaderValue::from_str(demand).expect("digests are fit for a header");
+            request.headers_mut().insert(era_header::NAME, value);
+        }
+        let (answer, channel) = (self.inner.call(request), self.clone());
+        Box::pin(async move {
+            let response = answer.await?;
+            // Release 0.1 names no era.
+            let header = response.headers().get(era_header::NAME);
+            let Some(era) = header.and_then(|it| PresentEra::parse(it.to_str().ok()?)) else {
+                return Ok(response);
+            };
+            let refusal = if channel.is_outdated(era) {
+                Some(era_header::refusal())
+            } else {
+                // The answer may have been the first to say which network's notes apply.
+                let is_unchecked = demand.is_none() && !channel.chains.lock().ends_at(era.proposal);
+                is_unchecked.then(era_header::refusal)
+            };
+            let refusal = refusal.filter(|_| !is_for_any_era);
+            Ok(refusal.map_or(response, |it| Status::from(it).into_http()))
+        })
+    }
+}
