@@ -131,6 +131,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [One member's long proposal made every node discard its log](bug-long-entry.md)
 - [A key that went back to its first machine voted on its old disk, and payments were lost](bug-stale-watermark.md)
 - [A machine that was restored with its memory voted on its old disk](bug-restored-memory.md)
+- [A client that had seen a change of members believed founders that had forgotten it](bug-client-believes-restored-founders.md)
 - [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
 - [A backup from the time of one member became a network of its own](bug-old-roster.md)
 - [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)

@@ -10,7 +10,7 @@ use crate::{beside, cargo, plonky2, run, simulate, tidy};
 /// How many seeds of the simulation every check runs.
 pub(crate) const SEEDS_PER_CHECK: u32 = 200;
 /// The first seed of each other kind that it runs, and how many. See the simulation's `plot`.
-const OTHER_SEEDS: [(u32, u32); 2] = [(9_000_000, 100), (20_000_000, 20)];
+const OTHER_SEEDS: [(u32, u32); 3] = [(9_000_000, 100), (20_000_000, 20), (30_000_000, 40)];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.
 const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[

@@ -40,6 +40,12 @@ pub(crate) struct Hardware {
     tmpfs: SimulatedMemory,
 }
 
+/// A copy of a whole machine.
+pub(crate) struct Backup {
+    hardware: Hardware,
+    pub(crate) anchor: Anchor,
+}
+
 /// How much a node has made up for the loss of its disks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Memory {
@@ -242,6 +248,32 @@ impl Host {
         self.swap_disks(hardware.disks);
         self.tmpfs = hardware.tmpfs;
         left
+    }
+
+    pub(crate) fn back_up(&self) -> Backup {
+        let disks = Disks { log: self.disks.log.backup(), storage: self.disks.storage.backup() };
+        let hardware = Hardware { disks, tmpfs: self.tmpfs.backup() };
+        Backup { hardware, anchor: self.anchor.saved() }
+    }
+
+    /// Puts the machine back as it was. Its process starts anew, even if it `has_memory`.
+    pub(crate) fn restore(&mut self, Backup { hardware, anchor }: Backup, has_memory: bool) {
+        self.move_to(hardware);
+        self.anchor = Arc::new(MemoryAnchors::new(anchor));
+        if !has_memory {
+            self.cut_power();
+        }
+    }
+
+    /// Whether the last entry that it has applied is on its disk, and not in `backup`.
+    pub(crate) fn has_synced_since(&self, backup: &Backup) -> bool {
+        let Some(applied) = self.node().map(|node| node.inspect(|_, applied| applied)) else {
+            return false;
+        };
+        let has = |log: &SimulatedDisk| {
+            log.synced_term(applied).is_some() || log.has_snapshot_of(applied)
+        };
+        has(&self.disks.log) && !has(&backup.hardware.disks.log)
     }
 
     /// Tokio drops tasks in an order that no seed decides, so they get no last words.

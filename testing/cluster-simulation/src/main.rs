@@ -20,7 +20,8 @@ struct Arguments {
     #[arg(long, default_value_t = 1)]
     seeds: u64,
     /// The first of them. From 9000000 members also fail for good and keys move. From 20000000
-    /// leaders also censor, and operators misdeclare their work
+    /// leaders also censor, and operators misdeclare their work. From 30000000 whole machines are
+    /// restored from backups
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// Start no more seeds once one has failed

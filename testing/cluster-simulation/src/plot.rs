@@ -29,6 +29,8 @@ const WIDE_SEEDS: Range<u64> = 8_000_000..20_000_000;
 const AIMED_SEEDS: Range<u64> = 8_100_000..WIDE_SEEDS.end;
 /// These add a censoring leader and misdeclared work, and check who loses stake.
 const HOSTILE_SEEDS: Range<u64> = 20_000_000..30_000_000;
+/// These restore whole machines, across changes of members. They are checked as wide seeds are.
+const RESTORE_SEEDS: Range<u64> = 30_000_000..40_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,9 +72,11 @@ impl Plot {
         let [casualties, churn, half_disks, has_old_disks, has_odd_size, relocations] =
             [0.6, 0.5, 0.3, 0.4, 0.25, 0.5].map(|chance| is_wide && extra.random_bool(chance));
         let ambushes = AIMED_SEEDS.contains(&seed.0);
-        let churn = churn || ambushes;
+        let has_restores = RESTORE_SEEDS.contains(&seed.0);
+        let churn = churn || ambushes || has_restores;
         let wide = Widening { casualties, churn, half_disks, relocations, ambushes };
         let size = if has_odd_size { pick(extra, [1, 2, 4, 4, 6]) } else { size };
+        let size = if has_restores { pick(extra, [1, 1, 2, 3, 3, 3, 3, 5]) } else { size };
         let spares = if churn { 2 * SPARES } else { SPARES };
         let [tick, jitter, sync_time] = [[4, 5, 10], [0, 5, 30], [1, 10, 40]]
             .map(|choices| Duration::from_millis(pick(draws, choices)));
@@ -111,7 +115,11 @@ impl Plot {
     }
 
     pub(crate) fn is_wide(&self) -> bool {
-        WIDE_SEEDS.contains(&self.seed.0)
+        WIDE_SEEDS.contains(&self.seed.0) || self.has_restores()
+    }
+
+    pub(crate) fn has_restores(&self) -> bool {
+        RESTORE_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn is_hostile(&self) -> bool {

@@ -29,7 +29,8 @@ pub(crate) struct World {
     members: RefCell<Vec<BTreeSet<usize>>>,
     administrator: RefCell<Option<Process<Result<()>>>>,
     departed: RefCell<Vec<Process<Result<()>>>>,
-    thieves: RefCell<Vec<Process<()>>>,
+    /// Thieves, and clients that a fault has started.
+    bystanders: RefCell<Vec<Process<()>>>,
     /// How to end each fault that would otherwise last for good.
     cures: RefCell<Vec<Cure>>,
     has_changed_members: Cell<bool>,
@@ -48,7 +49,7 @@ impl World {
             members: vec![(0..plot.size()).collect()].into(),
             administrator: RefCell::default(),
             departed: RefCell::default(),
-            thieves: RefCell::default(),
+            bystanders: RefCell::default(),
             cures: RefCell::default(),
             has_changed_members: Cell::default(),
             plot,
@@ -73,13 +74,13 @@ impl World {
                 Err(NodeError::Removed(_)) if !is_to_stay => {
                     host.duty = Duty::Retired;
                     let thief = theft::start(host.number, &self.plot, &self.network, now);
-                    self.thieves.borrow_mut().push(thief);
+                    self.add_bystander(thief);
                 }
                 exit => exit.with_context(|| format!("node {} stopped", host.number))?,
             }
         }
         log_watch::turn_to(now, None);
-        self.thieves.borrow_mut().iter_mut().for_each(|thief| _ = thief.run(now, tick));
+        self.bystanders.borrow_mut().iter_mut().for_each(|it| _ = it.run(now, tick));
         self.run_administrator()?;
         self.now.set(now + tick);
         Ok(())
@@ -129,6 +130,10 @@ impl World {
     /// The members and, during a change, those to come.
     pub(crate) fn member_sets(&self) -> Vec<BTreeSet<usize>> {
         self.members.borrow().clone()
+    }
+
+    pub(crate) fn add_bystander(&self, process: Process<()>) {
+        self.bystanders.borrow_mut().push(process);
     }
 
     pub(crate) fn add_casualty(&self, number: usize, cure: impl FnOnce(&World) + 'static) {
@@ -243,7 +248,7 @@ impl Drop for World {
         self.hosts.clear();
         self.administrator.take();
         self.departed.take();
-        self.thieves.take();
+        self.bystanders.take();
         self.network.clear();
     }
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod abandons;
 pub(crate) mod administrator;
+pub(crate) mod monitor;
 pub(crate) mod pauper;
 pub(crate) mod transfers;
 

@@ -25,7 +25,7 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
     join(strike.last(DISTURBANCE, &nodes), join_all(ambushes)).await;
 }
 
-fn choose(strike: &mut Strike<'_>) -> Option<BTreeSet<usize>> {
+pub(super) fn choose(strike: &mut Strike<'_>) -> Option<BTreeSet<usize>> {
     let world = strike.world;
     let present = world.member_sets().remove(0);
     let mut leavers = strike.line_up();

@@ -18,6 +18,7 @@ mod crash;
 mod full_disk;
 mod half_disk;
 mod loss;
+mod machine_restore;
 mod membership;
 mod moment;
 mod one_way;
@@ -66,6 +67,9 @@ const WIDE_FAULTS: [(&str, Fault); 4] = faults![casualty, churn, half_disk, relo
 /// Those that a hostile seed adds.
 const HOSTILE_FAULTS: [(&str, Fault); 2] = faults![censor, censor];
 
+/// Those that a seed with restores adds, beside the one restore that it always has.
+const RESTORE_FAULTS: [(&str, Fault); 2] = faults![machine_restore, machine_restore];
+
 /// The faults of one run that have yet to end.
 pub(crate) struct Faults<'a>(Vec<LocalBoxFuture<'a, ()>>);
 
@@ -86,6 +90,9 @@ impl<'a> Faults<'a> {
         if world.plot.is_hostile() {
             kinds.extend(&HOSTILE_FAULTS);
         }
+        if world.plot.has_restores() {
+            kinds.extend(&RESTORE_FAULTS);
+        }
         let mut edges = [FIRST_STRIKE; 2];
         let faults = (0..draws.random_range(4..=24)).map(|number| {
             let &&(name, inflict) = kinds.choose(draws).expect("there are kinds");
@@ -102,7 +109,8 @@ impl<'a> Faults<'a> {
             };
             fault.boxed_local()
         });
-        Self(faults.collect())
+        let restore = world.plot.has_restores().then(|| restore_across_changes(world, record));
+        Self(faults.chain(restore).collect())
     }
 
     /// Starts and ends whatever is due, and says whether all is over.
@@ -110,6 +118,21 @@ impl<'a> Faults<'a> {
         self.0.retain_mut(|fault| fault.now_or_never().is_none());
         self.0.is_empty()
     }
+}
+
+/// It starts early, since the members must change first.
+fn restore_across_changes<'a>(
+    world: &'a World,
+    record: &'a RefCell<Record>,
+) -> LocalBoxFuture<'a, ()> {
+    let (name, number) = ("restore_across_changes", usize::MAX);
+    let mut draws = world.plot.seed.draws(name, 0);
+    let fault = async move {
+        world.sleep(draws.random_range(CHAOS / 12..CHAOS / 4)).await;
+        let strike = Strike { world, record, name, number, length: LONGEST / 2, draws };
+        machine_restore::across_changes(strike).await;
+    };
+    fault.boxed_local()
 }
 
 fn start_after(edge: Duration, is_first: bool, draws: &mut Draws) -> Duration {
