@@ -31,6 +31,8 @@ const AIMED_SEEDS: Range<u64> = 8_100_000..WIDE_SEEDS.end;
 const HOSTILE_SEEDS: Range<u64> = 20_000_000..30_000_000;
 /// These restore whole machines, across changes of members. They are checked as wide seeds are.
 const RESTORE_SEEDS: Range<u64> = 30_000_000..40_000_000;
+/// These add disks that fail reads and syncs for a while.
+const FAILING_DISK_SEEDS: Range<u64> = 40_000_000..50_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -112,6 +114,10 @@ impl Plot {
             tracing::info!(size, ?wide, old_disks = ?genesis.old_disks, "a wide seed");
         }
         Self { wide, seed, stage, genesis, keys, settings, tick, jitter, sync_time, check_time }
+    }
+
+    pub(crate) fn has_failing_disks(&self) -> bool {
+        FAILING_DISK_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn is_wide(&self) -> bool {

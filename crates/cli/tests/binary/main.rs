@@ -15,6 +15,7 @@ mod network;
 mod offline;
 mod operator;
 mod prover;
+mod releases;
 mod restored;
 mod sim;
 mod slips;
