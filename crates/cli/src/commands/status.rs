@@ -117,7 +117,8 @@ async fn lasting_split(client: &Client, first_look: &Statuses) -> Option<String>
         let chains = timeout(2 * DISCOVERY_PATIENCE, client.local_memberships()).await;
         let chains = chains.into_iter().flatten().flatten();
         let chains = chains.filter_map(|(url, chain)| Some((url, chain.ok()?))).collect();
-        let split = two_eras(&nodes, &chains).or_else(|| two_leaders(&nodes))?;
+        let signs = two_eras(&nodes, &chains).into_iter().chain(two_leaders(&nodes));
+        let split = signs.reduce(|first, second| format!("{first}; {second}"))?;
         if since.get_or_insert_with(Instant::now).elapsed() >= SPLIT_PATIENCE {
             return Some(split);
         }

@@ -45,7 +45,9 @@ fn a_client_that_saw_the_change_stops_the_founder_and_accepts_a_rollback_only_wh
     eventually("the split is reported", || {
         let output = stranger.attempt(&status);
         let said = String::from_utf8_lossy(&output.stderr);
-        output.status.code() == Some(FAILED) && said.contains("two eras")
+        output.status.code() == Some(FAILED)
+            && said.contains("two eras")
+            && said.contains("two leaders")
     });
 
     network.nodes.truncate(1);
