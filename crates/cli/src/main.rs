@@ -13,6 +13,7 @@ mod options;
 mod output;
 mod runtime;
 mod shell;
+mod streams;
 mod table;
 mod time;
 
@@ -29,6 +30,9 @@ use crate::output::Output;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The release and its commit, from `build.rs`.
+const VERSION: &str = env!("COPPICE_VERSION");
+
 const AFTER_HELP: &str = "\
 To try it, run `coppice dev` in one terminal. It prints what to type in another.
 
@@ -43,7 +47,7 @@ Exit status:
 
 /// An open proving network for rollups: staked provers, leased jobs, one proof for each batch.
 #[derive(Parser)]
-#[command(name = "coppice", version, max_term_width = 100, after_help = AFTER_HELP)]
+#[command(name = "coppice", version = VERSION, max_term_width = 100, after_help = AFTER_HELP)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -52,6 +56,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    coppice_telemetry::set_version(VERSION);
     let Cli { command, output } = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) => return reject(error),
@@ -60,8 +65,22 @@ fn main() -> ExitCode {
     if !matches!(command, Command::Backend(_)) {
         coppice_lab::live::process::die_with_parent();
     }
+    if command.is_long_running() {
+        streams::never_block();
+    }
     logging::start(command.log_level(), output);
+    let _cleanup = Cleanup;
     command.run(output).map_or_else(|failure| output.fail(&failure), |()| ExitCode::SUCCESS)
+}
+
+/// What must happen before the process exits, after a panic too. An exit waits for no other thread.
+struct Cleanup;
+
+impl Drop for Cleanup {
+    fn drop(&mut self) {
+        coppice_backend::kill_all();
+        streams::drain();
+    }
 }
 
 /// People get clap's own help and errors, and scripts get an error like any other.

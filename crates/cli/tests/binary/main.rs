@@ -19,4 +19,6 @@ mod releases;
 mod restored;
 mod sim;
 mod slips;
+mod systemd;
+mod unread_output;
 mod user;
