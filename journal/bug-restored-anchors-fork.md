@@ -11,7 +11,8 @@ recorded that the founder had saved the new anchor. And a node that served took 
 **Fix.** Others remember for the machine (`membership/later_era.rs`).
 
 - The proof is a `Promotion`: a change, with the `Learning` endorsements of a majority of the node's *saved* anchor. Anybody may show it, on either port.
-- The node saves it, and answers, confirms and campaigns no more until it has applied the change. It signs no readings either, so no lease expires on a fork.
+- The node saves it, and answers and confirms nothing until it has applied the change. It signs no readings either, so no lease expires on a fork.
+  It campaigns only if its log holds the change, or a sole founder would fork by electing itself.
 - The boot gate then waits for the members of that change. Otherwise a founder that a client had told could elect a newcomer that lacks what the founder once acknowledged.
 - Each member shows its anchor to every member whose readings have stopped.
 - A node with no watermark listens for 3 s, unless a leader lets it through the gate.
@@ -27,6 +28,7 @@ A restore that is meant now needs [a rollback](bug-newcomer-of-a-lost-change.md)
 | Silence by the market's clock | Tried, and 2 of the 11 tests failed. That clock stands still when the restored nodes are a majority, so the newcomer said nothing until it fell out of service, after 2.5 to 10 s. Each member now counts readings by its own clock, twice a second |
 | Listen for 3 s after every reboot | Tried. `booting_one_node_after_another_with_a_fast_clock_moves_nothing` failed, since a reboot beside a healthy majority took over 3 s. That majority has been listening all along, so only a start with no leader waits |
 | Leave the report of a fork to consensus | Tried. With real processes the newcomers had rebooted and sent the founders no entry, so all five nodes stopped and none said why. A node now reports a fork when it passes a read barrier and still lacks the change |
+| No campaign until the change is *applied* | Tried, and 2 of 200 wide seeds (9100091, 9100119) never served again. We had guessed that a restarted node applies what it knows to be committed. It waits for a leader. So it now searches its log for an endorsement of the change |
 | Rounds of introductions, as before | One member that does not answer makes a round take 4.5 s, by its time limits, which is longer than the listening. Attempts now overlap |
 
 **Cost.** 3 s at the founding of a network, and at a start after a majority has rebooted. A folder that was just founded looks like a backup of one.

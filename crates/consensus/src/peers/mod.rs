@@ -69,7 +69,7 @@ pub trait Transport: Send + Sync + 'static {
         true
     }
 
-    /// False while the transport has proof of a change of members that this node has yet to apply.
+    /// False while the transport has proof of a change of members that this node's log lacks.
     /// The node then votes and takes entries, but does not campaign.
     fn may_lead(&self) -> bool {
         true

@@ -137,7 +137,12 @@ impl Log {
     }
 
     /// The same, but while the files are busy it holds up neither its thread nor Raft's writes.
-    async fn read_when_free(&self, start: u64, end: u64, limit: usize) -> io::Result<Vec<Entry>> {
+    pub(crate) async fn read_when_free(
+        &self,
+        start: u64,
+        end: u64,
+        limit: usize,
+    ) -> io::Result<Vec<Entry>> {
         loop {
             let read = self.with_store(|store| {
                 store.try_read(start..end.max(start)).map(|it| gather(it, limit)).transpose()

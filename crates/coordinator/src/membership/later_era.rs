@@ -2,19 +2,22 @@
 //!
 //! A machine that is restored from a backup gets its old anchor back, and cannot tell that the
 //! members have changed since. So a node takes a [`Promotion`] from anybody at any time, and saves it.
-//! Until the node has applied that change it answers nothing, confirms nothing and does not campaign.
-//! It still votes and takes entries, from the change's newcomers too. If its log has diverged,
-//! consensus refuses their entries, and the node reports a fork.
+//! Until the node has applied that change it answers and confirms nothing, and until its log holds the
+//! change it does not campaign. It still votes and takes entries, from the change's newcomers too.
+//! If its log has diverged, consensus refuses their entries, and the node reports a fork.
 //!
 //! A promotion counts only while it outdates the *saved* anchor, and is judged again whenever that
 //! is renewed. So removed keys cannot stop a node unless they are a majority of that anchor.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use coppice_consensus::Status;
 use coppice_market::Membership;
 use coppice_protocol::Promotion;
+use coppice_protocol::log::Record;
 use tokio::time::sleep;
 
 use super::anchor::ASKING_INTERVAL;
@@ -70,8 +73,7 @@ impl Steward {
         let mut kept = self.promotion.lock();
         *kept = kept.take().into_iter().chain(offered).find(|it| self.counts(it));
         self.peers.admit_successors(kept.as_ref().map(|it| &it.proposal));
-        let lacked = kept.as_ref().filter(|it| !it.is_applied_in(&self.replica.membership()));
-        let lacked = lacked.map(|it| it.proposal.serial);
+        let lacked = kept.as_ref().filter(|it| self.lacks(it)).map(|it| it.proposal.serial);
         if lacked != self.replica.lacked_change() {
             self.peers.may_lead.store(lacked.is_none(), Ordering::Relaxed);
             self.replica.set_lacked_change(lacked);
@@ -88,24 +90,53 @@ impl Steward {
         saved.inspect_err(|error| tracing::error!(%error, "cannot save a promotion")).is_ok()
     }
 
-    /// The change was committed before its proof came. So a log that is current after that, and still
-    /// lacks the change, is a fork. Consensus cannot see this while no newcomer is able to campaign.
-    pub(super) async fn detect_fork(self: Arc<Self>) {
+    /// While this node lacks a change, finds out whether its log holds it or has gone on without it.
+    pub(super) async fn compare_log_with_promotion(self: Arc<Self>) {
+        let mut searched = None;
         loop {
             sleep(GLANCE).await;
-            let Some(promotion) = self.promotion.lock().clone() else { continue };
-            let is_lacked = || !promotion.is_applied_in(&self.replica.membership());
-            if is_lacked()
-                && self.log.barrier().await.is_ok()
-                && is_lacked()
-                && !self.replica.has_forked.swap(true, Ordering::Relaxed)
-            {
-                tracing::error!(
-                    change = promotion.proposal.serial,
-                    "this log is a fork: it has gone on without a change of the members; see \
-                     \"A restore loses a change of members\" in the runbook"
-                );
+            let kept = self.promotion.lock().clone();
+            let Some(promotion) = kept.filter(|it| self.lacks(it)) else { continue };
+            let Status { leader, term, .. } = *self.log.status().borrow();
+            let search = (promotion.proposal.serial, term, self.log.consensus.synced_in_this_run());
+            if leader.is_some() {
+                self.detect_fork(&promotion).await;
+            } else if searched.as_ref() != Some(&search) {
+                searched = self.search_log(&promotion).await.ok().map(|()| search);
             }
+        }
+    }
+
+    fn lacks(&self, promotion: &Promotion) -> bool {
+        !promotion.is_applied_in(&self.replica.membership())
+    }
+
+    /// After a restart nothing is applied until there is a leader, and every node that could lead
+    /// may be waiting for the change. A log holds the change if it has one of its endorsements.
+    async fn search_log(&self, promotion: &Promotion) -> io::Result<()> {
+        let record = |word| Record::Endorse(promotion.proposal.digest(), word).encode();
+        let records: Vec<_> = promotion.endorsements.iter().cloned().map(record).collect();
+        if self.log.consensus.holds_unapplied(|command| records.contains(command)).await?
+            && let kept = self.promotion.lock()
+            && kept.as_ref() == Some(promotion)
+        {
+            self.peers.may_lead.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// The change was committed before its proof came. So a log that is current after that, and still
+    /// lacks the change, is a fork. Consensus cannot see this while no newcomer is able to campaign.
+    async fn detect_fork(&self, promotion: &Promotion) {
+        if self.log.barrier().await.is_ok()
+            && self.lacks(promotion)
+            && !self.replica.has_forked.swap(true, Ordering::Relaxed)
+        {
+            tracing::error!(
+                change = promotion.proposal.serial,
+                "this log is a fork: it has gone on without a change of the members; see \
+                 \"A restore loses a change of members\" in the runbook"
+            );
         }
     }
 

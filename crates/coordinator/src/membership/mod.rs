@@ -59,6 +59,7 @@ impl Steward {
         self.review_promotion(self.anchor.promotion());
         tasks.spawn_urgent(self.clone().listen_for_later_era());
         tasks.spawn_urgent(self.clone().mind_promotion());
+        tasks.spawn(self.clone().compare_log_with_promotion());
         if let Some(rollback) = self.anchor.rollback() {
             tasks.spawn(self.clone().skip_lost_serials(rollback));
         }

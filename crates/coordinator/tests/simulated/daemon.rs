@@ -378,7 +378,8 @@ async fn the_report_of_a_pass_cannot_be_used_once_the_offer_is_claimed() {
     let lease = report.open::<GiveBack>(report.network).unwrap().request.lease;
     let client = Line::to(&stage, Duration::ZERO).client();
     let claim = stage.sign(&Key::from_seed(b"prover"), Claim::from(lease));
-    assert!(matches!(client.send(&claim).await, Ok(Receipt::Leased { .. })));
+    let answer = client.send(&claim).await;
+    assert!(matches!(answer, Ok(Receipt::Leased { .. })), "{answer:?}");
     assert!(client.send(&report).await.unwrap_err().is(RefusalCode::WrongTerms));
 }
 

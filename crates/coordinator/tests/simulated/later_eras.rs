@@ -123,6 +123,23 @@ async fn a_client_s_proof_keeps_a_restored_founder_from_voting_on_what_it_has_fo
     stage.assert_paid(&[0, 1, 2], payee).await;
 }
 
+/// The power fails after every log has a change, and before any snapshot or anchor has it.
+#[tokio::test(start_paused = true)]
+async fn nodes_whose_logs_hold_a_change_elect_a_leader_in_order_to_apply_it() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let founders = stage.anchors[0].saved();
+    stage.agree_by(&[0, 1], &[0, 1, 2]).await;
+    stage.until_anchored_at(1, &[0, 1, 2]).await;
+    let (proof, payee) = (stage.promotion_after(0, 0), stage.pay_through(0, "payee").await);
+    for store in &mut stage.anchors {
+        *store = Arc::new(MemoryAnchors::new(founders.clone()));
+        store.save_promotion(&proof).await.unwrap();
+    }
+    stage.cut_power(&[0, 1, 2]).await;
+    assert!(stage.nodes.iter().all(|it| !proof.is_applied_in(&it.reads.local_membership())));
+    stage.assert_paid(&[0, 1, 2], payee).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn neither_a_minority_nor_removed_keys_can_stop_a_node() {
     let (stage, ..) = grow_from_one().await;
