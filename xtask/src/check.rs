@@ -10,7 +10,7 @@ use crate::{beside, cargo, plonky2, run, simulate, tidy};
 /// How many seeds of the simulation every check runs.
 pub(crate) const SEEDS_PER_CHECK: u32 = 200;
 /// The first seed of each other kind that it runs, and how many. See the simulation's `plot`.
-const OTHER_SEEDS: [(u32, u32); 2] = [(9_000_000, 100), (20_000_000, 20)];
+pub(crate) const OTHER_SEEDS: &[(u32, u32)] = &[(9_000_000, 100), (20_000_000, 20), (40_000_000, 30)];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.
 const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[
@@ -42,7 +42,7 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
 }
 
 fn simulate_each_kind(root: &Path) -> Result<()> {
-    let mut kinds = [(0, SEEDS_PER_CHECK)].into_iter().chain(OTHER_SEEDS);
+    let mut kinds = [(0, SEEDS_PER_CHECK)].into_iter().chain(OTHER_SEEDS.iter().copied());
     kinds.try_for_each(|(first, seeds)| simulate(root, &format!("--first {first} --seeds {seeds}")))
 }
 

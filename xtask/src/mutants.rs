@@ -11,7 +11,7 @@ use std::process::{Command, Output};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use crate::check::SEEDS_PER_CHECK;
+use crate::check::{OTHER_SEEDS, SEEDS_PER_CHECK};
 use crate::{cargo_command, files, target_directory};
 
 /// One build serves the tests and the simulation, and is quick to redo.
@@ -22,7 +22,7 @@ const PROFILE: &str = "--locked --workspace --config profile.dev.opt-level=1";
 #[serde(deny_unknown_fields)]
 struct Mutant {
     bug: String,
-    /// `simulation`, or the name of an integration test.
+    /// `simulation`, `simulation from N` for the check's seeds from N, or the name of an integration test.
     caught_by: Vec<String>,
     file: PathBuf,
     find: String,
@@ -89,9 +89,11 @@ enum Trial {
 
 impl Trial {
     fn named(instrument: &str) -> Trial {
-        match instrument {
-            "simulation" => Trial::Simulation { first: 0, seeds: SEEDS_PER_CHECK },
-            test => Trial::Test(test.into()),
+        let kind = OTHER_SEEDS.iter().find(|it| instrument == format!("simulation from {}", it.0));
+        match (instrument, kind) {
+            ("simulation", _) => Trial::Simulation { first: 0, seeds: SEEDS_PER_CHECK },
+            (_, Some(&(first, seeds))) => Trial::Simulation { first, seeds },
+            (test, None) => Trial::Test(test.into()),
         }
     }
 
