@@ -42,6 +42,7 @@ async fn loses_nothing(extension: &'static str, meanwhile: fn(&PathBuf)) {
     let (entries, inputs) = (ledger(&node).await, node.inputs(job).await.unwrap());
     cluster.whole(0).await;
     cluster.stop(0);
+    assert!(!page_cache::has_stranded_bytes(&data_dir), "it is whole only in the page cache");
 
     page_cache::reboot(&data_dir);
     cluster.restart(0);

@@ -1,6 +1,9 @@
 //! Disks that fail reads though nothing is damaged, and segments of another version.
 
+use std::time::Duration;
+
 use coppice_coordinator::machine::disk::SegmentId;
+use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -22,7 +25,8 @@ async fn a_start_that_cannot_read_stops_and_deletes_nothing() {
     assert!(world.try_start_on(0, world.disks[0].open()).await.is_err());
     world.disks[0].with(|disk| (disk.fails_to_read, disk.fails_to_read_rows) = (false, true));
     world.start(0).await;
-    assert!(world.failure(0).await.starts_with("could not read the history"));
+    let failure = timeout(Duration::from_mins(1), world.failure(0)).await.expect("it went on");
+    assert!(failure.starts_with("could not read the history"));
 
     world.disks[0].with(|disk| disk.fails_to_read_rows = false);
     world.start(0).await;
