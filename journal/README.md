@@ -24,6 +24,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
 - [A worker has one link, and a credential that is not a coordinator's](worker-link.md)
+- [A drill's provers wait out their own checks](load-for-workers.md) · `d660bdf`
 
 ## Proofs, clients and the command line
 
@@ -47,6 +48,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 
 ## Coordinators
 
+- [An entry is only ever applied under its own rules](upgrades.md) · `a65e6da`
 - [The boot gate asks everybody twice](boot-gate.md) · `f20e3ec`
 - [A restart need not wait for everybody](watermark.md)
 - [Batching, pipelining and failover in the replicated log](consensus-speed.md) · `f20e3ec`
@@ -67,6 +69,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 
 ## Finding out whether it holds
 
+- [Upgrades are tested with each release's real program](upgrade-test.md)
 - [The checker folds a history into stories, and forgets the settled ones](history-checker.md) · `3d926a3`
 - [The simulator runs the real market and models the rest](simulator.md) · `4549c26`
 - [Drills break real processes from user space](drills.md) · `58ff85a`
@@ -131,6 +134,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [One member's long proposal made every node discard its log](bug-long-entry.md)
 - [A key that went back to its first machine voted on its old disk, and payments were lost](bug-stale-watermark.md)
 - [A machine that was restored with its memory voted on its old disk](bug-restored-memory.md)
+- [A client that had seen a change of members believed founders that had forgotten it](bug-client-believes-restored-founders.md)
 - [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
 - [A backup from the time of one member became a network of its own](bug-old-roster.md)
 - [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)
@@ -241,6 +245,12 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Fetching a final proof never ends](bug-split-final-proof.md)
 - [After a steep fall in capacity, queues are long for more than 90 seconds](bug-steep-fall.md)
 - [A node or a daemon crashed when its log could not be written](bug-unwritable-log.md)
+- [One bad batch kept provers in their self-tests](bug-self-test-loop.md)
+- [Output that nobody read froze its writer](bug-unread-log.md)
+- [Provers took every connection](bug-provers-fill-the-door.md)
+- [systemd stopped a unit for its backend's memory, and did not wait for the disk](bug-systemd-units.md)
+- [A backend that was starting outlived a clean stop](bug-backend-outlives-its-host.md)
+- [A daemon that had to leave lost bonds that it could have saved](bug-leaving-daemon-keeps-its-leases.md)
 - [A node crashed if its anchor was renewed while it asked who the members are](bug-anchor-renewed-during-a-survey.md)
 - [A newcomer became a member before it could answer clients](bug-promoted-in-doubt.md)
 - [A network can hang if every machine reboots just as a newcomer gets its vote](bug-growing-from-one-hangs.md)

@@ -5,12 +5,13 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-use crate::{beside, cargo, plonky2, run, simulate, tidy};
+use crate::{beside, cargo, plonky2, run, simulate, tidy, upgrade};
 
 /// How many seeds of the simulation every check runs.
 pub(crate) const SEEDS_PER_CHECK: u32 = 200;
 /// The first seed of each other kind that it runs, and how many. See the simulation's `plot`.
-pub(crate) const OTHER_SEEDS: &[(u32, u32)] = &[(9_000_000, 100), (20_000_000, 20), (40_000_000, 30)];
+pub(crate) const OTHER_SEEDS: &[(u32, u32)] =
+    &[(9_000_000, 100), (20_000_000, 20), (30_000_000, 40), (40_000_000, 30)];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.
 const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[
@@ -29,7 +30,9 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
     beside(|| plonky2::check_alone(root), || cargo(root, clippy))?;
     // Naming no target is what makes cargo run the documentation's examples too.
     cargo(root, "test --workspace --locked --no-fail-fast")?;
-    beside(|| plonky2::check_plugged_in(root), || simulate_each_kind(root))?;
+    let real_processes =
+        || beside(|| upgrade::check(root, &[]), || plonky2::check_plugged_in(root));
+    beside(real_processes, || simulate_each_kind(root))?;
     eprintln!("==> every check passed");
     for (program, probe, subject) in OPTIONAL_PROGRAMS {
         // A variable of the same name, in capitals, may say where the program is.

@@ -1,5 +1,6 @@
 //! `coppice coordinator`
 
+mod accept_rollback;
 mod add;
 mod anchor;
 mod cancel;
@@ -8,6 +9,7 @@ mod init;
 mod list;
 mod remove;
 mod replace;
+mod rollback;
 mod upgrade;
 
 use crate::failure::Outcome;
@@ -32,6 +34,8 @@ pub(crate) enum Command {
     Anchor(anchor::Arguments),
     /// Show the coordinators, and any change that is proposed or under way
     List(list::Arguments),
+    /// As a client, believe the coordinators again after they have announced a rollback
+    AcceptRollback(accept_rollback::Arguments),
     /// Consent to adding coordinators
     Add(add::Arguments),
     /// Consent to removing coordinators
@@ -40,6 +44,8 @@ pub(crate) enum Command {
     Replace(replace::Arguments),
     /// Consent to giving up a change whose newcomers have yet to catch up
     Cancel(cancel::Arguments),
+    /// Sign, offline, for giving up the changes of members that a restore has lost
+    Rollback(rollback::Arguments),
     /// Try this release's migration, and consent to its rules
     Upgrade(upgrade::Arguments),
 }
@@ -51,9 +57,11 @@ impl Command {
             Self::Init(arguments) => init::run(arguments, output).await,
             Self::Anchor(arguments) => anchor::run(arguments, output).await,
             Self::List(arguments) => list::run(arguments, output).await,
+            Self::AcceptRollback(arguments) => accept_rollback::run(arguments, output).await,
             Self::Add(arguments) => add::run(arguments, output).await,
             Self::Remove(arguments) => remove::run(arguments, output).await,
             Self::Replace(arguments) => replace::run(arguments, output).await,
+            Self::Rollback(arguments) => rollback::run(arguments, output),
             Self::Cancel(arguments) => cancel::run(arguments, output).await,
         }
     }

@@ -1,10 +1,11 @@
-//! What surrounds every call: its price, and how much it may send.
+//! What surrounds every call: its price, its era, and how much it may send.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::proto::coordinator_server::CoordinatorServer;
 use coppice_protocol::{ApiError, MAX_ERRAND_PROOF_BYTES, SignedRequest};
 use hyper::body::Incoming;
@@ -20,7 +21,7 @@ use super::intake::{Intake, SMALL_MESSAGE_BYTES};
 use super::outflow::Outflow;
 use super::{health, reflection};
 use crate::server::service::{Outbox, Service};
-use coppice_admission::{CALL, CALL_MEMORY, Class};
+use coppice_admission::{CALL, CALL_MEMORY, Class, Role};
 
 /// The most that a heartbeat needs to name a lease.
 const LEASE_BYTES: usize = 64;
@@ -43,10 +44,21 @@ pub(super) fn answer(
         let refuse = |error| Status::from(error).into_http();
         let response = match web {
             Some(web) => Box::pin(browse(web, service.clone(), request)).await,
-            None => route(service.clone(), request).await.unwrap_or_else(refuse),
+            None => {
+                name_era(&service, route(service.clone(), request).await.unwrap_or_else(refuse))
+            }
         };
         Ok(response.map(|body| Outflow::new(body, service, hold)))
     }
+}
+
+/// The era is read after the answer is made, so it is no earlier than any that the answer shows.
+fn name_era(service: &Service, mut response: Response<Body>) -> Response<Body> {
+    let proposal = service.node.core.replica.market().membership().present().digest();
+    let era = PresentEra { network: service.node.core.identity.network, proposal }.to_string();
+    let value = era.try_into().expect("digests are fit for a header");
+    response.headers_mut().insert(era_header::NAME, value);
+    response
 }
 
 fn is_grpc(request: &Request<Incoming>) -> bool {
@@ -68,6 +80,10 @@ async fn route(
     request: Request<Incoming>,
 ) -> Result<Response<Body>, ApiError> {
     let (head, body) = request.into_parts();
+    if let Some(demand) = head.headers.get(era_header::NAME) {
+        let market = service.node.core.replica.market();
+        era_header::check(demand.to_str().unwrap_or_default(), market.membership())?;
+    }
     let (genesis, visitor) = (service.node.genesis(), service.visitor.clone());
     let (limit, intake) = match head.uri.path().rsplit('/').next() {
         Some("Check" | "Watch") => {
@@ -105,7 +121,7 @@ async fn screen_delivery(service: &Service, mut intake: Intake) -> Result<Intake
     let start = intake.peek(SMALL_MESSAGE_BYTES).await?;
     let Some((field, sealed)) = first_field(start) else { return Ok(intake) };
     match service.node.writes.screen_delivery(&sealed).await? {
-        Some(account) => service.promote(account, sealed.signer),
+        Some(account) => service.promote(account, Role::Prover, sealed.signer),
         None => {
             let mut message = BytesMut::zeroed(1);
             message.put_u32(field.len() as u32);
