@@ -130,6 +130,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 - [After one power cut to all, no node had the ledger or the final proofs](bug-power-cut-loses-history.md)
 - [After one flipped bit a node left ledger entries out, or stopped at every start](bug-history-with-a-hole.md)
+- [Five seconds of failed syncs lost final proofs at the next reboot](bug-failed-sync.md)
+- [Each store had its own idea of damage, and destroyed sound data](bug-three-rules-for-one-disk.md)
 - [After one flipped bit a node could serve a final proof with other bytes after it](bug-padded-final-proof.md)
 - [One member's long proposal made every node discard its log](bug-long-entry.md)
 - [A key that went back to its first machine voted on its old disk, and payments were lost](bug-stale-watermark.md)
