@@ -13,6 +13,7 @@ use coppice_market::VERSION;
 use coppice_protocol::Key;
 
 use crate::NodeError;
+use crate::layout::LAYOUT;
 
 /// A published program.
 pub struct Release {
@@ -23,6 +24,7 @@ pub struct Release {
 
 /// The release that has the rules before this program's.
 pub const PREVIOUS: Release = Release { name: "0.1.1", layout: 26 };
+const _: () = assert!(PREVIOUS.layout < LAYOUT, "only its layout tells whose a snapshot is");
 
 /// The later programs that wait for their turn, nearest first, written like `PATH`.
 const SUCCESSORS: &str = "COPPICE_SUCCESSORS";
