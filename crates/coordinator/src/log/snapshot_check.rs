@@ -27,7 +27,7 @@ impl consensus::SnapshotCheck for SnapshotCheck {
         if layout_of(&state) > Some(LAYOUT) {
             let _ = self.replica.switch.missed.set(());
         } else if layout_of(&state) < Some(LAYOUT) {
-            self.replica.switch.passed_over.send_replace(u64::MAX);
+            self.replica.switch.pass_over(u64::MAX);
         }
         let (applied, ours) = self.replica.look(|it| (self.replica.applied(), it.clone())).await;
         self.replica.trail.lock().note_offer();

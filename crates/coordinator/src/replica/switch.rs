@@ -3,6 +3,9 @@
 //! An entry is only ever applied under its own rules. So a replica stops at the switch, and the
 //! next release goes on from its state.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
 
@@ -27,7 +30,7 @@ pub(crate) struct Switch {
     /// The log began under earlier rules, and the replica has no state from after their end.
     pub(crate) awaits_state: watch::Sender<bool>,
     /// The last entry that it has been given meanwhile, or `u64::MAX` for a leader's earlier snapshot.
-    pub(crate) passed_over: watch::Sender<u64>,
+    passed_over: AtomicU64,
 }
 
 impl Switch {
@@ -41,9 +44,14 @@ impl Switch {
         let _ = self.awaits_state.subscribe().wait_for(|awaits| !awaits).await;
     }
 
-    /// Waits until a leader has sent something that only an earlier release can apply. The entries
+    /// Whether a leader has sent something that only an earlier release can apply. The entries
     /// that were `found_on_disk` show nothing, since a snapshot may be about to replace them.
-    pub(crate) async fn until_sent_earlier_rules(&self, found_on_disk: u64) {
-        let _ = self.passed_over.subscribe().wait_for(|last| *last > found_on_disk).await;
+    pub(crate) fn was_sent_earlier_rules(&self, found_on_disk: u64) -> bool {
+        self.passed_over.load(Relaxed) > found_on_disk
+    }
+
+    /// Notes an entry that this replica has not applied.
+    pub(crate) fn pass_over(&self, index: u64) {
+        self.passed_over.fetch_max(index, Relaxed);
     }
 }

@@ -6,10 +6,12 @@
 use std::convert::Infallible;
 use std::future::pending;
 use std::path::Path;
+use std::time::Duration;
 
-use coppice_market::VERSION;
+use coppice_market::{Proposal, VERSION};
 use coppice_protocol::{Anchor, GenesisFile};
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use super::{data_dir, rewrite_data_dir, saved_anchor};
 use crate::layout::LAYOUT;
@@ -17,6 +19,9 @@ use crate::log::layout_of;
 use crate::replica::Handover;
 use crate::upgrade::{PREVIOUS, Releases, handover_file};
 use crate::{Config, Node, NodeError};
+
+/// How often a node with no state looks whether the previous release should run.
+const GLANCE: Duration = Duration::from_millis(50);
 
 /// One start's part in an upgrade.
 pub(super) struct Succession {
@@ -87,12 +92,29 @@ impl Succession {
         pending().await
     }
 
+    /// The previous release takes no proof of a later era, so this one listens for that first.
     async fn until_previous_is_needed(&self, node: &Node) {
-        if !self.seems_earlier {
-            let found_on_disk = node.core.log.consensus.synced_in_this_run().start;
-            node.core.replica.switch.until_sent_earlier_rules(found_on_disk).await;
+        let found_on_disk = node.core.log.consensus.synced_in_this_run().start;
+        loop {
+            let missed = node.listen_for_later_era().await.map(|proof| proof.proposal);
+            let is_needed = node.core.replica.switch.was_sent_earlier_rules(found_on_disk)
+                || self.seems_earlier && missed.as_ref().is_none_or(|it| it.version < VERSION);
+            match missed {
+                None if is_needed => return,
+                Some(change) if is_needed && cannot_fork(node, &change).await => return,
+                _ => sleep(GLANCE).await,
+            }
         }
     }
+}
+
+/// Whether the previous release would wait for the members of a `change` that this node has missed.
+/// It would if the boot gate has heard them already, or once the saved anchor names them.
+async fn cannot_fork(node: &Node, change: &Proposal) -> bool {
+    let trusted = node.core.peers.trusted();
+    let is_anchored =
+        trusted.present().serial >= change.serial && node.core.anchor.save(&trusted).await.is_ok();
+    is_anchored || node.is_past_gate()
 }
 
 /// A snapshot that cannot be read is dealt with when the log is opened.
