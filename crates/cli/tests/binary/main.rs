@@ -18,4 +18,6 @@ mod prover;
 mod releases;
 mod sim;
 mod slips;
+mod systemd;
+mod unread_output;
 mod user;
