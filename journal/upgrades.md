@@ -63,7 +63,9 @@ Five nodes of 0.1.0 and two of its provers, under light load, with unoptimised b
 
 - Without a watermark, the switch is a reboot of every node, and needs every member. The command refuses if its own node has none and a member is down.
 - Release 0.1.1 seals no blob segment, so the take-over writes its segments once more. The pause grows with the open batches' bytes.
-- While 0.1.1 runs, a node has that release's faults. In particular it hears of a later era only at its start.
+- While 0.1.1 runs, a node has that release's faults. It hears of a later era only at its start, and only from members that have switched.
+  One founder grew to three, and its machine was restored from before that. After an upgrade it forked 2 times of 2 without the listening, and rejoined 2 times
+  of 2 with it. Before the upgrade it still forked 2 times of 2, since 0.1.1 offers no proof.
 
 ## A wrong guess
 

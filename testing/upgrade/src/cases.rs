@@ -29,6 +29,8 @@ pub(crate) enum Case {
     Split,
     /// All are killed in the middle of the hand-over
     Crashed,
+    /// One node with no peers and no load crashes at each point of the hand-over
+    Lone,
     #[value(skip)]
     Benchmark,
 }
@@ -40,6 +42,7 @@ impl Case {
             Self::Killed => trial.killed().await,
             Self::Split => trial.split().await,
             Self::Crashed => trial.crashed().await,
+            Self::Lone => unreachable!("a lone node needs no trial"),
             Self::Benchmark => trial.benchmark().await,
         }
     }

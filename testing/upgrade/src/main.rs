@@ -5,6 +5,7 @@
 //! [`old_users`] keep the first release's programs. `cargo xtask upgrade` builds all the programs.
 
 mod cases;
+mod lone;
 mod network;
 mod old_users;
 mod steps;

@@ -43,7 +43,7 @@ pub(crate) struct Node {
     /// A client of this node alone.
     pub(crate) client: Client,
     address: String,
-    card: String,
+    pub(crate) card: String,
     process: Option<Process>,
 }
 
@@ -143,7 +143,12 @@ impl Network {
 }
 
 impl Node {
-    async fn init(first: &Path, directory: &Path, number: u16, ports: (u16, u16)) -> Result<Self> {
+    pub(crate) async fn init(
+        first: &Path,
+        directory: &Path,
+        number: u16,
+        ports: (u16, u16),
+    ) -> Result<Self> {
         let (home, (port, peer_port)) = (directory.join(format!("node-{number}")), ports);
         let mut terminal = Terminal::new(home, format!("https://127.0.0.1:{port}"))?;
         let place = format!("--host 127.0.0.1 --port {port} --peer-port {peer_port}");

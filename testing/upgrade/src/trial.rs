@@ -16,7 +16,7 @@ use crate::cases::Case;
 use crate::network::{self, MEMBERS, Network};
 use crate::old_users::OldUsers;
 use crate::terminal::wait_for;
-use crate::{FIRST, LATEST, Options, verdict};
+use crate::{FIRST, LATEST, Options, lone, verdict};
 
 const PROVERS_PER_PROCESS: usize = 50;
 /// A case that passes without having been staged is played again. One that fails never is.
@@ -61,6 +61,11 @@ pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) 
     };
     for _ in 0..STAGING_ATTEMPTS {
         let directory = RunDirectory::new("upgrade")?;
+        if matches!(case, Case::Lone) {
+            let narrator = Narrator(case, Instant::now());
+            let played = lone::play(options, directory.path(), first_port, narrator).await;
+            return directory.keep_on_error(played).map(drop);
+        }
         let played = play(case, options, directory.path(), first_port).await;
         if directory.keep_on_error(played)?.0.is_staged {
             return Ok(());

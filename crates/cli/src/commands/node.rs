@@ -1,5 +1,7 @@
 //! `coppice node`
 
+use std::io;
+
 use anyhow::Context;
 use coppice_coordinator::{Config, NodeError, Releases, inherited_key};
 use futures::FutureExt;
@@ -50,19 +52,26 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let mut signals = StopSignals::listen()?;
     let releases = Releases::find();
     match coppice_coordinator::run(config, key.clone(), signals.next()).await {
-        // The other program would not hear of a signal that came while the node was stopping.
-        Err(NodeError::Superseded | NodeError::Premature)
-            if signals.next().now_or_never().is_some() => {}
         Err(NodeError::Superseded) if releases.has_next() => {
-            Err(releases.execute_next(&key)).context("cannot start the next release")?;
+            give_way(signals, || releases.execute_next(&key))?;
         }
         Err(NodeError::Premature) => {
-            let failure = releases.execute_previous(&releases.previous()?, &key);
-            Err(failure).context("cannot start the previous release")?;
+            let previous = releases.previous()?;
+            give_way(signals, || releases.execute_previous(&previous, &key))?;
         }
         // That is no failure, and a supervisor should not start the node again.
         Err(removed @ NodeError::Removed(_)) => tracing::warn!("{removed}"),
         ended => ended?,
     }
     Ok(())
+}
+
+/// Becomes another release's program, unless a stop signal came while the node was stopping.
+fn give_way(mut signals: StopSignals, execute: impl FnOnce() -> io::Error) -> Outcome {
+    tracing::info!("executing another release");
+    drop(crate::Cleanup);
+    match signals.next().now_or_never() {
+        Some(()) => Ok(()),
+        None => Err(anyhow::Error::from(execute()).into()),
+    }
 }

@@ -98,7 +98,6 @@ fn execute(
         command.env(SUCCESSORS, env::join_paths(successors).map_err(io::Error::other)?);
         io::Result::Ok(command)
     };
-    tracing::info!(program = %program.display(), "executing another release");
     let cause = prepare().map_or_else(|cause| cause, |mut command| command.exec());
     io::Error::new(cause.kind(), format!("cannot execute {}: {cause}", program.display()))
 }

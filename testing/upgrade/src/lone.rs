@@ -1,0 +1,133 @@
+//! Crashes at each point of the hand-over. The node is alone, so no peer can make up for a loss.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use coppice_client::{Client, Signer};
+use coppice_market::{Amount, Instruction};
+use coppice_proof::Address;
+use coppice_protocol::Key;
+use tokio::time::{sleep, timeout};
+
+use crate::network::Node;
+use crate::steps::UPGRADE;
+use crate::terminal::{PATIENCE, exit_of, wait_for};
+use crate::trial::Narrator;
+use crate::{CARRIER, FIRST, LATEST, Options};
+
+const FAUCET: Amount = Amount(1_000);
+/// Much shorter than any step of the hand-over.
+const GLANCE: Duration = Duration::from_millis(1);
+/// What a crash or a bad disk may leave of the state that the carrier saves, as shell commands.
+const MISHAPS: [&str; 3] = ["true", "rm -f data/handover-*", "truncate -cs 100 data/handover-*"];
+/// What a node logs as it goes from the latest release to the carrier, and back.
+const STAGES: [&str; 4] =
+    ["executing another release", "handing over", "took over", "renewed the trust anchor"];
+
+struct Lone<'a> {
+    options: &'a Options,
+    node: Node,
+    /// The accounts whose calls at the faucet were acknowledged.
+    funded: Vec<Address>,
+}
+
+pub(crate) async fn play(
+    options: &Options,
+    directory: &Path,
+    port: u16,
+    narrator: Narrator,
+) -> Result<()> {
+    let node = Node::init(&options.program(FIRST), directory, 0, (port, port + 1)).await?;
+    let mut lone = Lone { options, node, funded: Vec::new() };
+    lone.run_until_the_switch().await?;
+    for mishap in MISHAPS {
+        lone.go_back_to_the_switch().await?;
+        // The second time, the latest release has applied entries of its own.
+        for _ in 0..2 {
+            lone.shell(mishap).await?;
+            lone.recover_and_crash().await.with_context(|| format!("after `{mishap}`"))?;
+        }
+    }
+    for stage in STAGES {
+        lone.go_back_to_the_switch().await?;
+        lone.shell("rm data/handover-*").await?;
+        lone.crash_at(stage).await?;
+        lone.recover_and_crash().await.with_context(|| format!("after a crash at `{stage}`"))?;
+    }
+    narrator.say("passed: no crash in the hand-over lost an acknowledged write");
+    Ok(())
+}
+
+impl Lone<'_> {
+    /// Leaves a backup of the moment at which the carrier has saved its state.
+    async fn run_until_the_switch(&mut self) -> Result<()> {
+        let (first, terminal) = (self.options.program(FIRST), &self.node.terminal);
+        let new = format!("genesis new --name lone --faucet {} --coordinator", FAUCET.0);
+        terminal.run(&first, &format!("{new} {}", self.node.card)).await?;
+        self.shell("sed -i 's/^#ballast = true/ballast = false/' node.toml").await?;
+        terminal.run(&first, "genesis found --config node.toml").await?;
+
+        let mut carrier =
+            terminal.command(&self.options.program(CARRIER), "node --config node.toml")?;
+        carrier.env("COPPICE_SUCCESSORS", "true");
+        let mut carrier = coppice_lab::live::process::Process::spawn(carrier).await?;
+        self.fund_an_account().await?;
+        // The command cannot end, since no release takes over.
+        let _consent = self.node.terminal.start(&self.options.program(LATEST), UPGRADE).await?;
+        ensure!(exit_of(&mut carrier).await?.success(), "{}", self.node.terminal.end_of_log());
+        self.shell("tar -cSf switch.tar data anchor.toml").await
+    }
+
+    async fn go_back_to_the_switch(&mut self) -> Result<()> {
+        self.funded.truncate(1);
+        self.shell("rm -r data anchor.*; tar -xf switch.tar").await
+    }
+
+    async fn crash_at(&mut self, stage: &str) -> Result<()> {
+        let count = |node: &Node| node.terminal.log().matches(stage).count();
+        let before = count(&self.node);
+        self.node.start(&self.options.program(LATEST)).await?;
+        let reached = async {
+            while count(&self.node) == before {
+                sleep(GLANCE).await;
+            }
+        };
+        timeout(PATIENCE, reached).await.with_context(|| format!("waiting for `{stage}`"))?;
+        self.node.kill();
+        Ok(())
+    }
+
+    /// The node must serve on the latest release, have every acknowledged write, and take another.
+    async fn recover_and_crash(&mut self) -> Result<()> {
+        self.node.start(&self.options.program(LATEST)).await?;
+        wait_for("the latest release to serve", async || {
+            Ok(self.node.status().await.filter(|it| it.ready && it.version.starts_with(LATEST)))
+        })
+        .await?;
+        for &account in &self.funded {
+            ensure!(self.client()?.account(account).await?.balance == FAUCET, "a write is lost");
+        }
+        self.fund_an_account().await?;
+        self.node.kill();
+        Ok(())
+    }
+
+    async fn fund_an_account(&mut self) -> Result<()> {
+        let signer = Signer::new(self.client()?, Key::random());
+        signer.order(Instruction::Faucet).await?;
+        self.funded.push(signer.account());
+        Ok(())
+    }
+
+    /// A client that remembers nothing of what came after the backup.
+    fn client(&self) -> Result<Client> {
+        Ok(Client::builder([&self.node.terminal.urls]).patience(PATIENCE).build()?)
+    }
+
+    async fn shell(&self, line: &str) -> Result<()> {
+        let mut command = self.node.terminal.command(Path::new("sh"), "-ec")?;
+        command.arg(line);
+        self.node.terminal.finish(command).await.map(drop)
+    }
+}
