@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coppice_client::{Client, Signer};
+use coppice_lab::live::process::Process;
 use coppice_market::{Amount, Instruction};
 use coppice_proof::Address;
 use coppice_protocol::Key;
@@ -12,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::network::Node;
 use crate::steps::UPGRADE;
-use crate::terminal::{PATIENCE, exit_of, wait_for};
+use crate::terminal::{PATIENCE, exit_of, spawn_briefly, wait_for};
 use crate::trial::Narrator;
 use crate::{CARRIER, FIRST, LATEST, Options};
 
@@ -71,10 +72,11 @@ impl Lone<'_> {
         let mut carrier =
             terminal.command(&self.options.program(CARRIER), "node --config node.toml")?;
         carrier.env("COPPICE_SUCCESSORS", "true");
-        let mut carrier = coppice_lab::live::process::Process::spawn(carrier).await?;
+        let mut carrier = Process::spawn(carrier).await?;
         self.fund_an_account().await?;
         // The command cannot end, since no release takes over.
-        let _consent = self.node.terminal.start(&self.options.program(LATEST), UPGRADE).await?;
+        let _consent =
+            spawn_briefly(self.node.terminal.command(&self.options.program(LATEST), UPGRADE)?)?;
         ensure!(exit_of(&mut carrier).await?.success(), "{}", self.node.terminal.end_of_log());
         self.shell("tar -cSf switch.tar data anchor.toml").await
     }

@@ -14,7 +14,7 @@ use crate::trial::{Switch, Trial};
 use crate::{FIRST, LATEST};
 
 /// The command with which a node's operator consents to the upgrade.
-const UPGRADE: &str = "coordinator upgrade --config node.toml";
+pub(crate) const UPGRADE: &str = "coordinator upgrade --config node.toml";
 
 impl Trial<'_> {
     /// Runs `upgrade`, and meanwhile watches for the moment at which the rules change.
