@@ -16,6 +16,7 @@ mod offline;
 mod operator;
 mod prover;
 mod releases;
+mod restored;
 mod sim;
 mod slips;
 mod systemd;
