@@ -93,14 +93,14 @@ async fn a_damaged_page_fails_the_read_and_is_then_replaced() {
 #[tokio::test(start_paused = true)]
 async fn the_last_page_before_a_gap_is_checked_without_any_peer() {
     let mut world = World::of(3).await;
-    commit_payments(&mut world, 0..2);
+    commit_payments(&mut world, 0..4);
     world.node(0).flush().await.unwrap();
     world.cut_power(0).await;
-    commit_payments(&mut world, 2..6);
+    commit_payments(&mut world, 4..8);
     world.set_conduct(&[1, 2], Conduct::Unreachable);
     world.start(0).await;
     world.install_snapshot(0);
-    assert_eq!(world.node(0).ledger(1, None, 1).await, Ok(vec![payment(1)]));
-    world.disks[0].with(|disk| disk.flip_in_cached_rows(address(1).as_bytes()));
-    assert!(world.node(0).ledger(1, None, 1).await.is_err());
+    assert_eq!(world.node(0).ledger(2, None, 1).await, Ok(vec![payment(2)]));
+    world.disks[0].with(|disk| disk.flip_in_cached_rows(address(2).as_bytes()));
+    assert!(world.node(0).ledger(2, None, 1).await.is_err());
 }
