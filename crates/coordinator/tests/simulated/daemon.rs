@@ -372,9 +372,16 @@ async fn the_report_of_a_pass_cannot_be_used_once_the_offer_is_claimed() {
     line.doors[0] = line.doors[0].clone().behind(Lie::KeepsGiveBacks(&KEPT), Road::Calls);
     let daemon = start(&stage, line, Some(Amount(1)));
     submit(&stage, 1_000).await;
-    let report = eventually("a report", async || KEPT.lock().first().cloned()).await;
+    // The daemon must end before it announces itself again, which would bring it a new offer.
+    let reported = async {
+        while KEPT.lock().is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::time::timeout(coppice_testbed::PATIENCE, reported).await.expect("no report came");
     drop(daemon);
 
+    let report = KEPT.lock()[0].clone();
     let lease = report.open::<GiveBack>(report.network).unwrap().request.lease;
     let client = Line::to(&stage, Duration::ZERO).client();
     let claim = stage.sign(&Key::from_seed(b"prover"), Claim::from(lease));
