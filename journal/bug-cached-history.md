@@ -23,6 +23,13 @@ A read that meets damage fails, and the client asks another coordinator. The nod
 
 **The tests.** `no_flipped_byte_in_any_row_s_value_changes_an_answer` flips a bit of every byte of every row, and asks eight kinds of question after each.
 
-**What is open.** A row is checked when it is read. A row whose key is damaged is not found, so it is not read. The ledger and a rollup's events are numbered, and a hole inside them is noticed.
-A lookup of one lease, slash or batch can still say that there is none, and one account's entries can lack one. To write each pointer twice would close that for new rows only, and double their number.
-`no_flipped_bit_in_a_row_s_key_hides_a_record` is expected to fail.
+**Damaged keys.** A row whose key is damaged is not found, so it is never checked. A lookup of one lease, slash or batch then said that there was none.
+`no_flipped_bit_in_a_row_s_key_hides_a_record` showed that after the first fix.
+
+| option | against |
+|---|---|
+| A second set of the memtable's keys, in memory | The table can flush a damaged key to the disk, after which the set forgets it |
+| A peer confirms every "none" | A round trip for most reads |
+| **A mirror: each pointer's key is written twice** | Twice the small rows, and one more scan for each search |
+
+Pointers that release 0.1 wrote have no mirror. Their keys are checked on the disk, but not in the table's cache. A node that copies its history from peers writes mirrors for all of it.

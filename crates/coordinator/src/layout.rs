@@ -2,4 +2,4 @@
 
 /// `cargo xtask layout` raises it when a stored type has changed, and notes their fingerprint here.
 /// For any other change to what is on disk, raise it by hand.
-pub(crate) const LAYOUT: u32 = 27; // f14c7bc18ed45e4b
+pub(crate) const LAYOUT: u32 = 27; // 63d1cfaf8a7ab0b8

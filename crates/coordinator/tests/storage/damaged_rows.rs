@@ -62,9 +62,7 @@ async fn no_flipped_byte_in_any_row_s_value_changes_an_answer() {
     assert_eq!(answers(&world, &batch).await, sound, "a node without peers gives up nothing");
 }
 
-// Known issue: a row is checked when it is read, and a row under a damaged key is not found.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a record was hidden")]
 async fn no_flipped_bit_in_a_row_s_key_hides_a_record() {
     let (world, batch) = world_with_history().await;
     let sound = answers(&world, &batch).await;

@@ -8,12 +8,13 @@
 //! | a page | the link at the end of the next page, or the coverage's head |
 //! | the last page before a gap | its [`Key::Edge`] |
 //! | a pointer | the page that it leads to |
+//! | the absence of a pointer | its [`Key::Mirror`], since a row whose key is damaged is not found |
 
 use std::{io, sync::atomic::Ordering::Relaxed};
 
 use coppice_protocol::codec::{decode, encode};
 
-use super::keys::Key;
+use super::keys::{Key, Topic};
 use super::page::{Page, Pointer};
 use super::{Coverage, Link, View, note_damage};
 use crate::machine::disk::Row;
@@ -27,6 +28,24 @@ pub(super) struct Followed {
 }
 
 impl View<'_> {
+    /// The first `limit` pointers on `topic` from the position `from`, with none left out.
+    pub(super) async fn pointers(&self, topic: Topic, from: u64, limit: usize) -> Option<Vec<Row>> {
+        let keys =
+            |key: fn(Topic, u64) -> Key| key(topic, from).encode()..key(topic, u64::MAX).encode();
+        // A pointer and its mirror are one write, so the later scan sees every pointer of the earlier.
+        let mirrors = self.read(|table| table.scan(keys(Key::Mirror), limit)).await?;
+        let pointers = self.read(|table| table.scan(keys(Key::Pointer), limit)).await?;
+        // The two keys differ only in their first byte.
+        let is_accounted_for = |(mirror, _): &Row| {
+            let place = pointers.binary_search_by(|(key, _)| key[1..].cmp(&mirror[1..]));
+            place.is_ok() || place == Err(limit)
+        };
+        if !mirrors.iter().all(is_accounted_for) {
+            return self.damaged("a pointer is missing");
+        }
+        Some(pointers)
+    }
+
     /// Follows a pointer's row. It gives nothing if a row is unreadable, or not shown to be intact.
     pub(super) async fn follow(&self, (key, value): Row) -> Option<Followed> {
         let Some((Key::Pointer(topic, position), pointer)) =

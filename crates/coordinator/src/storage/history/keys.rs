@@ -61,6 +61,8 @@ pub(in crate::storage) enum Key {
     Edge(u64),
     /// The keepsake's digest, written with its bytes. [`Key::Held`] takes its place.
     Shelved(Keepsake),
+    /// Nothing. The row says that the same [`Key::Pointer`] exists. Release 0.1 wrote none.
+    Mirror(Topic, #[serde(with = "postcard::fixint::be")] u64),
 }
 
 impl Key {

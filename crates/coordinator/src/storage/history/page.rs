@@ -94,11 +94,12 @@ impl EncodedPage {
         Link::to(self.number, &self.row)
     }
 
-    /// The page's own row, its pointers, and a row for each keepsake that it calls for.
+    /// The page's own row, its pointers and their mirrors, and a row for each keepsake that it calls for.
     pub(super) fn rows(self, changes: &mut Vec<Change>) {
         changes.push(Change::Put(Key::Page(self.number).encode(), self.row));
         for (topic, (position, pointer)) in self.page.pointers(self.number) {
             changes.push(Change::Put(Key::Pointer(topic, position).encode(), encode(&pointer)));
+            changes.push(Change::Put(Key::Mirror(topic, position).encode(), Bytes::new()));
         }
         for (keepsake, _) in self.page.records.iter().filter_map(Record::keepsake) {
             changes.push(Change::Put(Key::Pending(keepsake).encode(), Bytes::new()));

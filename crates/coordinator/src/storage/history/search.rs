@@ -81,8 +81,7 @@ impl Storage {
 impl View<'_> {
     /// What this node has. It misses nothing in the ranges that this node covers.
     pub(in crate::storage) async fn search(&self, search: Search) -> Option<Hits> {
-        let keys = search.key(search.from)..search.key(u64::MAX);
-        let pointers = self.read(|table| table.scan(keys, search.limit())).await?;
+        let pointers = self.pointers(search.topic, search.from, search.limit()).await?;
         let mut hits = Hits::new();
         for followed in join_all(pointers.into_iter().map(|row| self.follow(row))).await {
             let Followed { pointer, mut page, .. } = followed?;
