@@ -188,6 +188,13 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A command pays, and then fails because it cannot write](bug-paid-but-cannot-print.md)
 - [Clocks that were behind could move the time on, at its very end](bug-end-of-time.md)
 - [A leader with damaged memory taught it to a member that had been away, and then answered wrongly for good](bug-damage-spread-by-a-snapshot.md)
+- [Abandoning a batch that rewound undid the rewind in silence](bug-abandon-undoes-rewind.md)
+- [A prover's welcome, and the receipt for a repeat, could come from damaged memory](bug-welcome-from-damaged-memory.md)
+- [Blank lines were proved as transactions, and a huge file was read whole](bug-blank-lines-proved.md)
+- [The alert for late batches was silent after a long outage](bug-late-alert-after-outage.md)
+- [A withdrawal and an idle farm were given false reasons](bug-false-reasons.md)
+- [A call that the network lacked was retried, and reported as unreachable](bug-unimplemented-call-retried.md)
+- [The right password did not open some keystores of ethers and geth](bug-foreign-keystores.md)
 
 ## Crashes, hangs, and resources that anybody could use up
 
