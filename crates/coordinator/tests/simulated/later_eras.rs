@@ -123,6 +123,24 @@ async fn a_client_s_proof_keeps_a_restored_founder_from_voting_on_what_it_has_fo
     stage.assert_paid(&[0, 1, 2], payee).await;
 }
 
+/// The proof comes after the boot gates have opened, and before the first election.
+#[tokio::test(start_paused = true)]
+async fn nodes_whose_logs_lack_a_proved_change_elect_no_leader() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[0, 1, 2]);
+    stage.agree_by(&[0, 1], &[0, 1, 2]).await;
+    stage.until_anchored_at(1, &[0, 1, 2]).await;
+    let proof = stage.promotion_after(0, 0);
+    stage.restore_machines(backups).await;
+    let are_open = async || stage.nodes.iter().all(|it| it.is_past_gate()).then_some(());
+    eventually("the gates to open", are_open).await;
+    for node in &stage.nodes {
+        node.show_promotion(proof.clone()).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert!(stage.nodes.iter().all(|node| node.status().leader.is_none()));
+}
+
 /// The power fails after every log has a change, and before any snapshot or anchor has it.
 #[tokio::test(start_paused = true)]
 async fn nodes_whose_logs_hold_a_change_elect_a_leader_in_order_to_apply_it() {
