@@ -18,6 +18,11 @@ Only the last was built. The headers are unsigned: a restored node is honest, an
 A plain read fetches neither the network's id nor the genesis file. So the answer's header names the network, and the client then loads that network's notes, checked by
 the digest in their names. Their format is unchanged.
 
+**A backup holds the old program too.** At first every answer with no header counted, for the sake of networks that still run release 0.1. So a founder that was restored
+whole from before an upgrade gave a stale balance, with status 0, to a client that had confirmed the upgrade. Such a client now ignores answers with no header. If it
+has notes and has not read them, it first asks that node for the network's id. The case `lone` of `cargo xtask upgrade` ends with this restore.
+Release 0.1 takes no proof, so the node goes on serving other clients.
+
 **A rollback** has a chain that parts from the noted one. The client used to confirm any chain on which a majority agreed. Now it confirms only continuations, and
 `coppice coordinator accept-rollback` is the one way back. That command asks a majority first, and keeps the old notes under another extension.
 

@@ -15,7 +15,7 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use coppice_market::{Membership, Proposal};
+use coppice_market::{FIRST_VERSION, Membership, Proposal};
 use coppice_proof::Digest;
 use coppice_protocol::{ApiError, GenesisFile, NetworkId, Promotion, RpcUrl, era_header};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -104,6 +104,16 @@ impl Chains {
             let noted = self.folder.as_ref().map(|folder| notes::read_by_name(folder, network));
             noted.into_iter().flatten().for_each(|chain| self.confirm(chain));
         }
+    }
+
+    /// Whether [`Self::recall_once`] could still add a chain.
+    pub(crate) fn may_have_unread_notes(&self) -> bool {
+        !self.has_recalled && self.folder.as_ref().is_some_and(|folder| folder.exists())
+    }
+
+    /// Whether a confirmed chain has left the rules of the first release.
+    pub(crate) fn has_upgrade(&self) -> bool {
+        self.confirmed.iter().any(|it| it.present().version > FIRST_VERSION)
     }
 
     /// Where the latest confirmed members are. All that the user named may have left since.

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use coppice_client::{Client, Signer};
 use coppice_lab::live::process::Process;
 use coppice_market::{Amount, Instruction};
@@ -56,6 +56,7 @@ pub(crate) async fn play(
         lone.crash_at(stage).await?;
         lone.recover_and_crash().await.with_context(|| format!("after a crash at `{stage}`"))?;
     }
+    lone.restore_the_first_release().await.context("after a restore of the first release")?;
     narrator.say("passed: no crash in the hand-over lost an acknowledged write");
     Ok(())
 }
@@ -68,6 +69,7 @@ impl Lone<'_> {
         terminal.run(&first, &format!("{new} {}", self.node.card)).await?;
         self.shell("sed -i 's/^#ballast = true/ballast = false/' node.toml").await?;
         terminal.run(&first, "genesis found --config node.toml").await?;
+        self.shell("tar -cSf founding.tar data anchor.toml").await?;
 
         let mut carrier =
             terminal.command(&self.options.program(CARRIER), "node --config node.toml")?;
@@ -84,6 +86,27 @@ impl Lone<'_> {
     async fn go_back_to_the_switch(&mut self) -> Result<()> {
         self.funded.truncate(1);
         self.shell("rm -r data anchor.*; tar -xf switch.tar").await
+    }
+
+    /// The whole machine goes back, with its program. A user who saw the upgrade must not believe it.
+    async fn restore_the_first_release(&mut self) -> Result<()> {
+        let latest = self.options.program(LATEST);
+        let balance = format!("wallet balance {} --timeout 2s", self.funded[0]);
+        self.node.start(&latest).await?;
+        self.fund_an_account().await?;
+        self.node.terminal.run(&latest, "coordinator list").await?;
+        self.node.kill();
+
+        self.shell("rm -r data anchor.*; tar -xf founding.tar").await?;
+        self.node.start(&self.options.program(FIRST)).await?;
+        self.fund_an_account().await?;
+        wait_for("the client to refuse the node", async || {
+            match self.node.terminal.run(&latest, &balance).await {
+                Ok(answer) => bail!("the client believed the restored node: {answer}"),
+                Err(error) => Ok(format!("{error:#}").contains("accept-rollback").then_some(())),
+            }
+        })
+        .await
     }
 
     async fn crash_at(&mut self, stage: &str) -> Result<()> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
-use coppice_protocol::{Promotion, Wire};
+use coppice_protocol::{ApiError, GenesisFile, Promotion, Wire};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -19,6 +19,7 @@ use tonic::codegen::http::{HeaderValue, Request, Response};
 use tonic::{Status, body::Body, transport};
 use tower::Service;
 
+use super::decode;
 use crate::electorate::Chains;
 
 /// The least time between two proofs on one connection.
@@ -74,6 +75,17 @@ impl Channel {
         }
         true
     }
+
+    /// Release 0.1 names no era. So its answers count only until the client has confirmed an upgrade.
+    async fn check_unnamed_era(&self) -> Result<(), ApiError> {
+        if self.chains.lock().may_have_unread_notes() {
+            let asked = CoordinatorClient::new(self.inner.clone()).get_network(()).await;
+            let network = asked.map_err(|status| ApiError::unavailable(status.message()))?;
+            let genesis: GenesisFile = decode(network.into_inner())?;
+            self.chains.lock().recall_once(genesis.id());
+        }
+        if self.chains.lock().has_upgrade() { Err(era_header::refusal()) } else { Ok(()) }
+    }
 }
 
 async fn show(channel: transport::Channel, proof: Promotion) {
@@ -102,9 +114,14 @@ impl Service<Request<Body>> for Channel {
         let (answer, channel) = (self.inner.call(request), self.clone());
         Box::pin(async move {
             let response = answer.await?;
-            // Release 0.1 names no era.
             let header = response.headers().get(era_header::NAME);
             let Some(era) = header.and_then(|it| PresentEra::parse(it.to_str().ok()?)) else {
+                if !is_for_any_era
+                    && response.status().is_success()
+                    && let Err(refusal) = channel.check_unnamed_era().await
+                {
+                    return Ok(Status::from(refusal).into_http());
+                }
                 return Ok(response);
             };
             let refusal = if channel.is_outdated(era) {
