@@ -4,6 +4,7 @@
 //! right crashes happened to follow.
 
 mod agreement;
+mod durability;
 mod forks;
 mod gate;
 mod liveness;
@@ -47,6 +48,7 @@ impl Inspector {
         for (number, node) in nodes {
             self.forks.inspect(world, number, &node).map_err(broke("one_history"))?;
             self.gates.inspect(&world.host(number), &node).map_err(broke("gate_holds"))?;
+            durability::inspect(&world.host(number), &node).map_err(broke("whole_is_durable"))?;
             node.inspect(|market, applied| {
                 self.agreement.inspect(number, market, applied).map_err(broke("replicas_agree"))?;
                 self.short_disks.inspect(world, market).map_err(broke("space_is_not_withheld"))?;
