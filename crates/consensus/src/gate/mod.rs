@@ -36,7 +36,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
 
 use self::barrier::Barriers;
@@ -87,7 +87,7 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         );
     }
     let mut earlier = Round::from([(config.id, node.found_on_disk.clone())]);
-    let mut barriers = Barriers::default();
+    let (mut barriers, began) = (Barriers::default(), Instant::now());
     loop {
         if let Some(awaited) = unconfirmed(node) {
             node.set_gate(Gate::WaitingFor(awaited));
@@ -96,7 +96,9 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
             continue;
         }
         let has_listened = node.peers.transport.has_listened();
-        let (latest, contacts) = probe(node, &earlier).await;
+        let comparing = sightings::compare(node, contacts_in(node, &earlier));
+        let ((latest, contacts), ()) = join(probe(node, &earlier), comparing).await;
+        let has_listened = has_listened && !listens_on(node, began);
         let waiting = match conclude(&earlier, &latest, config.trust_disk) {
             Ok(floor) if has_listened => return (floor, latest),
             Ok(_) => Gate::WaitingFor(BTreeSet::new()),
@@ -119,6 +121,15 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         }
         earlier = latest;
     }
+}
+
+/// A node that a peer has proved to be on a backup may have forgotten members too, so it gives those
+/// longer to call. That costs nothing while a majority is not restored: they elect a leader without it.
+fn listens_on(node: &Node, began: Instant) -> bool {
+    let is_backup = node.found_on_disk.roster.is_some() && node.log.watermark().is_proven_old();
+    is_backup
+        && !node.config.trust_disk
+        && began.elapsed() < node.peers.transport.listening_after_a_restore()
 }
 
 /// Whose word the transport still needs before it knows who the members are.

@@ -31,8 +31,8 @@ use crate::{Fatal, Member, Members, NodeId, Transport};
 
 /// Far more peers than a cluster has in its life.
 const MAX_PEERS: usize = 1 << 10;
-/// A crash forgets the sightings of about this long. Snapshots of machines are much older.
-const SAVING_PAUSE: Duration = Duration::from_secs(1);
+/// A crash forgets the sightings of about this long. Each save is one small write, and no sync.
+const SAVING_PAUSE: Duration = Duration::from_millis(100);
 /// The node's signature of this statement is the secret behind its seals, and is never sent.
 const SECRET_STATEMENT: &[u8] = b"the secret that seals this node's moments";
 
@@ -54,6 +54,11 @@ impl Moment {
     /// Whether a node that is at this moment has forgotten the `sighted` one.
     pub(super) fn has_forgotten(self, sighted: Self) -> bool {
         self.incarnation == sighted.incarnation && self < sighted
+    }
+
+    /// Whether a disk that is at this moment lacks promises of the `sighted` one, of any incarnation.
+    pub(super) fn is_behind(self, sighted: Self) -> bool {
+        (self.vote, self.entry) < (sighted.vote, sighted.entry)
     }
 }
 

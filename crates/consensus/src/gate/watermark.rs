@@ -82,6 +82,8 @@ struct State {
     is_active: bool,
     /// A peer has seen a later moment of this incarnation than the present one.
     is_restored: bool,
+    /// A peer has seen promises that the disk lacked.
+    is_proven_old: bool,
     vote: Option<LeaderId>,
     log: Option<LogId>,
     /// A snapshot from the leader is saved, and acknowledged, before the log accounts for it.
@@ -123,6 +125,7 @@ impl Watermark {
             store,
             is_active,
             is_restored: false,
+            is_proven_old: false,
             vote,
             log,
             snapshot: None,
@@ -171,11 +174,17 @@ impl Watermark {
     /// Call it with a moment of this node's that a peer has seen.
     pub(super) fn note_sighting(&self, sighted: Moment) -> io::Result<()> {
         let mut state = self.0.lock();
+        state.is_proven_old |= state.moment().is_behind(sighted);
         if state.moment().has_forgotten(sighted) {
             state.is_restored = true;
             state.save()?;
         }
         Ok(())
+    }
+
+    /// Whether a sighting has shown that the disk is old, with or without the machine's memory.
+    pub(super) fn is_proven_old(&self) -> bool {
+        self.0.lock().is_proven_old
     }
 
     /// Whether a sighting has shown that the machine was restored together with its memory.

@@ -12,6 +12,7 @@ pub(crate) mod wire;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -67,6 +68,11 @@ pub trait Transport: Send + Sync + 'static {
     /// boot gate opens only by a leader, whose majority has been listening for longer.
     fn has_listened(&self) -> bool {
         true
+    }
+
+    /// How long that takes at least, once a peer has proved that this node's disk is a backup.
+    fn listening_after_a_restore(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// False while the transport has proof of a change of members that this node has yet to apply.

@@ -129,7 +129,12 @@ impl Steward {
 
     /// Says whether the others have confirmed the trusted anchor.
     async fn confirm_once(&self) -> bool {
-        let (anchor, standings) = self.survey_members().await;
+        let (anchor, mut standings) = self.survey_members().await;
+        // A key that a proven change removes cannot vouch that the era before that change goes on.
+        let proven = self.promotion.lock().as_ref().map(|it| it.proposal.clone());
+        if let Some(next) = proven.filter(|it| it.serial > anchor.latest().serial) {
+            standings.retain(|peer, _| next.includes(*peer));
+        }
         // The others' markets may be further on than any anchor.
         let (mut enrolled, mut voters) = (Vec::new(), BTreeSet::new());
         for Standing { latest, .. } in standings.values().flatten() {

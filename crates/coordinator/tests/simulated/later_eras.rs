@@ -297,6 +297,46 @@ async fn founders_that_have_not_forked_catch_up_with_the_newcomers_that_they_hav
     stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
 }
 
+/// Node 0 has seen the others since their backups, so they know that they have been restored.
+#[tokio::test(start_paused = true)]
+async fn founders_whose_disks_are_proved_old_wait_for_newcomers_that_come_late() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[1, 2]);
+    sleep(Duration::from_secs(2)).await;
+    stage.behave(0, CutOff);
+    stage.until_these_serve(&[1, 2]).await;
+    stage.start(3).await;
+    stage.start(4).await;
+    stage.agree_by(&[1, 2], &[0, 1, 2, 3, 4]).await;
+    stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
+    let payee = stage.pay_through(1, "payee").await;
+
+    stage.all_behave(&[3, 4], CutOff);
+    stage.restore_machines(backups).await;
+    stage.behave(0, Sound);
+    sleep(Duration::from_secs(20)).await;
+    stage.all_behave(&[3, 4], Sound);
+    stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
+}
+
+/// The thief is the only other member that the restored anchor names.
+#[tokio::test(start_paused = true)]
+async fn a_removed_key_that_is_half_of_a_restored_anchor_does_not_hold_the_node() {
+    let mut stage = Stage::new(2, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[1]);
+    stage.start(2).await;
+    stage.start(3).await;
+    stage.agree_by(&[0, 1], &[1, 2, 3]).await;
+    stage.until_anchored_at(1, &[1, 2, 3]).await;
+    let payee = stage.pay_through(1, "payee").await;
+    let founders = Anchor::of_founders(stage.nodes[1].genesis()).membership();
+    stage.nodes[0].stop().await;
+    stage.steal(0, &[1], founders).await;
+
+    stage.restore_machines(backups).await;
+    stage.assert_paid(&[1], payee).await;
+}
+
 /// Until the payee's client arrives, nothing tells the founders from a network that never grew.
 #[tokio::test(start_paused = true)]
 async fn founders_that_have_met_no_newcomer_do_not_serve_without_a_payment_that_those_hold() {

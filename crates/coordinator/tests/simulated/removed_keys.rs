@@ -93,7 +93,7 @@ impl Stage {
         }
     }
 
-    async fn steal(&self, node: usize, victims: &[usize], membership: Membership) {
+    pub(crate) async fn steal(&self, node: usize, victims: &[usize], membership: Membership) {
         let victims: Vec<_> = victims.iter().map(|victim| key(*victim).address()).collect();
         let network = self.nodes[0].genesis().id();
         self.network.steal(network, key(node).address(), &victims, membership).await;
