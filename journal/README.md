@@ -137,6 +137,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A key that went back to its first machine voted on its old disk, and payments were lost](bug-stale-watermark.md)
 - [A machine that was restored with its memory voted on its old disk](bug-restored-memory.md)
 - [A client that had seen a change of members believed founders that had forgotten it](bug-client-believes-restored-founders.md)
+- [A removed key that was half of a restored anchor held the node at its gate](bug-thief-confirms-restored-anchor.md)
 - [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
 - [A backup from the time of one member became a network of its own](bug-old-roster.md)
 - [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)
@@ -154,7 +155,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A node that missed a removal goes on hearing the removed key after it is back in touch](bug-thief-outlasts-the-cut.md)
 - [On a full disk, a new member said that it had history which was only in its memory](bug-ready-with-history-in-memory.md)
 - [Removed keys capture a node as it starts, though all its members are up](bug-stranger-heard-first.md)
-- [Old members whose anchors are restored too can serve without a change that they have forgotten (open)](bug-restored-anchors-fork.md)
+- [Old members whose anchors are restored too can serve without a change that they have forgotten](bug-restored-anchors-fork.md)
 
 ## Wrong answers
 
@@ -188,6 +189,13 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A command pays, and then fails because it cannot write](bug-paid-but-cannot-print.md)
 - [Clocks that were behind could move the time on, at its very end](bug-end-of-time.md)
 - [A leader with damaged memory taught it to a member that had been away, and then answered wrongly for good](bug-damage-spread-by-a-snapshot.md)
+- [Abandoning a batch that rewound undid the rewind in silence](bug-abandon-undoes-rewind.md)
+- [A prover's welcome, and the receipt for a repeat, could come from damaged memory](bug-welcome-from-damaged-memory.md)
+- [Blank lines were proved as transactions, and a huge file was read whole](bug-blank-lines-proved.md)
+- [The alert for late batches was silent after a long outage](bug-late-alert-after-outage.md)
+- [A withdrawal and an idle farm were given false reasons](bug-false-reasons.md)
+- [A call that the network lacked was retried, and reported as unreachable](bug-unimplemented-call-retried.md)
+- [The right password did not open some keystores of ethers and geth](bug-foreign-keystores.md)
 
 ## Crashes, hangs, and resources that anybody could use up
 
@@ -268,7 +276,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Input that crashed a backend held up another rollup's batches](bug-batch-held-for-another-rollup.md)
 - [A node stopped for good when its history met a disk that was full for a moment](bug-full-disk-taken-for-broken.md)
 - [Introductions keep the members from connecting to a node that is not ready](bug-introductions-hold-the-door.md)
-- [After a restore of every disk and anchor, a newcomer of a lost change stops the founders (open)](bug-newcomer-of-a-lost-change.md)
+- [After a restore of every disk and anchor, a newcomer of a lost change stops the founders](bug-newcomer-of-a-lost-change.md)
 - [Beside a dead member, a coordinator that was removed is slow to exit](bug-ten-seconds-become-fifteen.md)
 - [A rollup could register a starting state from which it can never submit](bug-bad-start-state.md)
 - [A lying leader can make a follower skip entries](bug-leader-with-two-logs.md)
