@@ -93,7 +93,10 @@ impl Lone<'_> {
         let latest = self.options.program(LATEST);
         let balance = format!("wallet balance {} --timeout 2s", self.funded[0]);
         self.node.start(&latest).await?;
-        self.fund_an_account().await?;
+        wait_for("the upgrade's era to be complete", async || {
+            Ok(self.node.status().await.filter(|it| it.ready && it.anchor > 0))
+        })
+        .await?;
         self.node.terminal.run(&latest, "coordinator list").await?;
         self.node.kill();
 
