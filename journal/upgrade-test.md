@@ -27,7 +27,7 @@ operator keep 0.1.0's program, wallets and notes throughout.
 A commit needs three copies, and the third node hears of the commit in the leader's next message. Delaying that message would be a race, which a
 starved machine loses. So the third copy is on a node that still runs 0.1.0, which exits after the switch and becomes the member that is down. The
 other two are cut off beforehand. One race remains: the leader may hand over before its follower hears of the commit. The case then passes all its checks
-first, and is played again on a new network. A case that fails is never played again.
+first, and is played again on a new network. So is a case in which no lease was won across the switch. Four such plays are a failure. A case that fails is never played again.
 
 ## The commit in the version
 

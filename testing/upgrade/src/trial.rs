@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use coppice_lab::drill::Load;
 use coppice_lab::live::cluster::PortBlock;
 use coppice_lab::live::{Clock, Pace, RunDirectory, Stage};
@@ -66,7 +66,9 @@ pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) 
             return Ok(());
         }
     }
-    bail!("every upgrade passed, but none went through the situation that the case is about")
+    bail!(
+        "every upgrade passed, but none both went as the case plans and had a lease won across it"
+    )
 }
 
 async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) -> Result<Switch> {
@@ -112,7 +114,6 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
     let ledger = verdict::read_from_each_member(&network, &old_users.early_proof).await?;
     verdict::check_slashes(&ledger, &cheats)?;
     let carried = verdict::leases_won_across(&switch, &ledger, &network).await?;
-    ensure!(carried > 0, "no lease that was held at the switch was won afterwards");
     network.check_processes()?;
 
     let (batches, entries) = (played.report.service.finalized, ledger.len());
@@ -121,7 +122,7 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
         "passed: {batches} batches on time, {entries} ledger entries, {carried} leases won across \
          the switch, where writes paused for {pause:.2?}"
     ));
-    Ok(switch)
+    Ok(Switch { is_staged: switch.is_staged && carried > 0, ..switch })
 }
 
 impl Trial<'_> {
