@@ -130,10 +130,13 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 - [After one power cut to all, no node had the ledger or the final proofs](bug-power-cut-loses-history.md)
 - [After one flipped bit a node left ledger entries out, or stopped at every start](bug-history-with-a-hole.md)
+- [Five seconds of failed syncs lost final proofs at the next reboot](bug-failed-sync.md)
+- [Each store had its own idea of damage, and destroyed sound data](bug-three-rules-for-one-disk.md)
 - [After one flipped bit a node could serve a final proof with other bytes after it](bug-padded-final-proof.md)
 - [One member's long proposal made every node discard its log](bug-long-entry.md)
 - [A key that went back to its first machine voted on its old disk, and payments were lost](bug-stale-watermark.md)
 - [A machine that was restored with its memory voted on its old disk](bug-restored-memory.md)
+- [A client that had seen a change of members believed founders that had forgotten it](bug-client-believes-restored-founders.md)
 - [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
 - [A backup from the time of one member became a network of its own](bug-old-roster.md)
 - [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)
@@ -151,7 +154,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A node that missed a removal goes on hearing the removed key after it is back in touch](bug-thief-outlasts-the-cut.md)
 - [On a full disk, a new member said that it had history which was only in its memory](bug-ready-with-history-in-memory.md)
 - [Removed keys capture a node as it starts, though all its members are up](bug-stranger-heard-first.md)
-- [Old members whose anchors are restored too can serve without a change that they have forgotten (open)](bug-restored-anchors-fork.md)
+- [Old members whose anchors are restored too can serve without a change that they have forgotten](bug-restored-anchors-fork.md)
 
 ## Wrong answers
 
@@ -244,6 +247,12 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Fetching a final proof never ends](bug-split-final-proof.md)
 - [After a steep fall in capacity, queues are long for more than 90 seconds](bug-steep-fall.md)
 - [A node or a daemon crashed when its log could not be written](bug-unwritable-log.md)
+- [One bad batch kept provers in their self-tests](bug-self-test-loop.md)
+- [Output that nobody read froze its writer](bug-unread-log.md)
+- [Provers took every connection](bug-provers-fill-the-door.md)
+- [systemd stopped a unit for its backend's memory, and did not wait for the disk](bug-systemd-units.md)
+- [A backend that was starting outlived a clean stop](bug-backend-outlives-its-host.md)
+- [A daemon that had to leave lost bonds that it could have saved](bug-leaving-daemon-keeps-its-leases.md)
 - [A node crashed if its anchor was renewed while it asked who the members are](bug-anchor-renewed-during-a-survey.md)
 - [A newcomer became a member before it could answer clients](bug-promoted-in-doubt.md)
 - [A network can hang if every machine reboots just as a newcomer gets its vote](bug-growing-from-one-hangs.md)
@@ -259,7 +268,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Input that crashed a backend held up another rollup's batches](bug-batch-held-for-another-rollup.md)
 - [A node stopped for good when its history met a disk that was full for a moment](bug-full-disk-taken-for-broken.md)
 - [Introductions keep the members from connecting to a node that is not ready](bug-introductions-hold-the-door.md)
-- [After a restore of every disk and anchor, a newcomer of a lost change stops the founders (open)](bug-newcomer-of-a-lost-change.md)
+- [After a restore of every disk and anchor, a newcomer of a lost change stops the founders](bug-newcomer-of-a-lost-change.md)
 - [Beside a dead member, a coordinator that was removed is slow to exit](bug-ten-seconds-become-fifteen.md)
 - [A rollup could register a starting state from which it can never submit](bug-bad-start-state.md)
 - [A lying leader can make a follower skip entries](bug-leader-with-two-logs.md)
@@ -373,3 +382,5 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [The short drills failed on late marks when the machine was starved](bug-drills-judged-a-starved-machine.md)
 - [A test of late inputs failed now and then (no bug in this code)](bug-late-inputs-test.md)
 - [A test of a lying coordinator failed now and then, because its own observer was lied to](bug-onlooker-heard-the-liar.md)
+- [A flipped bit in cached history gave a wrong page](bug-cached-history.md)
+- [Formats that never change again](frozen-formats.md)

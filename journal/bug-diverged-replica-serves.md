@@ -35,7 +35,7 @@ The third could rule out a flipped bit by replaying its log from [its last snaps
 
 - Work streams and receipts for repeats [now wait for the next checkpoint](bug-welcome-from-damaged-memory.md).
 - History and recent events are checked when they are made and when they come from the disk, but not while a copy rests in memory. A checksum on each row would narrow that, so it is not the limit below.
-  `no_ledger_is_read_from_history_that_was_damaged_in_memory` is expected to fail.
+  They are [checked now](bug-cached-history.md).
 
 **What has no fix.**
 
