@@ -29,6 +29,8 @@ const STAGES: [&str; 4] =
 struct Lone<'a> {
     options: &'a Options,
     node: Node,
+    /// The card of a coordinator that is never started.
+    absent_card: String,
     /// The accounts whose calls at the faucet were acknowledged.
     funded: Vec<Address>,
 }
@@ -40,7 +42,8 @@ pub(crate) async fn play(
     narrator: Narrator,
 ) -> Result<()> {
     let node = Node::init(&options.program(FIRST), directory, 0, (port, port + 1)).await?;
-    let mut lone = Lone { options, node, funded: Vec::new() };
+    let absent = Node::init(&options.program(FIRST), directory, 1, (port + 2, port + 3)).await?;
+    let mut lone = Lone { options, node, absent_card: absent.card, funded: Vec::new() };
     lone.run_until_the_switch().await?;
     for mishap in MISHAPS {
         lone.go_back_to_the_switch().await?;
@@ -74,11 +77,23 @@ impl Lone<'_> {
         carrier.env("COPPICE_SUCCESSORS", "true");
         let mut carrier = Process::spawn(carrier).await?;
         self.fund_an_account().await?;
+        self.try_during_a_change_of_members().await?;
         // The command cannot end, since no release takes over.
         let _consent =
             spawn_briefly(self.node.terminal.command(&self.options.program(LATEST), UPGRADE)?)?;
         ensure!(exit_of(&mut carrier).await?.success(), "{}", self.node.terminal.end_of_log());
         self.shell("tar -cSf switch.tar data anchor.toml").await
+    }
+
+    /// The newcomer never comes, so the change lasts until it is cancelled.
+    async fn try_during_a_change_of_members(&self) -> Result<()> {
+        let (latest, terminal) = (self.options.program(LATEST), &self.node.terminal);
+        let add = format!("coordinator add {} --keystore key.json", self.absent_card);
+        terminal.run(&latest, &add).await?;
+        let refusal =
+            terminal.run(&latest, UPGRADE).await.err().context("the consent was given")?;
+        ensure!(refusal.to_string().contains("change_under_way"), refusal);
+        terminal.run(&latest, "coordinator cancel --keystore key.json --wait").await.map(drop)
     }
 
     async fn go_back_to_the_switch(&mut self) -> Result<()> {
