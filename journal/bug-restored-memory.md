@@ -19,13 +19,16 @@ it to the node. A node that is shown a moment from its own future goes through t
 | **The vote, and the last entry if it is from that vote's leader** | Never falls, and covers every promise that can commit something |
 | The peer refuses a moment lower than one that it has seen | Messages overtake each other, so only the node itself can judge |
 | A signature on each moment | One signature for each append. Only the author checks a moment, so a keyed hash does the same job |
-| Sightings in memory only | The two likeliest peers, one that restarted and one that rebooted, would know nothing. They are saved each second, unsynced |
+| Sightings in memory only | The two likeliest peers, one that restarted and one that rebooted, would know nothing. They are saved every 0.1 s, unsynced |
 
 Only the chosen option was built. Moments travel after the stamp of a request and after its answer, about 60 to 110 bytes each way (derived), and only between
 peers that have answered the new `Compare` request. Release 0.1 therefore gets the bytes that it always got.
 
 **The model** has a design `RestoredInSight`, in which watermarks go back with their disks and the real `Moment` judges. Within the usual bound of 500,000 states it
 loses no entry, and takes no plain restart for a restore. `WatermarkRestoredWithDisk`, with no sightings, still loses one.
+
+**A second use.** A sighting also proves that a *rebooted* node is on a backup. Such a node may have forgotten members, so with no leader it listens for 30 s in place of 3.
+Without that, two restored founders and one that had been away forked when their newcomers came 20 s late. An empty disk and `--trust-disk` do not wait.
 
 **What remains.** The restored node and members that have not seen it since the snapshot can be a majority. A node that starts waits a second for every peer first.
 A resumed process asks within 0.3 s, and a follower gives up on its leader only after 0.9 s. But a resumed *leader* can commit with such members in the round trip before

@@ -123,6 +123,41 @@ async fn a_client_s_proof_keeps_a_restored_founder_from_voting_on_what_it_has_fo
     stage.assert_paid(&[0, 1, 2], payee).await;
 }
 
+/// The proof comes after the boot gates have opened, and before the first election.
+#[tokio::test(start_paused = true)]
+async fn nodes_whose_logs_lack_a_proved_change_elect_no_leader() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[0, 1, 2]);
+    stage.agree_by(&[0, 1], &[0, 1, 2]).await;
+    stage.until_anchored_at(1, &[0, 1, 2]).await;
+    let proof = stage.promotion_after(0, 0);
+    stage.restore_machines(backups).await;
+    let are_open = async || stage.nodes.iter().all(|it| it.is_past_gate()).then_some(());
+    eventually("the gates to open", are_open).await;
+    for node in &stage.nodes {
+        node.show_promotion(proof.clone()).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert!(stage.nodes.iter().all(|node| node.status().leader.is_none()));
+}
+
+/// The power fails after every log has a change, and before any snapshot or anchor has it.
+#[tokio::test(start_paused = true)]
+async fn nodes_whose_logs_hold_a_change_elect_a_leader_in_order_to_apply_it() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let founders = stage.anchors[0].saved();
+    stage.agree_by(&[0, 1], &[0, 1, 2]).await;
+    stage.until_anchored_at(1, &[0, 1, 2]).await;
+    let (proof, payee) = (stage.promotion_after(0, 0), stage.pay_through(0, "payee").await);
+    for store in &mut stage.anchors {
+        *store = Arc::new(MemoryAnchors::new(founders.clone()));
+        store.save_promotion(&proof).await.unwrap();
+    }
+    stage.cut_power(&[0, 1, 2]).await;
+    assert!(stage.nodes.iter().all(|it| !proof.is_applied_in(&it.reads.local_membership())));
+    stage.assert_paid(&[0, 1, 2], payee).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn neither_a_minority_nor_removed_keys_can_stop_a_node() {
     let (stage, ..) = grow_from_one().await;
@@ -297,6 +332,46 @@ async fn founders_that_have_not_forked_catch_up_with_the_newcomers_that_they_hav
     stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
 }
 
+/// Node 0 has seen the others since their backups, so they know that they have been restored.
+#[tokio::test(start_paused = true)]
+async fn founders_whose_disks_are_proved_old_wait_for_newcomers_that_come_late() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[1, 2]);
+    sleep(Duration::from_secs(2)).await;
+    stage.behave(0, CutOff);
+    stage.until_these_serve(&[1, 2]).await;
+    stage.start(3).await;
+    stage.start(4).await;
+    stage.agree_by(&[1, 2], &[0, 1, 2, 3, 4]).await;
+    stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
+    let payee = stage.pay_through(1, "payee").await;
+
+    stage.all_behave(&[3, 4], CutOff);
+    stage.restore_machines(backups).await;
+    stage.behave(0, Sound);
+    sleep(Duration::from_secs(20)).await;
+    stage.all_behave(&[3, 4], Sound);
+    stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
+}
+
+/// The thief is the only other member that the restored anchor names.
+#[tokio::test(start_paused = true)]
+async fn a_removed_key_that_is_half_of_a_restored_anchor_does_not_hold_the_node() {
+    let mut stage = Stage::new(2, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[1]);
+    stage.start(2).await;
+    stage.start(3).await;
+    stage.agree_by(&[0, 1], &[1, 2, 3]).await;
+    stage.until_anchored_at(1, &[1, 2, 3]).await;
+    let payee = stage.pay_through(1, "payee").await;
+    let founders = Anchor::of_founders(stage.nodes[1].genesis()).membership();
+    stage.nodes[0].stop().await;
+    stage.steal(0, &[1], founders).await;
+
+    stage.restore_machines(backups).await;
+    stage.assert_paid(&[1], payee).await;
+}
+
 /// Until the payee's client arrives, nothing tells the founders from a network that never grew.
 #[tokio::test(start_paused = true)]
 async fn founders_that_have_met_no_newcomer_do_not_serve_without_a_payment_that_those_hold() {
@@ -306,6 +381,7 @@ async fn founders_that_have_met_no_newcomer_do_not_serve_without_a_payment_that_
         founder.show_promotion(stage.promotion_after(3, 0)).await;
     }
     stage.assert_stopped(&[0, 1, 2]).await;
+    assert!(stage.nodes[..3].iter().all(|founder| founder.status().fork.is_some()));
 }
 
 #[tokio::test(start_paused = true)]
