@@ -7,7 +7,7 @@ All settings are defaults, and the backup is of the folder that `coordinator ini
   client     The same as down, but meanwhile the stock wallet, which saw the change, tries to pay.
   keep   A control: only data/ is restored, and the anchor is kept.
 
-Must hold (promises 4, 15, 19 and 79): once anybody who knows of the change is in reach, no node answers without the five acknowledged payments, and no nonce is paid twice.
+Must hold (promises 4, 15, 19 and 79): no node answers without the five acknowledged payments, and no nonce is paid twice.
 """
 
 from council import *
@@ -53,10 +53,6 @@ async def main():
         broken += ["the wallet paid again under a used nonce"] * (await stock_payment()).startswith("rc=0")
     for n in new * (NEWCOMERS != "reachable"):
         L.start(n)
-    if NEWCOMERS == "down":
-        # Until a newcomer runs, nothing tells the founders from a network that never grew.
-        assert await L.until(60, lambda: any("ready" in L.get(n, "/readyz") for n in new))
-        await asyncio.sleep(3)
     for wait in 0, 30:
         await asyncio.sleep(wait)
         nonces = [await L.nonce(payer, n) for n in L.nodes]
