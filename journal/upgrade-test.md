@@ -40,6 +40,10 @@ A new commit rebuilds that crate alone, in 6 s.
 With all four cases at once on four cores, unoptimised, the run takes 6 minutes. Each case had 47 to 81 batches, and 14 to 19 leases that were
 claimed under the old rules and won under the new.
 
+`cargo xtask upgrade --benchmark` times the longest pause in writes across the switch, with 600 provers. The target is 5 s. With optimised nodes, an unoptimised
+harness and everything on four cores, one run gave 6.17 s beside a compiler, and one gave 4.73 s without. In the second, 1.7 s passed from the hand-over to the new
+program's start, 1.4 s until a leader was elected, and 1.5 s until the nodes served.
+
 ## Wrong guesses
 
 - The lab ties each child to its parent through a variable. `coordinator upgrade` runs the old program as a grandchild, which saw another parent and exited
