@@ -27,7 +27,7 @@ operator keep 0.1.0's program, wallets and notes throughout.
 A commit needs three copies, and the third node hears of the commit in the leader's next message. Delaying that message would be a race, which a
 starved machine loses. So the third copy is on a node that still runs 0.1.0, which exits after the switch and becomes the member that is down. The
 other two are cut off beforehand. One race remains: the leader may hand over before its follower hears of the commit. The case then passes all its checks
-first, and is played again on a new network. A case that fails is never played again.
+first, and is played again on a new network. So is a case in which no lease was won across the switch. Four such plays are a failure. A case that fails is never played again.
 
 ## The commit in the version
 
@@ -39,6 +39,10 @@ A new commit rebuilds that crate alone, in 6 s.
 
 With all four cases at once on four cores, unoptimised, the run takes 6 minutes. Each case had 47 to 81 batches, and 14 to 19 leases that were
 claimed under the old rules and won under the new.
+
+`cargo xtask upgrade --benchmark` times the longest pause in writes across the switch, with 600 provers. The target is 5 s. With optimised nodes, an unoptimised
+harness and everything on four cores, one run gave 6.17 s beside a compiler, and one gave 4.73 s without. In the second, 1.7 s passed from the hand-over to the new
+program's start, 1.4 s until a leader was elected, and 1.5 s until the nodes served.
 
 ## Wrong guesses
 
