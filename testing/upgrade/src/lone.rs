@@ -18,6 +18,8 @@ use crate::trial::Narrator;
 use crate::{CARRIER, FIRST, LATEST, Options};
 
 const FAUCET: Amount = Amount(1_000);
+/// The upgrade follows an addition and its cancellation.
+const UPGRADE_SERIAL: u64 = 3;
 /// Much shorter than any step of the hand-over.
 const GLANCE: Duration = Duration::from_millis(1);
 /// What a crash or a bad disk may leave of the state that the carrier saves, as shell commands.
@@ -109,7 +111,7 @@ impl Lone<'_> {
         let balance = format!("wallet balance {} --timeout 2s", self.funded[0]);
         self.node.start(&latest).await?;
         wait_for("the upgrade's era to be complete", async || {
-            Ok(self.node.status().await.filter(|it| it.ready && it.anchor > 0))
+            Ok(self.node.status().await.filter(|it| it.ready && it.anchor == UPGRADE_SERIAL))
         })
         .await?;
         self.node.terminal.run(&latest, "coordinator list").await?;
