@@ -1,14 +1,17 @@
 //! The keys of removed members are stolen, and offer a forged log to a node that has lost its own.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use coppice_coordinator::machine::Lane;
 use coppice_market::{Instruction, Membership, Order};
-use coppice_protocol::{Key, codec};
+use coppice_protocol::{Key, NetworkId, codec};
 use coppice_testbed::{FUNDS, THIEF_TERM, eventually};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use crate::network::Manner;
+use crate::network::{Manner, Tamper};
 use crate::stage::{Stage, key};
 
 const VICTIM: usize = 0;
@@ -131,6 +134,48 @@ async fn a_watermark_is_no_way_past_the_trust_anchor() {
     attack(&[0, 1, 5], Disk::Current, Victim::SawTheRemoval).await;
     attack(&[0, 1, 2, 3], Disk::Current, Victim::WasCutOff).await;
     attack(&[0, 1, 2, 5, 6], Disk::BehindItsWatermark, Victim::WasCutOff).await;
+}
+
+/// Loses every leader's entries and heartbeats, and passes the messages of the boot gate.
+struct LosesAppends;
+
+impl Tamper for LosesAppends {
+    fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
+        /// The peers' version, the topic, the version of consensus, and the kind of request.
+        const APPEND: [u8; 4] = [1, 0, 1, 4];
+        (!message[size_of::<NetworkId>()..].starts_with(&APPEND)).then_some(message)
+    }
+}
+
+// Known issue: a node that is cut off while it catches up takes a key as its leader that is removed meanwhile.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it follows a removed key")]
+async fn a_node_that_has_yet_to_catch_up_follows_no_removed_key() {
+    let mut stage = Stage::new(5, 0, |_| {}).await;
+    let founders = stage.nodes[1].reads.local_membership();
+    stage.behave(VICTIM, Manner::CutOff);
+    stage.until_these_serve(&[1, 2, 3, 4]).await;
+    stage.tamper(VICTIM, Arc::new(LosesAppends));
+    stage.swap_disks(VICTIM, None).await;
+    let victim = &stage.nodes[VICTIM];
+    // An empty disk gets its first term from the floor that the gate has found.
+    eventually("the gate's answers", async || (victim.status().term > 0).then_some(())).await;
+
+    stage.behave(VICTIM, Manner::CutOff);
+    stage.change_members(&[0, 1, 2, 3], &[4], Victim::WasCutOff).await;
+    assert!(!victim.is_past_gate() && victim.status().applied == 0, "a leader has reached it");
+
+    // From here on the victim hears the thief, and nobody else.
+    (1..4).for_each(|node| stage.behave(node, Manner::CutOff));
+    stage.network.tampers.lock().clear();
+    stage.behave(VICTIM, Manner::Sound);
+    stage.steal(4, &[VICTIM], founders).await;
+    for _ in 0..1_000 {
+        sleep(Duration::from_millis(10)).await;
+        let status = victim.status();
+        let is_misled = status.leader == Some(key(4).address()) && status.term >= THIEF_TERM;
+        assert!(!is_misled, "it follows a removed key: {status:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
