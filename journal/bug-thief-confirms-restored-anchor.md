@@ -22,3 +22,16 @@ that was the thief alone. The node took the proof of the first change, and serve
 | Clients send no proof | 30,000,006: a node is still out of service 30 s after the heal |
 
 The seeds do not resume a *process* from a snapshot, restore a removed member's machine, or sign a rollback.
+
+## Still open: a key that a later change removed
+
+Of the 300 seeds from 30,001,000, three failed before the fix above: 30,001,060, 30,001,097 and 30,001,273. In each, a node was restored to an anchor of two members,
+and the other member's key was stolen. The node took its floor from the thieves' forged log, and then waited until the end for "more members to note this start".
+
+With the fix, the first two meet the same kind of restore, and the node serves again within about 4 s of its start. The third still fails. Its founders are nodes 0 and 1.
+Change 1 adds two members and **keeps** node 0, and only change 2 removes that node. Node 1 is restored to the founders' anchor, and holds the proof of change 1 alone.
+So the thief of key 0 still confirms the founders' era, and node 1 takes no member's anchor. Node 1 serves nothing. When the other two members then crashed, one of them
+waited at its gate for node 1, and the cluster stopped.
+
+To node 1 that thief looks like an honest founder that was restored too. To ignore its word is the first option above, which lets a made-up chain capture the node.
+The stop needs a stolen key and a restore together, so nothing is built. Seed 30,001,273 is its only reproduction, and any change to the code may deal that seed anew.
