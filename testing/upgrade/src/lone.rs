@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use coppice_client::{Client, Signer};
 use coppice_lab::live::process::Process;
 use coppice_market::{Amount, Instruction};
@@ -18,6 +18,8 @@ use crate::trial::Narrator;
 use crate::{CARRIER, FIRST, LATEST, Options};
 
 const FAUCET: Amount = Amount(1_000);
+/// The upgrade follows an addition and its cancellation.
+const UPGRADE_SERIAL: u64 = 3;
 /// Much shorter than any step of the hand-over.
 const GLANCE: Duration = Duration::from_millis(1);
 /// What a crash or a bad disk may leave of the state that the carrier saves, as shell commands.
@@ -59,6 +61,7 @@ pub(crate) async fn play(
         lone.crash_at(stage).await?;
         lone.recover_and_crash().await.with_context(|| format!("after a crash at `{stage}`"))?;
     }
+    lone.restore_the_first_release().await.context("after a restore of the first release")?;
     narrator.say("passed: no crash in the hand-over lost an acknowledged write");
     Ok(())
 }
@@ -71,6 +74,7 @@ impl Lone<'_> {
         terminal.run(&first, &format!("{new} {}", self.node.card)).await?;
         self.shell("sed -i 's/^#ballast = true/ballast = false/' node.toml").await?;
         terminal.run(&first, "genesis found --config node.toml").await?;
+        self.shell("tar -cSf founding.tar data anchor.toml").await?;
 
         let mut carrier =
             terminal.command(&self.options.program(CARRIER), "node --config node.toml")?;
@@ -99,6 +103,30 @@ impl Lone<'_> {
     async fn go_back_to_the_switch(&mut self) -> Result<()> {
         self.funded.truncate(1);
         self.shell("rm -r data anchor.*; tar -xf switch.tar").await
+    }
+
+    /// The whole machine goes back, with its program. A user who saw the upgrade must not believe it.
+    async fn restore_the_first_release(&mut self) -> Result<()> {
+        let latest = self.options.program(LATEST);
+        let balance = format!("wallet balance {} --timeout 2s", self.funded[0]);
+        self.node.start(&latest).await?;
+        wait_for("the upgrade's era to be complete", async || {
+            Ok(self.node.status().await.filter(|it| it.ready && it.anchor == UPGRADE_SERIAL))
+        })
+        .await?;
+        self.node.terminal.run(&latest, "coordinator list").await?;
+        self.node.kill();
+
+        self.shell("rm -r data anchor.*; tar -xf founding.tar").await?;
+        self.node.start(&self.options.program(FIRST)).await?;
+        self.fund_an_account().await?;
+        wait_for("the client to refuse the node", async || {
+            match self.node.terminal.run(&latest, &balance).await {
+                Ok(answer) => bail!("the client believed the restored node: {answer}"),
+                Err(error) => Ok(format!("{error:#}").contains("accept-rollback").then_some(())),
+            }
+        })
+        .await
     }
 
     async fn crash_at(&mut self, stage: &str) -> Result<()> {
