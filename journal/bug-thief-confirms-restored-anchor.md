@@ -34,4 +34,4 @@ So the thief of key 0 still confirms the founders' era, and node 1 takes no memb
 waited at its gate for node 1, and the cluster stopped.
 
 To node 1 that thief looks like an honest founder that was restored too. To ignore its word is the first option above, which lets a made-up chain capture the node.
-The stop needs a stolen key and a restore together, so nothing is built. Seed 30,001,273 is its only reproduction, and any change to the code may deal that seed anew.
+The stop needs a stolen key and a restore together, so nothing is built. `a_key_that_a_second_change_removed_does_not_hold_a_restored_node` is expected to fail. Without its thief, the node catches up.

@@ -372,6 +372,27 @@ async fn a_removed_key_that_is_half_of_a_restored_anchor_does_not_hold_the_node(
     stage.assert_paid(&[1], payee).await;
 }
 
+// Known issue: a node holds proof of one change only, so a key that a later change removed confirms its era.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node to serve")]
+async fn a_key_that_a_second_change_removed_does_not_hold_a_restored_node() {
+    let mut stage = Stage::new(2, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[1]);
+    stage.start(2).await;
+    stage.start(3).await;
+    stage.agree_by(&[0, 1], &[0, 1, 2, 3]).await;
+    stage.until_anchored_at(1, &[0, 1, 2, 3]).await;
+    stage.agree_by(&[1, 2, 3], &[1, 2, 3]).await;
+    stage.until_anchored_at(2, &[1, 2, 3]).await;
+    let payee = stage.pay_through(1, "payee").await;
+    let founders = Anchor::of_founders(stage.nodes[1].genesis()).membership();
+    stage.nodes[0].stop().await;
+    stage.steal(0, &[1], founders).await;
+
+    stage.restore_machines(backups).await;
+    stage.assert_paid(&[1], payee).await;
+}
+
 /// Until the payee's client arrives, nothing tells the founders from a network that never grew.
 #[tokio::test(start_paused = true)]
 async fn founders_that_have_met_no_newcomer_do_not_serve_without_a_payment_that_those_hold() {
