@@ -15,7 +15,7 @@ use crate::check::{OTHER_SEEDS, SEEDS_PER_CHECK};
 use crate::{cargo_command, files, target_directory};
 
 /// One build serves the tests and the simulation, and is quick to redo.
-const PROFILE: &str = "--locked --workspace --config profile.dev.opt-level=1";
+const PROFILE: &str = "--locked --workspace";
 
 /// A patch that names text instead of lines, so that it outlives changes around it.
 #[derive(Deserialize)]
