@@ -17,6 +17,7 @@ use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 use super::{LogId, Snapshot, SnapshotData, Types, Vote, transfer};
 use crate::fork::Lineage;
@@ -32,6 +33,11 @@ use crate::{Member, NodeId, Status};
 const APPEND_WINDOW: usize = 16;
 const APPEND_PATIENCE: Duration = Duration::from_secs(3);
 const CONTROL_PATIENCE: Duration = Duration::from_secs(1);
+/// A follower campaigns after 900 ms of silence at the earliest. This leaves two round trips.
+const HEARTBEAT_OVERDUE: Duration = Duration::from_millis(600);
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// The probes fill the time from [`HEARTBEAT_OVERDUE`] to [`CONTROL_PATIENCE`].
+const PROBES: u32 = 8;
 
 type Sent<T> = Result<T, RPCError<Types>>;
 
@@ -130,16 +136,34 @@ impl Link {
         heard.map_err(|error| Unreachable::new(&error).into())
     }
 
+    /// Raft has one heartbeat in flight to each follower, and its timeout outlasts the follower's. So
+    /// an overdue heartbeat is sent again, once a probe has shown that the follower can be heard.
+    async fn heartbeat(&self, append: AppendEntriesRequest<Types>) -> Sent<Appended> {
+        let send = || {
+            let request = Request::Append { append: append.clone(), pipelined: false };
+            self.ask_as_leader(request, CONTROL_PATIENCE)
+        };
+        let resend = async {
+            sleep(HEARTBEAT_OVERDUE).await;
+            let probe = |number| {
+                let ask = |()| self.ask::<Report>(Request::Probe, CONTROL_PATIENCE);
+                sleep(PROBE_INTERVAL * number).then(ask).boxed()
+            };
+            futures::future::select_ok((0..PROBES).map(probe)).await?;
+            send().await
+        };
+        tokio::select! {
+            biased;
+            answer = send() => answer,
+            Ok(answer) = resend => Ok(answer),
+        }
+    }
+
     async fn append(
         &self,
         mut append: AppendEntriesRequest<Types>,
         pipelined: bool,
     ) -> Sent<AppendResult<Types>> {
-        let patience = if append.entries.is_empty() && !pipelined {
-            CONTROL_PATIENCE
-        } else {
-            APPEND_PATIENCE
-        };
         self.check_voters_are_ahead(&append)?;
         self.check_in_earshot().await?;
         let has_membership =
@@ -149,7 +173,11 @@ impl Link {
             append.leader_commit = append.leader_commit.max(self.committed);
             self.share_incarnations().await?;
         }
-        let answer = self.ask_as_leader(Request::Append { append, pipelined }, patience).await?;
+        let answer = if append.entries.is_empty() && !pipelined {
+            self.heartbeat(append).await?
+        } else {
+            self.ask_as_leader(Request::Append { append, pipelined }, APPEND_PATIENCE).await?
+        };
         if has_membership {
             self.share_incarnations().await?;
         }
