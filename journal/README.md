@@ -209,6 +209,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Offers that lapsed earned a connection gigabytes of free traffic](bug-credit-for-lapsed-offers.md)
 - [Small forgeries filled every disk, and single reads took gigabytes](bug-crowded-log-entry.md)
 - [A leader that cannot be dialled is never replaced](bug-deaf-leader.md)
+- [One lost heartbeat could cost an election](bug-lost-heartbeat.md)
 - [One coordinator could stop all the others by saying that their keys had run elsewhere](bug-false-incarnation.md)
 - [A daemon that was leaving made its successor exit too](bug-farewell-evicts-successor.md)
 - [Machine names stayed in every node's memory for good, for nothing](bug-free-machine-names.md)
