@@ -97,3 +97,6 @@ Every failing seed should be a bug, so each check leaves out exactly what [the g
 The first 500 hostile seeds found three bugs: [a censor that nobody else could replace](bug-barred-censor-blocks-elections.md),
 [a leader that nobody watched](bug-first-leader-unwatched.md) and [a report that came too late](bug-last-report-too-late.md).
 The first 2,300 wide seeds found one: [a newcomer whose fence was refused](bug-newcomer-s-fence-refused.md).
+
+**A false alarm about an honest slash.** Seed 20000018 slashed a stock daemon that ran out of a lease of 13.8 s, on a job that a rival proved in 7 s. That is a stated limit.
+But the check knew a winner only by what the winner had heard, and this one never heard of its win. The check now takes winners from the ledger.

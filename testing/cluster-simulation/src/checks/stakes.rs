@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use coppice_lab::history::{Fact, Observation, Step};
-use coppice_market::{LeaseId, LeaseOutcome, LeaseTime, Market, OpenLease, OpenPhase, Span};
+use coppice_market::{LeaseId, LeaseTime, Market, OpenLease, OpenPhase, Reason, Span};
 use coppice_proof::BatchId;
 
 use super::liveness::sound_majorities;
@@ -69,7 +69,8 @@ struct Deeds {
     valid_proof: Option<Duration>,
     forgery: Option<Duration>,
     give_back: Option<Duration>,
-    outcome: Option<LeaseOutcome>,
+    /// By the ledger, since a prover that has gone away never hears of its win.
+    is_won: bool,
     is_slashed: bool,
 }
 
@@ -178,8 +179,7 @@ impl Stakes {
         let (job, allowed) =
             (lease.last.lease.job, Duration::from(term.expires_at - term.claimed_at));
         let rivals = deeds.iter().filter(|(id, _)| id.job == job);
-        let mut winners =
-            rivals.filter(|(_, it)| matches!(it.outcome, Some(LeaseOutcome::Won { .. })));
+        let mut winners = rivals.filter(|(_, it)| it.is_won);
         let is_given_back = lease.last.phase == OpenPhase::GivenBack && done.valid_proof.is_none();
         let was_too_slow =
             done.valid_proof.is_some() && lease.lapsed_at.is_some_and(|at| done.worked_until > at);
@@ -237,6 +237,11 @@ fn deeds_in(history: &[Observation]) -> BTreeMap<LeaseId, Deeds> {
     for &Observation { at, ref fact } in history {
         match *fact {
             Fact::Slash(ref slash) => deeds.entry(slash.lease).or_default().is_slashed = true,
+            Fact::Entry(ref entry) => {
+                if let Reason::Reward(lease) = entry.reason {
+                    deeds.entry(lease).or_default().is_won = true;
+                }
+            }
             Fact::Lease { lease, step, .. } => {
                 let (done, began) =
                     (deeds.entry(lease).or_default(), began.entry(lease).or_insert(at));
@@ -245,7 +250,6 @@ fn deeds_in(history: &[Observation]) -> BTreeMap<LeaseId, Deeds> {
                     Step::Delivering { valid: true } => _ = done.valid_proof.get_or_insert(at),
                     Step::Delivering { valid: false } => _ = done.forgery.get_or_insert(at),
                     Step::GivingBack => _ = done.give_back.get_or_insert(at),
-                    Step::Ended(outcome) => done.outcome = Some(outcome),
                     _ => {}
                 }
             }
