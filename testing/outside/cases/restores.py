@@ -47,8 +47,9 @@ async def main():
     L.reboot(3)
     if set((nonces := {n: await L.nonce(payer, n) for n in members}).values()) - {None} != {4}:
         return [f"the newest backup has 3 payments, one more was made, and the members show {nonces}"]
-    # The command line saw the lost change, and believes no founder until it is told to.
-    assert (said := await asyncio.to_thread(L.tool, "coordinator", "accept-rollback")).startswith("rc=0"), said
+    if CHANGE != "none":
+        # The command line saw the lost change, and believes no founder until it is told to.
+        assert (said := await asyncio.to_thread(L.tool, "coordinator", "accept-rollback")).startswith("rc=0"), said
     shutil.copy(L.folder / "n0/anchor.toml", L.folder / "n4")
     L.start(4)
     for n in 0, 1:
