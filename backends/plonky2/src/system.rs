@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
+    BatchId, Cancelled, CheckError, Declaration, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
     ProveError, State, SystemName, Task, Transactions,
 };
 
@@ -15,6 +15,13 @@ use crate::circuit::merge::MergeCircuit;
 use crate::circuit::{Circuit, Claim, Snark};
 use crate::keys::{self, LEVELS, key};
 use crate::{envelope, interrupt};
+
+/// A leaf's proof has 128,948 bytes and is checked in 6 ms, and a merge's 134,820 bytes in 11 ms.
+const DECLARATION: Declaration = Declaration {
+    proof_bytes: 132_000,
+    max_proof_bytes: envelope::MOST_BYTES as u64,
+    check_micros: 8_500,
+};
 
 /// The proof system. It builds each level's circuit when it first has to prove there, and keeps it.
 #[derive(Debug)]
@@ -82,6 +89,10 @@ impl ProofSystem for Plonky2 {
     fn validate_start(&self, profile: &Profile, start: State) -> Result<(), CheckError> {
         self.validate(profile)?;
         batch::check_state(start)
+    }
+
+    fn declare(&self, _profile: &Profile) -> Result<Option<Declaration>, CheckError> {
+        Ok(Some(DECLARATION))
     }
 
     fn describe(

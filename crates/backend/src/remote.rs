@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
-    ProveError, RollupName, State, SystemName, Task, Transactions,
+    BatchId, Cancelled, CheckError, Declaration, Digest, Manifest, Profile, Proof, ProofId,
+    ProofSystem, ProveError, RollupName, State, SystemName, Task, Transactions,
 };
 
 use crate::backend::ForRollup;
@@ -76,6 +76,14 @@ macro_rules! proof_system {
                 let profile = wire::Profile { start: Some(start.0.into()), ..profile.into() };
                 expect!(Done, self.enquire(call::Kind::Validate(profile))?);
                 Ok(())
+            }
+
+            fn declare(&self, profile: &Profile) -> Result<Option<Declaration>, CheckError> {
+                let profile = wire::Profile { wants_declaration: true, ..profile.into() };
+                match self.enquire(call::Kind::Validate(profile))? {
+                    reply::Kind::Done(_) => Ok(None),
+                    reply => expect!(Declaration, reply).try_into().map(Some).map_err(nonsense),
+                }
             }
 
             fn describe(

@@ -109,12 +109,15 @@ fn answer(
         }
         call::Kind::Validate(profile) => {
             let start = profile.start.as_ref().map(|it| wire::fixed("start", it)).transpose()?;
-            let profile = profile.try_into()?;
+            let (wants_declaration, profile) = (profile.wants_declaration, profile.try_into()?);
             match start {
                 Some(start) => system.validate_start(&profile, State(start))?,
                 None => system.validate(&profile)?,
             }
-            reply::Kind::Done(Empty {})
+            match system.declare(&profile)?.filter(|_| wants_declaration) {
+                Some(declaration) => reply::Kind::Declaration(declaration.into()),
+                None => reply::Kind::Done(Empty {}),
+            }
         }
         call::Kind::Describe(batch) => {
             let (profile, start, transactions) = open_batch(batch)?;

@@ -61,6 +61,7 @@ mod ledger;
 mod market;
 mod membership;
 mod panel;
+mod proof_costs;
 mod provers;
 mod quote;
 mod read;

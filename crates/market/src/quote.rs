@@ -122,11 +122,12 @@ impl Market {
         let profile = profile_of_batch(&rollup.registration.profile, query.depth)?;
         let work = work_of(query, rollup, profile.depth)?;
 
-        let BatchFees { fee, handling_fee } = rules.fees(&profile, work, query.data_bytes);
+        let BatchFees { fee, handling_fee } =
+            rules.fees(&profile, rollup.declaration, work, query.data_bytes);
         let rewards = profile.depth.positions().map(|job| rules.reward(work(job)).0);
         let least_cost = Amount(rewards.fold(0, u64::saturating_add));
         let RecentBatches { escrowed, earned, .. } = rollup.recent;
-        let deposit = rules.deposit(&profile, profile.depth.jobs() as u64);
+        let deposit = rules.deposit(&profile, rollup.declaration, profile.depth.jobs() as u64);
         let most_cost = fee.saturating_sub(deposit).max(least_cost);
         let refusal = self
             .check_size_and_backlog(rollup, query.data_bytes)

@@ -191,7 +191,7 @@ impl Market {
     /// About how many bytes the prover of an open job has to fetch and to deliver.
     pub fn bytes_to_move(&self, job: JobId) -> Option<u64> {
         let batch = self.rollups.find_batch(job.batch)?;
-        batch.is_ready(job.position).then(|| batch.bytes_to_move(job.position))
+        batch.is_ready(job.position).then(|| batch.bytes_to_move(job.position, &self.rules))
     }
 
     /// Every blob that open work depends on.

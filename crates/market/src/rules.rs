@@ -1,6 +1,6 @@
 //! The constants of one network, and the prices and times that follow from them.
 
-use coppice_proof::{Manifest, Position, Profile, StandIn, Work};
+use coppice_proof::{Declaration, Manifest, Position, Profile, Work};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::MAX_LEAD;
@@ -22,7 +22,8 @@ pub struct Rules {
     pub order_fee: Amount,
     /// What a batch burns for each MiB of its data and proofs.
     pub storage_price: Amount,
-    /// What a batch burns for each million hashes that its rollup adds to the checks of its proofs.
+    /// What a batch burns for each million hashes in the checks of its proofs. A backend's
+    /// checks count as a million for each 62.5 ms that it declares.
     pub check_price: Amount,
     /// The largest batch, in bytes.
     pub max_batch_bytes: u64,
@@ -98,11 +99,6 @@ const PREMIUM_DIVISOR: u64 = 2;
 const LEAST_BILLED: Work = Work(200);
 /// The fewest bytes that a job is billed as. However short its proof, it leaves records in history.
 const LEAST_BILLED_BYTES: u64 = 1 << 10;
-
-/// Whether the proofs are a backend's, which does not say how long they are.
-pub(crate) fn is_backend(profile: &Profile) -> bool {
-    profile.system.as_str() != StandIn::NAME
-}
 
 impl Rules {
     /// The same rules with every duration divided by `factor`.
@@ -200,33 +196,44 @@ impl Rules {
     pub fn fees(
         &self,
         profile: &Profile,
+        declaration: Option<Declaration>,
         work: impl Fn(Position) -> Work,
         data_bytes: u64,
     ) -> BatchFees {
         let most = |work| self.reward(work).0.saturating_add(self.premium(work).0);
         let escrow = profile.depth.positions().map(work).map(most).fold(0, u64::saturating_add);
-        let deposit = self.deposit(profile, profile.depth.jobs() as u64);
+        let deposit = self.deposit(profile, declaration, profile.depth.jobs() as u64);
         BatchFees {
             fee: Amount(escrow).saturating_add(deposit),
-            handling_fee: self.handling_fee(profile, data_bytes),
+            handling_fee: self.handling_fee(profile, declaration, data_bytes),
         }
     }
 
     /// What a batch of `data_bytes` burns, for what it costs the coordinators to store and check.
     /// Nobody earns it, so an operator that proves its own batches does not get it back.
-    pub fn handling_fee(&self, profile: &Profile, data_bytes: u64) -> Amount {
-        let (jobs, padding) = (profile.depth.jobs() as u64, profile.padding());
-        let proof_bytes = jobs * LEAST_BILLED_BYTES.max(padding.proof_bytes.into());
+    pub fn handling_fee(
+        &self,
+        profile: &Profile,
+        declaration: Option<Declaration>,
+        data_bytes: u64,
+    ) -> Amount {
+        let (jobs, costs) = (profile.depth.jobs() as u64, self.proof_costs(profile, declaration));
+        let proof_bytes = jobs * LEAST_BILLED_BYTES.max(costs.billed_bytes);
         let storage = self.price_of_space(data_bytes.saturating_add(proof_bytes));
-        let checks = self.check_price.scaled(padding.check_hashes.saturating_mul(jobs), 1_000_000);
+        let checks = self.check_price.scaled(costs.check_hashes.saturating_mul(jobs), 1_000_000);
         Amount(storage.0.saturating_add(checks.0))
     }
 
     /// What a backend's batch keeps in escrow while so many of its `jobs` may yet store a proof. Its
-    /// handling fee counts each proof as short, but the coordinators reserve space for the longest.
-    pub fn deposit(&self, profile: &Profile, jobs: u64) -> Amount {
-        let jobs = if is_backend(profile) { jobs } else { 0 };
-        self.price_of_space(self.max_proof_bytes.saturating_mul(jobs))
+    /// handling fee pays for usual proofs, but the coordinators reserve space for the longest.
+    pub fn deposit(
+        &self,
+        profile: &Profile,
+        declaration: Option<Declaration>,
+        jobs: u64,
+    ) -> Amount {
+        let unbilled_bytes = self.proof_costs(profile, declaration).unbilled_bytes;
+        self.price_of_space(unbilled_bytes.saturating_mul(jobs))
     }
 
     pub(crate) fn price_of_space(&self, bytes: u64) -> Amount {

@@ -3,7 +3,7 @@
 //! A [`Preview`] says what the bytes must be vetted against. Vetting gives a finding, and each
 //! coordinator that reaches it signs a [`Verdict`]. A majority of those make the request [`Vetted`].
 
-use coppice_proof::{Address, Digest, Manifest, Profile, ProofId, RollupName, State};
+use coppice_proof::{Address, Declaration, Digest, Manifest, Profile, ProofId, RollupName, State};
 use serde::{Deserialize, Serialize};
 
 use crate::{LeaseTime, Receipt, Signed};
@@ -99,6 +99,20 @@ impl Verdict {
     /// In place of `received_at`: the valid proof came too late, and was not stored. Such a verdict
     /// helps to refuse a proof, and never to accept one.
     pub const TOO_LATE: LeaseTime = LeaseTime(u64::MAX);
+}
+
+/// One coordinator's word on what its backend declares for the profile in an order. That is a pure
+/// function of the profile, so the vote needs no boot and no expiry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeclarationVote {
+    /// Who signed.
+    pub coordinator: Address,
+    /// The digest of the order. A vote from before a backend's upgrade serves no later order.
+    pub order: Digest,
+    /// The profile that the order sets.
+    pub profile: Profile,
+    /// Nothing if the backend declares nothing.
+    pub declaration: Option<Declaration>,
 }
 
 /// Drawn at random each time a coordinator starts.

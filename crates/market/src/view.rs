@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use coppice_proof::{Address, BatchId, Epoch, ProofId, Sequence, State, SystemName, Task};
+use coppice_proof::{
+    Address, BatchId, Declaration, Epoch, ProofId, Sequence, State, SystemName, Task,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -125,6 +127,8 @@ pub struct RollupView {
     pub next_cursor: u64,
     /// How many times its operator has abandoned batches. Its next batch must name this.
     pub epoch: Epoch,
+    /// What its backend has declared, if it has declared anything.
+    pub declaration: Option<Declaration>,
 }
 
 impl RollupView {

@@ -46,26 +46,6 @@ impl Profile {
             _ => self.clone(),
         }
     }
-
-    /// What the rollup has chosen to add to each job. Only the stand-in has such settings.
-    pub fn padding(&self) -> Padding {
-        StandInSettings::of(self).map_or_else(
-            |_| Padding::default(),
-            |StandInSettings { proof_bytes, check_hashes, .. }| Padding {
-                proof_bytes,
-                check_hashes,
-            },
-        )
-    }
-}
-
-/// What makes a job dearer for the coordinators than it has to be.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Padding {
-    /// The size to which its proof is padded.
-    pub proof_bytes: u32,
-    /// The hashes that are added to its check.
-    pub check_hashes: u64,
 }
 
 /// Bytes that only the proof system understands. Cheap to clone.

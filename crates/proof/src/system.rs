@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Digest, Manifest, Position, Profile, ProofId, RollupName, State, SystemName, Task,
-    Transactions,
+    BatchId, Declaration, Digest, Manifest, Position, Profile, ProofId, RollupName, State,
+    SystemName, Task, Transactions,
 };
 
 /// A way to prove statements and to check the proofs.
@@ -27,6 +27,12 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
     /// Whether it may also register this `start`. A system that takes any state can leave this out.
     fn validate_start(&self, profile: &Profile, _start: State) -> Result<(), CheckError> {
         self.validate(profile)
+    }
+
+    /// The size and check cost of the proofs under a valid `profile`. If the system declares
+    /// nothing, each job reserves space for the longest proof that the network allows.
+    fn declare(&self, _profile: &Profile) -> Result<Option<Declaration>, CheckError> {
+        Ok(None)
     }
 
     /// Runs `transactions` from `start`, and says what each leaf has to prove and what that costs.

@@ -5,8 +5,8 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Depth, Digest, Epoch, Leaf, Manifest, Position, Profile, Proof, ProofId, Sequence,
-    Settings, State, Statement, Task, Work,
+    BatchId, Declaration, Depth, Digest, Epoch, Leaf, Manifest, Position, Profile, Proof, ProofId,
+    Sequence, Settings, State, Statement, Task, Work,
 };
 
 use crate::wire;
@@ -32,7 +32,26 @@ impl From<&Profile> for wire::Profile {
             depth: profile.depth.get().into(),
             settings: Bytes::copy_from_slice(profile.settings.as_bytes()),
             start: None,
+            wants_declaration: false,
         }
+    }
+}
+
+impl From<Declaration> for wire::Declaration {
+    fn from(Declaration { proof_bytes, max_proof_bytes, check_micros }: Declaration) -> Self {
+        Self { proof_bytes, max_proof_bytes, check_micros }
+    }
+}
+
+impl TryFrom<wire::Declaration> for Declaration {
+    type Error = String;
+
+    fn try_from(declaration: wire::Declaration) -> Result<Self, String> {
+        let wire::Declaration { proof_bytes, max_proof_bytes, check_micros } = declaration;
+        if proof_bytes == 0 || max_proof_bytes < proof_bytes {
+            return Err("`proof_bytes` must be from 1 to `max_proof_bytes`".into());
+        }
+        Ok(Self { proof_bytes, max_proof_bytes, check_micros })
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod at_stake;
 mod batches;
+mod declarations;
 mod follow;
 mod lists;
 mod reads;
@@ -15,6 +16,7 @@ mod vetting_limit;
 mod work;
 mod writes;
 
+pub(crate) use self::declarations::Declarations;
 pub(crate) use self::follow::{Cursor, Follower};
 pub use self::reads::Reads;
 pub(crate) use self::roll_call::RollCall;

@@ -38,7 +38,7 @@ pub(crate) struct Reservations {
 pub(crate) struct Reservation {
     pub(crate) account: Address,
     pub(crate) batch: BatchId,
-    /// See [`coppice_market::Rules::space_for_batch`].
+    /// See [`coppice_market::Market::space_for_batch`].
     pub(crate) bytes: u64,
     /// How many of them are on the disk already.
     pub(crate) stored: u64,

@@ -49,11 +49,11 @@ impl Examiner {
             let Refusal::InsufficientFunds { needed, .. } = refusal else { return None };
             return Some(Opinion::Unpaid(needed));
         }
-        let (Submission { batch, data, .. }, rules) = (signed.request, market.rules());
+        let (Submission { batch, .. }, rules) = (signed.request, market.rules());
         let reservation = Reservation {
             account: signed.account,
             batch,
-            bytes: rules.space_for_batch(&finding.profile, data.size),
+            bytes: market.space_for_batch(&signed.request, &finding.profile),
             stored: 0,
             expires_at: market.lease_time() + rules.verdict_lifetime,
         };

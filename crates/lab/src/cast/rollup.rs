@@ -112,7 +112,7 @@ impl Rollup {
             0 => leaves[usize::from(job.index)].max(settings.leaf_work),
             _ => settings.merge_work,
         };
-        let BatchFees { fee, handling_fee } = rules.fees(profile, work, data_bytes);
+        let BatchFees { fee, handling_fee } = rules.fees(profile, None, work, data_bytes);
         fee + handling_fee
     }
 

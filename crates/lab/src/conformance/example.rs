@@ -6,8 +6,9 @@ use std::{hint, process, thread};
 
 use bytes::Bytes;
 use coppice_proof::{
-    Address, BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId,
-    ProofSystem, ProveError, StandIn, StandInSettings, State, SystemName, Task, Transactions, Work,
+    Address, BatchId, Cancelled, CheckError, Declaration, Digest, Manifest, Profile, Proof,
+    ProofId, ProofSystem, ProveError, StandIn, StandInSettings, State, SystemName, Task,
+    Transactions, Work,
 };
 
 use super::flaw::{DEADLY_TRANSACTION, Flaw, POISON};
@@ -120,6 +121,15 @@ impl ProofSystem for Example {
 
     fn validate_start(&self, profile: &Profile, start: State) -> Result<(), CheckError> {
         self.validate(profile).and_then(|()| check_state(start))
+    }
+
+    fn declare(&self, _profile: &Profile) -> Result<Option<Declaration>, CheckError> {
+        let (proof_bytes, check_micros) = match self.flaw() {
+            Some(Flaw::DeclaresLongProofs) => (1 << 20, 62_500),
+            Some(Flaw::DeclaresShortProofs) => (1, 1),
+            _ => return Ok(None),
+        };
+        Ok(Some(Declaration { proof_bytes, max_proof_bytes: proof_bytes, check_micros }))
     }
 
     fn describe(

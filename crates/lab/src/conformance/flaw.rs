@@ -51,6 +51,10 @@ pub(super) enum Flaw {
     IgnoresChildren,
     /// No two of its manifests are alike.
     Fickle,
+    /// It declares proofs of 1 MiB, and checks of 62.5 ms.
+    DeclaresLongProofs,
+    /// It declares proofs of one byte.
+    DeclaresShortProofs,
 }
 
 pub(super) const POISON: &[u8] = b"poison";

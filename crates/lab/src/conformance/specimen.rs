@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coppice_proof::{
     Address, BatchId, Cancelled, CheckError, Depth, Manifest, Position, Profile, Proof, ProofId,
@@ -70,6 +70,12 @@ impl Specimen {
         let bytes = bytes.with_context(|| format!("job {position} cannot be proved"))?;
         let id = rig.checker.check(&task, &bytes);
         let id = id.with_context(|| format!("the proof of job {position} fails its check"))?;
+        let most = rig.checker.declare(&task.profile)?.map_or(u64::MAX, |it| it.max_proof_bytes);
+        let size = bytes.len() as u64;
+        ensure!(
+            size <= most,
+            "job {position} has a proof of {size} bytes, but {most} are declared"
+        );
         Ok(Job { proof: Proof { task, bytes }, id })
     }
 

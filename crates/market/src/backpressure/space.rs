@@ -3,11 +3,12 @@
 //! Each coordinator reserves space for all that the open batches have yet to store, and reports its
 //! [`Space`] with its readings. The market goes by the best state that a majority is in.
 
-use coppice_proof::{Profile, StandInSettings};
+use coppice_proof::Profile;
 use serde::{Deserialize, Serialize};
 
+use crate::proof_costs::ProofCosts;
 use crate::rollup::Rollup;
-use crate::{Refusal, Rules, Span};
+use crate::{Market, Refusal, Rules, Span, Submission};
 
 /// The history that is reserved for one job, in bytes. A job leaves about 630, its part of the
 /// stand-in's final proof included. The rest is for repeated leases, and for compaction.
@@ -29,21 +30,25 @@ impl Rules {
     /// The most that a coordinator writes to remember which requests of one lease came in time, in
     /// bytes. It holds the longest request, or six of the usual length. Each job reserves it once.
     pub const MEMO_BYTES_PER_LEASE: u64 = 3 << 10;
+}
 
-    /// The bytes to reserve for a new batch: its data, its proofs, their memos and its history.
-    pub fn space_for_batch(&self, profile: &Profile, data_bytes: u64) -> u64 {
-        self.space_for_jobs(profile, profile.depth.jobs() as u64).saturating_add(data_bytes)
-    }
-
-    /// The bytes to reserve for a batch with so many `jobs` to prove. Its final proof counts as
-    /// one more. A backend does not say how long its proofs are, so each counts as the longest.
-    fn space_for_jobs(&self, profile: &Profile, jobs: u64) -> u64 {
-        let settings = StandInSettings::of(profile);
-        let proof_bytes = settings.map_or(self.max_proof_bytes, |it| it.proof_length() as u64);
+impl ProofCosts {
+    /// The bytes to reserve for so many `jobs`: their proofs, memos and history. The final proof
+    /// counts as one more.
+    fn space_for(self, jobs: u64) -> u64 {
         let memos = jobs.saturating_mul(Rules::MEMO_BYTES_PER_LEASE);
         (jobs + 1)
-            .saturating_mul(proof_bytes.saturating_add(HISTORY_BYTES_PER_JOB))
+            .saturating_mul(self.reserved_bytes.saturating_add(HISTORY_BYTES_PER_JOB))
             .saturating_add(memos)
+    }
+}
+
+impl Market {
+    /// The bytes to reserve for a new batch, which was found to have this `profile`.
+    pub fn space_for_batch(&self, submission: &Submission, profile: &Profile) -> u64 {
+        let rollup = self.rollups.find(submission.batch.rollup).ok();
+        let costs = self.rules.proof_costs(profile, rollup.and_then(|it| it.declaration));
+        costs.space_for(profile.depth.jobs() as u64).saturating_add(submission.data.size)
     }
 }
 
@@ -51,16 +56,18 @@ impl Rollup {
     /// The bytes that its batches have yet to store. An abandoned batch still takes the proofs of
     /// the leases that are held.
     pub(crate) fn space_reserved(&self, rules: &Rules) -> u64 {
-        let open = self.batches.range(self.next_final..).map(|(_, batch)| batch.jobs_left);
-        open.chain(self.abandoned.values().map(|batch| batch.open_leases))
-            .map(|jobs| rules.space_for_jobs(&self.registration.profile, jobs.into()))
+        let open = self.batches.range(self.next_final..).map(|(_, batch)| (batch, batch.jobs_left));
+        open.chain(self.abandoned.values().map(|batch| (batch, batch.open_leases)))
+            .map(|(batch, jobs)| batch.proof_costs(rules).space_for(jobs.into()))
             .fold(0, u64::saturating_add)
     }
 
     /// The bytes that its batches have stored, or have yet to.
     pub(crate) fn space_taken(&self, rules: &Rules) -> u64 {
         let open = self.batches.range(self.next_final..);
-        let open = open.map(|(_, it)| rules.space_for_batch(&it.profile, it.record.data.size));
+        let open = open.flat_map(|(_, it)| {
+            [it.proof_costs(rules).space_for(it.depth().jobs() as u64), it.record.data.size]
+        });
         let kept = self.abandoned.values().flat_map(|batch| batch.needed_blobs());
         open.chain(kept.map(|blob| blob.size)).fold(0, u64::saturating_add)
     }

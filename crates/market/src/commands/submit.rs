@@ -1,6 +1,6 @@
 //! An operator submits a sealed batch.
 
-use coppice_proof::{Address, Depth, Position, Profile, RollupName, StandInSettings, State, Work};
+use coppice_proof::{Depth, Position, Profile, RollupName, StandInSettings, State, Work};
 
 use crate::batch::Batch;
 use crate::rollup::Rollup;
@@ -42,7 +42,7 @@ impl Market {
         self.check_size_and_backlog(rollup, data.size)?;
         let settings = StandInSettings::of(&profile).ok();
         let registered_work = |position| settings.map_or(Work(0), |it| it.work(position));
-        self.check_fees(signed.account, &profile, registered_work, data.size)?;
+        self.check_fees(signed, &profile, registered_work)?;
         self.backpressure.check_space(Space::Ample)?;
         let start = start_of_next_batch(rollup, rewind)?;
         Refusal::check_start(signed.request.start, start)?;
@@ -91,19 +91,19 @@ impl Market {
         BatchFinding { profile, manifest }: &BatchFinding,
     ) -> Result<(), Refusal> {
         let work = |position| manifest.work(position);
-        self.check_fees(signed.account, profile, work, signed.request.data.size).map(drop)
+        self.check_fees(signed, profile, work).map(drop)
     }
 
     /// A batch's escrow and its handling fee, if the operator can pay both.
     fn check_fees(
         &self,
-        operator: Address,
+        signed: &Signed<Submission>,
         profile: &Profile,
         work: impl Fn(Position) -> Work,
-        data_bytes: u64,
     ) -> Result<BatchFees, Refusal> {
-        let fees = self.rules.fees(profile, work, data_bytes);
-        self.ledger.check_balance_for_both(operator, fees.fee, fees.handling_fee)?;
+        let declaration = self.rollups.find(signed.request.batch.rollup)?.declaration;
+        let fees = self.rules.fees(profile, declaration, work, signed.request.data.size);
+        self.ledger.check_balance_for_both(signed.account, fees.fee, fees.handling_fee)?;
         Ok(fees)
     }
 
@@ -123,8 +123,7 @@ impl Market {
         }
         let Submission { batch: id, data, sealed_at, .. } = signed.request;
         let work = |position| manifest.work(position);
-        let BatchFees { fee, handling_fee } =
-            self.check_fees(signed.account, &profile, work, data.size)?;
+        let BatchFees { fee, handling_fee } = self.check_fees(&signed, &profile, work)?;
 
         let now = self.clock.now();
         let sealed_at = seal_time(sealed_at, now);
@@ -153,7 +152,8 @@ impl Market {
             abandonment: None,
             failing: None,
         };
-        self.rollups.admit(Batch::new(record, profile, manifest));
+        let declaration = self.rollups.get(id.rollup).declaration;
+        self.rollups.admit(Batch::new(record, profile, declaration, manifest));
 
         self.pay(Pot::Balance(signed.account), Pot::Escrow(id), fee, Reason::Fee);
         self.pay(Pot::Balance(signed.account), Pot::Burnt, handling_fee, Reason::HandlingFee(id));

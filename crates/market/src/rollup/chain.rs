@@ -47,7 +47,7 @@ impl Rollups {
         rollup.final_state = batch.record.admission.end;
 
         let refund = ledger.amount(Pot::Escrow(batch.id()));
-        let deposit = rules.deposit(&batch.profile, batch.depth().jobs() as u64);
+        let deposit = rules.deposit(&batch.profile, batch.declaration, batch.depth().jobs() as u64);
         let for_provers = batch.record.admission.fee - deposit;
         rollup.recent.add(batch.depth(), &batch.manifest, for_provers, refund - deposit);
         batch.record.finality = Some(Finality { at, refund, root: root.id });

@@ -13,7 +13,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use coppice_proof::{
-    Address, BatchId, Digest, Epoch, JobId, RollupName, Sequence, State, SystemName,
+    Address, BatchId, Declaration, Digest, Epoch, JobId, RollupName, Sequence, State, SystemName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ use crate::{Abandon, LeaseTime, Refusal, Registration, RollupView, Signed, Times
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rollup {
     pub registration: Registration,
+    /// What a majority's backends declared for its profile, if they declared anything.
+    pub declaration: Option<Declaration>,
     pub operator: Address,
     pub next_sequence: Sequence,
     pub next_final: Sequence,
@@ -45,12 +47,17 @@ pub(crate) struct Rollup {
 }
 
 impl Rollup {
-    fn new(registration: Registration, operator: Address) -> Rollup {
+    fn new(
+        registration: Registration,
+        declaration: Option<Declaration>,
+        operator: Address,
+    ) -> Rollup {
         Rollup {
             state: registration.start,
             final_state: registration.start,
             epoch: Epoch::FIRST,
             registration,
+            declaration,
             operator,
             next_sequence: Sequence(0),
             next_final: Sequence(0),
@@ -74,8 +81,17 @@ impl Rollup {
 
     pub(crate) fn view(&self) -> RollupView {
         let Rollup { operator, next_sequence, next_final, state, next_cursor, epoch, .. } = *self;
-        let registration = self.registration.clone();
-        RollupView { registration, operator, next_sequence, next_final, state, next_cursor, epoch }
+        let (registration, declaration) = (self.registration.clone(), self.declaration);
+        RollupView {
+            registration,
+            operator,
+            next_sequence,
+            next_final,
+            state,
+            next_cursor,
+            epoch,
+            declaration,
+        }
     }
 
     /// How many batches are open.
@@ -103,10 +119,15 @@ pub fn look_of(name: RollupName) -> Digest {
 }
 
 impl Rollups {
-    pub(crate) fn register(&mut self, registration: Registration, operator: Address) {
+    pub(crate) fn register(
+        &mut self,
+        registration: Registration,
+        declaration: Option<Declaration>,
+        operator: Address,
+    ) {
         let name = registration.name;
         self.by_look.insert(look_of(name), name);
-        self.by_name.insert(name, Rollup::new(registration, operator));
+        self.by_name.insert(name, Rollup::new(registration, declaration, operator));
     }
 
     pub(crate) fn note_void_abandon(&mut self, abandon: &Signed<Abandon>) {

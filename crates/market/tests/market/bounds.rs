@@ -222,7 +222,8 @@ fn a_page_of_rollups_takes_no_time_for_the_pages_before_it() {
     let name = |number: u64| format!("rollup {number:04}").parse().unwrap();
     for nonce in 0..2_000 {
         let order = Order { nonce, id: None, instruction: Register(registration(name(nonce), 0)) };
-        market.apply(Command::Order(signed(OPERATOR, order)), &mut events).unwrap();
+        let order = with_votes(&market, signed(OPERATOR, order), |_| Some(None));
+        market.apply(order, &mut events).unwrap();
     }
     let time = |after, length| {
         let once = |_| {

@@ -144,7 +144,7 @@ proptest! {
         let settings = coppice_proof::StandInSettings::new(leaf, merge);
         let works = depth.positions().map(|position| settings.work(position));
         let most: Amount = works.map(|work| rules.reward(work) + rules.premium(work)).sum();
-        let fees = rules.fees(&settings.profile(depth), |job| settings.work(job), 0);
+        let fees = rules.fees(&settings.profile(depth), None, |job| settings.work(job), 0);
         prop_assert_eq!(fees.fee, most);
     }
 }

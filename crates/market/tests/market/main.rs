@@ -7,6 +7,7 @@ mod batches;
 mod bounds;
 mod checkers;
 mod clock;
+mod declarations;
 mod estimates;
 mod exhibits;
 mod expiry;

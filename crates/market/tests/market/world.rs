@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::{
-    Address, BatchId, Depth, Digest, Leaf, Manifest, Profile, ProofId, RollupName, Sequence,
-    Settings, State, SystemName, Work,
+    Address, BatchId, Declaration, Depth, Digest, Leaf, Manifest, Profile, ProofId, RollupName,
+    Sequence, Settings, State, SystemName, Work,
 };
 
 pub(crate) const OPERATOR: Address = address(1);
@@ -168,7 +168,8 @@ impl World {
 
     pub(crate) fn order(&mut self, account: Address, instruction: Instruction) -> Answer {
         let nonce = self.market.account(account).next_nonce;
-        self.apply(Command::Order(signed(account, Order { nonce, id: None, instruction })))
+        let order = signed(account, Order { nonce, id: None, instruction });
+        self.apply(with_votes(&self.market, order, |_| Some(None)))
     }
 
     pub(crate) fn announce(&mut self, prover: Address, slots: u32) -> Answer {
@@ -194,8 +195,18 @@ impl World {
 
     /// The first `count` coordinators say how many of kestrel's proofs they can check in a second.
     pub(crate) fn report(&mut self, count: usize, rate: u32, abstentions: &[Abstention]) {
+        self.report_for(system(), count, rate, abstentions);
+    }
+
+    pub(crate) fn report_for(
+        &mut self,
+        system: SystemName,
+        count: usize,
+        rate: u32,
+        abstentions: &[Abstention],
+    ) {
         for &coordinator in &COORDINATORS[..count] {
-            let (signed_at, rates) = (self.market.lease_time(), vec![(system(), rate)]);
+            let (signed_at, rates) = (self.market.lease_time(), vec![(system, rate)]);
             let checkup = Checkup {
                 coordinator,
                 signed_at,
@@ -346,6 +357,23 @@ impl World {
 }
 
 /// The code of a refusal, for stories that do not care about its details.
+/// An order, with the votes of the members that have an `opinion` on its declaration.
+pub(crate) fn with_votes(
+    market: &Market,
+    order: Signed<Order>,
+    opinion: impl Fn(Address) -> Option<Option<Declaration>>,
+) -> Command {
+    let Some(profile) = market.profile_set_by(&order.request.instruction) else {
+        return Command::Order(order);
+    };
+    let vote = |coordinator| {
+        let (profile, declaration) = (profile.clone(), opinion(coordinator)?);
+        Some(DeclarationVote { coordinator, order: order.digest, profile, declaration })
+    };
+    let votes = market.membership().quorum().members().into_iter().filter_map(vote).collect();
+    Command::Declared(order, votes)
+}
+
 pub(crate) fn refused(answer: Answer) -> RefusalCode {
     answer.expect_err("the command should be refused").code()
 }

@@ -1,8 +1,8 @@
 //! What coordinators sign.
 
 use coppice_market::{
-    Anchoring, BatchFinding, BootId, Checkup, Hint, LeaseTime, ProofFinding, Readiness, Reading,
-    Verdict,
+    Anchoring, BatchFinding, BootId, Checkup, DeclarationVote, Hint, LeaseTime, ProofFinding,
+    Readiness, Reading, Verdict,
 };
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,14 @@ impl Testimony for Hint {
 
 impl Testimony for Checkup {
     const PURPOSE: Purpose = Purpose("Coppice checkup v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.coordinator
+    }
+}
+
+impl Testimony for DeclarationVote {
+    const PURPOSE: Purpose = Purpose("Coppice declaration v1\n");
 
     fn coordinator(&self) -> Address {
         self.coordinator

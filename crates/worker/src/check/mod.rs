@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use coppice_market::Rules;
-use coppice_proof::{CheckError, Profile, ProofSystem, State, SystemName, Systems};
+use coppice_proof::{CheckError, Declaration, Profile, ProofSystem, State, SystemName, Systems};
 use coppice_protocol::BackendStatus;
 use coppice_protocol::log::Terms;
 use tokio::sync::Mutex;
@@ -56,16 +56,32 @@ impl Checkers {
         Some(&self.backends.get(&terms.system()?)?.checker)
     }
 
-    /// Anybody may ask this for nothing, so it never has more than one of a backend's threads.
-    pub async fn validate(&self, profile: Profile, start: State) -> Result<(), CheckError> {
-        let system = self.systems.get(profile.system)?.clone();
-        let Some(backend) = self.backends.get(&profile.system) else {
-            return system.validate_start(&profile, start);
-        };
+    /// Whether a rollup may take `profile`, and register with this `start` if it has one.
+    pub async fn validate(&self, profile: Profile, start: Option<State>) -> Result<(), CheckError> {
+        self.ask_unpaid(profile.system, move |system| match start {
+            Some(start) => system.validate_start(&profile, start),
+            None => system.validate(&profile),
+        })
+        .await
+    }
+
+    /// What its proof system declares for `profile`.
+    pub async fn declare(&self, profile: Profile) -> Result<Option<Declaration>, CheckError> {
+        self.ask_unpaid(profile.system, move |system| system.declare(&profile)).await
+    }
+
+    /// Anybody may ask these for nothing, so they never have more than one of a backend's threads.
+    async fn ask_unpaid<T: Send + 'static>(
+        &self,
+        name: SystemName,
+        question: impl FnOnce(&dyn ProofSystem) -> Result<T, CheckError> + Send + 'static,
+    ) -> Result<T, CheckError> {
+        let system = self.systems.get(name)?.clone();
+        let Some(backend) = self.backends.get(&name) else { return question(&*system) };
         let turn = backend.validating.clone().lock_owned().await;
         let in_turn = move || {
             let _turn = turn;
-            system.validate_start(&profile, start)
+            question(&*system)
         };
         backend.checker.run(in_turn).await
     }

@@ -2,7 +2,7 @@
 
 use coppice_market::*;
 use coppice_proof::{
-    Address, Depth, Digest, Epoch, Position, Profile, Sequence, Settings, State, Work,
+    Address, Declaration, Depth, Digest, Epoch, Position, Profile, Sequence, Settings, State, Work,
 };
 
 use super::clients::{Clients, data_of, signed};
@@ -158,8 +158,22 @@ impl Clients {
             backlog_limit: dice.or_edge(3, 16).min(4) as u32,
             thrifty: false,
         };
+        let profile = registration.profile.clone();
         let order = self.order(anyone(dice), Instruction::Register(registration));
-        self.referee.apply(Command::Order(order));
+        let declaration = dice.one_in(2).then(|| Declaration {
+            proof_bytes: dice.or_edge(100_000, 8),
+            max_proof_bytes: dice.or_edge(200_000, 8),
+            check_micros: dice.or_edge(10_000, 8),
+        });
+        let vote = |coordinator| DeclarationVote {
+            coordinator,
+            order: order.digest,
+            profile: profile.clone(),
+            declaration,
+        };
+        let members = self.referee.market.membership().quorum().members().into_iter();
+        let votes = members.filter(|_| !dice.one_in(16)).map(vote).collect();
+        self.referee.apply(Command::Declared(order, votes));
     }
 
     fn submit(&mut self, dice: &mut Dice) {

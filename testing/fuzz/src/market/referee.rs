@@ -172,7 +172,7 @@ impl Referee {
 
 fn expiry(command: &Command) -> Option<LeaseTime> {
     match command {
-        Command::Order(signed) => signed.expires_at,
+        Command::Order(signed) | Command::Declared(signed, _) => signed.expires_at,
         Command::Announce(signed) => signed.expires_at,
         Command::Consent(signed) => signed.expires_at,
         Command::Submit(vetted) => vetted.signed.expires_at,
@@ -184,7 +184,9 @@ fn expiry(command: &Command) -> Option<LeaseTime> {
 /// Only an owner moves money, only an operator abandons, and only a majority of live verdicts lets bytes count.
 fn check_authority(command: &Command, before: &Market, events: &[Event]) {
     let verdicts = match command {
-        Command::Order(order) => return assert_eq!(order.signer, order.account),
+        Command::Order(order) | Command::Declared(order, _) => {
+            return assert_eq!(order.signer, order.account);
+        }
         Command::Abandon(signed) | Command::VoidAbandon(signed) => {
             let Signed { account, signer, request, .. } = signed;
             assert_eq!(before.rollup(request.rollup).map(|it| it.operator), Some(*account));

@@ -2,7 +2,7 @@
 
 use coppice_client::Client;
 use coppice_market::{Amount, Registration, RollupView};
-use coppice_proof::{RollupName, StandInSettings};
+use coppice_proof::{Declaration, RollupName, StandInSettings};
 use serde::Serialize;
 
 use crate::failure::Outcome;
@@ -44,7 +44,7 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
     let (view, genesis) = (client.rollup(name).await?, client.genesis().await?);
     let Registration { profile, window, backlog_limit, thrifty, .. } = &view.registration;
     let fee = StandInSettings::of(profile)
-        .map(|settings| genesis.rules.fees(profile, |job| settings.work(job), 0).fee)
+        .map(|settings| genesis.rules.fees(profile, None, |job| settings.work(job), 0).fee)
         .ok();
 
     let mode = match thrifty {
@@ -62,11 +62,15 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
         .field("batches", format!("{} accepted, {} final", view.next_sequence, view.next_final))
         .field("epoch", format!("{}, counting its abandons", view.epoch))
         .field("state", view.state);
+    if let Some(Declaration { proof_bytes, max_proof_bytes, check_micros }) = view.declaration {
+        let size = format!("{proof_bytes} bytes a proof, and {max_proof_bytes} at most");
+        table.field("declared", format!("{size}; {check_micros} µs a check"));
+    }
     if let Some(fee) = fee {
         table.field("fee", format!("{fee} a batch of the registered tree and work; what provers do not earn is refunded"));
     }
     let (least_handling_fee, storage_price) =
-        (genesis.rules.handling_fee(profile, 0), genesis.rules.storage_price);
+        (genesis.rules.handling_fee(profile, view.declaration, 0), genesis.rules.storage_price);
     let handling = format!("{least_handling_fee} a batch and {storage_price} a MiB of data, burnt");
     table.field("handling fee", handling);
     output.print(&Rollup { view, fee, least_handling_fee, storage_price }, table);

@@ -97,6 +97,18 @@ fn a_start_that_the_backend_refuses_costs_neither_the_fee_nor_the_name() {
     assert!(operator.run("coppice ledger list default").to_lowercase().contains("regist"));
 }
 
+#[test]
+fn a_majority_s_declaration_sets_the_fees_whatever_the_other_backend_declares() {
+    let network = Network::with_backend(3, &[]);
+    network.founder.write("flaw-0", "declares-short-proofs");
+    network.founder.write("flaw-1", "declares-long-proofs");
+    network.founder.write("flaw-2", "declares-long-proofs");
+    let (operator, _prover) = (operator(&network), Prover::start(&network, ""));
+    assert_eq!(operator.json("coppice rollup show real")["declaration"]["proof_bytes"], 1 << 20);
+    let admission = prove(&operator, "real")["admission"].take();
+    assert_eq!((&admission["fee"], &admission["handling_fee"]), (&json!(900), &json!(60_000)));
+}
+
 /// The backend makes no proof, so only the inputs' digest can bring the claim about.
 #[test]
 fn a_backend_s_large_leaf_is_checked_by_its_digest_and_kept_on_disk() {

@@ -44,6 +44,7 @@ fn each_flaw_is_found_by_the_test_that_is_there_for_it() {
         ("ignores-children", patient, "forgery unaccepted_child"),
         ("panics", patient, "no verdict on a proof of 0 times 0x0: the backend panicked"),
         ("fickle", patient, "describes a batch alike"),
+        ("declares-short-proofs", patient, "but 1 are declared"),
         ("ignores-cancel", "--cancel-within 1s", "it ignored a cancel"),
         ("feigns-cancel", "--cancel-within 20s", "still uses the CPU"),
     ];

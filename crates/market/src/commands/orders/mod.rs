@@ -1,15 +1,16 @@
 //! Orders: what only an account's owner may do. A nonce makes each apply once.
 
+mod declaration;
 mod fee;
 mod payments;
 mod register;
 mod staking;
 
-use coppice_proof::Address;
+use coppice_proof::{Address, Declaration};
 
 use crate::{
-    AccountView, Amount, Event, Instruction, Market, Order, OrderRecord, Pot, Preview, Reason,
-    Receipt, Refusal, Signed,
+    AccountView, Amount, DeclarationVote, Event, Instruction, Market, Order, OrderRecord, Pot,
+    Preview, Reason, Receipt, Refusal, Signed,
 };
 
 /// The money that an order moves.
@@ -80,21 +81,31 @@ impl Market {
         }
     }
 
-    pub(crate) fn order(&mut self, signed: Signed<Order>) -> Result<Receipt, Refusal> {
+    pub(crate) fn order(
+        &mut self,
+        signed: Signed<Order>,
+        votes: &[DeclarationVote],
+    ) -> Result<Receipt, Refusal> {
         let (fee, movement) = self.check_order(&signed)?;
+        let declaration = self.count_declarations(&signed, votes)?;
         if let Some(Movement { from, to, amount, reason }) = movement {
             self.pay(from, to, amount, reason);
         }
         self.pay(Pot::Balance(signed.account), Pot::Burnt, fee, Reason::OrderFee);
         let Signed { account, digest, request: Order { nonce, id, instruction }, .. } = signed;
         self.accounts.use_nonce(account);
-        self.follow_up(account, instruction);
+        self.follow_up(account, instruction, declaration);
         self.events.push(Event::Order(OrderRecord { account, nonce, id, digest }));
         Ok(Receipt::Applied)
     }
 
     /// What an order does besides moving money.
-    fn follow_up(&mut self, account: Address, instruction: Instruction) {
+    fn follow_up(
+        &mut self,
+        account: Address,
+        instruction: Instruction,
+        declaration: Option<Declaration>,
+    ) {
         match instruction {
             Instruction::Faucet | Instruction::Transfer { .. } => {}
             Instruction::Withdraw(_) => self.forget_unpaid_machines(account),
@@ -113,7 +124,7 @@ impl Market {
             }
             Instruction::Register(registration) => {
                 self.scheduler.add_rollup(registration.name, register::terms(&registration));
-                self.rollups.register(registration, account);
+                self.rollups.register(registration, declaration, account);
             }
         }
     }

@@ -1,0 +1,76 @@
+//! What each proof of a batch costs the coordinators. Fees, space and leases all go by this.
+
+use coppice_proof::{Declaration, Profile, StandIn, StandInSettings};
+
+use crate::Rules;
+
+/// How much longer than it should be a proof may come, and still be judged.
+const SURPLUS_BYTES: u64 = 16 << 10;
+/// [`Rules::check_price`] is for hashes of the stand-in. One core does about this many.
+const HASHES_PER_MICROSECOND: u64 = 16;
+
+/// The size and the check of one proof.
+#[derive(Clone, Copy)]
+pub(crate) struct ProofCosts {
+    /// The size that the handling fee pays for.
+    pub billed_bytes: u64,
+    /// How much longer a valid proof may be. The operator leaves a deposit for that.
+    pub unbilled_bytes: u64,
+    /// The size by which deliveries are limited.
+    max_bytes: u64,
+    /// The disk space to reserve.
+    pub reserved_bytes: u64,
+    /// The check that the handling fee pays for.
+    pub check_hashes: u64,
+}
+
+impl ProofCosts {
+    /// A forgery is kept for good as evidence, and may cost no more than its bond once the rest of
+    /// the stake is gone. So a delivery must not be far longer than a valid proof.
+    pub(crate) fn longest_delivery(self, rules: &Rules) -> u64 {
+        self.max_bytes.saturating_add(SURPLUS_BYTES).min(rules.max_proof_bytes)
+    }
+
+    /// How many of a delivery's `bytes` no rollup has paid for.
+    pub(crate) fn unpaid_bytes(self, bytes: u64) -> u64 {
+        bytes
+            .saturating_sub(self.billed_bytes)
+            .saturating_sub(SURPLUS_BYTES)
+            .min(self.unbilled_bytes)
+    }
+}
+
+/// Whether the proof system is a separate program.
+pub(crate) fn is_backend(profile: &Profile) -> bool {
+    profile.system.as_str() != StandIn::NAME
+}
+
+impl Rules {
+    /// The stand-in's costs follow from its settings, and a backend's from its `declaration`.
+    pub(crate) fn proof_costs(
+        &self,
+        profile: &Profile,
+        declaration: Option<Declaration>,
+    ) -> ProofCosts {
+        if let Ok(settings) = StandInSettings::of(profile) {
+            return ProofCosts {
+                billed_bytes: settings.proof_bytes.into(),
+                unbilled_bytes: 0,
+                max_bytes: settings.proof_bytes.into(),
+                reserved_bytes: settings.proof_length() as u64,
+                check_hashes: settings.check_hashes,
+            };
+        }
+        let undeclared = Declaration { proof_bytes: 0, max_proof_bytes: u64::MAX, check_micros: 0 };
+        let declaration = declaration.unwrap_or(undeclared);
+        let reserved_bytes = declaration.max_proof_bytes.min(self.max_proof_bytes);
+        let billed_bytes = declaration.proof_bytes.min(reserved_bytes);
+        ProofCosts {
+            billed_bytes,
+            unbilled_bytes: if is_backend(profile) { reserved_bytes - billed_bytes } else { 0 },
+            max_bytes: reserved_bytes,
+            reserved_bytes,
+            check_hashes: declaration.check_micros.saturating_mul(HASHES_PER_MICROSECOND),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! A backend's declared costs: who decides them, and what follows from them.
+
+use coppice_market::*;
+use coppice_proof::{BatchId, Declaration, Digest, Sequence};
+
+use crate::world::*;
+
+const MEBIBYTE: u64 = 1 << 20;
+/// With the default prices a job burns 10,000 for its proof and 10,000 for its check.
+const DECLARED: Declaration =
+    Declaration { proof_bytes: MEBIBYTE, max_proof_bytes: 2 * MEBIBYTE, check_micros: 62_500 };
+
+/// The order to register the rollup of `batch`, with the first coordinators' `votes`.
+fn register(world: &World, batch: BatchId, levels: u8, votes: &[Option<Declaration>]) -> Command {
+    let mut terms = registration(batch.rollup, levels);
+    terms.profile.system = other_system();
+    let instruction = Instruction::Register(terms);
+    let nonce = world.market.account(OPERATOR).next_nonce;
+    let order = signed(OPERATOR, Order { nonce, id: None, instruction });
+    let opinion = |member| votes.get(COORDINATORS.iter().position(|it| *it == member)?).copied();
+    with_votes(&world.market, order, opinion)
+}
+
+fn declaring(declaration: Option<Declaration>, levels: u8) -> World {
+    let mut world = World::without_rollups(&genesis(Policy::Timeout));
+    world.apply(register(&world, kestrel(0), levels, &[declaration; 3])).unwrap();
+    world
+}
+
+fn join(world: &mut World, slots: u32) {
+    world.order(ADA, Instruction::Stake(STAKE)).unwrap();
+    world.announce_for(ADA, slots, &[other_system()]).unwrap();
+}
+
+/// Every coordinator says that it can do so many checks a second.
+fn report(world: &mut World, rate: u32) {
+    world.report_for(other_system(), COORDINATORS.len(), rate, &[]);
+}
+
+#[test]
+fn it_takes_a_majority_to_declare_something_or_nothing() {
+    let mut world = World::without_rollups(&genesis(Policy::Timeout));
+    let (truth, lie) = (Some(DECLARED), Some(Declaration { proof_bytes: 1, ..DECLARED }));
+    for votes in [&[][..], &[None; 2], &[lie, lie, truth, truth, None]] {
+        let answer = world.apply(register(&world, kestrel(0), 1, votes));
+        assert_eq!(refused(answer), RefusalCode::TooFewVerdicts);
+    }
+    let Command::Declared(order, votes) =
+        register(&world, kestrel(0), 1, &[lie, None, truth, truth, truth])
+    else {
+        panic!("a backend's registration has votes")
+    };
+    assert_eq!(refused(world.apply(Command::Order(order.clone()))), RefusalCode::TooFewVerdicts);
+    let spoilers: [fn(&mut DeclarationVote); 4] = [
+        |vote| vote.coordinator = STRANGER,
+        |vote| vote.coordinator = COORDINATORS[3],
+        |vote| vote.order = Digest::of(b"another order"),
+        |vote| vote.profile.system = system(),
+    ];
+    for spoil in spoilers {
+        let mut votes = votes.clone();
+        spoil(&mut votes[4]);
+        assert_eq!(
+            refused(world.apply(Command::Declared(order.clone(), votes))),
+            RefusalCode::TooFewVerdicts
+        );
+    }
+    world.apply(Command::Declared(order, votes)).unwrap();
+    assert_eq!(world.market.rollup(kestrel(0).rollup).unwrap().declaration, truth);
+}
+
+#[test]
+fn a_rollup_whose_usual_proof_cannot_be_delivered_is_refused() {
+    let mut world = World::without_rollups(&genesis(Policy::Timeout));
+    let huge = Declaration { proof_bytes: 5 * MEBIBYTE, max_proof_bytes: u64::MAX, ..DECLARED };
+    let answer = world.apply(register(&world, kestrel(0), 1, &[Some(huge); 5]));
+    assert_eq!(refused(answer), RefusalCode::OutOfRange);
+}
+
+#[test]
+fn fees_space_and_the_limit_on_a_delivery_follow_the_declaration() {
+    let terms = |declaration| {
+        let mut world = declaring(declaration, 0);
+        join(&mut world, 1);
+        world.submit(kestrel(0)).unwrap();
+        let record = world.market.batch(kestrel(0)).unwrap().record;
+        let deposit = record.admission.fee - world.market.rules().reward(LEAF).scaled(3, 2);
+        // The job's proof, and the final proof.
+        let reserved = world.market.space_taken_by(OPERATOR) / (2 * MEBIBYTE);
+        let lease = world.take(ADA);
+        let mut long = world.delivery(&lease, true);
+        long.signed.request.proof.size = 3 * MEBIBYTE;
+        let is_taken = world.market.preview_delivery(&long.signed).is_ok();
+        world.deliver(&lease).unwrap();
+        (record.admission.handling_fee.0 / 1_000, deposit.0, reserved, is_taken)
+    };
+    assert_eq!(terms(Some(DECLARED)), (20, 10_000, 2, false));
+    assert_eq!(terms(None), (0, 40_000, 4, true));
+}
+
+#[test]
+fn offers_are_paced_by_the_declared_check_until_one_has_been_measured() {
+    let offers = |declaration| {
+        let mut world = declaring(declaration, 6);
+        report(&mut world, u32::MAX);
+        join(&mut world, 64);
+        world.submit(kestrel(0)).unwrap();
+        world.assignments(ADA).len()
+    };
+    // Four threads start nine checks of a second within the two seconds that may be booked.
+    assert_eq!(offers(Some(Declaration { check_micros: 1_000_000, ..DECLARED })), 9);
+    assert_eq!(offers(None), 64);
+}
+
+#[test]
+fn a_check_that_is_declared_ten_times_as_dear_as_the_measured_ones_books_ten_times_as_long() {
+    let mut world = declaring(Some(DECLARED), 0);
+    report(&mut world, 50);
+    join(&mut world, 64);
+    world.submit(kestrel(0)).unwrap();
+    world.prove_everything(ADA);
+    world.wait(Span::seconds(1));
+
+    let tern = BatchId::new("tern".parse().unwrap(), Sequence(0));
+    let dear = Declaration { check_micros: 10 * DECLARED.check_micros, ..DECLARED };
+    world.apply(register(&world, tern, 6, &[Some(dear); 3])).unwrap();
+    world.submit(tern).unwrap();
+    assert_eq!(world.assignments(ADA).len(), 11);
+}
