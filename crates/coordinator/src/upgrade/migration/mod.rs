@@ -6,6 +6,7 @@
 //! are deleted when the next release begins, as this release then runs them itself.
 
 mod difference;
+mod tree;
 
 use ciborium::Value;
 use serde::Serialize;
@@ -17,7 +18,7 @@ use crate::replica::Handover;
 /// Edits the tree, or says what in it is not as the previous release wrote it.
 type Step = fn(&mut Value) -> Result<(), String>;
 
-/// In the order in which they run. Release 0.2.0 stores the same types as 0.1.1, and so needs none.
+/// In the order in which they run.
 const STEPS: &[Step] = &[];
 
 /// The previous release's state, as this release's.

@@ -31,16 +31,11 @@ fn old() -> Value {
 }
 
 fn drop_the_fee(state: &mut Value) -> Result<(), String> {
-    state.as_map_mut().ok_or("no map")?.retain(|(name, _)| name.as_text() != Some("fee"));
-    Ok(())
+    tree::remove(state, "fee")
 }
 
 fn count_leaves(state: &mut Value) -> Result<(), String> {
-    let (_, limits) = state.as_map_mut().and_then(|it| it.last_mut()).ok_or("no limits")?;
-    for limit in limits.as_array_mut().ok_or("no list")? {
-        limit.as_map_mut().ok_or("no map")?.push(("leaves".into(), 256.into()));
-    }
-    Ok(())
+    tree::insert(state, "limits.*.leaves", 256)
 }
 
 #[test]
@@ -54,4 +49,15 @@ fn a_forgotten_step_is_named_though_serde_would_hide_it() {
     let complaint = |step: Step| run_steps::<New>(old(), &[step]).unwrap_err();
     assert_eq!(complaint(drop_the_fee), "no step accounts for `state.limits[0].leaves`");
     assert_eq!(complaint(count_leaves), "no step accounts for `state.fee`");
+}
+
+#[test]
+fn a_path_passes_over_none_and_other_variants_but_not_a_missing_field() {
+    let limits = [None, Some(Err(())), Some(Ok(OldLimit { bytes: 7 }))];
+    let mut state = Value::serialized(&limits).unwrap();
+    tree::insert(&mut state, "*.Ok.leaves", 256).unwrap();
+    let migrated: Vec<Option<Result<NewLimit, ()>>> = state.deserialized().unwrap();
+    assert_eq!(migrated, [None, Some(Err(())), Some(Ok(NewLimit { leaves: 256, bytes: 7 }))]);
+    let complaint = tree::remove(&mut state, "*.Ok.bites").unwrap_err();
+    assert_eq!(complaint, "the field `bites` is missing");
 }
