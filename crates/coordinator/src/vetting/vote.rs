@@ -49,7 +49,7 @@ impl Examiner {
             let Refusal::InsufficientFunds { needed, .. } = refusal else { return None };
             return Some(Opinion::Unpaid(needed));
         }
-        let (Submission { batch, .. }, rules) = (signed.request, market.rules());
+        let (Submission { batch, data, .. }, rules) = (signed.request, market.rules());
         let reservation = Reservation {
             account: signed.account,
             batch,
