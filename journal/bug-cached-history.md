@@ -35,4 +35,6 @@ A read that meets damage fails, and the client asks another coordinator. The nod
 In turn on 32 cores, `coppice bench --seconds 12` won 6,458, 6,268 and 6,657 jobs a second without mirrors, and 5,374, 6,337 and 6,698 with them (`9d9c76a`).
 The host was busiest during the slowest run. The coordinators' CPU for each job went from 2.87 to 2.98 ms, to 2.88 to 3.14 ms. The added bytes were not measured.
 
-Pointers that release 0.1 wrote have no mirror. Their keys are checked on the disk, but not in the table's cache. A node that copies its history from peers writes mirrors for all of it.
+Pointers that release 0.1 wrote have no mirror, so an upgraded node writes them in one pass (`backfill.rs`), at up to 200,000 a second.
+Until the pass reaches an old pointer, its key is checked as it was in that release: on the disk, and not in the cache. A pass before the start would close that window,
+but would pause the upgrade for a time that grows with the history. Asking the peers meanwhile would leave a sole coordinator with no answer.

@@ -65,6 +65,23 @@ async fn no_flipped_byte_in_any_row_s_value_changes_an_answer() {
 #[tokio::test(start_paused = true)]
 async fn no_flipped_bit_in_a_row_s_key_hides_a_record() {
     let (world, batch) = world_with_history().await;
+    flip_each_key(world, batch).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_flipped_key_hides_a_record_that_the_first_release_wrote() {
+    let (mut world, batch) = world_with_history().await;
+    // That release had the kinds of row that are numbered 0 to 5.
+    let newer = rows(&world).await.into_iter().filter(|(key, _)| key[0] > 5);
+    world.disks[0].write(newer.map(|(key, _)| Change::Delete(key)).collect()).await.unwrap();
+    world.disks[0].sync().await.unwrap();
+    world.cut_power(0).await;
+    world.start(0).await;
+    wait(1).await;
+    flip_each_key(world, batch).await;
+}
+
+async fn flip_each_key(world: World, batch: Batch) {
     let sound = answers(&world, &batch).await;
     for (key, value) in rows(&world).await {
         let flipped = [&[key[0] ^ 0x40], &key[1..]].concat();

@@ -63,9 +63,21 @@ pub(in crate::storage) enum Key {
     Shelved(Keepsake),
     /// Nothing. The row says that the same [`Key::Pointer`] exists. Release 0.1 wrote none.
     Mirror(Topic, #[serde(with = "postcard::fixint::be")] u64),
+    /// A key before which every pointer has its mirror.
+    Backfilled,
 }
 
 impl Key {
+    /// Holds every [`Key::Pointer`], which is the variant numbered 2.
+    pub(super) fn all_pointers() -> Range<Vec<u8>> {
+        vec![2]..vec![3]
+    }
+
+    /// The [`Key::Mirror`], which is the variant numbered 8, of an encoded `pointer`.
+    pub(super) fn mirror_of(pointer: &[u8]) -> Vec<u8> {
+        [&[8], &pointer[1..]].concat()
+    }
+
     /// Holds every [`Key::Pending`], which is the variant numbered 3.
     pub(in crate::storage) fn all_pending() -> Range<Vec<u8>> {
         vec![3]..vec![4]

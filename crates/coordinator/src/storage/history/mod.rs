@@ -13,6 +13,7 @@
 //! that gap, and fails unless two agree, while repair copies the pages across and checks them by
 //! their [`chain`]. Every read is [`checked`] by that chain too.
 
+mod backfill;
 mod chain;
 mod chapter;
 mod checked;

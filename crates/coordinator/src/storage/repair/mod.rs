@@ -98,6 +98,7 @@ impl Upkeep {
                     storage.mend_missing(),
                     storage.scrub_blobs(&needs),
                     storage.scrub_history(),
+                    storage.backfill_mirrors(),
                 );
                 // A chore ends only if a writer has, and that writer knows why.
                 pending::<Result<(), _>>().await
