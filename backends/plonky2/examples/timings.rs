@@ -28,7 +28,7 @@ fn main() -> Result<()> {
     let manifest = timed("describe 40,000 transactions", describe)?;
     let leaf = |what, index| -> Result<Proof> {
         let task = task(manifest.leaf_statement(batch, index), None);
-        let input = &transactions.bytes()[manifest.input_range(index)];
+        let input = &transactions.bytes().slice(manifest.input_range(index)).into();
         Ok(Proof { bytes: timed(what, || system.prove_leaf(&task, input, &|| false))?, task })
     };
     let children = [leaf("first leaf", 0)?, leaf("next leaf", 1)?];

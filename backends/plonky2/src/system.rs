@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use coppice_proof::{
+use coppice_proof::{LeafInput, 
     BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
     ProveError, State, SystemName, Task, Transactions,
 };
@@ -97,13 +97,13 @@ impl ProofSystem for Plonky2 {
     fn prove_leaf(
         &self,
         task: &Task,
-        input: &[u8],
+        input: &LeafInput,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         if self.admit(task)? != 0 {
             return Err(CheckError::rejected("this job is not a leaf").into());
         }
-        let (claim, share) = (Claim::of(task)?, Share::decode(Bytes::copy_from_slice(input))?);
+        let (claim, share) = (Claim::of(task)?, Share::decode(input.transactions.clone())?);
         interrupt::run(self.threads, cancelled, || {
             let leaf = self.leaf_circuit();
             ensure_pinned(&leaf.circuit, 0)?;

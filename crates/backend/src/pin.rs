@@ -26,6 +26,10 @@ pub struct Greeting {
     /// What a genesis file would say of it.
     #[serde(flatten)]
     pub pin: Pin,
+    /// The revision of the protocol that it knows.
+    pub revision: u32,
+    /// See [`ProofSystem::takes_plans`](coppice_proof::ProofSystem::takes_plans).
+    pub takes_plans: bool,
 }
 
 impl Greeting {
@@ -48,11 +52,18 @@ impl TryFrom<wire::Greeting> for Greeting {
     type Error = String;
 
     fn try_from(greeting: wire::Greeting) -> Result<Self, String> {
-        let wire::Greeting { protocol, name, version, identity, seal_bytes } = greeting;
+        let wire::Greeting { protocol, name, version, identity, seal_bytes, revision, takes_plans } =
+            greeting;
         if protocol != wire::VERSION {
             return Err(format!("it speaks protocol {protocol}, not {}", wire::VERSION));
         }
         let pin = Pin { identity: wire::fixed("identity", &identity)?, seal_bytes };
-        Ok(Self { name: wire::name("name", &name)?, version: wire::printable(&version), pin })
+        Ok(Self {
+            name: wire::name("name", &name)?,
+            version: wire::printable(&version),
+            pin,
+            revision,
+            takes_plans,
+        })
     }
 }

@@ -8,8 +8,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use coppice_proof::{
-    Address, BatchId, Cancelled, CheckError, Depth, Digest, Profile, ProofSystem, ProveError,
-    Sequence, Settings, State, Task, Transactions,
+    Cancelled, CheckError, ProofSystem, ProveError, Sample, Settings, Transactions,
 };
 use parking_lot::Mutex;
 
@@ -75,7 +74,7 @@ impl Repertoire {
         let Pieces { check, leaf, merge, longest } = self.pieces.lock().clone();
         let pieces = match purpose {
             Purpose::Check => [check, None],
-            Purpose::Prove => [leaf.or_else(|| made_up_leaf(process)), merge],
+            Purpose::Prove => [leaf.or_else(|| first_piece(process)), merge],
         };
         let (began, patience) = (Instant::now(), least_patience.max(4 * longest));
         let is_over = || cancelled() || began.elapsed() > patience;
@@ -103,7 +102,7 @@ fn perform(
         reply::Kind::Proof(bytes) if task.is_some() => {
             perform(process, call::Kind::Check(wire::Proof { task, bytes }), cancelled)
         }
-        reply::Kind::ProofId(_) if task.is_none() => Ok(()),
+        reply::Kind::ProofId(_) | reply::Kind::Done(_) if task.is_none() => Ok(()),
         _ => Err(CheckError::Unavailable("its reply is of the wrong kind".into()).into()),
     }
 }
@@ -116,15 +115,16 @@ fn task_of(job: &call::Kind) -> Option<wire::Task> {
     }
 }
 
-/// The least job that there is, unless the system needs settings or transactions of its own.
-fn made_up_leaf(system: &impl ProofSystem) -> Option<call::Kind> {
-    let depth = Depth::new(0)?;
-    let profile = Profile { system: system.name(), depth, settings: Settings::default() };
-    let transactions = Transactions::new(["rehearsal"]).ok()?;
-    let manifest = system.describe(&profile, State(Digest::ZERO), &transactions).ok()?;
-    let batch = BatchId::new("rehearsal".parse().ok()?, Sequence(0));
-    let statement = manifest.leaf_statement(batch, 0);
-    let task = Task { profile, statement, children: None, prover: Address::ZERO };
-    let input = transactions.bytes().clone();
-    Some(call::Kind::ProveLeaf(wire::ProveLeaf { task: Some((&task).into()), input }))
+/// The test of a backend that has proved nothing yet. A zkVM's own sample is only executed, since
+/// its proof takes minutes. Any other system proves the least job that there is, if it accepts that.
+fn first_piece(system: &impl ProofSystem) -> Option<call::Kind> {
+    let (sample, kind): (_, fn(_) -> _) = match system.sample(1).ok()? {
+        Some(sample) => (sample, call::Kind::ExecuteLeaf),
+        None => {
+            let transactions = Transactions::new(["rehearsal"]).ok()?;
+            (Sample::plain(Settings::default(), transactions), call::Kind::ProveLeaf)
+        }
+    };
+    let (task, input, _) = sample.only_leaf(system).ok()?;
+    Some(kind(wire::ProveLeaf::new(&task, &input)))
 }

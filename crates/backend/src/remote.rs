@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
-    ProveError, RollupName, State, SystemName, Task, Transactions,
+    BatchId, Cancelled, CheckError, Digest, GuestProgram, LeafInput, Manifest, Profile, Proof,
+    ProofId, ProofSystem, ProveError, RollupName, Sample, State, SystemName, Task, Transactions,
 };
 
 use crate::backend::ForRollup;
@@ -91,14 +91,45 @@ macro_rules! proof_system {
                 Ok(manifest.with_input_digests(transactions))
             }
 
+            /// The process that gets the call knows, and rejects a plan if need be.
+            fn takes_plans(&self) -> bool {
+                true
+            }
+
+            fn program_key(
+                &self,
+                program: &GuestProgram,
+                cancelled: Cancelled<'_>,
+            ) -> Result<Bytes, ProveError> {
+                let call = call::Kind::ProgramKey(program.bytes().clone());
+                Ok(expect!(Key, self.ask(call, cancelled)?))
+            }
+
+            fn sample(&self, leaves: u16) -> Result<Option<Sample>, CheckError> {
+                match self.enquire(call::Kind::Sample(leaves.into()))? {
+                    reply::Kind::Done(_) => Ok(None),
+                    reply => Sample::try_from(expect!(Sample, reply)).map(Some).map_err(nonsense),
+                }
+            }
+
+            fn execute_leaf(
+                &self,
+                task: &Task,
+                input: &LeafInput,
+                cancelled: Cancelled<'_>,
+            ) -> Result<(), ProveError> {
+                let call = call::Kind::ExecuteLeaf(wire::ProveLeaf::new(task, input));
+                expect!(Done, self.ask(call, cancelled)?);
+                Ok(())
+            }
+
             fn prove_leaf(
                 &self,
                 task: &Task,
-                input: &[u8],
+                input: &LeafInput,
                 cancelled: Cancelled<'_>,
             ) -> Result<Bytes, ProveError> {
-                let (task, input) = (Some(task.into()), Bytes::copy_from_slice(input));
-                let call = call::Kind::ProveLeaf(wire::ProveLeaf { task, input });
+                let call = call::Kind::ProveLeaf(wire::ProveLeaf::new(task, input));
                 Ok(expect!(Proof, self.ask(call, cancelled)?))
             }
 
@@ -129,7 +160,7 @@ macro_rules! proof_system {
                 proof: &[u8],
             ) -> Result<State, CheckError> {
                 let call = call::Kind::CheckFinal(wire::CheckFinal {
-                    batch: Some(batch(profile, start, transactions)),
+                    batch: Some(batch(profile, start, &transactions.without_plan())),
                     rollup: id.rollup.to_string(),
                     sequence: id.sequence.0,
                     epoch: id.epoch.0,
@@ -178,8 +209,7 @@ proof_system!(Backend {
 });
 
 fn batch(profile: &Profile, start: State, transactions: &Transactions) -> wire::Describe {
-    let transactions = transactions.bytes().clone();
-    wire::Describe { profile: Some(profile.into()), start: start.0.into(), transactions }
+    wire::Describe::new(profile.into(), start, transactions)
 }
 
 /// Coordinators index the batch by its manifest, so one that does not fit must go no further.
@@ -191,12 +221,14 @@ fn check_shape(
 ) -> Result<(), CheckError> {
     let ends = || manifest.leaves.iter().map(|leaf| leaf.input_end as usize);
     let mut works = manifest.leaves.iter().map(|leaf| leaf.work).chain([manifest.merge_work]);
+    let end = transactions.without_plan().bytes().len();
     let requirements = [
         (manifest.start == start, "start where the batch does"),
         (manifest.fits(profile.depth), "have the tree's number of leaves and merges"),
         (manifest.transaction_count == transactions.count(), "count the batch's transactions"),
         (ends().is_sorted(), "have its leaves in order"),
-        (ends().next_back() == Some(transactions.bytes().len()), "end where the batch does"),
+        (ends().next_back() == Some(end), "end where the batch does"),
+        (manifest.follows_plan_of(transactions), "follow the batch's plan"),
         (works.all(|work| work.0 > 0), "give each job some work"),
     ];
     match requirements.into_iter().find(|(is_met, _)| !is_met) {

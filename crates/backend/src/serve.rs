@@ -1,23 +1,28 @@
 //! The backend's end of the protocol.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
+use std::fs::File;
+use std::io::{self, BufReader, ErrorKind};
+use std::os::fd::AsFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Epoch, Profile, Proof, ProofSystem, ProveError, Sequence,
-    State, Transactions,
+    BatchId, Cancelled, CheckError, Epoch, GuestProgram, LeafInput, Profile, ProgramCache, Proof,
+    ProofSystem, ProveError, Sequence, State, Task, Transactions,
 };
 use parking_lot::Mutex;
 
 use crate::Purpose;
 use crate::wire::{self, Call, Empty, Reply, call, reply};
 
-/// Makes this program a backend, until its standard input ends. Nothing else may write to standard
-/// output. Return from `main` afterwards, which ends whatever is still being proved.
+/// Makes this program a backend, until its standard input ends. Return from `main` afterwards,
+/// which ends whatever is still being proved.
+///
+/// The protocol moves to private descriptors. From then on standard output goes to the log, and
+/// standard input is empty, so a guest program that prints or reads cannot corrupt the protocol.
 ///
 /// `build` is called once, and may take its time: no work is sent until it is done.
 ///
@@ -31,7 +36,8 @@ pub fn serve<System: ProofSystem + 'static>(
     version: &str,
     build: impl FnOnce(Purpose) -> System,
 ) -> io::Result<()> {
-    let Some(Call { id, kind }) = next_call()? else { return Ok(()) };
+    let (mut calls, replies) = take_standard_streams()?;
+    let Some(Call { id, kind }) = next_call(&mut calls)? else { return Ok(()) };
     let Some(call::Kind::Hello(hello)) = kind else {
         return Err(io::Error::other("the first call must be `hello`"));
     };
@@ -42,15 +48,18 @@ pub fn serve<System: ProofSystem + 'static>(
         version: version.into(),
         identity: system.identity().into(),
         seal_bytes: system.seal_bytes(),
+        revision: wire::REVISION,
+        takes_plans: system.takes_plans(),
     };
-    send(id, reply::Kind::Greeting(greeting))?;
+    let (replies, open, programs) = (Mutex::new(replies), Mutex::default(), Mutex::default());
+    let server = Arc::new(Server { system, replies, open, programs });
+    server.send(id, reply::Kind::Greeting(greeting))?;
 
-    let server = Arc::new(Server { system, open: Mutex::default() });
-    while let Some(Call { id, kind }) = next_call()? {
+    while let Some(Call { id, kind }) = next_call(&mut calls)? {
         match kind {
             Some(call::Kind::Cancel(_)) => server.cancel(id),
             Some(kind) => server.clone().begin(id, kind)?,
-            None => send(id, reply::Kind::Failed("this call is not known here".into()))?,
+            None => server.send(id, reply::Kind::Failed("this call is not known here".into()))?,
         }
     }
     Ok(())
@@ -58,6 +67,8 @@ pub fn serve<System: ProofSystem + 'static>(
 
 struct Server<System> {
     system: System,
+    replies: Mutex<File>,
+    programs: Mutex<ProgramCache>,
     /// Whether each open call has been cancelled. The caller bounds how many there are.
     open: Mutex<BTreeMap<u64, Arc<AtomicBool>>>,
 }
@@ -67,7 +78,9 @@ impl<System: ProofSystem + 'static> Server<System> {
     fn begin(self: Arc<Self>, id: u64, call: call::Kind) -> io::Result<()> {
         let cancelled = self.open.lock().entry(id).or_default().clone();
         let work = move || {
-            let answer = || answer(&self.system, call, &|| cancelled.load(Ordering::Relaxed));
+            let answer = || {
+                answer(&self.system, &self.programs, call, &|| cancelled.load(Ordering::Relaxed))
+            };
             let reply = match catch_unwind(AssertUnwindSafe(answer)) {
                 Ok(Ok(reply)) => reply,
                 Ok(Err(Trouble::Malformed(reason))) => reply::Kind::Rejected(reason),
@@ -75,9 +88,13 @@ impl<System: ProofSystem + 'static> Server<System> {
                 Err(_) => reply::Kind::Failed("the backend panicked".into()),
             };
             self.open.lock().remove(&id);
-            send(id, reply)
+            self.send(id, reply)
         };
         thread::Builder::new().stack_size(STACK_BYTES).spawn(work).map(drop)
+    }
+
+    fn send(&self, id: u64, reply: reply::Kind) -> io::Result<()> {
+        wire::write(&mut *self.replies.lock(), &Reply { id, kind: Some(reply) })
     }
 
     fn cancel(&self, id: u64) {
@@ -100,6 +117,7 @@ enum Trouble {
 
 fn answer(
     system: &impl ProofSystem,
+    programs: &Mutex<ProgramCache>,
     call: call::Kind,
     cancelled: Cancelled<'_>,
 ) -> Result<reply::Kind, Trouble> {
@@ -120,10 +138,24 @@ fn answer(
             let (profile, start, transactions) = open_batch(batch)?;
             reply::Kind::Manifest(system.describe(&profile, start, &transactions)?.into())
         }
-        call::Kind::ProveLeaf(wire::ProveLeaf { task, input }) => {
-            let task = task.unwrap_or_default().try_into()?;
-            reply::Kind::Proof(system.prove_leaf(&task, &input, cancelled)?)
+        call::Kind::ProveLeaf(leaf) => match open_leaf(leaf, programs)? {
+            Some((task, input)) => reply::Kind::Proof(system.prove_leaf(&task, &input, cancelled)?),
+            None => reply::Kind::NeedsProgram(Empty {}),
+        },
+        call::Kind::ExecuteLeaf(leaf) => match open_leaf(leaf, programs)? {
+            Some((task, input)) => {
+                system.execute_leaf(&task, &input, cancelled)?;
+                reply::Kind::Done(Empty {})
+            }
+            None => reply::Kind::NeedsProgram(Empty {}),
+        },
+        call::Kind::ProgramKey(program) => {
+            reply::Kind::Key(system.program_key(&GuestProgram::new(program), cancelled)?)
         }
+        call::Kind::Sample(leaves) => match system.sample(leaves.clamp(1, 4) as u16)? {
+            Some(sample) => reply::Kind::Sample(sample.into()),
+            None => reply::Kind::Done(Empty {}),
+        },
         call::Kind::Merge(wire::Merge { task, left, right }) => {
             let task = task.unwrap_or_default().try_into()?;
             let [left, right] = [left, right].map(|child| child.unwrap_or_default().try_into());
@@ -146,9 +178,30 @@ fn answer(
     })
 }
 
+/// Gives nothing if the leaf's program is neither in the call nor cached.
+fn open_leaf(
+    leaf: wire::ProveLeaf,
+    programs: &Mutex<ProgramCache>,
+) -> Result<Option<(Task, LeafInput)>, String> {
+    let wire::ProveLeaf { task, input: transactions, witness, budget, program } = leaf;
+    let task = Task::try_from(task.unwrap_or_default())?;
+    let name = task.profile.settings.program();
+    let program = match program.map(GuestProgram::new) {
+        Some(sent) if Some(sent.blob()) != name => {
+            return Err("the program is not the one that the settings name".into());
+        }
+        Some(sent) => {
+            programs.lock().insert(sent.clone());
+            Some(sent)
+        }
+        None => name.and_then(|name| programs.lock().get(name)),
+    };
+    let is_complete = program.is_some() == name.is_some();
+    Ok(is_complete.then_some((task, LeafInput { transactions, witness, budget, program })))
+}
+
 fn open_batch(batch: wire::Describe) -> Result<(Profile, State, Transactions), String> {
-    let transactions = Transactions::decode(batch.transactions).map_err(|it| it.to_string())?;
-    let start = State(wire::fixed("start", &batch.start)?);
+    let (start, transactions) = batch.open()?;
     Ok((batch.profile.unwrap_or_default().try_into()?, start, transactions))
 }
 
@@ -164,13 +217,18 @@ impl From<ProveError> for reply::Kind {
     }
 }
 
-fn next_call() -> io::Result<Option<Call>> {
-    match wire::read(&mut io::stdin().lock()) {
+/// The protocol's two pipes, on descriptors that no other code knows and no child inherits.
+fn take_standard_streams() -> io::Result<(BufReader<File>, File)> {
+    let calls = io::stdin().as_fd().try_clone_to_owned()?;
+    let replies = io::stdout().as_fd().try_clone_to_owned()?;
+    nix::unistd::dup2_stdin(File::open("/dev/null")?)?;
+    nix::unistd::dup2_stdout(io::stderr())?;
+    Ok((BufReader::new(calls.into()), replies.into()))
+}
+
+fn next_call(calls: &mut BufReader<File>) -> io::Result<Option<Call>> {
+    match wire::read(calls) {
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
         call => call.map(Some),
     }
-}
-
-fn send(id: u64, reply: reply::Kind) -> io::Result<()> {
-    wire::write(&mut io::stdout().lock(), &Reply { id, kind: Some(reply) })
 }

@@ -76,7 +76,7 @@ pub use amount::Amount;
 pub use backpressure::{Space, Workload};
 pub use clock::{MAX_CLOCK_SKEW, MonotonicClock};
 pub use command::*;
-pub use coppice_proof::{InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, Span, Timestamp};
+pub use coppice_proof::{Blob, InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, Span, Timestamp};
 pub use coppice_scheduler::{Params, Policy, Ratio};
 pub use event::*;
 pub use genesis::{Genesis, GenesisError, MAX_SLOTS};

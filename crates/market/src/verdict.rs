@@ -8,22 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LeaseTime, Receipt, Signed};
 
-/// Names bytes that are stored beside the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Blob {
-    /// The digest of the bytes.
-    pub digest: Digest,
-    /// How many there are.
-    pub size: u64,
-}
-
-impl Blob {
-    /// The name of `bytes`.
-    pub fn of(bytes: &[u8]) -> Blob {
-        Blob { digest: Digest::of(bytes), size: bytes.len() as u64 }
-    }
-}
-
 /// What a coordinator learns before it spends disk or CPU on a request's bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Preview<T> {

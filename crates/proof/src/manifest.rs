@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Depth, Digest, Mismatch, Position, State, Statement, Transactions, Work};
+use crate::{
+    BatchId, CheckError, Depth, Digest, Mismatch, PlannedLeaf, Position, State, Statement,
+    Transactions, Work,
+};
 
 /// A batch as its proof system describes it on admission.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,6 +42,38 @@ pub struct Leaf {
 }
 
 impl Manifest {
+    /// Describes a batch by its plan, without running anything. `commit` hashes one leaf's bytes,
+    /// and `work` prices its budget. Each leaf starts where the one before it ends.
+    pub fn from_plan(
+        start: State,
+        transactions: &Transactions,
+        commit: impl Fn(&[u8]) -> Digest,
+        work: impl Fn(&PlannedLeaf) -> Work,
+        merge_work: Work,
+    ) -> Result<Self, CheckError> {
+        let incomplete =
+            || CheckError::rejected("this proof system needs a plan with each leaf's end state");
+        transactions.plan().ok_or_else(incomplete)?;
+        let leaves = transactions.planned_leaves().map(|(planned, range)| {
+            let (after, input_end) = (planned.after?, range.end as u32);
+            let transactions = commit(&transactions.bytes()[range]);
+            Some(Leaf { transactions, after, input_end, work: work(planned) })
+        });
+        let leaves = leaves.collect::<Option<_>>().ok_or_else(incomplete)?;
+        let (merges, inputs, transaction_count) = (Vec::new(), Vec::new(), transactions.count());
+        Ok(Self { start, leaves, merges, inputs, transaction_count, merge_work })
+    }
+
+    /// Whether it has the leaves and the end states that the batch's plan states, if there is a plan.
+    pub fn follows_plan_of(&self, transactions: &Transactions) -> bool {
+        let mut pairs = transactions.planned_leaves().zip(&self.leaves);
+        transactions.plan().is_none_or(|plan| plan.leaves.len() == self.leaves.len())
+            && pairs.all(|((planned, range), leaf)| {
+                range.end == leaf.input_end as usize
+                    && planned.after.is_none_or(|after| after == leaf.after)
+            })
+    }
+
     /// What leaf `index` has to prove. Panics if there is no such leaf.
     pub fn leaf_statement(&self, batch: BatchId, index: u16) -> Statement {
         let leaf = &self.leaves[usize::from(index)];

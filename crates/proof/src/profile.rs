@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::{Depth, Manifest, Position, StandInSettings, SystemName, text};
+use crate::{Blob, Depth, Manifest, Position, StandInSettings, SystemName, text};
 
 /// A rollup's choice of proof system and tree.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ impl Profile {
     pub fn shares_batch_with(&self, other: &Self) -> bool {
         match (StandInSettings::of(self), StandInSettings::of(other)) {
             (Ok(ours), Ok(StandInSettings { leaf_work, .. })) => {
-                StandInSettings { leaf_work, ..ours }.profile(self.depth) == *other
+                self.with_stand_in(StandInSettings { leaf_work, ..ours }) == *other
             }
             _ => self == other,
         }
@@ -41,10 +41,20 @@ impl Profile {
         let work = manifest.work(position);
         match StandInSettings::of(self) {
             Ok(settings) if settings.work(position) != work && position.is_leaf() => {
-                StandInSettings { leaf_work: work, ..settings }.profile(self.depth)
+                self.with_stand_in(StandInSettings { leaf_work: work, ..settings })
             }
             _ => self.clone(),
         }
+    }
+
+    /// This profile with other settings for the stand-in, and the same program.
+    fn with_stand_in(&self, settings: StandInSettings) -> Self {
+        let mut profile = settings.profile(self.depth);
+        if let Some(program) = self.settings.program() {
+            profile.settings = Settings::with_program(program, profile.settings.own())
+                .expect("the stand-in's settings leave room for a program");
+        }
+        profile
     }
 
     /// What the rollup has chosen to add to each job. Only the stand-in has such settings.
@@ -68,7 +78,11 @@ pub struct Padding {
     pub check_hashes: u64,
 }
 
-/// Bytes that only the proof system understands. Cheap to clone.
+/// What settings that name a program start with. The program's digest and size follow.
+const PROGRAM_MARKER: &[u8] = b"coppice program\0";
+
+/// Bytes that only the proof system understands, after the name of the rollup's program if it has
+/// one. Every task holds them, so every proof is bound to that program. Cheap to clone.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Settings(Arc<[u8]>);
 
@@ -86,7 +100,26 @@ impl Settings {
         if bytes.len() > Self::MAX_BYTES { Err(SettingsTooLong) } else { Ok(Self(bytes.into())) }
     }
 
-    /// The proof system's own encoding.
+    /// Names a rollup's `program`. The proof system's `own` bytes are usually the program's key.
+    pub fn with_program(program: Blob, own: &[u8]) -> Result<Self, SettingsTooLong> {
+        Self::new(&[PROGRAM_MARKER, &program.encode(), own].concat())
+    }
+
+    /// The rollup's program, if it has one.
+    pub fn program(&self) -> Option<Blob> {
+        self.split().map(|(program, _)| program)
+    }
+
+    /// The proof system's own bytes, without the name of the program.
+    pub fn own(&self) -> &[u8] {
+        self.split().map_or(&self.0, |(_, own)| own)
+    }
+
+    fn split(&self) -> Option<(Blob, &[u8])> {
+        Blob::decode(self.0.strip_prefix(PROGRAM_MARKER)?)
+    }
+
+    /// The whole encoding.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }

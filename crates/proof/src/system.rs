@@ -6,14 +6,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Digest, Manifest, Position, Profile, ProofId, RollupName, State, SystemName, Task,
-    Transactions,
+    BatchId, Digest, GuestProgram, Manifest, Position, Profile, ProofId, RollupName, Sample, State,
+    SystemName, Task, Transactions,
 };
 
 /// A way to prove statements and to check the proofs.
 ///
 /// Every method may block on the CPU, and none may panic, whatever bytes it is given. All but the
-/// two that prove are pure functions of their arguments, since coordinators have to agree on them.
+/// ones that can be cancelled are pure functions of their arguments, since coordinators must agree.
 pub trait ProofSystem: fmt::Debug + Send + Sync {
     /// The name by which rollups choose this system.
     fn name(&self) -> SystemName;
@@ -29,8 +29,13 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
         self.validate(profile)
     }
 
-    /// Runs `transactions` from `start`, and says what each leaf has to prove and what that costs.
-    /// It rejects a batch that cannot be proved.
+    /// Whether [`describe`](Self::describe) may be given a batch that has a [plan](crate::Plan).
+    fn takes_plans(&self) -> bool {
+        false
+    }
+
+    /// Says what each leaf has to prove and what that costs, or rejects the batch. A fixed circuit
+    /// runs `transactions` from `start`. A zkVM runs nothing here: see [`Manifest::from_plan`].
     fn describe(
         &self,
         profile: &Profile,
@@ -48,15 +53,41 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
         self.validate(profile)?;
+        if let Some(plan) = transactions.plan() {
+            let (planned, leaves) = (plan.leaves.len(), usize::from(profile.depth.leaves()));
+            if !self.takes_plans() {
+                return Err(CheckError::takes_no_plans());
+            }
+            if planned != leaves {
+                let reason = format!("the plan has {planned} leaves, and the batch has {leaves}");
+                return Err(CheckError::Rejected(reason));
+            }
+        }
         self.describe(profile, start, transactions)
     }
 
-    /// Proves a leaf from its [range](Manifest::input_range) of the batch. An `input` that is not
-    /// the statement's is rejected.
+    /// The key that a rollup registers with `program`: see [`Settings::own`](crate::Settings::own).
+    fn program_key(&self, _program: &GuestProgram, _: Cancelled<'_>) -> Result<Bytes, ProveError> {
+        Err(CheckError::takes_no_programs().into())
+    }
+
+    /// A small batch of so many `leaves`, at most four, for timing and testing this system. A system
+    /// that can prove any text from the zero state, with no settings, needs none.
+    fn sample(&self, _leaves: u16) -> Result<Option<Sample>, CheckError> {
+        Ok(None)
+    }
+
+    /// Runs a leaf within its budget, without proving it. A prover does this before it risks a bond.
+    /// A rejection says why the leaf cannot be proved, in words for its operator.
+    fn execute_leaf(&self, _: &Task, _: &LeafInput, _: Cancelled<'_>) -> Result<(), ProveError> {
+        Ok(())
+    }
+
+    /// Proves a leaf. An `input` that does not give the task's statement is rejected.
     fn prove_leaf(
         &self,
         task: &Task,
-        input: &[u8],
+        input: &LeafInput,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError>;
 
@@ -140,6 +171,26 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
 /// Asked now and then during proving. Once it says yes, the proving stops.
 pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 
+/// What a leaf is proved from, besides its task. Cheap to clone.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LeafInput {
+    /// The leaf's [range](Manifest::input_range) of the batch.
+    pub transactions: Bytes,
+    /// The witness that the plan names. Empty if there is none.
+    pub witness: Bytes,
+    /// The budget that the plan states. Zero if there is no plan.
+    pub budget: u64,
+    /// The program that the task's settings name.
+    pub program: Option<GuestProgram>,
+}
+
+/// The input of a leaf that has only transactions.
+impl From<Bytes> for LeafInput {
+    fn from(transactions: Bytes) -> Self {
+        Self { transactions, ..Self::default() }
+    }
+}
+
 /// A job's proof, with what it takes to check it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Proof {
@@ -173,6 +224,16 @@ impl CheckError {
     /// A rejection for `reason`.
     pub fn rejected(reason: impl ToString) -> Self {
         Self::Rejected(reason.to_string())
+    }
+
+    /// The rejection of a batch with a plan, by a system that knows nothing of plans.
+    pub fn takes_no_plans() -> Self {
+        Self::rejected("this proof system takes no plan and no witnesses")
+    }
+
+    /// The rejection of a guest program, by a system that is no zkVM.
+    pub fn takes_no_programs() -> Self {
+        Self::rejected("this proof system takes no program")
     }
 }
 

@@ -1,12 +1,15 @@
 //! A batch's transactions, and how they are shared out among its leaves.
 
-use std::{fmt, iter, ops::Range};
+use std::{fmt, iter, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 
-use crate::{Depth, Digest};
+use crate::plan::even_shares;
+use crate::{Depth, Digest, Plan, PlannedLeaf};
 
 const PREFIX: usize = size_of::<u32>();
+/// Stands between the transactions and their plan. No transaction is long enough to have this prefix.
+const PLAN_MARKER: [u8; PREFIX] = [0xff; PREFIX];
 
 /// Bytes that are not a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,14 +23,19 @@ pub enum InvalidTransactions {
     /// Offsets into the batch would not fit 32 bits.
     #[error("a batch must be smaller than 4 GiB")]
     TooLarge,
+    /// The plan breaks this requirement.
+    #[error("a batch's plan must {0}")]
+    Plan(&'static str),
 }
 
 /// One or more opaque transactions in their canonical encoding: each one's length as four
-/// big-endian bytes, then the transaction. Cheap to clone.
+/// big-endian bytes, then the transaction. The operator's [`Plan`] may follow. Cheap to clone.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Transactions {
     encoded: Bytes,
     count: u32,
+    /// The plan, and where in the encoding the transactions end.
+    plan: Option<(Arc<Plan>, usize)>,
     /// Whether the first is the operator's own, and so may be taken as it reads.
     pub(crate) first_is_own: bool,
 }
@@ -50,16 +58,42 @@ impl Transactions {
     pub fn decode(encoded: Bytes) -> Result<Self, InvalidTransactions> {
         narrow(encoded.len())?;
         let (count, end) = spans(&encoded).fold((0, 0), |(count, _), span| (count + 1, span.end));
-        if end != encoded.len() {
-            return Err(InvalidTransactions::Truncated);
-        }
+        let plan = match encoded[end..].strip_prefix(&PLAN_MARKER) {
+            Some(plan) => Some((Arc::new(Plan::decode(plan, count)?), end)),
+            None if end == encoded.len() => None,
+            None => return Err(InvalidTransactions::Truncated),
+        };
         if count == 0 {
             return Err(InvalidTransactions::Empty);
         }
-        Ok(Self { encoded, count, first_is_own: false })
+        Ok(Self { encoded, count, plan, first_is_own: false })
     }
 
-    /// The canonical encoding.
+    /// These transactions under `plan`. The batch's digest, and so its signature, covers the plan.
+    pub fn with_plan(&self, plan: Plan) -> Result<Self, InvalidTransactions> {
+        let encoded = [self.without_plan().bytes(), &PLAN_MARKER[..], &plan.encode()].concat();
+        Ok(Self { first_is_own: self.first_is_own, ..Self::decode(encoded.into())? })
+    }
+
+    /// The transactions alone, which are what a final proof covers.
+    #[must_use]
+    pub fn without_plan(&self) -> Self {
+        let end = self.plan.as_ref().map_or(self.encoded.len(), |(_, end)| *end);
+        Self { encoded: self.encoded.slice(..end), plan: None, ..*self }
+    }
+
+    /// The operator's plan, if the batch has one.
+    pub fn plan(&self) -> Option<&Plan> {
+        self.plan.as_ref().map(|(plan, _)| &**plan)
+    }
+
+    /// Each leaf of the plan, with its range of the encoding. Empty if there is no plan.
+    pub(crate) fn planned_leaves(&self) -> impl Iterator<Item = (&PlannedLeaf, Range<usize>)> {
+        let leaves = self.plan().map_or(&[][..], |plan| &plan.leaves);
+        leaves.iter().zip(self.ranges(leaves.iter().map(|leaf| leaf.transactions)))
+    }
+
+    /// The canonical encoding, with the plan if there is one.
     pub fn bytes(&self) -> &Bytes {
         &self.encoded
     }
@@ -82,11 +116,14 @@ impl Transactions {
     /// Each leaf's range of the encoding, from the left. Their counts of transactions differ by one
     /// at most, so with fewer transactions than leaves some ranges are empty.
     pub fn split(&self, depth: Depth) -> impl Iterator<Item = Range<usize>> {
-        let (count, leaves) = (u64::from(self.count), u64::from(depth.leaves()));
+        self.ranges(even_shares(self.count, depth.leaves().into()))
+    }
+
+    /// The consecutive ranges of the encoding that hold so many transactions each.
+    fn ranges(&self, shares: impl Iterator<Item = u32>) -> impl Iterator<Item = Range<usize>> {
         let mut spans = spans(&self.encoded);
         let mut end = 0;
-        (0..leaves).map(move |leaf| {
-            let share = (leaf + 1) * count / leaves - leaf * count / leaves;
+        shares.map(move |share| {
             let start = end;
             end = spans.by_ref().take(share as usize).last().map_or(start, |span| span.end);
             start..end

@@ -3,34 +3,28 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use coppice_proof::{
-    Address, BatchId, Digest, Position, Profile, ProofSystem, ProveError, Sequence, State, Task,
-    Transactions,
-};
+use coppice_proof::{Profile, ProofSystem, ProveError, Sample, Sequence, Transactions};
 
 /// A machine that needs longer for the least of jobs is of no use.
-const PATIENCE: Duration = Duration::from_mins(5);
+const PATIENCE: Duration = Duration::from_mins(30);
 
-/// Proves a made-up leaf in all `slots` at once, and returns the slowest one's time over the
-/// reference prover's. Lower is faster.
+/// Proves one leaf in all `slots` at once, and returns the slowest one's time over the reference
+/// prover's. Lower is faster. The leaf is the system's own sample, or else is made up for `profile`.
 pub fn calibrate(
     system: &dyn ProofSystem,
     profile: &Profile,
     slots: u32,
 ) -> Result<f64, ProveError> {
     let transactions = Transactions::new(["calibration"]).expect("one transaction is a batch");
-    let manifest = system.describe(profile, State(Digest::ZERO), &transactions)?;
-    let batch = BatchId::new("calibration".parse().expect("it is a name"), Sequence(0));
-    let input = &transactions.bytes()[manifest.input_range(0)];
+    let made_up = || Sample::plain(profile.settings.clone(), transactions);
+    let (task, input, work) = system.sample(1)?.unwrap_or_else(made_up).only_leaf(system)?;
 
     let time_one = |slot: u32| {
         // Slots that proved the very same task could be answered from a backend's cache.
-        let statement =
-            manifest.leaf_statement(BatchId { sequence: Sequence(slot.into()), ..batch }, 0);
-        let task =
-            Task { profile: profile.clone(), statement, children: None, prover: Address::ZERO };
+        let mut task = task.clone();
+        task.statement.job.batch.sequence = Sequence(slot.into());
         let began = Instant::now();
-        let proof = system.prove_leaf(&task, input, &|| began.elapsed() > PATIENCE)?;
+        let proof = system.prove_leaf(&task, &input, &|| began.elapsed() > PATIENCE)?;
         system.check(&task, &proof)?;
         Ok(began.elapsed())
     };
@@ -41,5 +35,5 @@ pub fn calibrate(
             Ok::<_, ProveError>(slowest.max(time?))
         })
     })?;
-    Ok(slowest.div_duration_f64(Duration::from_millis(manifest.work(Position::leaf(0)).0.max(1))))
+    Ok(slowest.div_duration_f64(Duration::from_millis(work.0.max(1))))
 }

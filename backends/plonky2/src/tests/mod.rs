@@ -63,5 +63,6 @@ fn task(statement: Statement) -> Task {
 
 fn leaf(statement: Statement, input: &[u8]) -> Proof {
     let task = task(statement);
-    Proof { bytes: SYSTEM.prove_leaf(&task, input, &|| false).unwrap(), task }
+    let input = bytes::Bytes::copy_from_slice(input).into();
+    Proof { bytes: SYSTEM.prove_leaf(&task, &input, &|| false).unwrap(), task }
 }

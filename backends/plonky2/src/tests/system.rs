@@ -47,7 +47,7 @@ fn a_lone_leaf_is_a_final_proof() {
     let transactions = Transactions::new(["pay 5"]).unwrap();
     let manifest = SYSTEM.describe(&profile(0), START, &transactions).unwrap();
     let task = Task { profile: profile(0), ..super::task(manifest.leaf_statement(batch(), 0)) };
-    let proof = SYSTEM.prove_leaf(&task, transactions.bytes(), &|| false).unwrap();
+    let proof = SYSTEM.prove_leaf(&task, &transactions.bytes().clone().into(), &|| false).unwrap();
     let end = SYSTEM.check_final(&profile(0), batch(), START, &transactions, &proof);
     assert_eq!(end, Ok(manifest.end()));
 }
@@ -86,7 +86,7 @@ fn damaged_bytes_are_rejected() {
 fn a_proof_has_one_encoding() {
     // Only a word under 2³² has a second spelling. A proof ends in its proof of work, which is such
     // a word if one thread counted up to it.
-    let (task, input) = (&TREE[0].task, &transactions().bytes().slice(manifest().input_range(0)));
+    let (task, input) = (&TREE[0].task, &transactions().bytes().slice(manifest().input_range(0)).into());
     let bytes = Plonky2::new(NonZeroUsize::MIN).prove_leaf(task, input, &|| false).unwrap();
     let (rest, word) = bytes.split_last_chunk().unwrap();
     let alias = u64::from_le_bytes(*word).checked_add(Element::ORDER).unwrap();

@@ -7,7 +7,7 @@ use crate::wire::call::Kind;
 /// How long a backend may take before it is killed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Deadlines {
-    /// To greet, which it does once its circuits are built.
+    /// To greet, which it does once its circuits are built. Also to make a sample or a program's key.
     pub start: Duration,
     /// To check one proof or one profile, or to answer a ping.
     pub check: Duration,
@@ -35,10 +35,10 @@ impl Default for Deadlines {
 impl Deadlines {
     pub(super) fn of(&self, call: &Kind) -> Duration {
         match call {
-            Kind::Hello(_) => self.start,
+            Kind::Hello(_) | Kind::Sample(_) | Kind::ProgramKey(_) => self.start,
             Kind::Ping(_) | Kind::Validate(_) | Kind::Check(_) | Kind::Cancel(_) => self.check,
             Kind::Describe(_) | Kind::CheckFinal(_) => self.batch,
-            Kind::ProveLeaf(_) | Kind::Merge(_) => self.prove,
+            Kind::ProveLeaf(_) | Kind::Merge(_) | Kind::ExecuteLeaf(_) => self.prove,
         }
     }
 }

@@ -63,7 +63,37 @@ impl Process {
     }
 
     /// Makes one call, and gives its reply unless that is `rejected`, `failed` or `cancelled`.
+    ///
+    /// A guest program is sent only if the backend asks for it. A call that the backend does not
+    /// know is answered here, as [`ProofSystem`](coppice_proof::ProofSystem) answers by default.
     pub fn call(
+        &self,
+        call: call::Kind,
+        cancelled: Cancelled<'_>,
+    ) -> Result<reply::Kind, ProveError> {
+        use call::Kind::{Describe, ExecuteLeaf, ProgramKey, ProveLeaf, Sample};
+
+        let (is_first_revision, mut first_try) = (self.greeting.revision == 0, call.clone());
+        match &mut first_try {
+            Describe(batch) if !batch.plan.is_empty() && !self.greeting.takes_plans => {
+                return Err(CheckError::takes_no_plans().into());
+            }
+            ProgramKey(_) if is_first_revision => {
+                return Err(CheckError::takes_no_programs().into());
+            }
+            ExecuteLeaf(_) | Sample(_) if is_first_revision => {
+                return Ok(reply::Kind::Done(wire::Empty {}));
+            }
+            ProveLeaf(leaf) | ExecuteLeaf(leaf) => leaf.program = None,
+            _ => {}
+        }
+        match self.exchange(first_try, cancelled)? {
+            reply::Kind::NeedsProgram(_) => self.exchange(call, cancelled),
+            reply => Ok(reply),
+        }
+    }
+
+    fn exchange(
         &self,
         call: call::Kind,
         cancelled: Cancelled<'_>,

@@ -5,8 +5,9 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Depth, Digest, Epoch, Leaf, Manifest, Position, Profile, Proof, ProofId, Sequence,
-    Settings, State, Statement, Task, Work,
+    BatchId, Blob, Depth, Digest, Epoch, GuestProgram, Leaf, LeafInput, Manifest, Plan,
+    PlannedLeaf, Position, Profile, Proof, ProofId, Sample, Sequence, Settings, State, Statement,
+    Task, Transactions, Work,
 };
 
 use crate::wire;
@@ -151,6 +152,75 @@ impl TryFrom<wire::Manifest> for Manifest {
             inputs: Vec::new(),
             transaction_count: manifest.transaction_count,
             merge_work: Work(manifest.merge_work_ms),
+        })
+    }
+}
+
+impl wire::ProveLeaf {
+    /// The whole call, with its program. [`Process::call`](crate::Process::call) holds that back.
+    pub(crate) fn new(task: &Task, input: &LeafInput) -> Self {
+        let LeafInput { transactions: input, witness, budget, program } = input.clone();
+        let program = program.map(|program| program.bytes().clone());
+        Self { task: Some(task.into()), input, witness, budget, program }
+    }
+}
+
+impl wire::Describe {
+    /// The message for `batch`, with its plan apart from its transactions.
+    pub fn new(profile: wire::Profile, start: State, batch: &Transactions) -> Self {
+        let leaf = |leaf: &PlannedLeaf| wire::PlannedLeaf {
+            transactions: leaf.transactions,
+            after: leaf.after.map(|state| state.0.into()),
+            budget: leaf.budget,
+            witness_digest: leaf.witness.map(|witness| witness.digest.into()),
+            witness_bytes: leaf.witness.map_or(0, |witness| witness.size),
+        };
+        let plan = batch.plan().into_iter().flat_map(|plan| &plan.leaves).map(leaf).collect();
+        let transactions = batch.without_plan().bytes().clone();
+        Self { profile: Some(profile), start: start.0.into(), transactions, plan }
+    }
+
+    /// The start, and the transactions under their plan.
+    pub(crate) fn open(&self) -> Result<(State, Transactions), String> {
+        let leaf = |leaf: &wire::PlannedLeaf| {
+            let after = leaf.after.as_ref().map(|it| fixed("after", it).map(State)).transpose()?;
+            let digest = leaf.witness_digest.as_ref().map(|it| fixed("witness_digest", it));
+            let witness =
+                digest.transpose()?.map(|digest| Blob { digest, size: leaf.witness_bytes });
+            Ok(PlannedLeaf { transactions: leaf.transactions, after, budget: leaf.budget, witness })
+        };
+        let leaves: Vec<_> = self.plan.iter().map(leaf).collect::<Result<_, String>>()?;
+        let mut batch = Transactions::decode(self.transactions.clone());
+        if !leaves.is_empty() {
+            batch = batch.and_then(|batch| batch.with_plan(Plan { leaves }));
+        }
+        Ok((State(fixed("start", &self.start)?), batch.map_err(|error| error.to_string())?))
+    }
+}
+
+impl From<Sample> for wire::Sample {
+    fn from(Sample { settings, program, start, transactions, witnesses }: Sample) -> Self {
+        let settings = Bytes::copy_from_slice(settings.as_bytes());
+        let profile = wire::Profile { settings, ..wire::Profile::default() };
+        let batch = Some(wire::Describe::new(profile, start, &transactions));
+        Self { batch, program: program.map(|program| program.bytes().clone()), witnesses }
+    }
+}
+
+impl TryFrom<wire::Sample> for Sample {
+    type Error = String;
+
+    fn try_from(wire::Sample { batch, program, witnesses }: wire::Sample) -> Result<Self, String> {
+        let batch = batch.unwrap_or_default();
+        let (start, transactions) = batch.open()?;
+        let settings = Settings::new(&batch.profile.unwrap_or_default().settings);
+        let settings = settings.map_err(|error| error.to_string())?;
+        Ok(Self {
+            settings,
+            program: program.map(GuestProgram::new),
+            start,
+            transactions,
+            witnesses,
         })
     }
 }

@@ -18,6 +18,9 @@ mod generated {
 /// The version of the protocol.
 pub const VERSION: u32 = 1;
 
+/// The latest revision of that version. Each adds calls that an older backend is never sent.
+pub const REVISION: u32 = 1;
+
 /// The largest message, either way.
 pub const MAX_MESSAGE_BYTES: u32 = 256 << 20;
 
@@ -59,8 +62,11 @@ pub(crate) fn printable(text: &str) -> String {
 }
 
 impl call::Kind {
-    /// Whether the call asks for a proof.
+    /// Whether the call proves, or loads or runs a guest program.
     pub(crate) fn is_job(&self) -> bool {
-        matches!(self, Self::ProveLeaf(_) | Self::Merge(_))
+        matches!(
+            self,
+            Self::ProveLeaf(_) | Self::Merge(_) | Self::ExecuteLeaf(_) | Self::ProgramKey(_)
+        )
     }
 }

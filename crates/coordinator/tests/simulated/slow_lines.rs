@@ -102,7 +102,7 @@ async fn a_merge_s_inputs_have_the_digest_of_its_offer_though_they_are_padded() 
         assert_eq!(Some(inputs.digest()), held.input_digest);
         if let JobInputs::Leaf(input) = inputs {
             let system = systems.get(held.task.profile.system).unwrap();
-            let proof = system.prove_leaf(&held.task, &input, &|| false).unwrap();
+            let proof = system.prove_leaf(&held.task, &input.into(), &|| false).unwrap();
             stage.deliver(0, &prover, held.lease, proof).await.unwrap();
         }
     }

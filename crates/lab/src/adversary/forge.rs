@@ -92,7 +92,7 @@ impl Forgery {
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         let prove = |task: &Task| match inputs {
-            JobInputs::Leaf(input) => system.prove_leaf(task, input, cancelled),
+            JobInputs::Leaf(input) => system.prove_leaf(task, &input.clone().into(), cancelled),
             JobInputs::Merge(children) => system.merge(task, children, cancelled),
         };
         let lie = self.misstate(task.clone());

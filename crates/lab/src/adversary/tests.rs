@@ -2,7 +2,7 @@
 
 use coppice_proof::*;
 
-use super::*;
+use super::{Plan, *};
 use crate::cast::Cast;
 use crate::scenario::tests::minimal;
 

@@ -6,7 +6,7 @@ use std::{hint, process, thread};
 
 use bytes::Bytes;
 use coppice_proof::{
-    Address, BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId,
+    Address, BatchId, Cancelled, CheckError, Digest, LeafInput, Manifest, Profile, Proof, ProofId,
     ProofSystem, ProveError, StandIn, StandInSettings, State, SystemName, Task, Transactions, Work,
 };
 
@@ -40,7 +40,11 @@ pub struct Example {
 impl Example {
     /// It has whatever flaw `flaw_file` names at the moment, so a test can break it and mend it.
     pub fn new(flaw_file: Option<PathBuf>) -> Self {
-        Self { stand_in: StandIn::default(), flaw_file }
+        let example = Self { stand_in: StandIn::default(), flaw_file };
+        if example.flaw() == Some(Flaw::Chatty) {
+            println!("Building the circuits...");
+        }
+        example
     }
 
     fn flaw(&self) -> Option<Flaw> {
@@ -98,9 +102,6 @@ impl ProofSystem for Example {
     }
 
     fn identity(&self) -> Digest {
-        if self.flaw() == Some(Flaw::Chatty) {
-            println!("Building the circuits...");
-        }
         Digest::of_value(
             "example",
             &(self.stand_in.identity(), self.flaw() == Some(Flaw::Impostor)),
@@ -146,10 +147,11 @@ impl ProofSystem for Example {
     fn prove_leaf(
         &self,
         task: &Task,
-        input: &[u8],
+        input: &LeafInput,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         let proof = self.stand_in.prove_leaf(&self.inner_task(task)?, input, &|| false)?;
+        let input = &input.transactions;
         let is_poisoned = input.windows(POISON.len()).any(|bytes| bytes == POISON);
         while self.flaw() == Some(Flaw::NeverFinishes) && is_poisoned && !cancelled() {
             thread::sleep(Duration::from_millis(5));

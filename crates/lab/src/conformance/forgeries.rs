@@ -1,7 +1,7 @@
 //! Proofs of nearly the right thing.
 
 use anyhow::{Context, Result};
-use coppice_proof::{
+use coppice_proof::{Sample, 
     Address, BatchId, CheckError, Position, Proof, ProofSystem, ProveError, State, Task,
 };
 
@@ -64,7 +64,7 @@ pub(super) fn other_jobs(rig: &Rig, specimen: &Specimen) -> Result<()> {
 }
 
 pub(super) fn other_batches(rig: &Rig, specimen: &Specimen) -> Result<()> {
-    let Specimen { profile, batch, transactions, manifest, .. } = specimen;
+    let Specimen { profile, batch, sample: Sample { transactions, .. }, manifest, .. } = specimen;
     let proof = specimen.final_proof(rig)?;
     let check = |batch, start: State, transactions| {
         rig.checker.check_final(profile, batch, start, transactions, &proof)

@@ -7,8 +7,8 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use coppice_backend::wire::{self, call::Kind};
-use coppice_proof::{
-    CheckError, Depth, Leaf, Position, ProofSystem, ProveError, Task, Transactions,
+use coppice_proof::{Sample, 
+    CheckError, Depth, Leaf, LeafInput, Position, ProofSystem, ProveError, Task, Transactions,
 };
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -22,7 +22,7 @@ const IDLE_PERCENT: u128 = 20;
 
 /// Coordinators that differ on a manifest never agree to accept its batch.
 pub(super) fn describes_alike(rig: &Rig, specimen: &Specimen) -> Result<()> {
-    let Specimen { profile, transactions, manifest, .. } = specimen;
+    let Specimen { profile, sample: Sample { transactions, .. }, manifest, .. } = specimen;
     for process in [&rig.checker, &rig.prover] {
         let again = process.describe(profile, manifest.start, transactions)?;
         ensure!(again == *manifest, "the same batch got another manifest");
@@ -31,7 +31,7 @@ pub(super) fn describes_alike(rig: &Rig, specimen: &Specimen) -> Result<()> {
 }
 
 pub(super) fn commits_to_transactions(rig: &Rig, specimen: &Specimen) -> Result<()> {
-    let Specimen { profile, transactions, manifest, .. } = specimen;
+    let Specimen { profile, sample: Sample { transactions, .. }, manifest, .. } = specimen;
     let count = transactions.count() as usize;
     for moved in (0..count).step_by(count.div_ceil(8)) {
         let reordered = specimen.reordered(moved).context("the transactions are all the same")?;
@@ -61,14 +61,14 @@ pub(super) fn checks_alike(rig: &Rig, specimen: &Specimen) -> Result<()> {
 
 /// A batch may have fewer transactions than its tree has leaves.
 pub(super) fn proves_an_empty_leaf(rig: &Rig, specimen: &Specimen) -> Result<()> {
-    let Specimen { profile, batch, transactions, manifest, .. } = specimen;
+    let Specimen { profile, batch, sample: Sample { transactions, .. }, manifest, .. } = specimen;
     let single = Transactions::new(transactions.iter().take(1))?;
     let small = rig.checker.describe(profile, manifest.start, &single)?;
     let index = (0..profile.depth.leaves()).find(|&index| small.input_range(index).is_empty());
     let index = index.context("one transaction was spread over every leaf")?;
     let statement = small.leaf_statement(*batch, index);
     let task = Task { statement, ..specimen.job(Position::leaf(0)).proof.task.clone() };
-    rig.checker.check(&task, &rig.prover.prove_leaf(&task, &[], NEVER)?)?;
+    rig.checker.check(&task, &rig.prover.prove_leaf(&task, &LeafInput::default(), NEVER)?)?;
     Ok(())
 }
 
@@ -79,8 +79,9 @@ pub(super) fn proves_or_refuses_one_leaf(rig: &Rig, specimen: &Specimen) -> Resu
         Err(CheckError::Rejected(_)) => return Ok(()),
         answer => answer?,
     }
-    let single = Transactions::new(specimen.transactions.iter().take(1))?;
-    accepts_the_final_proof(rig, &Specimen::prove_under(rig, profile, single)?)
+    let transactions = Transactions::new(specimen.sample.transactions.iter().take(1))?;
+    let single = rig.prover.sample(1)?.unwrap_or(Sample { transactions, ..specimen.sample.clone() });
+    accepts_the_final_proof(rig, &Specimen::describe(rig, profile.depth, single)?.prove(rig)?)
 }
 
 pub(super) fn accepts_the_final_proof(rig: &Rig, specimen: &Specimen) -> Result<()> {

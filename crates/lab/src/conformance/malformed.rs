@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use coppice_backend::wire::{self, call::Kind};
-use coppice_proof::{CheckError, Digest, Position, ProofSystem, ProveError, Settings};
+use coppice_proof::{LeafInput, CheckError, Digest, Position, ProofSystem, ProveError, Settings};
 
 use super::{NEVER, Rig, Specimen, must_reject};
 
@@ -46,11 +46,7 @@ pub(super) fn calls(rig: &Rig, specimen: &Specimen) -> Result<()> {
         Kind::Check(proof)
     };
     let profile = wire::Profile::from(&specimen.profile);
-    let batch = wire::Describe {
-        profile: Some(profile.clone()),
-        start: specimen.manifest.start.0.into(),
-        transactions: specimen.transactions.bytes().clone(),
-    };
+    let batch = wire::Describe::new(profile.clone(), specimen.sample.start, &specimen.sample.transactions);
     let cut_short = batch.transactions.slice(..batch.transactions.len() - 1);
     let noise = Bytes::from(vec![0xff; Settings::MAX_BYTES]);
     let calls = [
@@ -71,17 +67,18 @@ pub(super) fn calls(rig: &Rig, specimen: &Specimen) -> Result<()> {
 pub(super) fn inputs(rig: &Rig, specimen: &Specimen) -> Result<()> {
     let [left, right] = [0, 1].map(|index| specimen.job(Position::leaf(index)).proof.clone());
     let input = specimen.input(Position::leaf(0));
-    let longer = [input, input].concat();
-    for (what, wrong) in
-        [("no input", &[][..]), ("a cut input", &input[1..]), ("more input", &longer)]
-    {
-        must_refuse(rig.prover.prove_leaf(&left.task, wrong, NEVER), what)?;
+    let own = &input.transactions;
+    let (cut, longer) = (own.slice(own.len().min(1)..), own.repeat(2).into());
+    let wrong = [("no input", Bytes::new()), ("a cut input", cut), ("more input", longer)];
+    for (what, transactions) in wrong.into_iter().filter(|(_, it)| it != own) {
+        let wrong = LeafInput { transactions, ..input.clone() };
+        must_refuse(rig.prover.prove_leaf(&left.task, &wrong, NEVER), what)?;
     }
     let merge = &specimen.job(Position::leaf(0).parent()).proof.task;
     must_refuse(rig.prover.merge(merge, &[right, left], NEVER), "children the wrong way round")
 }
 
-fn must_refuse<T>(answer: Result<T, ProveError>, what: &str) -> Result<()> {
+pub(super) fn must_refuse<T>(answer: Result<T, ProveError>, what: &str) -> Result<()> {
     match answer {
         Ok(answer) => must_reject(Ok::<_, CheckError>(answer), what),
         Err(ProveError::Failed(error)) => must_reject(Err::<T, _>(error), what),

@@ -5,20 +5,23 @@
 //! bound to its task. It cannot show that a circuit is sound.
 
 mod example;
+mod example_vm;
 mod flaw;
 mod forgeries;
 mod honest;
 mod malformed;
+mod plans;
 mod specimen;
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use coppice_backend::{Deadlines, Process, Program, Purpose};
-use coppice_proof::{CheckError, Settings, State, Transactions};
+use coppice_proof::{CheckError, Sample};
 use serde::Serialize;
 
 pub use self::example::Example;
+pub use self::example_vm::ExampleVm;
 use self::specimen::Specimen;
 use crate::adversary::Forgery;
 
@@ -27,12 +30,10 @@ use crate::adversary::Forgery;
 pub struct Options {
     /// The backend.
     pub program: Program,
-    /// What a rollup would register.
-    pub settings: Settings,
-    /// The state before the batch.
-    pub start: State,
-    /// A batch of at least four transactions that the backend can prove.
-    pub transactions: Transactions,
+    /// A batch of at least four transactions, for a backend that has no sample of its own.
+    pub fallback: Sample,
+    /// Only the tests whose names contain this text are run. Empty text selects all.
+    pub only: String,
     /// How long the backend may take.
     pub deadlines: Deadlines,
 }
@@ -55,7 +56,6 @@ const TESTS: &[(&str, Test)] = &[
     ("describes a batch alike every time", honest::describes_alike),
     ("commits to every transaction", honest::commits_to_transactions),
     ("checks a proof alike every time, many at once", honest::checks_alike),
-    ("proves a leaf without transactions", honest::proves_an_empty_leaf),
     ("accepts the final proof", honest::accepts_the_final_proof),
     ("proves a tree of one leaf, or refuses its profile", honest::proves_or_refuses_one_leaf),
     ("rejects each job's proof for every other job", forgeries::other_jobs),
@@ -69,24 +69,59 @@ const TESTS: &[(&str, Test)] = &[
     ("exits when its input ends", honest::exits_at_the_end),
 ];
 
-/// Runs every test, and tells how each went. It stops early only if there is no proof to test with.
+/// For a backend that cuts a batch into leaves itself.
+const UNPLANNED_TESTS: &[(&str, Test)] =
+    &[("proves a leaf without transactions", honest::proves_an_empty_leaf)];
+
+/// For a backend whose sample has a plan. They run before anything is proved.
+const PLAN_TESTS: &[(&str, Test)] = &[
+    ("executes each leaf without proving it", plans::executes_each_leaf),
+    ("executes no leaf of a false plan", plans::rejects_a_false_plan),
+    ("executes a program only under its own key", plans::binds_the_program_to_its_key),
+];
+
+fn name_of(forgery: Forgery) -> String {
+    format!("rejects the forgery {}", <&str>::from(forgery))
+}
+
+/// The name of every test that [`Options::only`] can select.
+pub fn test_names() -> impl Iterator<Item = String> {
+    let listed = PLAN_TESTS.iter().chain(TESTS).chain(UNPLANNED_TESTS).map(|it| it.0.to_owned());
+    listed.chain(Forgery::at_level(1).iter().copied().map(name_of))
+}
+
+/// Runs the selected tests, and tells how each went. It stops early only if there is no batch or no
+/// proof to test with.
 pub fn run(options: Options, mut tell: impl FnMut(Finding)) {
+    const PROVES: &str = "proves a batch of four leaves";
+    let only = options.only.clone();
     let Some(mut rig) =
         attempt("greets, alike for proving and for checking", &mut tell, || Rig::start(options))
     else {
         return;
     };
-    let proved = attempt("proves a batch of four leaves", &mut tell, || Specimen::prove(&rig));
-    let Some(specimen) = proved else { return };
+    let specimen = match Specimen::of_four_leaves(&rig) {
+        Ok(specimen) => specimen,
+        failure => return drop(attempt(PROVES, &mut tell, || failure)),
+    };
+    let is_planned = specimen.sample.transactions.plan().is_some();
+    let (early, extra) = if is_planned { (PLAN_TESTS, &[][..]) } else { (&[][..], UNPLANNED_TESTS) };
+    for (name, test) in early.iter().filter(|(name, _)| name.contains(&only)) {
+        attempt(name, &mut tell, || rig.revive().and_then(|()| test(&rig, &specimen)));
+    }
 
+    let forgeries = Forgery::at_level(1).iter().filter(|&&it| name_of(it).contains(&only));
+    let tests = extra.iter().chain(TESTS).filter(|(name, _)| name.contains(&only));
+    if forgeries.clone().count() + tests.clone().count() == 0 {
+        return;
+    }
+    let proved = attempt(PROVES, &mut tell, || rig.revive().and_then(|()| specimen.prove(&rig)));
+    let Some(specimen) = proved else { return };
     let mut try_out = |name: &str, test: &dyn Fn(&Rig) -> Result<()>| {
         attempt(name, &mut tell, || rig.revive().and_then(|()| test(&rig)));
     };
-    for &forgery in Forgery::at_level(1) {
-        let name = format!("rejects the forgery {}", <&str>::from(forgery));
-        try_out(&name, &|rig| forgeries::try_out(forgery, rig, &specimen));
-    }
-    TESTS.iter().for_each(|(name, test)| try_out(name, &|rig| test(rig, &specimen)));
+    forgeries.for_each(|&it| try_out(&name_of(it), &|rig| forgeries::try_out(it, rig, &specimen)));
+    tests.for_each(|(name, test)| try_out(name, &|rig| test(rig, &specimen)));
 }
 
 fn attempt<T>(

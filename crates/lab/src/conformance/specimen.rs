@@ -4,7 +4,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use coppice_proof::{
+use coppice_proof::{LeafInput, Sample, 
     Address, BatchId, Cancelled, CheckError, Depth, Manifest, Position, Profile, Proof, ProofId,
     ProofSystem, ProveError, Sequence, State, Task, Transactions,
 };
@@ -17,7 +17,7 @@ const DEPTH: Depth = Depth::new(2).expect("two levels are allowed");
 pub(super) struct Specimen {
     pub(super) profile: Profile,
     pub(super) batch: BatchId,
-    pub(super) transactions: Transactions,
+    pub(super) sample: Sample,
     pub(super) manifest: Manifest,
     /// In the order of [`Depth::positions`]. Each is the work of another prover.
     pub(super) jobs: Vec<Job>,
@@ -29,27 +29,26 @@ pub(super) struct Job {
 }
 
 impl Specimen {
-    /// Proves the kit's batch in a tree of four leaves.
-    pub(super) fn prove(rig: &Rig) -> Result<Self> {
-        let settings = rig.options.settings.clone();
-        let profile = Profile { system: rig.checker.name(), depth: DEPTH, settings };
-        rig.checker.validate(&profile).context("its profile is refused; try other --settings")?;
-        Self::prove_under(rig, profile, rig.options.transactions.clone())
+    /// The backend's own sample, or else the kit's batch. Nothing is proved yet.
+    pub(super) fn of_four_leaves(rig: &Rig) -> Result<Self> {
+        let sample = rig.prover.sample(4)?.unwrap_or_else(|| rig.options.fallback.clone());
+        Self::describe(rig, DEPTH, sample)
     }
 
-    /// Proves the jobs of each level all at once.
-    pub(super) fn prove_under(
-        rig: &Rig,
-        profile: Profile,
-        transactions: Transactions,
-    ) -> Result<Self> {
-        let depth = profile.depth;
-        let manifest = rig.checker.describe(&profile, rig.options.start, &transactions);
+    pub(super) fn describe(rig: &Rig, depth: Depth, sample: Sample) -> Result<Self> {
+        let settings = sample.settings.clone();
+        let profile = Profile { system: rig.checker.name(), depth, settings };
+        rig.checker.validate(&profile).context("its profile is refused; try other --settings")?;
+        let manifest = rig.checker.describe(&profile, sample.start, &sample.transactions);
         let manifest =
             manifest.context("the batch cannot be described; try other --transactions")?;
         let batch = BatchId::new("conformance".parse()?, Sequence(7));
-        let mut specimen = Self { profile, batch, transactions, manifest, jobs: Vec::new() };
+        Ok(Self { profile, batch, sample, manifest, jobs: Vec::new() })
+    }
 
+    /// Proves the jobs of each level all at once.
+    pub(super) fn prove(self, rig: &Rig) -> Result<Self> {
+        let (depth, mut specimen) = (self.profile.depth, self);
         for level in 0..=depth.get() {
             let positions = depth.positions().filter(|position| position.level == level);
             let jobs: Result<Vec<_>> = thread::scope(|scope| {
@@ -82,7 +81,11 @@ impl Specimen {
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         let Some(children) = position.children() else {
-            return rig.prover.prove_leaf(task, self.input(position), cancelled);
+            return rig.prover.prove_leaf(
+                task,
+                &self.input(position),
+                cancelled,
+            );
         };
         let child = |side: usize| {
             let named =
@@ -92,8 +95,8 @@ impl Specimen {
         rig.prover.merge(task, &[child(0), child(1)], cancelled)
     }
 
-    pub(super) fn input(&self, leaf: Position) -> &[u8] {
-        &self.transactions.bytes()[self.manifest.input_range(leaf.index)]
+    pub(super) fn input(&self, leaf: Position) -> LeafInput {
+        self.sample.leaf_input(&self.manifest, leaf.index)
     }
 
     pub(super) fn job(&self, position: Position) -> &Job {
@@ -113,19 +116,23 @@ impl Specimen {
 
     /// Checks `proof` as this batch's final one.
     pub(super) fn check_final(&self, rig: &Rig, proof: &[u8]) -> Result<State, CheckError> {
-        let Self { profile, batch, transactions, manifest, .. } = self;
+        let Self { profile, batch, sample: Sample { transactions, .. }, manifest, .. } = self;
         rig.checker.check_final(profile, *batch, manifest.start, transactions, proof)
     }
 
     /// The same transactions with two that differ changed over, which is still well formed.
     pub(super) fn reordered(&self, first: usize) -> Option<Transactions> {
-        let mut all: Vec<_> = self.transactions.iter().collect();
+        let mut all: Vec<_> = self.sample.transactions.iter().collect();
         let other = (0..all.len()).rfind(|&other| all[other] != all[first])?;
         all.swap(first, other);
-        Transactions::new(all).ok()
+        let reordered = Transactions::new(all).ok()?;
+        match self.sample.transactions.plan() {
+            Some(plan) => reordered.with_plan(plan.clone()).ok(),
+            None => Some(reordered),
+        }
     }
 
-    fn task(&self, position: Position) -> Task {
+    pub(super) fn task(&self, position: Position) -> Task {
         let children = position.children().map(|pair| pair.map(|child| self.job(child)));
         let statement = match children.map(|pair| pair.map(|job| &job.proof.task.statement)) {
             None => self.manifest.leaf_statement(self.batch, position.index),

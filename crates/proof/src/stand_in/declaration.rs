@@ -5,7 +5,9 @@
 //! Stack sequencer starts each block with one. The work is then a function of the batch's bytes:
 //! the operator's signature covers it, and whoever has the transactions can check the final proof.
 
-use crate::{CheckError, Depth, InvalidTransactions, StandIn, SystemName, Transactions, Work};
+use crate::{
+    CheckError, Depth, InvalidTransactions, Plan, StandIn, SystemName, Transactions, Work,
+};
 
 /// What a declaration starts with. A postcard list of each leaf's work in milliseconds follows.
 const PREFIX: &[u8] = b"coppice stand-in leaf work\0";
@@ -38,7 +40,8 @@ impl Transactions {
     fn after(&self, first: &[u8]) -> Result<Self, InvalidTransactions> {
         let mut batch = Self::new([first].into_iter().chain(self.iter()))?;
         batch.first_is_own = true;
-        Ok(batch)
+        let Some(plan) = self.plan() else { return Ok(batch) };
+        batch.with_plan(Plan::even(batch.count(), plan.leaves.iter().map(|leaf| leaf.witness)))
     }
 }
 

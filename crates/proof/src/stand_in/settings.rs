@@ -81,7 +81,7 @@ impl StandInSettings {
 
     /// Reads the settings back from a profile.
     pub fn of(profile: &Profile) -> Result<Self, CheckError> {
-        match postcard::take_from_bytes(profile.settings.as_bytes()) {
+        match postcard::take_from_bytes(profile.settings.own()) {
             Ok((settings, [])) if profile.system == super::name() => Ok(settings),
             _ => Err(CheckError::rejected("these are not settings for the stand-in")),
         }

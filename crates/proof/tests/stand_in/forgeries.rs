@@ -164,7 +164,11 @@ fn a_subtree_passed_off_as_the_root() {
 fn an_honest_prover_refuses_inputs_that_do_not_fit() {
     let (tree, system) = (Tree::small(), StandIn::default());
     let refused = |outcome| matches!(outcome, Err(ProveError::Failed(CheckError::Rejected(_))));
-    assert!(refused(system.prove_leaf(&tree.proof(LEAF).task, b"something else", NEVER)));
+    assert!(refused(system.prove_leaf(
+        &tree.proof(LEAF).task,
+        &bytes::Bytes::from("something else").into(),
+        NEVER
+    )));
     for children in [[3, 2], [2, 2], [1, 2], [0, 1]] {
         let children = children.map(|index| tree.proof(at(1, index)));
         assert!(refused(system.merge(&tree.proof(MERGE).task, &children, NEVER)));

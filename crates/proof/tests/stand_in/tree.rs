@@ -74,7 +74,8 @@ impl Tree {
             let statement = self.manifest.leaf_statement(self.batch, position.index);
             let task = Task { profile, statement, children: None, prover };
             let input = &self.transactions.bytes()[self.manifest.input_range(position.index)];
-            return Ok(Proof { bytes: system.prove_leaf(&task, input, NEVER)?, task });
+            let input = Bytes::copy_from_slice(input).into();
+            return Ok(Proof { bytes: system.prove_leaf(&task, &input, NEVER)?, task });
         };
         let [left, right] = children.map(|child| self.proof(child));
         let statement = Statement::merge(&left.task.statement, &right.task.statement);

@@ -1,5 +1,6 @@
 //! What an honest executor refuses to prove or to deliver.
 
+use coppice_proof::LeafInput;
 use coppice_proof::*;
 
 use super::*;
@@ -117,7 +118,7 @@ impl ProofSystem for Faulty {
     fn prove_leaf(
         &self,
         task: &Task,
-        input: &[u8],
+        input: &LeafInput,
         stop: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         self.0.prove_leaf(task, input, stop)

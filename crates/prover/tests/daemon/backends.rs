@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
+use coppice_proof::LeafInput;
 use coppice_proof::*;
 use coppice_prover::Config;
 
@@ -37,7 +38,7 @@ impl ProofSystem for Quirky {
     fn prove_leaf(
         &self,
         task: &Task,
-        input: &[u8],
+        input: &LeafInput,
         stop: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         self.leaves_tried.fetch_add(1, SeqCst);

@@ -35,6 +35,8 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         version: "1.0".into(),
         identity: system.identity().into(),
         seal_bytes: system.seal_bytes(),
+        revision: wire::REVISION,
+        takes_plans: system.takes_plans(),
     };
     let replies = [
         reply::Kind::Manifest(manifest.expect("it was proved").into()),

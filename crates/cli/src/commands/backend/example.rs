@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use coppice_lab::conformance::Example;
+use coppice_lab::conformance::{Example, ExampleVm};
 
 use crate::failure::Outcome;
 
@@ -20,9 +20,16 @@ pub(crate) struct Arguments {
     /// Misbehave as this file says at the moment, if it exists. docs/backends.md lists the flaws
     #[arg(long, value_name = "FILE")]
     flaw_file: Option<PathBuf>,
+    /// Be `example-vm` instead: a mock zkVM, with programs, budgets and witnesses
+    #[arg(long, conflicts_with = "flaw_file")]
+    vm: bool,
 }
 
-pub(crate) fn run(Arguments { flaw_file }: Arguments) -> Outcome {
-    let served = coppice_backend::serve(env!("CARGO_PKG_VERSION"), |_| Example::new(flaw_file));
+pub(crate) fn run(Arguments { flaw_file, vm }: Arguments) -> Outcome {
+    let (version, example) = (env!("CARGO_PKG_VERSION"), Example::new(flaw_file));
+    let served = match vm {
+        true => coppice_backend::serve(version, |_| ExampleVm),
+        false => coppice_backend::serve(version, |_| example),
+    };
     Ok(served.context("the protocol broke down")?)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coppice_backend::{Deadlines, Program};
 use coppice_lab::conformance::{self, Finding, Options};
-use coppice_proof::{Digest, Settings, State, Transactions};
+use coppice_proof::{Sample, Digest, Settings, State, Transactions};
 use serde_json::json;
 
 use crate::failure::{Exit, Failure, Outcome};
@@ -16,9 +16,11 @@ use crate::output::Output;
 const EXAMPLES: &str = "\
 It proves a batch of four leaves, and attacks the proofs. That takes some twenty jobs' time. Passing
 does not show that a circuit is sound. Flags for this command go before the program.
+A backend that has a sample batch of its own, as a zkVM does, is tested with that batch.
 
 Examples:
   coppice backend test ./my-backend --threads 4
+  coppice backend test --only cancelled ./my-backend
   coppice backend test --transactions signed.txt --format hex --start 0x5e1f.. ./my-backend";
 
 #[derive(clap::Args)]
@@ -36,6 +38,9 @@ pub(crate) struct Arguments {
     /// The backend's own settings, in hexadecimal [default: none]
     #[arg(long, value_name = "HEX", value_parser = parse_settings)]
     settings: Option<Settings>,
+    /// Run only the tests whose names contain this text
+    #[arg(long, value_name = "TEXT")]
+    only: Option<String>,
     /// How long a check may take [default: as on a network, 10s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     check_within: Option<Duration>,
@@ -72,6 +77,12 @@ fn options(arguments: Arguments) -> Outcome<Options> {
     if transactions.count() < 4 {
         return Err(Failure::bad_input("bad_transactions", "give at least four transactions"));
     }
+    let only = arguments.only.unwrap_or_default();
+    if !conformance::test_names().any(|name| name.contains(&only)) {
+        let names = Vec::from_iter(conformance::test_names()).join("\n  ");
+        return Err(Failure::bad_input("usage", format!("--only matches none of:\n  {names}")));
+    }
+    let start = arguments.start.unwrap_or(State(Digest::ZERO));
     let usual = Deadlines::default();
     let deadlines = Deadlines {
         check: arguments.check_within.unwrap_or(usual.check),
@@ -80,9 +91,8 @@ fn options(arguments: Arguments) -> Outcome<Options> {
     };
     Ok(Options {
         program: Program::new(arguments.program, arguments.arguments),
-        settings: arguments.settings.unwrap_or_default(),
-        start: arguments.start.unwrap_or(State(Digest::ZERO)),
-        transactions,
+        fallback: Sample { start, ..Sample::plain(arguments.settings.unwrap_or_default(), transactions) },
+        only,
         deadlines,
     })
 }

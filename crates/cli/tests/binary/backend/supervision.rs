@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coppice_backend::{Backend, Deadlines, Pin, Process, Program, Purpose, checking_threads};
 use coppice_lab::conformance::Example;
+use coppice_proof::LeafInput;
 use coppice_proof::*;
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
@@ -67,13 +68,13 @@ fn example() -> Example {
     Example::new(None)
 }
 
-fn leaf(prover: Address) -> (Task, Vec<u8>) {
+fn leaf(prover: Address) -> (Task, LeafInput) {
     let depth = Depth::new(0).unwrap();
     let profile = Profile { system: example().name(), depth, settings: Settings::default() };
     let transactions = Transactions::new(["pay"]).unwrap();
     let manifest = example().describe(&profile, State(Digest::ZERO), &transactions).unwrap();
     let statement = manifest.leaf_statement("demo/0".parse().unwrap(), 0);
-    (Task { profile, statement, children: None, prover }, transactions.bytes().to_vec())
+    (Task { profile, statement, children: None, prover }, transactions.bytes().clone().into())
 }
 
 fn proved(prover: Address) -> Proof {
@@ -201,7 +202,7 @@ fn a_job_that_failed_is_not_the_test_of_its_backend() {
     let manifest = example().describe(&task.profile, State(Digest::ZERO), &poison).unwrap();
     task.statement = manifest.leaf_statement(task.statement.job.batch, 0);
     let failure = ProveError::Unable("out of memory".into());
-    assert_eq!(backend.prove_leaf(&task, poison.bytes(), NEVER), Err(failure));
+    assert_eq!(backend.prove_leaf(&task, &poison.bytes().clone().into(), NEVER), Err(failure));
     backend.doubt();
     eventually("it is fit again", || backend.outage().is_none());
     assert_eq!(bench.starts().len(), 1);
@@ -214,7 +215,7 @@ fn a_job_whose_proof_was_bad_is_not_the_test_of_its_backend() {
         (bench.patient_backend(Purpose::Prove), Transactions::new(["poison"]).unwrap());
     let manifest = example().describe(&task.profile, State(Digest::ZERO), &poison).unwrap();
     task.statement = manifest.leaf_statement(task.statement.job.batch, 0);
-    let proof = backend.prove_leaf(&task, poison.bytes(), NEVER).unwrap();
+    let proof = backend.prove_leaf(&task, &poison.bytes().clone().into(), NEVER).unwrap();
     assert!(matches!(backend.check(&task, &proof), Err(CheckError::Rejected(_))));
 
     backend.doubt();
