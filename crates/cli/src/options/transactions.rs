@@ -82,7 +82,9 @@ impl Format {
         parsed.map_err(|error| {
             let (code, advice) = match error {
                 InvalidTransactions::Empty => ("empty_batch", "put one in the file"),
-                InvalidTransactions::Truncated | InvalidTransactions::Plan(_) => ("bad_transactions", "check the file's --format"),
+                InvalidTransactions::Truncated | InvalidTransactions::Plan(_) => {
+                    ("bad_transactions", "check the file's --format")
+                }
                 InvalidTransactions::TooLarge => ("too_large", "split the file"),
             };
             Failure::bad_input(code, format!("{error}; {advice}"))

@@ -1,8 +1,8 @@
 //! Proofs of nearly the right thing.
 
 use anyhow::{Context, Result};
-use coppice_proof::{Sample, 
-    Address, BatchId, CheckError, Position, Proof, ProofSystem, ProveError, State, Task,
+use coppice_proof::{
+    Address, BatchId, CheckError, Position, Proof, ProofSystem, ProveError, Sample, State, Task,
 };
 
 use super::specimen::Job;

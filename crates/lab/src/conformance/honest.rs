@@ -7,8 +7,9 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use coppice_backend::wire::{self, call::Kind};
-use coppice_proof::{Sample, 
-    CheckError, Depth, Leaf, LeafInput, Position, ProofSystem, ProveError, Task, Transactions,
+use coppice_proof::{
+    CheckError, Depth, Leaf, LeafInput, Position, ProofSystem, ProveError, Sample, Task,
+    Transactions,
 };
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -80,7 +81,8 @@ pub(super) fn proves_or_refuses_one_leaf(rig: &Rig, specimen: &Specimen) -> Resu
         answer => answer?,
     }
     let transactions = Transactions::new(specimen.sample.transactions.iter().take(1))?;
-    let single = rig.prover.sample(1)?.unwrap_or(Sample { transactions, ..specimen.sample.clone() });
+    let single =
+        rig.prover.sample(1)?.unwrap_or(Sample { transactions, ..specimen.sample.clone() });
     accepts_the_final_proof(rig, &Specimen::describe(rig, profile.depth, single)?.prove(rig)?)
 }
 

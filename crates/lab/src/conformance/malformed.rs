@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use coppice_backend::wire::{self, call::Kind};
-use coppice_proof::{LeafInput, CheckError, Digest, Position, ProofSystem, ProveError, Settings};
+use coppice_proof::{CheckError, Digest, LeafInput, Position, ProofSystem, ProveError, Settings};
 
 use super::{NEVER, Rig, Specimen, must_reject};
 
@@ -46,7 +46,8 @@ pub(super) fn calls(rig: &Rig, specimen: &Specimen) -> Result<()> {
         Kind::Check(proof)
     };
     let profile = wire::Profile::from(&specimen.profile);
-    let batch = wire::Describe::new(profile.clone(), specimen.sample.start, &specimen.sample.transactions);
+    let batch =
+        wire::Describe::new(profile.clone(), specimen.sample.start, &specimen.sample.transactions);
     let cut_short = batch.transactions.slice(..batch.transactions.len() - 1);
     let noise = Bytes::from(vec![0xff; Settings::MAX_BYTES]);
     let calls = [

@@ -105,7 +105,8 @@ pub fn run(options: Options, mut tell: impl FnMut(Finding)) {
         failure => return drop(attempt(PROVES, &mut tell, || failure)),
     };
     let is_planned = specimen.sample.transactions.plan().is_some();
-    let (early, extra) = if is_planned { (PLAN_TESTS, &[][..]) } else { (&[][..], UNPLANNED_TESTS) };
+    let (early, extra) =
+        if is_planned { (PLAN_TESTS, &[][..]) } else { (&[][..], UNPLANNED_TESTS) };
     for (name, test) in early.iter().filter(|(name, _)| name.contains(&only)) {
         attempt(name, &mut tell, || rig.revive().and_then(|()| test(&rig, &specimen)));
     }

@@ -4,9 +4,9 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use coppice_proof::{LeafInput, Sample, 
-    Address, BatchId, Cancelled, CheckError, Depth, Manifest, Position, Profile, Proof, ProofId,
-    ProofSystem, ProveError, Sequence, State, Task, Transactions,
+use coppice_proof::{
+    Address, BatchId, Cancelled, CheckError, Depth, LeafInput, Manifest, Position, Profile, Proof,
+    ProofId, ProofSystem, ProveError, Sample, Sequence, State, Task, Transactions,
 };
 
 use super::{NEVER, Rig};
@@ -81,11 +81,7 @@ impl Specimen {
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         let Some(children) = position.children() else {
-            return rig.prover.prove_leaf(
-                task,
-                &self.input(position),
-                cancelled,
-            );
+            return rig.prover.prove_leaf(task, &self.input(position), cancelled);
         };
         let child = |side: usize| {
             let named =

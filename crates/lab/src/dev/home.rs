@@ -147,7 +147,13 @@ mod tests {
     fn a_backend_brings_provers_that_run_it() {
         let (name, mut backends) = ("my \"own\"".parse().unwrap(), Backends::default());
         let pin = coppice_backend::Pin { identity: coppice_proof::Digest::ZERO, seal_bytes: 0 };
-        let greeting = coppice_backend::Greeting { name, version: String::new(), pin, revision: 0, takes_plans: false };
+        let greeting = coppice_backend::Greeting {
+            name,
+            version: String::new(),
+            pin,
+            revision: 0,
+            takes_plans: false,
+        };
         backends.add("program".parse().unwrap(), &greeting);
         let provers = stage(&built_in(&backends), &backends).unwrap().cast.provers;
         assert_eq!(provers.iter().filter(|prover| prover.group.system == name).count(), 3);

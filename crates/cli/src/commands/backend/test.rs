@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coppice_backend::{Deadlines, Program};
 use coppice_lab::conformance::{self, Finding, Options};
-use coppice_proof::{Sample, Digest, Settings, State, Transactions};
+use coppice_proof::{Digest, Sample, Settings, State, Transactions};
 use serde_json::json;
 
 use crate::failure::{Exit, Failure, Outcome};
@@ -91,7 +91,10 @@ fn options(arguments: Arguments) -> Outcome<Options> {
     };
     Ok(Options {
         program: Program::new(arguments.program, arguments.arguments),
-        fallback: Sample { start, ..Sample::plain(arguments.settings.unwrap_or_default(), transactions) },
+        fallback: Sample {
+            start,
+            ..Sample::plain(arguments.settings.unwrap_or_default(), transactions)
+        },
         only,
         deadlines,
     })

@@ -25,6 +25,22 @@ fn the_example_passes_every_test() {
     assert_eq!(report.matches("rejects the forgery").count(), 14);
 }
 
+/// Its sample's program prints on standard output in every leaf.
+#[test]
+fn a_zkvm_is_tested_with_its_own_program_and_plan() {
+    let report = User::new().run("coppice backend test coppice backend example --vm");
+    assert!(report.ends_with("All 33 tests passed."), "{report}");
+}
+
+#[test]
+fn one_test_runs_alone_and_proves_nothing_that_it_does_not_need() {
+    let run = |only| format!("coppice backend test --only '{only}' coppice backend example --vm");
+    let report = User::new().run(&run("false plan"));
+    assert!(report.ends_with("All 2 tests passed.") && !report.contains("proves"), "{report}");
+    assert!(User::new().run(&run("forgery stolen")).ends_with("All 3 tests passed."));
+    assert!(!User::new().attempt(&run("no such test")).status.success());
+}
+
 #[test]
 fn the_example_also_serves_a_coordinator_that_the_lab_has_started() {
     User::new().run("COPPICE_LAB_PARENT=1 coppice backend example");
