@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Declaration, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
-    ProveError, State, SystemName, Task, Transactions,
+    BatchId, Cancelled, CheckError, Declaration, Digest, LeafInput, Manifest, Profile, Proof,
+    ProofId, ProofSystem, ProveError, State, SystemName, Task, Transactions,
 };
 
 use crate::batch::{self, Share};
@@ -108,13 +108,13 @@ impl ProofSystem for Plonky2 {
     fn prove_leaf(
         &self,
         task: &Task,
-        input: &[u8],
+        input: &LeafInput,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         if self.admit(task)? != 0 {
             return Err(CheckError::rejected("this job is not a leaf").into());
         }
-        let (claim, share) = (Claim::of(task)?, Share::decode(Bytes::copy_from_slice(input))?);
+        let (claim, share) = (Claim::of(task)?, Share::decode(input.transactions.clone())?);
         interrupt::run(self.threads, cancelled, || {
             let leaf = self.leaf_circuit();
             ensure_pinned(&leaf.circuit, 0)?;
