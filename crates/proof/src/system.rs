@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-BatchId, Declaration, Digest, GuestProgram, Manifest, Position, Profile, ProofId, RollupName, Sample, State,
-    SystemName, Task, Transactions,
+    BatchId, Declaration, Digest, GuestProgram, Manifest, Position, Profile, ProofId, RollupName,
+    Sample, State, SystemName, Task, Transactions,
 };
 
 /// A way to prove statements and to check the proofs.

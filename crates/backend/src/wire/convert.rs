@@ -5,7 +5,9 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use coppice_proof::{
-BatchId, Blob, Declaration, Depth, Digest, Epoch, GuestProgram, Leaf, LeafInput, Manifest, Plan, PlannedLeaf, Position, Profile, Proof, ProofId, Sample, Sequence, Settings, State, Statement, Task, Transactions, Work,
+    BatchId, Blob, Declaration, Depth, Digest, Epoch, GuestProgram, Leaf, LeafInput, Manifest,
+    Plan, PlannedLeaf, Position, Profile, Proof, ProofId, Sample, Sequence, Settings, State,
+    Statement, Task, Transactions, Work,
 };
 
 use crate::wire;
