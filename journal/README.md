@@ -382,6 +382,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A large leaf went round a fleet of very slow lines](bug-leaf-goes-round-slow-lines.md)
 - [An outage of the coordinators made offers lapse](bug-outage-lapses-offers.md)
 - [After one renewal, each lease of a large job was three times as long as the last](bug-renewal-lengthens-leases.md)
+- [The market inferred the time for a second download, so a gateway could hide it and a staller feign it](bug-inferred-download-time.md)
 
 ## Tests and tools
 

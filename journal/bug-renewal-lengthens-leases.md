@@ -11,7 +11,7 @@ A download may go on after its offer has lapsed. That time counts for the same p
 
 **Cost.** A rule of the market. A contested job stores a length of time where it stored a moment.
 
-**Still open.** A staller can renew an offer, let it lapse and keep it, which looks like a slow download. Each of its later leases of that job is then longer by twice
+**Left open, and [closed since](bug-inferred-download-time.md).** A staller can renew an offer, let it lapse and keep it, which looks like a slow download. Each of its later leases of that job is then longer by twice
 that offer's age, up to a second for each 8 kB of inputs. Each still costs its bond. Under `race`, the default, the job is raced when it is due all the same.
 Under `timeout`, or `duplicate` with two stallers, it waits. To leave out the time in which a lease was held would stop that, but an honest download beside a
 stalled lease would then get a lease too short for a lost disk. The fix would be to let another lease in once only the added time is left.

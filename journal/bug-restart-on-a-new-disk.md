@@ -24,7 +24,7 @@ A staller that [feigns a slow download](bug-renewal-lengthens-leases.md) makes l
 
 On a slow line a daemon with several slots claims later, and may find that the job has gone to another.
 
-**What is still open.** The daemon claims the job's next offer on the inputs that it kept, and does not check that offer's length. One gateway can swallow both the renewal
+**Left open, and [closed since](bug-inferred-download-time.md).** The daemon claims the job's next offer on the inputs that it kept, and does not check that offer's length. One gateway can swallow both the renewal
 and the pass, so that the market never hears of the download. A leaf that took 30 s to fetch was then claimed for 25 s, and a lost disk cost the bond.
 `a_gateway_that_swallows_a_renewal_and_a_pass_costs_no_bond_on_a_new_disk` is expected to fail. The argument below does not cover this. A fix would send the renewal
 to a majority, and check every offer. A check alone would not do: behind such a gateway no offer is ever long enough. It has not been tried.

@@ -301,16 +301,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_lease_needs_time_for_a_second_download_and_for_a_second_proof_if_it_had_any() {
-        let is_claimed = |proving, fetching| {
-            let job = fetched(false, 0..fetching);
+        let is_enough = |proving, fetching| {
+            let mut job = fetched(false, 0..fetching);
+            job.assignment.input_bytes = Some(1_000_000);
             let paces = [(job.assignment().task.profile.system, proving)].into();
-            Prudence::new(Caution { paces, ..Caution::default() })
-                .check_second_download(&job)
-                .is_ok()
+            Prudence::new(Caution { paces, ..Caution::default() }).extra_time(&job) == Span::ZERO
         };
-        assert!(is_claimed(10.0, 30) && !is_claimed(10.0, 31));
-        assert!(is_claimed(30.0, 10) && !is_claimed(30.0, 11));
-        assert!(is_claimed(50.0, 10) && !is_claimed(50.0, 11));
+        assert!(is_enough(10.0, 30) && !is_enough(10.0, 31));
+        assert!(is_enough(30.0, 10) && !is_enough(30.0, 11));
+        assert!(is_enough(50.0, 10) && !is_enough(50.0, 11));
     }
 
     #[tokio::test(start_paused = true)]

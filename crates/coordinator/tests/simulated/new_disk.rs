@@ -160,7 +160,7 @@ async fn a_daemon_holds_no_more_leases_than_it_could_win_on_a_new_disk() {
     machine.wins_on_a_new_disk(&[(800_000, 8), (500_000, 0)]).await;
 }
 
-/// Each leaf's first offer is too short, and the second comes while the other's lease runs.
+/// Each leaf needs extra time, and its inputs come while another's lease runs.
 #[tokio::test(start_paused = true)]
 async fn a_daemon_with_several_large_leases_wins_them_all_on_a_new_disk() {
     let machine = Machine { slots: 4, proving: Duration::from_secs(6), ..ONE_SLOT };
@@ -187,9 +187,7 @@ async fn a_line_that_slows_down_after_a_restart_on_a_new_disk_loses_the_lease() 
     );
 }
 
-// Known issue: a daemon that has passed on an offer claims the job's next one, however short that is.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its lease ran out: [Expired")]
 async fn a_gateway_that_swallows_a_renewal_and_a_pass_costs_no_bond_on_a_new_disk() {
     static KEPT: parking_lot::Mutex<Vec<SignedRequest>> = parking_lot::Mutex::new(Vec::new());
     let first_line = |stage: &Stage, byte_time| {

@@ -21,7 +21,7 @@ pub struct Assignment {
     pub bond: Amount,
     /// When it was offered.
     pub offered_at: LeaseTime,
-    /// From the claim to expiry.
+    /// From the claim to expiry, without the claim's [extra time](crate::Claim::extra_time).
     pub time_allowed: Span,
     /// Set once it has been claimed.
     pub expires_at: Option<LeaseTime>,

@@ -131,21 +131,73 @@ fn with_a_leaf_for_ada(bytes: u32) -> World {
     world
 }
 
-#[test]
-fn a_later_lease_has_time_for_two_downloads_as_long_as_the_first_but_only_on_a_real_line() {
-    let next = |bytes| ask_for_more_time(&mut with_a_leaf_for_ada(bytes), STEP, Span::seconds(30));
-    let plain = next(0).time_allowed;
-    assert!(next(900_000).time_allowed >= plain + Span::seconds(60));
-    assert_eq!(next(80_000).time_allowed, plain + Span::seconds(10));
+/// Claims `offer`, and gives the extra time that was granted.
+fn claim_with(world: &mut World, offer: &Assignment, extra_time: Option<Span>) -> Span {
+    let claim = Claim { extra_time, input_digest: offer.input_digest, ..Claim::from(offer) };
+    let answer = world.apply(Command::Claim(signed(offer.prover(), claim)));
+    let Ok(Receipt::Leased { expires_at }) = answer else { panic!("{answer:?} is no lease") };
+    expires_at - world.market.lease_time() - offer.time_allowed
 }
 
 #[test]
-fn a_later_lease_is_longer_though_the_renewal_came_too_late() {
-    let next = |bytes| {
+fn a_claim_gets_the_extra_time_that_it_states_but_only_for_a_real_line() {
+    let granted = |bytes, stated| {
         let mut world = with_a_leaf_for_ada(bytes);
-        ask_for_more_time(&mut world, Span::seconds(5), Span::seconds(25)).time_allowed
+        let offer = world.offer_to(ADA);
+        claim_with(&mut world, &offer, stated).0
     };
-    assert!(next(900_000) >= next(0) + Span::seconds(60));
+    let minute = Some(Span::seconds(60));
+    assert_eq!([900_000, 80_000, 0].map(|bytes| granted(bytes, minute)), [60_000, 10_000, 0]);
+    assert_eq!(granted(900_000, None), 0);
+}
+
+/// Such a daemon states no time. It passes on the first offer, and claims the next whatever its length.
+#[test]
+fn a_daemon_of_the_first_release_has_time_for_two_downloads_whether_or_not_its_renewal_came() {
+    for delay in [STEP, Span::seconds(5)] {
+        let mut world = with_a_leaf_for_ada(900_000);
+        let offer = ask_for_more_time(&mut world, delay, Span::seconds(30));
+        assert!(claim_with(&mut world, &offer, None) >= (delay + Span::seconds(30)).scaled(2, 1));
+    }
+}
+
+#[test]
+fn extra_time_protects_the_bond_and_keeps_the_job_from_nobody() {
+    for delivers in [true, false] {
+        let mut world = World::new(Policy::Timeout, 0);
+        world.join(ADA, 1);
+        submit_leaf(&mut world, 0, LARGE);
+        let (lease, extra_time) = (world.offer_to(ADA), Span::seconds(100));
+        claim_with(&mut world, &lease, Some(extra_time));
+        world.join(BEN, 1);
+        world.wait(lease.time_allowed - STEP);
+        assert_eq!(world.assignments(BEN), []);
+        world.wait(STEP + STEP);
+        let rival = world.take(BEN);
+        world.deliver(&rival).unwrap();
+
+        world.wait(extra_time - Span::seconds(1));
+        if delivers {
+            assert_eq!(world.deliver(&lease), Ok(Receipt::Delivered(LeaseOutcome::Discharged)));
+        } else {
+            world.wait(Span::seconds(15));
+            assert_eq!(world.outcome(&lease), Some(LeaseOutcome::Expired { slashed: lease.bond }));
+        }
+    }
+}
+
+#[test]
+fn a_renewal_lasts_as_long_as_it_states_but_a_first_one_no_longer_than_its_lease() {
+    for stated in [Span::seconds(5), Span::seconds(100)] {
+        let mut world = with_a_leaf_for_ada(900_000);
+        let offer = world.offer_to(ADA);
+        let renewal = Claim { is_renewal: true, extra_time: Some(stated), ..Claim::from(&offer) };
+        world.apply(Command::Claim(signed(ADA, renewal))).unwrap();
+        world.wait(world.market.rules().offer_lifetime + stated.min(offer.time_allowed) - STEP);
+        assert_eq!(world.assignments(ADA), [offer]);
+        world.wait(STEP + STEP);
+        assert_eq!(world.assignments(ADA), []);
+    }
 }
 
 /// The length of the next lease, after so long in which nobody was there to take the job.
@@ -201,10 +253,7 @@ fn one_renewal_does_not_make_each_stall_longer_than_the_last() {
     assert!(renewed <= plain + Span::seconds(3), "{renewed} for {plain}");
 }
 
-// Known issue: an offer that was renewed and has lapsed may be a slow download. So its prover's next
-// lease is long, and under `timeout` nobody else gets the job until that has run out.
 #[test]
-#[should_panic(expected = "it held the job for")]
 fn a_staller_that_feigns_a_slow_download_holds_a_job_no_longer_under_timeout() {
     let plain = three_stalls(|_, _| ());
     let feigned = three_stalls(|world, offer| {

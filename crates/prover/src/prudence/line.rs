@@ -39,7 +39,7 @@ impl Line {
 }
 
 /// How long so many bytes take on the slowest line.
-pub(super) fn longest_time(bytes: usize) -> Duration {
+pub(crate) fn longest_time(bytes: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND)
 }
 

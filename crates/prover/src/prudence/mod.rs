@@ -15,11 +15,12 @@ mod speed;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::{Amount, Assignment, FailureCause, LeaseId, LeaseOutcome, Span};
+use coppice_market::{Amount, Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, Span};
 use coppice_proof::SystemName;
 use tokio::time::Instant;
 
 use self::line::Line;
+pub(crate) use self::line::longest_time;
 use self::risk::Risk;
 pub(crate) use self::risk::{Audit, Statement};
 use self::speed::Speed;
@@ -49,8 +50,6 @@ pub enum Qualm {
     TooSlow { expected: Span, allowed: Span },
     #[error("its proof would take about {expected} to send, too long for a lease of {allowed}")]
     TooLargeToSend { expected: Span, allowed: Span },
-    #[error("its inputs took {took}, and a lease of {allowed} has no time to fetch them again")]
-    TooLargeToFetchAgain { took: Span, allowed: Span },
     #[error("it failed before it was claimed")]
     Failed,
     #[error("the daemon is leaving")]
@@ -65,6 +64,8 @@ struct Taken {
     is_signed: bool,
     /// Whether its proof was ready in time for the slowest line, with half of the lease to spare.
     was_early: bool,
+    /// What its claim has stated.
+    extra_time: Option<Span>,
 }
 
 pub(crate) struct Prudence {
@@ -129,9 +130,7 @@ impl Prudence {
     pub(crate) fn report(&self, offer: &Assignment, qualm: Qualm) -> Option<FailureCause> {
         match qualm {
             Qualm::TooSlow { .. } if self.speed.rules_out(offer) => Some(FailureCause::OutOfTime),
-            Qualm::TooLargeToSend { .. } | Qualm::TooLargeToFetchAgain { .. } => {
-                Some(FailureCause::OutOfTime)
-            }
+            Qualm::TooLargeToSend { .. } => Some(FailureCause::OutOfTime),
             Qualm::TooMuchAtRisk { bond, .. } if bond > self.risk.as_ref()?.limit => {
                 Some(FailureCause::BondTooHigh)
             }
@@ -150,43 +149,63 @@ impl Prudence {
     pub(crate) fn check_line(&self, job: &Job) -> Result<(), Qualm> {
         let offer = job.assignment();
         match job.fetching_time().filter(|_| offer.task.children.is_some()) {
-            Some(took) if took / 2 > self.time_to_move(offer) => Err(Qualm::TooLargeToSend {
-                expected: (took / 2).into(),
-                allowed: offer.time_allowed,
-            }),
-            _ => Ok(()),
-        }
-    }
-
-    /// Whether a run that had lost the job's inputs could fetch them again in time.
-    pub(crate) fn check_second_download(&self, job: &Job) -> Result<(), Qualm> {
-        let offer = job.assignment();
-        match job.fetching_time().map(Span::from) {
-            Some(took) if !self.outlasts_a_restart(offer, took) => {
-                Err(Qualm::TooLargeToFetchAgain { took, allowed: offer.time_allowed })
+            Some(took)
+                if took / 2 > self.time_to_move(offer) + Duration::from(self.extra_time(job)) =>
+            {
+                Err(Qualm::TooLargeToSend {
+                    expected: (took / 2).into(),
+                    allowed: offer.time_allowed,
+                })
             }
             _ => Ok(()),
         }
     }
 
-    /// The same for all the `jobs` at once, each with an equal share of the line.
+    /// The extra time in which a run that had lost the job's inputs could fetch them again.
+    pub(crate) fn extra_time(&self, job: &Job) -> Span {
+        let offer = job.assignment();
+        if let Some(stated) = self.taken.get(&offer.lease).and_then(|taken| taken.extra_time) {
+            return stated;
+        }
+        let download = job.download().map_or(Span::ZERO, |it| (it.end - it.start).into());
+        if self.outlasts_a_restart(offer, Span::ZERO, download) {
+            return Span::ZERO;
+        }
+        download.scaled(2, 1).min(Claim::most_extra_time(offer.input_bytes.unwrap_or(0)))
+    }
+
+    /// Settles the extra time for the job's claim.
+    pub(crate) fn state_extra_time(&mut self, job: &Job) -> Span {
+        let extra_time = self.extra_time(job);
+        if let Some(taken) = self.taken.get_mut(&job.assignment().lease) {
+            taken.extra_time = Some(extra_time);
+        }
+        extra_time
+    }
+
+    /// Whether a run that had lost the inputs of all the `jobs` could fetch them again in time, each
+    /// with an equal share of the line.
     pub(crate) fn could_fetch_all_again<'j>(&self, jobs: impl Iterator<Item = &'j Job>) -> bool {
         let fetched = Vec::from_iter(jobs.filter_map(|job| Some((job, job.download()?))));
         let all = line::busy_time(fetched.iter().map(|(_, download)| download.clone()).collect());
         fetched.len() < 2
             || fetched.iter().all(|(job, download)| {
                 let on_its_share = (download.end - download.start) * fetched.len() as u32;
-                self.outlasts_a_restart(job.assignment(), all.min(on_its_share).into())
+                self.outlasts_a_restart(
+                    job.assignment(),
+                    self.extra_time(job),
+                    all.min(on_its_share).into(),
+                )
             })
     }
 
     /// Whether the lease has time for a download and a proof, after what a restart may have wasted.
     /// That is taken to be a download's time, or a proof's if it is longer and the lease has time for two.
-    fn outlasts_a_restart(&self, offer: &Assignment, download: Span) -> bool {
+    fn outlasts_a_restart(&self, offer: &Assignment, extra_time: Span, download: Span) -> bool {
         let proving = self.speed.expect(offer).unwrap_or_default();
         let left = offer.time_allowed - proving;
         let wasted = if proving <= left { download.max(proving) } else { download };
-        wasted + download <= left
+        wasted + download <= left + extra_time
     }
 
     /// Whether the inputs of all the `fetching` jobs are so small that each will come in time,
@@ -245,7 +264,7 @@ impl Prudence {
     /// Notes how much of the job's lease is left, now that it has a proof of so many `bytes`.
     pub(crate) fn has_proof(&mut self, job: &Job, bytes: usize) {
         let Assignment { lease, time_allowed, expires_at, .. } = *job.assignment();
-        let needed = Span::from(job.age() + line::longest_time(bytes));
+        let needed = Span::from(job.age() + longest_time(bytes as u64));
         if let Some(taken) = self.taken.get_mut(&lease) {
             // A lease of an earlier run is older than its job.
             taken.was_early = expires_at.is_none() && needed <= time_allowed.scaled(1, 2);
@@ -262,7 +281,13 @@ impl Prudence {
             Step::Offered(assignment) | Step::Resumed(assignment) => {
                 let is_signed = assignment.expires_at.is_some();
                 let (assignment, proving_since) = (assignment.clone(), Some(now));
-                let taken = Taken { assignment, proving_since, is_signed, was_early: false };
+                let taken = Taken {
+                    assignment,
+                    proving_since,
+                    is_signed,
+                    was_early: false,
+                    extra_time: None,
+                };
                 self.taken.insert(lease, taken);
             }
             Step::Claiming => {

@@ -6,8 +6,7 @@
 //! claim may bind it, since a gateway that feigns an ending could otherwise force a second download.
 //! A restart would too, so they are on the shelf before the claim is signed.
 //!
-//! The disk may be lost as well. So if the lease has no time for a second download, the daemon gives
-//! the offer back and keeps the inputs. The market's later offers of that job have that time.
+//! The disk may be lost as well. So if the lease has no time for a second download, the claim asks for extra time.
 //! If only its other downloads take that time away, the claim waits for one of their jobs to be proved.
 
 use std::collections::BTreeSet;
@@ -15,24 +14,24 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::{Assignment, FailureCause, LeaseId};
+use coppice_market::{Assignment, Claim, FailureCause, LeaseId, Span};
 use coppice_proof::JobId;
 use tokio::time::{Instant, sleep};
 
 use super::{Done, Session};
 use crate::executor::Arrival;
+use crate::prudence::longest_time;
 use crate::{Job, Qualm, Step};
 
 /// A download that is quicker needs no renewal. The rest of an offer's 2 s are for that to apply.
 const RENEW_AFTER: Duration = Duration::from_millis(300);
 
-/// The inputs on which an offer was claimed, or a longer one is awaited.
+/// The inputs on which an offer was claimed, or is about to be.
 pub(super) struct Kept {
     job: JobId,
     arrival: Arrival,
     /// When a lease on them would have run out, if it was granted at once.
     until: Instant,
-    awaits_offer: bool,
 }
 
 impl Session<'_> {
@@ -44,7 +43,7 @@ impl Session<'_> {
         let mut job = Job::new(assignment, self.signer.client().clone(), enclosed);
         for kept in self.kept.iter_mut().filter(|kept| kept.job == lease.job) {
             job.inherit(&kept.arrival);
-            (kept.until, kept.awaits_offer) = (until, false);
+            kept.until = until;
         }
 
         let fetching = || self.proving.values().map(|(_, it)| &**it).filter(|it| it.is_fetching());
@@ -68,15 +67,16 @@ impl Session<'_> {
 
     pub(super) fn claim_or_fetch_first(&mut self, lease: LeaseId) {
         if !self.unclaimed.contains(&lease) {
-            return self.claim(lease);
+            return self.claim(lease, Span::ZERO);
         }
         let fetched = self.proving[&lease].1.until_fetched();
         let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
+        let extra_time = Some(longest_time(terms.input_bytes.unwrap_or(0)).into());
         self.tasks.spawn(async move {
             // If the renewal fails, the offer lapses, and may still be claimed late.
             let renew = async {
                 sleep(RENEW_AFTER).await;
-                _ = signer.renew(terms).await;
+                _ = signer.renew(Claim { extra_time, ..terms }).await;
                 pending().await
             };
             tokio::select! {
@@ -92,43 +92,29 @@ impl Session<'_> {
     pub(super) fn claim_if_waiting(&mut self, job: &Job) {
         let offer = job.assignment();
         let Some(prudence) =
-            self.prudence.as_ref().filter(|_| self.unclaimed.contains(&offer.lease))
+            self.prudence.as_mut().filter(|_| self.unclaimed.contains(&offer.lease))
         else {
             return;
         };
         if let Err(qualm) = prudence.check_line(job) {
-            return self.leave_unclaimed(offer.lease, qualm, prudence.report(offer, qualm));
+            let cause = prudence.report(offer, qualm);
+            return self.leave_unclaimed(offer.lease, qualm, cause);
         }
-        let qualm = prudence.check_second_download(job).err();
-        let cause = qualm.and_then(|qualm| prudence.report(offer, qualm));
         self.kept.retain(|kept| kept.job != offer.lease.job || !job.has(&kept.arrival));
         self.kept.extend(job.arrival().map(|arrival| Kept {
             job: offer.lease.job,
             arrival,
             until: Instant::now() + offer.time_allowed.into(),
-            awaits_offer: qualm.is_some(),
         }));
-        let Some(qualm) = qualm else {
-            // A proof that is made takes only a moment to deliver.
-            if !self.proving.contains_key(&offer.lease)
-                || prudence.could_fetch_all_again(self.claimed_jobs().chain([job]))
-            {
-                self.unclaimed.remove(&offer.lease);
-                self.claim(offer.lease);
-            }
-            return;
-        };
-        self.leave_unclaimed(offer.lease, qualm, cause);
-        self.book.given_back(offer.lease);
-        // Nothing was signed, so no look may follow.
-        if !self.promises.is_looking() {
-            self.forget_inputs(&[]);
-        }
-    }
-
-    fn claimed_jobs(&self) -> impl Iterator<Item = &Job> {
+        // A proof that is made takes only a moment to deliver.
         let claimed = self.proving.iter().filter(|(lease, _)| !self.unclaimed.contains(lease));
-        claimed.map(|(_, (_, job))| &**job)
+        if !self.proving.contains_key(&offer.lease)
+            || prudence.could_fetch_all_again(claimed.map(|(_, (_, job))| &**job).chain([job]))
+        {
+            let extra_time = prudence.state_extra_time(job);
+            self.unclaimed.remove(&offer.lease);
+            self.claim(offer.lease, extra_time);
+        }
     }
 
     /// Call it when a job is no longer being proved, and so may have made room for others.
@@ -157,16 +143,12 @@ impl Session<'_> {
     }
 
     /// Call it only between two looks. The latest inputs stay: if their claim came too late, their
-    /// job may be offered again. So do those that await an offer, one for each slot.
-    /// A doubt alone keeps none for good, since with one coordinator in
+    /// job may be offered again. A doubt alone keeps none for good, since with one coordinator in
     /// reach no look ever settles it.
     pub(super) fn forget_inputs(&mut self, binding: &[Assignment]) {
         let latest = self.kept.last().map(|kept| kept.job);
-        let awaiting = self.kept.iter().rev().filter(|kept| kept.awaits_offer);
-        let awaiting = awaiting.take(self.slots as usize).filter(|it| Instant::now() < it.until);
-        let may_come = awaiting.map(|kept| kept.job).chain(latest);
         let may_bind = self.promises.open().chain(binding.iter().map(|it| it.lease));
-        let needed: BTreeSet<_> = may_bind.map(|lease| lease.job).chain(may_come).collect();
+        let needed: BTreeSet<_> = may_bind.map(|lease| lease.job).chain(latest).collect();
         let doubted: BTreeSet<_> = self.promises.doubted().map(|lease| lease.job).collect();
         let is_doubted = |kept: &Kept| doubted.contains(&kept.job) && Instant::now() < kept.until;
         self.kept.retain(|kept| needed.contains(&kept.job) || is_doubted(kept));

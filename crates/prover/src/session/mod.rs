@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_client::{Error, Signer, WorkStream};
 use coppice_market::{
-    Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Tally,
+    Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Span, Tally,
 };
 use coppice_protocol::{Notice, Welcome};
 use tokio::task::{AbortHandle, JoinSet};
@@ -368,11 +368,12 @@ impl<'a> Session<'a> {
         self.proving.insert(lease, (task, kept));
     }
 
-    fn claim(&mut self, lease: LeaseId) {
+    fn claim(&mut self, lease: LeaseId, extra_time: Span) {
         self.report(lease, Step::Claiming);
         let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
+        let claim = Claim { extra_time: Some(extra_time), ..terms };
         self.tasks.spawn(async move {
-            (lease, Done::Claim(until_answered(|| signer.claim(terms)).await))
+            (lease, Done::Claim(until_answered(|| signer.claim(claim)).await))
         });
     }
 

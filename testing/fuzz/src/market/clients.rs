@@ -132,7 +132,7 @@ impl Clients {
         let leaf = Leaf {
             transactions: data.digest,
             after: State(data.digest),
-            input_end: 0,
+            input_end: 200_000,
             work: leaf_work,
         };
         let leaves = vec![leaf; profile.depth.leaves().into()];

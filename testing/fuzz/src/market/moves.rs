@@ -278,7 +278,8 @@ impl Clients {
             let renewal = Claim { is_renewal: true, ..Claim::from(&offer) };
             self.referee.apply(Command::Claim(signed(offer.prover(), renewal)));
         }
-        let claim = signed(offer.prover(), Claim::from(&offer));
+        let extra_time = dice.one_in(4).then(|| Span(dice.or_edge(20_000, 8)));
+        let claim = signed(offer.prover(), Claim { extra_time, ..Claim::from(&offer) });
         self.referee.apply(Command::Claim(impersonate(claim, dice)));
     }
 

@@ -74,7 +74,12 @@ impl Stories {
                     let offer = self.open.get_mut(lease).expect("only an open offer is claimed");
                     assert_eq!((offer.prover(), offer.expires_at), (*prover, None));
                     assert_eq!(offer.machine, *machine);
-                    assert_eq!(*expires_at, market.lease_time() + offer.time_allowed);
+                    let Command::Claim(claim) = command else {
+                        panic!("only a claim makes a lease")
+                    };
+                    let most = Claim::most_extra_time(offer.input_bytes.unwrap_or(0));
+                    let extra_time = claim.request.extra_time.unwrap_or_default().min(most);
+                    assert_eq!(*expires_at, market.lease_time() + offer.time_allowed + extra_time);
                     offer.expires_at = Some(*expires_at);
                 }
                 Event::Ended(record) => self.ended(record, command, market),

@@ -7,6 +7,7 @@
 
 mod declarations;
 mod difference;
+mod extra_time;
 mod tree;
 
 use ciborium::Value;
@@ -20,7 +21,7 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[declarations::step];
+const STEPS: &[Step] = &[declarations::step, extra_time::step];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {
