@@ -9,8 +9,8 @@ use coppice_market::{
     LeaseOutcome, LeaseTime, Receipt, RefusalCode, Rewind, Submission, Timestamp,
 };
 use coppice_proof::{
-    Address, BatchId, BatchQuery, Digest, Epoch, MachineName, Profile, RollupName, SystemName,
-    Transactions,
+    Address, BatchId, BatchQuery, Capabilities, Digest, Epoch, MachineName, Profile, RollupName,
+    SystemName, Transactions,
 };
 use coppice_protocol::{
     Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, MachineQuery, Malformed, NetworkId,
@@ -32,6 +32,7 @@ pub struct Signer {
     pub(crate) key: Key,
     machine: Option<MachineName>,
     instance: u64,
+    capabilities: Capabilities,
     /// Holding this is the turn to give an order.
     pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
     pub(crate) doubts: Arc<Mutex<Doubts>>,
@@ -59,6 +60,7 @@ impl Signer {
             key,
             machine,
             instance,
+            capabilities: Capabilities::NONE,
             turn,
             doubts,
             admitted_epochs,
@@ -82,6 +84,11 @@ impl Signer {
     /// name can be noticed.
     pub fn with_new_instance(self) -> Self {
         Self { instance: self.client.transport.draw(), ..self }
+    }
+
+    /// Announces these `capabilities`, and so may be offered the jobs that need them.
+    pub fn with_capabilities(self, capabilities: Capabilities) -> Self {
+        Self { capabilities, ..self }
     }
 
     /// The machine that it acts as.
@@ -124,6 +131,12 @@ impl Signer {
         Ok(self.sign_for(self.client.network().await?, action, Some(expires_at)))
     }
 
+    /// An announcement with this machine's name, instance and capabilities.
+    pub fn announcement(&self, serial: u64, slots: u32, systems: Vec<SystemName>) -> Announcement {
+        let &Self { machine, instance, capabilities, .. } = self;
+        Announcement { serial, slots, systems, machine, instance, capabilities }
+    }
+
     /// Signs an announcement that expires in about a minute.
     pub async fn sign_announcement(&self, said: Announcement) -> Result<SignedRequest, Error> {
         let network = self.client.network().await?;
@@ -145,8 +158,7 @@ impl Signer {
         loop {
             let prover = self.client.machine(self.machine()).await?;
             let serial = prover.map_or(0, |prover| prover.announcement_serial).saturating_add(1);
-            let (systems, machine, instance) = (systems.clone(), self.machine, self.instance);
-            let announcement = Announcement { serial, slots, systems, machine, instance };
+            let announcement = self.announcement(serial, slots, systems.clone());
             match self.send_signed(self.sign_announcement(announcement).await?).await {
                 Err(error) if error.is(RefusalCode::Expired) && clashes < MAX_CLASHES => {
                     clashes += 1;

@@ -96,13 +96,7 @@ impl World {
         world.tick();
         for prover in addresses {
             world.order(prover, Instruction::Stake(Amount(1 << 30)));
-            let announcement = Announcement {
-                serial: 1,
-                slots: 1,
-                systems: vec![system()],
-                machine: None,
-                instance: 0,
-            };
+            let announcement = Announcement::new(1, 1, vec![system()]);
             world.apply(Command::Announce(signed(prover, announcement)));
         }
         for number in 0..provers / PROVERS_PER_ROLLUP {

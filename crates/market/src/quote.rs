@@ -1,6 +1,8 @@
 //! What a rollup's next batch would cost, and when it should be final. It reserves nothing.
 
-use coppice_proof::{BatchId, Depth, Manifest, Position, RollupName, StandInSettings, Work};
+use coppice_proof::{
+    BatchId, Capabilities, Depth, Manifest, Position, RollupName, StandInSettings, Work,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::timed_work;
@@ -138,8 +140,11 @@ impl Market {
             BatchId { rollup: query.rollup, sequence: rollup.next_sequence, epoch: rollup.epoch };
         let deadline =
             seal_time(query.sealed_at.unwrap_or(time), time) + rollup.registration.window;
-        let duration =
-            self.scheduler.quote(batch, timed_work(rules, profile.depth, work), deadline);
+        let duration = self.scheduler.quote(
+            batch,
+            timed_work(rules, profile.depth, Capabilities::NONE, work),
+            deadline,
+        );
         Ok(Quote {
             batch,
             time,

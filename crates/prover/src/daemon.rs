@@ -62,7 +62,7 @@ impl Daemon {
     /// A daemon that works for `signer`'s account, with its own key or its hot key. Daemons
     /// that share an account each need a name: see [`Signer::on_machine`].
     pub fn new(signer: Signer, executor: Arc<dyn Executor>, config: Config) -> Self {
-        let signer = signer.with_new_instance();
+        let signer = signer.with_new_instance().with_capabilities(executor.capabilities());
         Self {
             signer,
             executor,

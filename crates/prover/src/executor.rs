@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Client;
 use coppice_market::{Assignment, FailureCause, LeaseTime};
-use coppice_proof::{Digest, SystemName};
+use coppice_proof::{Capabilities, Digest, SystemName};
 use coppice_protocol::{AttemptsQuery, JobInputs};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
@@ -26,6 +26,11 @@ pub trait Executor: Send + Sync {
     /// Waits until those are other than `known`.
     async fn systems_change_from(&self, _known: &[SystemName]) {
         std::future::pending().await
+    }
+
+    /// What it can do. This never changes, and it is given no job that needs anything else.
+    fn capabilities(&self) -> Capabilities {
+        Capabilities::NONE
     }
 
     /// How many jobs it may be given at once, if the daemon has so many `slots`.

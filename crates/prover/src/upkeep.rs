@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use coppice_client::{Error, Signer};
-use coppice_market::{Amount, Announcement, Instruction, ProverView, RefusalCode, Standing};
+use coppice_market::{Amount,  Instruction, ProverView, RefusalCode, Standing};
 use coppice_proof::SystemName;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -238,9 +238,7 @@ impl Upkeep {
         slots: u32,
         systems: Vec<SystemName>,
     ) -> Result<bool, Error> {
-        let serial = latest.saturating_add(1);
-        let (machine, instance) = (self.signer.machine().machine, self.signer.instance());
-        let announcement = Announcement { serial, slots, systems, machine, instance };
+        let announcement = self.signer.announcement(latest.saturating_add(1), slots, systems);
         let (client, request) =
             (self.signer.client(), self.signer.sign_announcement(announcement).await?);
         let answer = match client.send(&request).await {

@@ -69,13 +69,7 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
     let transfer = owner.sign(Order { nonce: 2, id: None, instruction }).await?;
     transcript.add(&scene, Request::Plain(transfer)).await?;
 
-    let announcement = Announcement {
-        serial: 9,
-        slots: 1,
-        systems: vec![kestrel().profile.system],
-        machine: None,
-        instance: 0,
-    };
+    let announcement = Announcement::new(9, 1, vec![kestrel().profile.system]);
     transcript.add(&scene, Request::Plain(by_prover(announcement.into()).await?)).await?;
 
     let data = transactions("first").bytes().clone();

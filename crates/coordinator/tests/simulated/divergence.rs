@@ -93,8 +93,7 @@ async fn a_replica_that_misses_a_payment_stops() {
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_misses_a_request_which_causes_no_event_stops() {
     let systems = vec![coppice_proof::StandIn::NAME.parse().unwrap()];
-    let why =
-        mishear(Announcement { serial: 2, slots: 2, systems, machine: None, instance: 0 }).await;
+    let why = mishear(Announcement::new(2, 2, systems)).await;
     assert!(why.contains("the events up to log entry"), "{why}");
 }
 
@@ -123,7 +122,7 @@ async fn a_replica_that_is_given_another_record_which_causes_no_event_stops() {
     let prover = stage.hire("prover", 1).await;
     let [request, instead] = [2, 3].map(|slots| {
         let systems = vec![coppice_proof::StandIn::NAME.parse().unwrap()];
-        stage.sign(&prover, Announcement { serial: 2, slots, systems, machine: None, instance: 0 })
+        stage.sign(&prover, Announcement::new(2, slots, systems))
     });
     let why = last_words(&stage, mislead(&stage, request, instead).await).await;
     assert!(why.contains("the events up to log entry"), "{why}");

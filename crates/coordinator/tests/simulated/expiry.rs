@@ -69,7 +69,7 @@ async fn an_order_that_has_applied_gets_its_answer_after_its_expiry_and_under_an
 #[tokio::test(start_paused = true)]
 async fn a_refused_announcement_is_of_no_use_a_minute_later() {
     let (stage, signer) = newcomer().await;
-    let said = Announcement { serial: 1, slots: 1, systems: vec![], machine: None, instance: 0 };
+    let said = Announcement::new(1, 1, vec![]);
     let (client, kept) = (signer.client(), signer.sign_announcement(said).await.unwrap());
     assert!(client.send(&kept).await.unwrap_err().is(RefusalCode::InsufficientStake));
 

@@ -101,7 +101,7 @@ async fn a_prover_that_sheds_its_bill_gets_no_new_loan_until_its_debt_is_over() 
     sleep(Duration::from_secs(4)).await;
     // The offer has lapsed meanwhile.
     let systems = node.genesis().market().systems.into_iter().collect();
-    let said = Announcement { serial: 2, slots: 1, systems, machine: None, instance: 0 };
+    let said = Announcement::new(2, 1, systems);
     node.writes.send(stage.sign(&prover, said)).await.unwrap();
     assert!(is_lent().await);
 }

@@ -288,7 +288,7 @@ async fn burst_of_a_small_stake(free: u64) -> (Vec<Amount>, u64) {
     let (stage, forger) = (on_small_disks(5).await, Key::from_seed(b"forger"));
     stage.open_account(&forger, Instruction::Stake(Amount(32 * BOND + 3_000_000))).await;
     let systems = stage.nodes[0].genesis().market().systems.into_iter().collect();
-    let machine = Announcement { serial: 1, slots: 32, systems, machine: None, instance: 0 };
+    let machine = Announcement::new(1, 32, systems);
     stage.nodes[0].writes.send(stage.sign(&forger, machine)).await.unwrap();
     stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
     let leases = stage.lease_offers(&forger).await;

@@ -11,8 +11,8 @@ use coppice_coordinator::machine::{AnchorStore, ThreadPool, WallClock};
 use coppice_coordinator::{Machine, Node, Settings};
 use coppice_market::*;
 use coppice_proof::{
-    BatchId, Depth, Digest, Sequence, StandIn, StandInConfig, StandInSettings, State, Transactions,
-    Work,
+    BatchId, Capabilities, Depth, Digest, Sequence, StandIn, StandInConfig, StandInSettings, State,
+    Transactions, Work,
 };
 use coppice_protocol::{
     Action, Anchor, ApiError, GenesisFile, Key, Member, ProofUpload, SignedRequest,
@@ -286,8 +286,18 @@ impl Stage {
         let prover = Key::from_seed(name.as_bytes());
         self.open_account(&prover, Instruction::Stake(FUNDS)).await;
         let systems = self.nodes[0].genesis().market().systems.into_iter().collect();
-        self.send(&prover, Announcement { serial: 1, slots, systems, machine: None, instance: 0 })
-            .await;
+        self.send(
+            &prover,
+            Announcement {
+                serial: 1,
+                slots,
+                systems,
+                machine: None,
+                instance: 0,
+                capabilities: Capabilities::ALL,
+            },
+        )
+        .await;
         prover
     }
 

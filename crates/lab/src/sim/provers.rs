@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppice_market::{Amount, Announcement, Assignment, Command, Instruction, Rules};
-use coppice_proof::{Address, MachineName};
+use coppice_proof::{Address, Capabilities, MachineName};
 
 use super::connections::{Client, Line};
 use super::coordinators::signed;
@@ -111,8 +111,14 @@ impl World<'_> {
         prover.announcements += 1;
         let (serial, slots) = (prover.announcements, self.cast.provers[number].group.slots.into());
         let machine = prover.machine;
-        let announcement =
-            Announcement { serial, slots, systems: vec![stand_in()], machine, instance: 0 };
+        let announcement = Announcement {
+            serial,
+            slots,
+            systems: vec![stand_in()],
+            machine,
+            instance: 0,
+            capabilities: Capabilities::ALL,
+        };
         let command = Command::Announce(signed(prover.account, serial, announcement));
         // A prover that the rules turn away just gets no offers.
         self.apply(command).ok();

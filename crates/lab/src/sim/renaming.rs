@@ -1,7 +1,7 @@
 //! An attacker's daemon that works under many machine names. Notices for all of them reach it.
 
 use coppice_market::{Announcement, Command};
-use coppice_proof::MachineName;
+use coppice_proof::{Capabilities, MachineName};
 use rustc_hash::FxHashSet;
 
 use super::World;
@@ -50,7 +50,14 @@ impl World<'_> {
         let (account, serial) = (daemon.account, daemon.announcements);
         self.prover_numbers.insert((account, machine), prover);
         let (slots, systems) = (if has_slots { slots.into() } else { 0 }, vec![stand_in()]);
-        let announcement = Announcement { serial, slots, systems, machine, instance: 0 };
+        let announcement = Announcement {
+            serial,
+            slots,
+            systems,
+            machine,
+            instance: 0,
+            capabilities: Capabilities::ALL,
+        };
         // A name that the market has no room for just gets no offers.
         self.apply(Command::Announce(signed(account, serial, announcement))).ok();
     }

@@ -86,6 +86,9 @@ impl Panels {
                 }
                 let (batch, position, overtime) =
                     (rollups.batch(id), panel.position, panel.overtime);
+                // A second search is made only in a farm whose machines differ.
+                let can_take = |&it: &u16| holder.can_take(it, system, batch.needs());
+                let machine = (machine..holder.indexes().end).find(can_take).unwrap_or(machine);
                 let contest = batch.contest(position).expect("the job has been reported");
                 let mut own = contest.leases.iter().filter(|lease| lease.prover == prover);
                 let has_the_job = own.any(|lease| {
@@ -153,7 +156,7 @@ mod tests {
 
         for serial in 0..200 {
             let (systems, machine) = (vec![system], format!("m{serial}").parse().ok());
-            let said = Announcement { serial, slots: 0, systems, machine, instance: 0 };
+            let said = Announcement { machine, ..Announcement::new(serial, 0, systems) };
             let announce = |prover: &mut Prover, scheduler: &mut Scheduler| {
                 Some(prover.announce(said, Digest::ZERO, Voice::Owner, scheduler))
             };

@@ -28,7 +28,7 @@
 
 use std::collections::BTreeMap;
 
-use coppice_proof::{Address, Position, SystemName};
+use coppice_proof::{Address, Capabilities, Position, SystemName};
 use serde::{Deserialize, Serialize};
 
 use super::lottery::{Lottery, Weight};
@@ -214,6 +214,7 @@ impl Panel {
         &mut self,
         lottery: &mut Lottery,
         provers: &Provers,
+        needs: Capabilities,
         now: LeaseTime,
         patience: Span,
     ) -> Finding {
@@ -227,8 +228,12 @@ impl Panel {
         let mut roll = Roll::default();
         self.seats.iter().for_each(|seat| self.count(seat, now, &mut roll));
         while let Some(drawn_by) = roll.vacancy().filter(|_| roll.may_await_more())
-            && let Some(number) =
-                lottery.draw(self.system, drawn_by, self.seats.iter().map(|seat| seat.number))
+            && let Some(number) = lottery.draw(
+                self.system,
+                needs,
+                drawn_by,
+                self.seats.iter().map(|seat| seat.number),
+            )
         {
             let seat = Seat {
                 number,
@@ -261,7 +266,7 @@ impl Panel {
                 } else if do_most_plead && self.grant_overtime() {
                     Finding::Undecided
                 } else {
-                    self.deliberate(lottery, provers, now, patience)
+                    self.deliberate(lottery, provers, needs, now, patience)
                 }
             }
             _ if now < patient_until => Finding::NotBefore(patient_until),

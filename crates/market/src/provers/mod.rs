@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use coppice_proof::Address;
-use coppice_scheduler::{MachineId, Scheduler, Slots};
+use coppice_scheduler::{Scheduler, Slots};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::names::Voice;
@@ -111,8 +111,9 @@ impl Provers {
         self.totals.count(prover.slots, u64::strict_sub);
         for index in (0..all).chain(machine) {
             prover.recount(index);
+            let capabilities = prover.machine(index).capabilities;
             for (system, slots) in prover.slots_by_system(index) {
-                scheduler.set_slots(system, MachineId { prover: prover.number, index }, slots);
+                scheduler.set_slots(system, prover.id(index), slots, capabilities);
             }
         }
         self.totals.count(prover.slots, u64::strict_add);

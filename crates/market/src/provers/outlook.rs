@@ -1,6 +1,6 @@
 //! Why a prover is or is not getting work: the scheduler, seen from one machine.
 
-use coppice_proof::{Address, SystemName};
+use coppice_proof::{Address, Capabilities, SystemName};
 use serde::{Deserialize, Serialize};
 
 use super::Prover;
@@ -21,7 +21,7 @@ pub enum Outlook {
     Stopped,
     /// It let an offer lapse, or its prover has wasted too many.
     Paused,
-    /// No open batch uses a proof system that it runs.
+    /// No open batch uses a proof system that it runs, or they need capabilities that it lacks.
     NoDemand,
     /// Jobs are waiting, but the coordinators could not check more proofs.
     HeldBack,
@@ -83,9 +83,13 @@ impl Market {
                 (Outlook::ShortOfStake, text)
             }
             Standing::Ready => {
-                let in_system = |system| match demand.contains(&system) {
-                    true => self.among_the_idle(prover, index, system),
-                    false => no_demand(),
+                let in_system = |system| {
+                    let needs = demand.get(&system).into_iter().flatten();
+                    match needs.map(|needs| needs.without(machine.capabilities)).min() {
+                        Some(Capabilities::NONE) => self.among_the_idle(prover, index, system),
+                        Some(lacking) => incapable(lacking),
+                        None => no_demand(),
+                    }
                 };
                 let best = machine.systems().map(in_system).max_by_key(|(outlook, _)| *outlook);
                 best.unwrap_or_else(|| stopped("proof systems"))
@@ -170,4 +174,12 @@ fn stopped(lacking: &str) -> Explained {
 
 fn no_demand() -> Explained {
     (Outlook::NoDemand, "It is ready, but no open batch uses a proof system that it runs.".into())
+}
+
+fn incapable(lacking: Capabilities) -> Explained {
+    let text = format!(
+        "It is ready, but the next batches need what it has not announced: {}. Upgrade its program.",
+        Vec::from_iter(lacking.names()).join(", ")
+    );
+    (Outlook::NoDemand, text)
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use coppice_proof::{Address, MachineName, SystemName};
+use coppice_proof::{Address, Capabilities, MachineName, SystemName};
 use coppice_scheduler::Ratio;
 use serde::{Deserialize, Serialize};
 
@@ -93,8 +93,8 @@ pub struct ProverSummary {
     pub performance: Vec<Performance>,
 }
 
-/// The systems that have a batch open.
-pub(super) type Demand = BTreeSet<SystemName>;
+/// The systems that have a batch open, with what the oldest open batch of each rollup needs.
+pub(super) type Demand = BTreeMap<SystemName, BTreeSet<Capabilities>>;
 
 impl Market {
     /// How an account is doing as a prover. Any address has a report.
@@ -157,8 +157,13 @@ impl Market {
     }
 
     fn demand(&self) -> Demand {
-        let open = self.rollups.iter().filter(|rollup| rollup.backlog() > 0);
-        open.map(|rollup| rollup.registration.profile.system).collect()
+        let mut demand = Demand::new();
+        for rollup in self.rollups.iter().filter(|rollup| rollup.backlog() > 0) {
+            let oldest = self.batch_id(rollup.registration.name, rollup.next_final);
+            let needs = oldest.map(|id| self.rollups.batch(id).needs());
+            demand.entry(rollup.registration.profile.system).or_default().extend(needs);
+        }
+        demand
     }
 
     /// For each system, the mean over those of the machines that run it.
@@ -179,7 +184,7 @@ impl Market {
             Some(Performance {
                 system,
                 pace: mean(measured.iter().filter_map(|it| it.pace).collect()),
-                usual_pace: demand.contains(&system).then_some(usual),
+                usual_pace: demand.contains_key(&system).then_some(usual),
                 reliability: mean(measured.iter().map(|it| it.reliability).collect())?,
             })
         };

@@ -11,7 +11,7 @@ const THIEF: Address = address(66);
 fn announce(world: &mut World, signer: Address, name: usize, slots: u32) -> Answer {
     let machine = format!("{name:032}").parse().ok();
     let serial = world.market.machine(ADA, machine).map_or(0, |it| it.announcement_serial) + 1;
-    let said = Announcement { serial, slots, systems: vec![system()], machine, instance: 0 };
+    let said = Announcement { machine, ..Announcement::new(serial, slots, vec![system()]) };
     // The world's own checks would take time in the square of the machines.
     let command = Command::Announce(Signed { signer, ..signed(ADA, said) });
     world.market.apply(command, &mut world.events)

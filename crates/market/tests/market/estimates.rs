@@ -34,7 +34,7 @@ fn announce_names(fleet: &mut Fleet, round: usize, slots: u32) {
     for number in 0..MAX_MACHINES {
         let machine = format!("{round}-{number}").parse().ok();
         let serial = (2 * round + usize::from(slots == 0) + 1) as u64;
-        let said = Announcement { serial, slots, systems: vec![system()], machine, instance: 0 };
+        let said = Announcement { machine, ..Announcement::new(serial, slots, vec![system()]) };
         _ = fleet.apply(Command::Announce(signed(ADA, said)));
     }
 }

@@ -17,7 +17,7 @@ fn no_request_applies_from_its_expiry_on_and_a_repeat_still_gets_its_answer() {
     let (now, lease_time) = (world.market.now(), world.market.lease_time());
     let nonce = world.market.account(ADA).next_nonce;
     let order = Order { nonce, id: None, instruction: Instruction::Stake(Amount(1)) };
-    let said = Announcement { serial: 1, slots: 0, systems: vec![], machine: None, instance: 0 };
+    let said = Announcement::new(1, 0, vec![]);
     let proposal = world.market.membership().propose(vec![member(COORDINATORS[0])]);
     let consent = Consent { proposal, signed_at: now, lease_time };
     let batch = world.submission(kestrel(0), "first");

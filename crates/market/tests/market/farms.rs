@@ -12,7 +12,7 @@ fn name(text: impl ToString) -> Option<MachineName> {
 fn announcement(world: &World, prover: Address, machine: &str, slots: u32) -> Announcement {
     let machine = name(machine);
     let serial = world.market.machine(prover, machine).map_or(0, |it| it.announcement_serial) + 1;
-    Announcement { serial, slots, systems: vec![system()], machine, instance: 0 }
+    Announcement { machine, ..Announcement::new(serial, slots, vec![system()]) }
 }
 
 fn announce(world: &mut World, prover: Address, machine: &str, slots: u32) -> Answer {
@@ -189,7 +189,7 @@ fn a_farm_s_explanation_covers_its_idle_machines_too() {
     world.order(ADA, Instruction::Stake(STAKE)).unwrap();
     for (serial, name) in (1..).zip(["one", "two", "three"]) {
         let (systems, machine) = (vec![system()], Some(name.parse().unwrap()));
-        let announcement = Announcement { serial, slots: 1, systems, machine, instance: 0 };
+        let announcement = Announcement { machine, ..Announcement::new(serial, 1, systems) };
         world.apply(Command::Announce(signed(ADA, announcement))).unwrap();
     }
     world.submit(kestrel(0)).unwrap();

@@ -12,7 +12,7 @@ fn announce_ghosts(fleet: &mut Fleet, slots: u32) {
         let machine = format!("m{number}").parse().ok();
         let last = fleet.world.market.machine(ADA, machine).map_or(0, |it| it.announcement_serial);
         let systems = vec![system()];
-        let said = Announcement { serial: last + 1, slots, systems, machine, instance: 0 };
+        let said = Announcement { machine, ..Announcement::new(last + 1, slots, systems) };
         _ = fleet.apply(Command::Announce(signed(ADA, said)));
     }
 }

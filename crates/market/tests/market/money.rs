@@ -124,16 +124,7 @@ fn a_stolen_hot_key_cannot_use_up_the_announcements() {
     let mut world = World::new(Policy::Timeout, 0);
     world.join(ADA, 1);
     world.order(ADA, Authorize(Some(STRANGER))).unwrap();
-    let last = signed(
-        ADA,
-        Announcement {
-            serial: u64::MAX,
-            slots: 0,
-            systems: Vec::new(),
-            machine: None,
-            instance: 0,
-        },
-    );
+    let last = signed(ADA, Announcement::new(u64::MAX, 0, Vec::new()));
     let lockout = Command::Announce(Signed { signer: STRANGER, ..last });
     assert_eq!(refused(world.apply(lockout)), RefusalCode::OutOfRange);
 

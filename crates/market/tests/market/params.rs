@@ -91,7 +91,7 @@ fn each_rule_is_refused_by_name_or_harmless_at_its_extremes() {
         _ = world.order(ADA, Instruction::Stake(STAKE));
         for name in 0..if name == "max_slots" { MAX_MACHINES } else { 2 } {
             let (machine, systems) = (name.to_string().parse().ok(), vec![system()]);
-            let said = Announcement { serial: 1, slots, systems, machine, instance: 0 };
+            let said = Announcement { machine, ..Announcement::new(1, slots, systems) };
             _ = world.market.apply(Command::Announce(signed(ADA, said)), &mut world.events);
         }
         _ = is_registered.then(|| world.submit(kestrel(0)));

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::{
-    Address, BatchId, Depth, Digest, Leaf, Manifest, Profile, ProofId, RollupName, Sequence,
-    Settings, State, SystemName, Work,
+    Address, BatchId, Capabilities, Depth, Digest, Leaf, Manifest, Profile, ProofId, RollupName,
+    Sequence, Settings, State, SystemName, Work,
 };
 
 pub(crate) const OPERATOR: Address = address(1);
@@ -182,8 +182,14 @@ impl World {
         systems: &[SystemName],
     ) -> Answer {
         let serial = self.market.prover(prover).map_or(1, |view| view.announcement_serial + 1);
-        let announcement =
-            Announcement { serial, slots, systems: systems.into(), machine: None, instance: 0 };
+        let announcement = Announcement {
+            serial,
+            slots,
+            systems: systems.into(),
+            machine: None,
+            instance: 0,
+            capabilities: Capabilities::ALL,
+        };
         self.apply(Command::Announce(signed(prover, announcement)))
     }
 

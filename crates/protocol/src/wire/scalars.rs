@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use coppice_market::{Amount, LeaseTime, Span, Timestamp};
 use coppice_proof::{
-    Address, Depth, Digest, Epoch, MachineName, ProofId, RollupName, Sequence, Settings, State,
-    SystemName, Work,
+    Address, Capabilities, Depth, Digest, Epoch, MachineName, ProofId, RollupName, Sequence,
+    Settings, State, SystemName, Work,
 };
 
 use super::{Malformed, Wire, macros::convert};
@@ -46,6 +46,10 @@ names!(MachineName, RollupName, SystemName);
 
 convert!(Depth as u32, |depth| depth.get().into(), |wire| {
     Depth::try_from(u8::from_wire(wire)?).map_err(Malformed::new)
+});
+
+convert!(Capabilities as Vec<String>, |set| set.names().map(Into::into).collect(), |names| {
+    Ok(Capabilities::from_names(&names))
 });
 
 convert!(Settings as Bytes, |settings| Bytes::copy_from_slice(settings.as_bytes()), |bytes| {

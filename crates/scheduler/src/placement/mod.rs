@@ -22,6 +22,7 @@ use crate::batch::{Batch, Job, Need, Place};
 use crate::calendar::Calendar;
 use crate::fleet::Scored;
 use crate::forecast::Forecast;
+use crate::idle::Idle;
 use crate::reserve::Reserve;
 use crate::shares::{Shares, Vacancy};
 use crate::{MachineId, Purpose, Ratio, race};
@@ -43,6 +44,9 @@ pub(crate) fn decide(
     let untouched = Job::default();
     for id in forecast.rollup.waiting.iter().take(forecast.params.search_limit) {
         let batch = &*forecast.rollup.batches[id];
+        if forecast.fleet.idle(batch.needs()).is_empty() {
+            continue;
+        }
         let decide = |place, rank| {
             Candidate::new(forecast, shares, reserve, (*id, batch), place, &untouched)
                 .decide(calendar, rank)
@@ -82,6 +86,8 @@ pub(crate) fn must_leave(
 struct Candidate<'a> {
     forecast: Forecast<'a>,
     batch: &'a Batch,
+    /// The machines that could take it now.
+    idle: Idle<'a>,
     id: JobId,
     job: &'a Job,
     is_race: bool,
@@ -116,7 +122,8 @@ impl<'a> Candidate<'a> {
         let growth = job.slot_growth(params);
         let room = shares.room(id.batch.rollup, work * growth, params);
         let reserve = reserve.against(forecast, work * growth, shares.get(id.batch.rollup).demand);
-        Candidate { forecast, batch, id, job, is_race, work, slack, room, reserve }
+        let idle = forecast.fleet.idle(batch.needs());
+        Candidate { forecast, batch, idle, id, job, is_race, work, slack, room, reserve }
     }
 
     /// What to do with it, if it is number `rank` in line for a faster machine.
@@ -148,7 +155,7 @@ impl<'a> Candidate<'a> {
             // Whatever the queue, a machine that is too slow is the last resort.
             false => {
                 let rank = if self.is_too_slow(machine) { 1 } else { rank };
-                calendar.is_sooner(forecast, self.work, pace, rank)
+                calendar.is_sooner(forecast, self.work, self.batch.needs(), pace, rank)
             }
         };
         let has_room =
@@ -217,7 +224,7 @@ impl<'a> Candidate<'a> {
     }
 
     fn by_lot(&self, draws: usize) -> impl Iterator<Item = Scored> {
-        let drawn = self.forecast.fleet.by_lot(self.forecast.params).take(draws);
+        let drawn = self.idle.by_lot(self.forecast.params).take(draws);
         drawn.filter(|&(_, machine)| self.is_other_owner(machine))
     }
 
@@ -225,13 +232,13 @@ impl<'a> Candidate<'a> {
     /// has failed the job is the last resort, once other jobs have had a turn at it, or if it is far
     /// faster than the rest, and they would leave no time to fail.
     fn best(&self) -> Option<Scored> {
-        let (Forecast { params, fleet, .. }, job) = (self.forecast, self.job);
-        let fresh = fleet.best(params, |it| self.is_fresh(it));
-        let any = || fleet.best(params, |it| self.is_free(it));
+        let (params, job) = (self.forecast.params, self.job);
+        let fresh = self.idle.best(params, |it| self.is_fresh(it));
+        let any = || self.idle.best(params, |it| self.is_free(it));
         let Some((score, machine)) = fresh else {
             return any().filter(|_| job.was_deferred);
         };
-        let other = || fleet.best(params, |it| self.is_other_owner(it));
+        let other = || self.idle.best(params, |it| self.is_other_owner(it));
         let other = if self.is_other_owner(machine) { None } else { other() };
         // Renewals cost no stake, so a fast owner could fill all of the job's room with them.
         if job.live().any(|it| it.is_put_off() && it.machine.prover == machine.prover)
@@ -268,7 +275,7 @@ impl<'a> Candidate<'a> {
     /// A gang can have all the best scores, but not most of the heads. So a job that the best have
     /// let down goes to any prover that has time for it.
     fn by_head(&self) -> Option<Scored> {
-        let forecast @ Forecast { params, fleet, now, .. } = self.forecast;
+        let forecast @ Forecast { params, now, .. } = self.forecast;
         let is_hard = || race::seems_hard(forecast, self.batch, self.id.position);
         if self.is_race || self.job.failures() < params.failures_to_draw && !is_hard() {
             return None;
@@ -276,7 +283,7 @@ impl<'a> Candidate<'a> {
         let path = self.path();
         let time = forecast.time_until(self.batch, Ratio::ONE);
         let has_time = |score| self.batch.deadline <= now.time || path * score <= time;
-        fleet
+        self.idle
             .by_head(params)
             .find(|&it| self.is_other_owner(it.1) && has_time(it.0) && self.leaves_room(it))
     }

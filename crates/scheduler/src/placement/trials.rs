@@ -16,10 +16,7 @@ impl Candidate<'_> {
         let margin = if level == lowest { Ratio::ONE } else { forecast.params.slack_margin };
         let is_fit = self.job.offers == 0 && self.batch.trials_left > 0 && level >= lowest;
         let is_fit = is_fit && self.has_slack_on(forecast.usual_pace() * margin);
-        forecast
-            .fleet
-            .owed_a_trial(forecast.now.lease)
-            .filter(|_| is_fit && self.can_afford_a_trial())
+        self.idle.owed_a_trial(forecast.now.lease).filter(|_| is_fit && self.can_afford_a_trial())
     }
 
     /// For a job that finds only slow machines idle, one that is owed a trial and may be fast. That
@@ -29,13 +26,15 @@ impl Candidate<'_> {
         if self.job.offers > 0 || !self.can_afford_a_trial() {
             return None;
         }
-        let mut were_fast = fleet.distrusted(params).take_while(|it| !forecast.is_slow(it.0));
+        let mut were_fast = self.idle.distrusted(params).take_while(|it| !forecast.is_slow(it.0));
         let back = were_fast.find(|it| fleet.get(it.1).trial_at <= now.lease).map(|it| it.1);
         // Its wait and its own time are longer than the trial and its own time.
-        let waits =
-            || !calendar.is_sooner(forecast, self.work, forecast.trial_pace().times(2), rank);
-        let new =
-            fleet.owed_a_trial(now.lease).filter(|&it| fleet.get(it).record.pace.get().is_none());
+        let (needs, pace) = (self.batch.needs(), forecast.trial_pace().times(2));
+        let waits = || !calendar.is_sooner(forecast, self.work, needs, pace, rank);
+        let new = self
+            .idle
+            .owed_a_trial(now.lease)
+            .filter(|&it| fleet.get(it).record.pace.get().is_none());
         back.or_else(|| new.filter(|_| waits()))
     }
 
@@ -51,7 +50,7 @@ impl Candidate<'_> {
         if !is_hopeless || tries >= params.failures_to_draw {
             return None;
         }
-        let faster = fleet.distrusted(params).take_while(|it| it.0 * params.far_slower < best);
+        let faster = self.idle.distrusted(params).take_while(|it| it.0 * params.far_slower < best);
         faster.map(|it| it.1).find(|&it| self.is_fresh(it))
     }
 

@@ -125,12 +125,7 @@ impl Story {
 
     async fn announce(&mut self, node: &Node, prover: &Key, serial: u64, slots: u32) {
         let systems = node.genesis().systems().names().collect();
-        self.send(
-            node,
-            prover,
-            Announcement { serial, slots, systems, machine: None, instance: 0 },
-        )
-        .await;
+        self.send(node, prover, Announcement::new(serial, slots, systems)).await;
     }
 
     async fn take_a_job(&mut self, node: &Node, prover: &Key) -> Option<Assignment> {

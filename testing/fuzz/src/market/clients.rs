@@ -5,7 +5,8 @@ use std::fmt::Debug;
 use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::{
-    Address, BatchId, Digest, Leaf, Manifest, ProofId, RollupName, Sequence, State, Work,
+    Address, BatchId, Capabilities, Digest, Leaf, Manifest, ProofId, RollupName, Sequence, State,
+    Work,
 };
 
 use super::genesis::{ACCOUNTS, RESCUER, account, systems};
@@ -97,6 +98,7 @@ impl Clients {
             systems: systems().into(),
             machine: None,
             instance: 0,
+            capabilities: Capabilities::ALL,
         }
     }
 

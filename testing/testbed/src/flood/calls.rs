@@ -32,7 +32,7 @@ fn sign(plot: &Plot, key: &Key, action: impl Into<Action>) -> SignedRequest {
 }
 
 fn announcement(serial: u64) -> Announcement {
-    Announcement { serial, slots: 0, systems: Vec::new(), machine: None, instance: 0 }
+    Announcement::new(serial, 0, Vec::new())
 }
 
 fn first_order() -> Order {

@@ -70,11 +70,7 @@ impl<R: Rogue> Court<R> {
 
         let offer = stage.assignments(&forger).await.remove(0);
         let systems = node.genesis().systems().names().collect();
-        self.send(
-            &forger,
-            Announcement { serial: 2, slots: 0, systems, machine: None, instance: 0 },
-        )
-        .await;
+        self.send(&forger, Announcement::new(2, 0, systems)).await;
         let outcome = self.work(&forger, &offer, "trust me".into()).await;
         assert!(matches!(outcome, Some(LeaseOutcome::Forged { .. })), "{outcome:?}");
 

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_backend::Purpose;
 use coppice_market::{Assignment, FailureCause, LeaseId};
-use coppice_proof::{Address, Digest, ProofSystem, StandIn, SystemName, Systems};
+use coppice_proof::{Address, Capabilities, Digest, ProofSystem, StandIn, SystemName, Systems};
 use coppice_protocol::JobInputs;
 use coppice_prover::{Executor, GaveUp, HonestExecutor, Job, Observer};
 use parking_lot::Mutex;
@@ -138,6 +138,10 @@ impl Actor {
 impl Executor for Actor {
     fn systems(&self) -> Vec<SystemName> {
         self.honest.systems()
+    }
+
+    fn capabilities(&self) -> Capabilities {
+        self.honest.capabilities()
     }
 
     async fn systems_change_from(&self, known: &[SystemName]) {

@@ -1,0 +1,138 @@
+//! The machines that have a free slot, indexed for each way in which one is chosen.
+//!
+//! Each set of capabilities has indexes of its own. A search reads only those whose machines have what
+//! the job needs, so it never steps over a machine that cannot take the job. A fleet has about one set
+//! for each release that its provers run.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use coppice_proof::{Capabilities, LeaseTime};
+use itertools::{Either, Itertools};
+use serde::{Deserialize, Serialize};
+
+use crate::fleet::{Fleet, Machine, Scored};
+use crate::{MachineId, Params, Ratio, Slots};
+
+/// It has no entry for a set of capabilities that no idle machine has.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IdleIndex(BTreeMap<Capabilities, Group>);
+
+/// The idle machines that have one set of capabilities.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Group {
+    by_score: BTreeSet<(Ratio, u64, MachineId)>,
+    /// Each gets one job before any gets two, and the largest is measured first.
+    unknown: BTreeSet<(u32, Reverse<u32>, u64, MachineId)>,
+    by_ticket: BTreeSet<(u64, MachineId)>,
+    by_trial: BTreeSet<(LeaseTime, MachineId)>,
+    by_owner: BTreeSet<MachineId>,
+    /// Those whose score is worse than their pace, by their pace.
+    distrusted: BTreeSet<(Ratio, MachineId)>,
+}
+
+impl IdleIndex {
+    /// Lists a machine that has a free slot, or takes it off the lists.
+    pub(crate) fn set(&mut self, id: MachineId, machine: &Machine, is_listed: bool) {
+        fn set<T: Ord>(index: &mut BTreeSet<T>, entry: T, is_listed: bool) {
+            let changed = if is_listed { index.insert(entry) } else { index.remove(&entry) };
+            assert!(changed, "the index has lost track of a machine");
+        }
+        let &Machine { slots: Slots { busy, free }, score, trial_at, ticket, .. } = machine;
+        let group = self.0.entry(machine.capabilities).or_default();
+        match score {
+            Some(score) => set(&mut group.by_score, (score, ticket, id), is_listed),
+            None => set(&mut group.unknown, (busy, Reverse(free), ticket, id), is_listed),
+        }
+        set(&mut group.by_ticket, (ticket, id), is_listed);
+        set(&mut group.by_owner, id, is_listed);
+        set(&mut group.by_trial, (trial_at, id), is_listed);
+        if let Some(pace) = machine.record.pace.get().filter(|&pace| Some(pace) < score) {
+            set(&mut group.distrusted, (pace, id), is_listed);
+        }
+        if group.by_owner.is_empty() {
+            self.0.remove(&machine.capabilities);
+        }
+    }
+}
+
+/// The idle machines that have what a job `needs`.
+#[derive(Clone, Copy)]
+pub(crate) struct Idle<'a> {
+    pub fleet: &'a Fleet,
+    pub index: &'a IdleIndex,
+    pub needs: Capabilities,
+}
+
+impl<'a> Idle<'a> {
+    fn groups(self) -> impl Iterator<Item = &'a Group> {
+        self.index.0.iter().filter(move |(has, _)| has.contains(self.needs)).map(|(_, group)| group)
+    }
+
+    /// The sorted `entries` of every group, as one sorted list. One group costs no allocation.
+    fn merged<Entries: Iterator<Item: Ord>>(
+        self,
+        entries: impl Fn(&'a Group) -> Entries,
+    ) -> impl Iterator<Item = Entries::Item> {
+        match self.groups().map(entries).exactly_one() {
+            Ok(only) => Either::Left(only),
+            Err(several) => Either::Right(several.kmerge()),
+        }
+    }
+
+    pub(crate) fn is_empty(self) -> bool {
+        self.groups().next().is_none()
+    }
+
+    /// Those that have a score, the best first.
+    pub(crate) fn by_score(self) -> impl Iterator<Item = Scored> {
+        self.merged(|group| group.by_score.iter()).map(|&(score, _, id)| (score, id))
+    }
+
+    /// The best that `accepts`, among the first few of each index.
+    pub(crate) fn best(
+        self,
+        params: &Params,
+        accepts: impl Fn(MachineId) -> bool,
+    ) -> Option<Scored> {
+        let unknown = self.merged(|group| group.unknown.iter());
+        let unknown = unknown.map(|entry| (self.fleet.prior_score(params), entry.3));
+        let known = self.by_score().take(params.search_limit).find(|&(_, id)| accepts(id));
+        let unknown = unknown.take(params.search_limit).find(|&(_, id)| accepts(id));
+        known.into_iter().chain(unknown).min()
+    }
+
+    /// All of them, in a random order.
+    pub(crate) fn by_lot(self, params: &Params) -> impl Iterator<Item = Scored> {
+        let start = ({ self.fleet.random }.draw(), MachineId::default());
+        let later = self.merged(move |group| group.by_ticket.range(start..));
+        let earlier = self.merged(move |group| group.by_ticket.range(..start));
+        later.chain(earlier).map(move |&(_, id)| (self.fleet.score(id, params), id))
+    }
+
+    /// Those with few misses. Each draw is of an owner, however fast it is or many names it has.
+    pub(crate) fn by_head(self, params: &Params) -> impl Iterator<Item = Scored> {
+        let (fleet, mut random) = (self.fleet, self.fleet.random);
+        let count = self.groups().map(|group| group.by_owner.len()).sum();
+        let drawn = (0..params.draws.min(count)).map_while(move |_| {
+            let from = MachineId { prover: (random.draw() % fleet.owner_bound()) as u32, index: 0 };
+            let next = self.groups().filter_map(|group| group.by_owner.range(from..).next()).min();
+            next.or_else(|| self.groups().filter_map(|group| group.by_owner.first()).min()).copied()
+        });
+        let misses = move |id| fleet.get(id).record.miss_chance(fleet.owner_miss_rate(id), params);
+        drawn
+            .filter(move |&id| misses(id) <= params.forgiven)
+            .map(move |id| (fleet.score(id, params), id))
+    }
+
+    /// The one that has been owed a trial for longest.
+    pub(crate) fn owed_a_trial(self, now: LeaseTime) -> Option<MachineId> {
+        let first = self.groups().filter_map(|group| group.by_trial.first()).min();
+        first.filter(|(at, _)| *at <= now).map(|&(_, id)| id)
+    }
+
+    /// The fastest few whose misses count against them, each with its pace.
+    pub(crate) fn distrusted(self, params: &Params) -> impl Iterator<Item = (Ratio, MachineId)> {
+        self.merged(|group| group.distrusted.iter()).take(params.search_limit).copied()
+    }
+}
