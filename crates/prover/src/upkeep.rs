@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use coppice_client::{Error, Signer};
-use coppice_market::{Amount,  Instruction, ProverView, RefusalCode, Standing};
+use coppice_market::{Amount, Instruction, ProverView, RefusalCode, Standing};
 use coppice_proof::SystemName;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};

@@ -5,6 +5,7 @@
 //! A step must be a pure function, since every coordinator must come to the same state. The steps
 //! are deleted when the next release begins, as this release then runs them itself.
 
+mod capabilities;
 mod difference;
 mod tree;
 
@@ -19,7 +20,7 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[];
+const STEPS: &[Step] = &[capabilities::step];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {
