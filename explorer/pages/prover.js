@@ -121,6 +121,7 @@ function purpose({ reason, from, to: into }, address) {
     case 'reward': return ['Won ', jobLink(detail.job)];
     case 'slash': return [link(to.slash(detail), 'Slashed'), ' over ', jobLink(detail.job)];
     case 'fee': return ['Fee for ', batchLink(into.escrow)];
+    case 'program_fee': return ['Fee for a program'];
     case 'handling_fee': return ['Handling fee for ', batchLink(detail)];
     case 'refund': return ['Refund from ', batchLink(from.escrow)];
     case 'registration': return ['Registered ', rollupLink(detail)];

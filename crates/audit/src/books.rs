@@ -109,6 +109,7 @@ impl Books {
             (Reason::Registration(_), Balance(_), Burnt) => {
                 require(amount == self.registration_fee, "is not the registration fee")
             }
+            (Reason::ProgramFee(_), Balance(_), Burnt) => Ok(()),
             (Reason::Fee, Balance(operator), Escrow(batch)) => {
                 require(self.payers.insert(batch, operator).is_none(), "charges for a batch again")
             }

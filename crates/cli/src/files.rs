@@ -1,5 +1,6 @@
 //! The user's files, with failures that name them.
 
+use std::io::Read;
 use std::path::Path;
 use std::{fs, io};
 
@@ -36,4 +37,16 @@ pub(crate) fn unreadable(path: &Path, error: &io::Error) -> Failure {
 fn unwritable(path: &Path, error: &io::Error) -> Failure {
     let message = format!("cannot write {}: {error}; choose another path", path.display());
     Failure::bad_input("cannot_write", message)
+}
+
+/// Reads a file, but no more of it than it takes to see that it is over the `limit` in bytes.
+pub(crate) fn read_at_most(path: &Path, limit: u32) -> Outcome<Vec<u8>> {
+    let mut contents = Vec::new();
+    let read = |file: std::fs::File| file.take(u64::from(limit) + 1).read_to_end(&mut contents);
+    std::fs::File::open(path).and_then(read).map_err(|error| unreadable(path, &error))?;
+    if contents.len() > limit as usize {
+        let message = format!("{} is over the limit of {limit} bytes", path.display());
+        return Err(Failure::bad_input("too_large", message));
+    }
+    Ok(contents)
 }

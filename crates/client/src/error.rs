@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coppice_market::{Rewind, Span};
 use coppice_proof::{BatchId, CheckError};
-use coppice_protocol::{ApiError, ErrorCode, InvalidUrl};
+use coppice_protocol::{ApiError, ErrorCode, InvalidUrl, Malformed};
 
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,6 +59,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// The caller's own arguments have this `problem`.
+    pub(crate) fn malformed(problem: impl ToString) -> Self {
+        Self::Api(Malformed::new(problem).into())
+    }
+
     pub(crate) fn of_check(batch: BatchId, error: CheckError) -> Self {
         match error {
             CheckError::Rejected(_) => Self::BadProof { batch, reason: error },

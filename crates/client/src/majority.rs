@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use coppice_market::{
-    AccountView, Amount, BatchRecord, BatchView, Entry, Membership, ProverView, Registration,
-    RollupEvent, RollupView,
+    AccountView, Amount, BatchRecord, BatchView, Entry, Membership, ProgramVersion, ProverView,
+    Registration, RollupEvent, RollupView,
 };
 use coppice_proof::{Address, BatchId, BatchQuery, RollupName};
 use coppice_protocol::{
@@ -28,6 +28,8 @@ pub struct AgreedRollup {
     pub operator: Address,
     /// The name that its next batch must have.
     pub next: BatchId,
+    /// The programs of its open and future batches, oldest first.
+    pub programs: Vec<ProgramVersion>,
 }
 
 impl Client {
@@ -93,8 +95,9 @@ impl Client {
         self.agreed(0, |mut stub, _| async move {
             let answer = stub.get_rollup(tonic::Request::new(name.to_wire())).await?;
             let view: RollupView = decode(answer.into_inner())?;
-            let (next, RollupView { registration, operator, .. }) = (view.next_batch(), view);
-            Ok(AgreedRollup { registration, operator, next })
+            let (next, RollupView { registration, operator, programs, .. }) =
+                (view.next_batch(), view);
+            Ok(AgreedRollup { registration, operator, next, programs })
         })
         .await
     }
@@ -125,6 +128,21 @@ impl Client {
         let batch: BatchQuery = batch.into();
         let ask = |stub, _| async move { batch_view(stub, batch).await.map(ByRecord) };
         self.agreed(0, ask).await.map(|ByRecord(view)| view)
+    }
+
+    /// A batch's full name, and the leaves whose witnesses it awaits. An abandoned batch is an error.
+    pub(crate) async fn agreed_awaiting_witness(
+        &self,
+        batch: BatchQuery,
+    ) -> Result<(BatchId, Vec<u16>), Error> {
+        self.agreed(0, |stub, _| async move {
+            let BatchView { record, awaiting_witness, .. } = batch_view(stub, batch).await?;
+            match record.abandonment {
+                Some(_) => Err(ApiError::abandoned(record.admission.batch)),
+                None => Ok((record.admission.batch, awaiting_witness)),
+            }
+        })
+        .await
     }
 
     /// A rollup's event, if it has happened.

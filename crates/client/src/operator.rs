@@ -8,7 +8,8 @@ use coppice_market::{
     RefusalCode, Registration, Rewind, Span, Timestamp,
 };
 use coppice_proof::{
-    BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Systems, Transactions,
+    BatchId, BatchQuery, Blob, Depth, Epoch, Profile, RollupName, Sequence, Settings, State,
+    Systems, Transactions,
 };
 use coppice_protocol::ApiError;
 
@@ -45,6 +46,9 @@ pub struct VerifiedProof {
     pub bytes: Bytes,
     /// The state after the batch, which is the next batch's start.
     pub end: State,
+    /// The settings under which it was checked. If the rollup has a program, a majority has said
+    /// which one this batch had. To trust no coordinator, compare them with your own records.
+    pub settings: Settings,
 }
 
 impl Operator {
@@ -122,8 +126,32 @@ impl Operator {
         options: BatchOptions,
         transactions: &Transactions,
     ) -> Result<Admission, Error> {
+        self.submit_with_witnesses(options, transactions, &[]).await
+    }
+
+    /// Does as [`Operator::submit_with`] for transactions [with a plan](Transactions::with_plan), and
+    /// uploads the `witnesses`: one for each leaf, and empty for a leaf that has none.
+    ///
+    /// The number moves on only once they are all stored, so after any error make the same call
+    /// again. A new process resumes an accepted batch with [`Signer::upload_witnesses`].
+    pub async fn submit_with_witnesses(
+        &mut self,
+        options: BatchOptions,
+        transactions: &Transactions,
+        witnesses: &[Bytes],
+    ) -> Result<Admission, Error> {
+        let witness = |leaf: u16| witnesses.get(usize::from(leaf)).cloned().unwrap_or_default();
+        let planned = transactions.plan().map_or(&[][..], |plan| &plan.leaves);
+        for (index, leaf) in (0..).zip(planned) {
+            if let Some(named) = leaf.witness.filter(|&it| it != Blob::of(&witness(index))) {
+                return Err(ApiError::digest_mismatch(named).into());
+            }
+        }
         let now = Timestamp(0) + Span::from(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         let admission = self.signer.submit_with(options, self.next, transactions, now).await?;
+        if planned.iter().any(|leaf| leaf.witness.is_some()) {
+            self.signer.upload_witnesses(admission.batch, transactions, witness, |_| {}).await?;
+        }
         self.next.sequence = self.next.sequence.next();
         Ok(admission)
     }
@@ -209,6 +237,8 @@ impl Operator {
     ) -> Result<VerifiedProof, Error> {
         let (client, query) = (self.signer.client(), self.batch(sequence));
         let profile = self.registration.profile.with_depth(depth);
+        let settings = client.settings_of_batch(query, &profile.settings).await?;
+        let profile = Profile { settings, ..profile };
         let transactions = &sealed(transactions, &profile)?;
         let check = async |batch: BatchId, bytes: Bytes| {
             let (systems, profile) = (systems.clone(), profile.clone());
@@ -217,7 +247,7 @@ impl Operator {
                 let system = systems.get(profile.system)?;
                 system.wait_until_started();
                 let end = system.check_final(&profile, batch, start, &transactions, &bytes)?;
-                Ok(VerifiedProof { bytes, end })
+                Ok(VerifiedProof { bytes, end, settings: profile.settings })
             });
             let checked = check.await.expect("a proof system never panics");
             checked.map_err(|error| Error::of_check(batch, error))

@@ -1,6 +1,6 @@
 //! What a batch would cost, and when it should be final, before any of it is sent.
 
-use coppice_market::{Quote, QuoteQuery};
+use coppice_market::{LeafPlans, Quote, QuoteQuery};
 use coppice_proof::{CheckError, State, Systems, Transactions};
 use coppice_protocol::ApiError;
 
@@ -25,8 +25,13 @@ impl Client {
     ) -> Result<Quote, Error> {
         let rollup = self.rollup(query.rollup).await?;
         let transactions = sealed(transactions, &rollup.registration.profile)?;
-        let depth = query.depth.unwrap_or(rollup.registration.profile.depth);
-        let profile = rollup.registration.profile.with_depth(depth);
+        let depth = query
+            .depth
+            .or(crate::signer::planned_depth(&transactions))
+            .unwrap_or(rollup.registration.profile.depth);
+        let profile = rollup.next_profile().with_depth(depth);
+        let witness_bytes = LeafPlans::of(transactions.plan()).witness_bytes();
+        let query = QuoteQuery { witness_bytes, ..query };
         let describe = tokio::task::spawn_blocking(move || {
             let system = systems.get(profile.system)?;
             system.wait_until_started();

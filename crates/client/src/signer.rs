@@ -283,7 +283,7 @@ impl Signer {
             let profile = self.client.agreed_rollup(batch.rollup).await?.registration.profile;
             transactions = sealed(&transactions, &profile)?;
         }
-        let data = transactions.bytes();
+        let (data, depth) = (transactions.bytes(), depth.or(planned_depth(&transactions)));
         let submission =
             Submission { batch, data: Blob::of(data), sealed_at, rewind, start, depth };
         match self.settle(submission.into(), Some(data)).await? {
@@ -350,4 +350,9 @@ pub(crate) fn sealed(
 ) -> Result<Transactions, Error> {
     let sealed = transactions.sealed_for(profile.system);
     Ok(sealed.map_err(|error| ApiError::from(Malformed::new(error.to_string())))?)
+}
+
+/// The tree that a batch's plan asks for, if it has a plan.
+pub(crate) fn planned_depth(transactions: &Transactions) -> Option<coppice_proof::Depth> {
+    coppice_proof::Depth::new(transactions.plan()?.leaves.len().ilog2() as u8)
 }

@@ -7,9 +7,9 @@ use std::iter;
 use bytes::Bytes;
 use coppice_market::{AccountView, Receipt};
 use coppice_protocol::{
-    AccountQuery, ApiError, BatchPiece, Draft, ProofUpload, SignedRequest, Wire,
+    AccountQuery, ApiError, BatchPiece, Draft, ProofUpload, SignedRequest, Wire, proto,
 };
-use futures::stream;
+use futures::{Stream, stream};
 
 use crate::{
     Client, Error,
@@ -51,16 +51,29 @@ pub(crate) async fn upload(
     data: Bytes,
     progress: Progress,
 ) -> Result<Receipt, ApiError> {
-    let pieces = pieces(request, data).map(move |piece| {
-        progress.note();
-        piece.to_wire()
-    });
-    decode(stub.submit_batch(stream::iter(pieces)).await?.into_inner())
+    decode(stub.submit_batch(pieces(request, data, progress)).await?.into_inner())
 }
 
-fn pieces(request: SignedRequest, mut data: Bytes) -> impl Iterator<Item = BatchPiece> {
+/// Sends a program or a witness to one coordinator.
+pub(crate) async fn upload_blob(
+    mut stub: Stub,
+    request: SignedRequest,
+    data: Bytes,
+    progress: Progress,
+) -> Result<Receipt, ApiError> {
+    decode(stub.upload_blob(pieces(request, data, progress)).await?.into_inner())
+}
+
+fn pieces(
+    request: SignedRequest,
+    mut data: Bytes,
+    progress: Progress,
+) -> impl Stream<Item = proto::BatchPiece> {
     let chunks = iter::from_fn(move || {
         (!data.is_empty()).then(|| BatchPiece::Chunk(data.split_to(data.len().min(CHUNK_BYTES))))
     });
-    iter::once(BatchPiece::Request(request)).chain(chunks)
+    stream::iter(iter::once(BatchPiece::Request(request)).chain(chunks).map(move |piece| {
+        progress.note();
+        piece.to_wire()
+    }))
 }

@@ -171,7 +171,7 @@ impl World {
         self.apply(Command::Submit(self.vetted(
             OPERATOR,
             submission,
-            BatchFinding { profile: profile(), manifest },
+            BatchFinding { profile: profile(), manifest, plans: Default::default() },
         )));
     }
 

@@ -18,9 +18,9 @@
 //!    └──── expiry ◀───────────────────┴──────────────────────────▶ expired: bond slashed
 //! ```
 //!
-//! A leaf is wanted once its batch is admitted, and a merge once both children are proved. When
-//! the root is proved and every earlier batch of the rollup is final, the batch is final. Until
-//! then its operator may abandon it.
+//! A leaf is wanted once its batch is admitted and its witness is stored, and a merge once both
+//! children are proved. When the root is proved and every earlier batch of the rollup is final,
+//! the batch is final. Until then its operator may abandon it.
 //!
 //! # Where things are
 //!
@@ -61,6 +61,7 @@ mod ledger;
 mod market;
 mod membership;
 mod panel;
+mod plan;
 mod proof_costs;
 mod provers;
 mod quote;
@@ -86,13 +87,14 @@ pub use lease::open::{Attempts, OpenLease, OpenPhase};
 pub use ledger::entry::{Entry, Pot, Reason};
 pub use market::Market;
 pub use membership::*;
+pub use plan::{BatchPlan, LeafPlan, LeafPlans};
 pub use provers::{
     MAX_MACHINES, MachineReport, Outlook, Performance, ProverPage, ProverReport, ProverSummary,
 };
 pub use quote::{Quote, QuoteQuery, QuotedRefusal};
 pub use receipt::{AbandonReceipt, Admission, Receipt};
 pub use refusal::{Bonded, Refusal, RefusalCode};
-pub use rollup::{AtRiskPage, look_of};
+pub use rollup::{AtRiskPage, ProgramVersion, look_of};
 pub use rules::{BatchFees, Rules};
 pub use settled::*;
 pub use verdict::*;

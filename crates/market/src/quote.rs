@@ -16,8 +16,10 @@ use crate::{Amount, BatchFees, Market, Refusal, Space, Span, Timestamp};
 pub struct QuoteQuery {
     /// Its rollup.
     pub rollup: RollupName,
-    /// The size of its encoded transactions.
+    /// The size of its encoded transactions, with its plan.
     pub data_bytes: u64,
+    /// The size of its witnesses.
+    pub witness_bytes: u64,
     /// When its window started, if not now.
     pub sealed_at: Option<Timestamp>,
     /// Its tree, if that is smaller than the rollup's.
@@ -34,7 +36,16 @@ impl QuoteQuery {
     /// A batch of the rollup's usual work, sealed now.
     pub fn new(rollup: RollupName, data_bytes: u64) -> QuoteQuery {
         let (sealed_at, depth, leaves, leaf_work, merge_work) = Default::default();
-        QuoteQuery { rollup, data_bytes, sealed_at, depth, leaves, leaf_work, merge_work }
+        QuoteQuery {
+            rollup,
+            data_bytes,
+            witness_bytes: 0,
+            sealed_at,
+            depth,
+            leaves,
+            leaf_work,
+            merge_work,
+        }
     }
 
     /// The same with the tree and the work of a `manifest`.
@@ -121,15 +132,20 @@ impl Market {
     /// The terms that a rollup's next batch would get. It fails only if the query names no such batch.
     pub fn quote(&self, query: &QuoteQuery) -> Result<Quote, Refusal> {
         let (rules, rollup) = (&self.rules, self.rollups.find(query.rollup)?);
-        let profile = profile_of_batch(&rollup.registration.profile, query.depth)?;
+        let profile = profile_of_batch(&rollup.next_profile(), query.depth)?;
         let work = work_of(query, rollup, profile.depth)?;
 
-        let BatchFees { fee, handling_fee } =
-            rules.fees(&profile, rollup.declaration, work, query.data_bytes);
+        let BatchFees { fee, handling_fee } = rules.fees(
+            &profile,
+            rollup.next_declaration(),
+            work,
+            query.data_bytes.saturating_add(query.witness_bytes),
+        );
         let rewards = profile.depth.positions().map(|job| rules.reward(work(job)).0);
         let least_cost = Amount(rewards.fold(0, u64::saturating_add));
         let RecentBatches { escrowed, earned, .. } = rollup.recent;
-        let deposit = rules.deposit(&profile, rollup.declaration, profile.depth.jobs() as u64);
+        let deposit =
+            rules.deposit(&profile, rollup.next_declaration(), profile.depth.jobs() as u64);
         let most_cost = fee.saturating_sub(deposit).max(least_cost);
         let refusal = self
             .check_size_and_backlog(rollup, query.data_bytes)
@@ -137,8 +153,7 @@ impl Market {
             .and_then(|()| self.backpressure.check_space(Space::Ample));
 
         let time = self.now();
-        let batch =
-            BatchId { rollup: query.rollup, sequence: rollup.next_sequence, epoch: rollup.epoch };
+        let batch = rollup.next_batch();
         let deadline =
             seal_time(query.sealed_at.unwrap_or(time), time) + rollup.registration.window;
         let duration = self.scheduler.quote(
@@ -166,7 +181,7 @@ fn work_of(
     rollup: &Rollup,
     depth: Depth,
 ) -> Result<impl Fn(Position) -> Work + Copy, Refusal> {
-    let settings = StandInSettings::of(&rollup.registration.profile).ok();
+    let settings = StandInSettings::of(&rollup.next_profile()).ok();
     let usual = settings.map(|it| (it.leaf_work, it.merge_work)).or(rollup.recent.work);
     let leaves = query.leaves.as_slice();
     if !leaves.is_empty() {

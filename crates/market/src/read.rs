@@ -1,6 +1,6 @@
 //! Questions that change nothing.
 
-use coppice_proof::{Address, BatchId, JobId, MachineName, RollupName, Sequence};
+use coppice_proof::{Address, BatchId, Digest, JobId, MachineName, Profile, RollupName, Sequence};
 
 use crate::lease::Phase;
 use crate::rollup::Rollup;
@@ -194,10 +194,25 @@ impl Market {
         batch.is_ready(job.position).then(|| batch.bytes_to_move(job.position, &self.rules))
     }
 
-    /// Every blob that open work depends on.
+    /// Every blob that open work depends on. A program counts as its rollup's next batch's.
     pub fn open_blobs(&self) -> impl Iterator<Item = (BatchId, Blob)> {
         let batches = self.rollups.batches();
-        batches.flat_map(|batch| batch.needed_blobs().map(|blob| (batch.id(), blob)))
+        let programs = self.rollups.iter().flat_map(|rollup| {
+            rollup.needed_programs().map(|program| (rollup.next_batch(), program))
+        });
+        batches
+            .flat_map(|batch| batch.needed_blobs().map(|blob| (batch.id(), blob)))
+            .chain(programs)
+    }
+
+    /// The profile of a batch, until it is closed.
+    pub fn batch_profile(&self, id: BatchId) -> Option<Profile> {
+        Some(self.rollups.find_batch(id)?.profile.clone())
+    }
+
+    /// The rollup's program with this `digest`, if it is stored and still needed.
+    pub fn program(&self, rollup: RollupName, digest: Digest) -> Option<Blob> {
+        self.rollups.find(rollup).ok()?.needed_programs().find(|program| program.digest == digest)
     }
 
     /// The fleet against the load.

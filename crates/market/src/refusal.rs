@@ -132,6 +132,18 @@ pub enum Refusal {
          that you did not expect, or rewind to a final state"
     )]
     WrongStart { expected: State, actual: State },
+    #[error("the program of {0}'s next batch is not stored yet; upload the program first")]
+    ProgramMissing(RollupName),
+    #[error("only a program can replace a program; register {0} with one, and name one now")]
+    NoProgram(RollupName),
+    #[error("an accepted batch keeps its program; change the program from number {next} on")]
+    AlreadyAccepted { next: Sequence },
+    #[error(
+        "the rollup has {limit} programs in use; wait until the oldest one's batches are final"
+    )]
+    TooManyPrograms { limit: u64 },
+    #[error("no program and no open batch of the rollup names these bytes; check the file")]
+    NotAwaited,
 }
 
 /// How bonds keep stake from leaving.

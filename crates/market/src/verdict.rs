@@ -6,7 +6,7 @@
 use coppice_proof::{Address, Declaration, Digest, Manifest, Profile, ProofId, RollupName, State};
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaseTime, Receipt, Signed};
+use crate::{LeafPlans, LeaseTime, Receipt, Signed};
 
 /// What a coordinator learns before it spends disk or CPU on a request's bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +32,7 @@ impl BatchTask {
     /// Whether `finding` describes a batch under these terms, with a leaf for each position.
     pub(crate) fn matches(&self, finding: &BatchFinding) -> bool {
         finding.profile == self.profile
+            && [0, finding.manifest.leaves.len()].contains(&finding.plans.0.len())
             && finding.manifest.start == self.start
             && finding.manifest.fits(self.profile.depth)
     }
@@ -55,6 +56,8 @@ pub struct BatchFinding {
     pub profile: Profile,
     /// Its leaves and their work.
     pub manifest: Manifest,
+    /// Its leaves' budgets and witnesses.
+    pub plans: LeafPlans,
 }
 
 /// The result of checking a proof.

@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use coppice_proof::{
-    Address, BatchId, Declaration, Epoch, ProofId, Sequence, State, SystemName, Task,
+    Address, BatchId, Declaration, Epoch, Profile, ProofId, Sequence, State, SystemName, Task,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Assignment, BatchRecord, Blob, BootId, LeaseId, MonotonicTime, Registration, Timestamp,
-    Workload,
+    Amount, Assignment, BatchRecord, Blob, BootId, LeafPlan, LeaseId, MonotonicTime,
+    ProgramVersion, Registration, Timestamp, Workload,
 };
 
 /// An account's money. An account that was never used has none.
@@ -129,9 +129,17 @@ pub struct RollupView {
     pub epoch: Epoch,
     /// What its backend has declared, if it has declared anything.
     pub declaration: Option<Declaration>,
+    /// The programs of its open and future batches, oldest first. Empty if it has no program.
+    pub programs: Vec<ProgramVersion>,
 }
 
 impl RollupView {
+    /// The profile of its next batch, if that has the registered tree.
+    pub fn next_profile(&self) -> Profile {
+        let registered = &self.registration.profile;
+        ProgramVersion::profile_of_batch(&self.programs, registered, self.next_sequence)
+    }
+
     /// The name that its next batch must have.
     pub fn next_batch(&self) -> BatchId {
         BatchId { rollup: self.registration.name, sequence: self.next_sequence, epoch: self.epoch }
@@ -145,8 +153,10 @@ pub struct BatchView {
     pub record: BatchRecord,
     /// One entry for each level, from the leaves up.
     pub levels: Vec<LevelProgress>,
-    /// When it should be final. Nothing unless it is open, or while no prover is available.
+    /// When it should be final. Nothing unless it is open, or while it lacks provers or witnesses.
     pub estimate: Option<Timestamp>,
+    /// The leaves of an open batch whose witnesses its operator has yet to upload.
+    pub awaiting_witness: Vec<u16>,
 }
 
 impl BatchView {
@@ -224,6 +234,8 @@ pub enum Inputs {
         data: Blob,
         /// The leaf's bytes within it.
         range: Range<usize>,
+        /// Its budget and its witness, if the batch has a plan.
+        plan: Option<LeafPlan>,
     },
     /// A merge joins two accepted proofs, the left one first.
     Merge(Box<[Child; 2]>),

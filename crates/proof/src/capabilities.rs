@@ -11,7 +11,11 @@ use serde::{Deserialize, Serialize};
 pub struct Capabilities(u32);
 
 /// The names travel in announcements, and the bits are stored, so neither ever changes.
-const NAMES: &[(Capabilities, &str)] = &[(Capabilities::UNEVEN_TREES, "uneven_trees")];
+const NAMES: &[(Capabilities, &str)] = &[
+    (Capabilities::UNEVEN_TREES, "uneven_trees"),
+    (Capabilities::WITNESSES, "witnesses"),
+    (Capabilities::PROGRAMS, "programs"),
+];
 
 impl Capabilities {
     /// The empty set, which a machine of release 0.1.0 has.
@@ -19,6 +23,12 @@ impl Capabilities {
 
     /// Trees whose number of leaves is not one of 1, 2, 4, ... 256.
     pub const UNEVEN_TREES: Self = Self(1);
+
+    /// Batches with a plan, whose leaves come with budgets and witnesses.
+    pub const WITNESSES: Self = Self(2);
+
+    /// Rollups with a program, which a leaf's prover has to fetch.
+    pub const PROGRAMS: Self = Self(4);
 
     /// Every capability that this release knows.
     pub const ALL: Self = Self((1 << NAMES.len()) - 1);

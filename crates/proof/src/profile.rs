@@ -58,6 +58,9 @@ impl Profile {
     }
 }
 
+/// What settings that name a program start with. The program's digest and size follow.
+const PROGRAM_MARKER: &[u8] = b"coppice program\0";
+
 /// Bytes that only the proof system understands, after the name of the rollup's program if it has
 /// one. Every task holds them, so every proof is bound to that program. Cheap to clone.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

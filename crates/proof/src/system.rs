@@ -190,6 +190,15 @@ pub struct LeafInput {
     pub program: Option<GuestProgram>,
 }
 
+impl LeafInput {
+    /// Commits to a planned leaf's inputs, given the digests of its transactions and its witness. The
+    /// hash is keyed, so no bytes can be passed off as a leaf without a plan that has this digest.
+    pub fn planned_digest(transactions: Digest, witness: Digest, budget: u64) -> Digest {
+        let rest = [&witness.0[..], &budget.to_be_bytes()].concat();
+        Digest(blake3::keyed_hash(&transactions.0, &rest).into())
+    }
+}
+
 /// The input of a leaf that has only transactions.
 impl From<Bytes> for LeafInput {
     fn from(transactions: Bytes) -> Self {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppice_market::{Assignment, LeaseId, LeaseRecord, LeaseTime, ProverView, Receipt, Span};
-use coppice_proof::{Address, Digest, JobId, MachineName, Proof, Task};
+use coppice_proof::{Address, Digest, GuestProgram, JobId, LeafInput, MachineName, Proof, Task};
 
 use crate::{ApiError, ProofUpload, SignedRequest};
 
@@ -138,13 +138,47 @@ pub enum JobInputs {
     Leaf(Bytes),
     /// A merge's accepted children, the left one first.
     Merge(Box<[Proof; 2]>),
+    /// A leaf of a batch that has a plan.
+    PlannedLeaf {
+        /// Its range of its batch's data.
+        transactions: Bytes,
+        /// Empty if it has none.
+        witness: Bytes,
+        /// The hard limit on its execution.
+        budget: u64,
+    },
 }
 
 impl JobInputs {
+    /// How many bytes they have.
+    pub fn size(&self) -> u64 {
+        (match self {
+            JobInputs::Leaf(input) => input.len(),
+            JobInputs::PlannedLeaf { transactions, witness, .. } => {
+                transactions.len() + witness.len()
+            }
+            JobInputs::Merge(children) => children.iter().map(|child| child.bytes.len()).sum(),
+        }) as u64
+    }
+
+    /// What a proof system is given, if these are a leaf's inputs and its rollup has this `program`.
+    pub fn leaf_input(&self, program: Option<GuestProgram>) -> Option<LeafInput> {
+        match self.clone() {
+            JobInputs::Leaf(transactions) => Some(LeafInput { program, ..transactions.into() }),
+            JobInputs::PlannedLeaf { transactions, witness, budget } => {
+                Some(LeafInput { transactions, witness, budget, program })
+            }
+            JobInputs::Merge(_) => None,
+        }
+    }
+
     /// What the [assignment](Assignment::input_digest) says, if these are its inputs.
     pub fn digest(&self) -> Digest {
         match self {
             JobInputs::Leaf(input) => Digest::of(input),
+            JobInputs::PlannedLeaf { transactions, witness, budget } => {
+                LeafInput::planned_digest(Digest::of(transactions), Digest::of(witness), *budget)
+            }
             JobInputs::Merge(children) => Task::digest_of_children(
                 children.each_ref().map(|child| (&child.task, Digest::of(&child.bytes))),
             ),

@@ -9,11 +9,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Client;
 use coppice_market::{Assignment, FailureCause, LeaseTime};
-use coppice_proof::{Capabilities, Digest, SystemName};
+use coppice_proof::{Blob, Capabilities, Digest, GuestProgram, SystemName};
 use coppice_protocol::{AttemptsQuery, JobInputs};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::time::Instant;
 
+use crate::programs::Programs;
 use crate::retry::until_answered;
 use crate::shelf::Shelf;
 
@@ -87,6 +88,9 @@ pub struct Job {
     /// The downloads that must end before its own begins.
     ahead: parking_lot::Mutex<Vec<watch::Receiver<Option<Arrival>>>>,
     shelf: Option<Arc<Shelf>>,
+    programs: Arc<Programs>,
+    /// Its own hold on its program, which the cache may drop.
+    program: OnceCell<GuestProgram>,
     /// Whether an earlier run may have left its inputs there. They get one try.
     may_be_shelved: AtomicBool,
     taken_at: Instant,
@@ -104,10 +108,7 @@ pub(crate) struct Arrival {
 
 impl Arrival {
     pub(crate) fn bytes(&self) -> u64 {
-        match &self.inputs {
-            JobInputs::Leaf(input) => input.len() as u64,
-            JobInputs::Merge(children) => children.iter().map(|it| it.bytes.len() as u64).sum(),
-        }
+        self.inputs.size()
     }
 }
 
@@ -117,6 +118,8 @@ impl Job {
         let arrival = inputs.as_ref().and_then(|inputs| check(&assignment, inputs, None));
         Self {
             shelf: None,
+            programs: Arc::default(),
+            program: OnceCell::new(),
             may_be_shelved: AtomicBool::new(assignment.expires_at.is_some()),
             assignment,
             client,
@@ -156,12 +159,56 @@ impl Job {
         &self.assignment
     }
 
+    /// Has it take its program from the daemon's cache.
+    pub(crate) fn share_programs(&mut self, programs: Arc<Programs>) {
+        self.program = OnceCell::new_with(self.program_name().and_then(|it| programs.cached(it)));
+        self.programs = programs;
+        if self.lacks_program() {
+            // Its inputs have not all come, so they are fetched as if none had.
+            self.inputs.get_mut().take();
+            self.arrival.send_replace(None);
+        }
+    }
+
+    fn program_name(&self) -> Option<Blob> {
+        let is_leaf = self.assignment.lease.job.position.is_leaf();
+        self.assignment.task.profile.settings.program().filter(|_| is_leaf)
+    }
+
+    /// Whether it has yet to fetch a program. The lease has no time for that, so the claim waits.
+    pub(crate) fn lacks_program(&self) -> bool {
+        self.program_name().is_some() && !self.program.initialized()
+    }
+
+    /// The program that it runs, if it is a leaf of a rollup with a program. A daemon fetches each
+    /// program once.
+    pub async fn program(&self) -> Result<Option<GuestProgram>, GaveUp> {
+        let Some(name) = self.program_name() else { return Ok(None) };
+        let rollup = self.assignment.lease.job.batch.rollup;
+        let fetch = self.fetch(|| self.client.program(rollup, name));
+        let program = self.program.get_or_try_init(|| self.programs.get_or_fetch(name, fetch));
+        Ok(Some(Box::pin(program).await?.clone()))
+    }
+
+    /// Giving up costs the bond, so one coordinator's "no" is not enough.
+    async fn fetch<T, Answer: Future<Output = Result<T, coppice_client::Error>>>(
+        &self,
+        ask: impl Fn() -> Answer,
+    ) -> Result<T, GaveUp> {
+        if let Ok(fetched) = until_answered(&ask).await {
+            return Ok(fetched);
+        }
+        self.client.move_on();
+        until_answered(&ask).await.map_err(GaveUp::because)
+    }
+
     /// What to prove it from, on one coordinator's word. They are fetched only once.
     pub async fn inputs(&self) -> Result<JobInputs, GaveUp> {
         let mut inputs = self.inputs.lock().await;
         if let Some(fetched) = &*inputs {
             return Ok(fetched.clone());
         }
+        self.program().await?;
         let Assignment { lease, input_digest, .. } = self.assignment;
         if let Some(shelf) = &self.shelf
             && self.may_be_shelved.swap(false, Ordering::Relaxed)
@@ -181,14 +228,7 @@ impl Job {
             }
         }
         let began = Instant::now();
-        let fetch = || until_answered(|| self.client.inputs(lease.job));
-        let mut fetched = fetch().await;
-        // Giving up costs the bond, so one coordinator's "no" is not enough.
-        if fetched.is_err() {
-            self.client.move_on();
-            fetched = fetch().await;
-        }
-        let fetched = fetched.map_err(GaveUp::because)?;
+        let fetched = self.fetch(|| self.client.inputs(lease.job)).await?;
         // The digest may be the lie, so inputs that do not have it are tried all the same.
         if let Some(arrival) = check(&self.assignment, &fetched, Some(began..Instant::now())) {
             self.shelve(&arrival).await;

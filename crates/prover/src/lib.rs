@@ -35,6 +35,7 @@ mod daemon;
 mod executor;
 mod honest;
 mod observer;
+mod programs;
 mod promises;
 mod prudence;
 mod retry;

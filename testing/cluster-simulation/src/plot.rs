@@ -14,7 +14,7 @@ use coppice_protocol::{GenesisFile, Key, Member};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::clients::{abandons, pauper, transfers};
+use crate::clients::{abandons, pauper, programs, transfers};
 
 /// How long rollups seal and faults strike.
 pub(crate) const CHAOS: Duration = Duration::from_secs(60);
@@ -33,6 +33,8 @@ const HOSTILE_SEEDS: Range<u64> = 20_000_000..30_000_000;
 const RESTORE_SEEDS: Range<u64> = 30_000_000..40_000_000;
 /// These add disks that fail reads and syncs for a while.
 const FAILING_DISK_SEEDS: Range<u64> = 40_000_000..50_000_000;
+/// These add witnesses, and a rollup that changes its program.
+const PROGRAM_SEEDS: Range<u64> = 70_000_000..80_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -86,6 +88,9 @@ impl Plot {
         let mut scenario = scenario(size, draws);
         (scenario.seed, scenario.duration) = (seed.0, CHAOS);
         (scenario.network.rtt, scenario.network.jitter) = (4 * tick + 2 * sync_time, 2 * jitter);
+        if PROGRAM_SEEDS.contains(&seed.0) {
+            scenario.work.witness_bytes = pick(extra, [0, 1_000, 10_000]);
+        }
         let mut stage = Stage::new(scenario, Pace::REAL);
         let depth = Depth::new(draws.random_range(1..=3)).expect("that is not too deep");
         stage.cast.rollups.iter_mut().for_each(|rollup| rollup.group.depth = depth);
@@ -103,6 +108,7 @@ impl Plot {
         genesis.old_disks = has_old_disks.then(|| extra.random_range(0..=(size as u8 - 1) / 2));
         genesis.balances.extend(transfers::funds(seed).chain(abandons::funds(seed)));
         genesis.balances.extend([pauper::funds(seed, &genesis.rules)]);
+        genesis.balances.extend(PROGRAM_SEEDS.contains(&seed.0).then(|| programs::funds(seed)));
 
         let settings = Settings {
             retention: Duration::from_secs(pick(draws, [0, 2, 10])),
@@ -118,6 +124,10 @@ impl Plot {
 
     pub(crate) fn has_failing_disks(&self) -> bool {
         FAILING_DISK_SEEDS.contains(&self.seed.0)
+    }
+
+    pub(crate) fn has_programs(&self) -> bool {
+        PROGRAM_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn is_wide(&self) -> bool {

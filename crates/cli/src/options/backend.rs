@@ -2,7 +2,7 @@
 
 use coppice_backend::{Deadlines, Greeting, Process, Program, Programs, Purpose};
 use coppice_lab::live::Backends;
-use coppice_proof::{SystemName, Systems};
+use coppice_proof::{GuestProgram, ProofSystem, SystemName, Systems};
 use coppice_protocol::GenesisFile;
 
 use crate::failure::{Failure, Outcome};
@@ -29,8 +29,28 @@ impl BackendOptions {
 
     /// Starts the program for `system`, if there is one, and takes its word for who it is.
     pub(crate) fn start(&self, system: SystemName) -> Outcome<Option<Process>> {
+        self.start_for(system, Purpose::Check)
+    }
+
+    /// The key of a guest `program`, as the backend for `system` finds it.
+    pub(crate) fn program_key(
+        &self,
+        system: SystemName,
+        program: &GuestProgram,
+    ) -> Outcome<Vec<u8>> {
+        let advice = format!(
+            "give --backend {system}=PROGRAM to find the program's key, or the key as --settings"
+        );
+        let process = self.start_for(system, Purpose::Prove)?;
+        let key = process
+            .ok_or_else(|| Failure::bad_input("usage", advice))?
+            .program_key(program, &|| false);
+        key.map(Vec::from).map_err(|error| Failure::bad_input("bad_program", error))
+    }
+
+    fn start_for(&self, system: SystemName, purpose: Purpose) -> Outcome<Option<Process>> {
         let Some(program) = self.programs().remove(&system) else { return Ok(None) };
-        let process = Process::start(&program, Purpose::Check, Deadlines::default(), &|| false);
+        let process = Process::start(&program, purpose, Deadlines::default(), &|| false);
         let process = process.map_err(|reason| Failure::bad_backend(system, reason))?;
         match process.greeting().name {
             name if name == system => Ok(Some(process)),

@@ -1,10 +1,16 @@
 //! How a rollup's batches are proved. Registering states it, and verifying states it again.
 
-use coppice_market::Span;
-use coppice_proof::{Depth, Profile, Settings, StandIn, StandInSettings, SystemName, Work};
+use std::path::{Path, PathBuf};
 
-use super::parse_span;
-use crate::shell;
+use coppice_market::Span;
+use coppice_proof::{
+    Depth, GuestProgram, MAX_PROGRAM_BYTES, Profile, Settings, StandIn, StandInSettings,
+    SystemName, Work,
+};
+
+use super::{BackendOptions, parse_span};
+use crate::failure::{Failure, Outcome};
+use crate::{files, shell};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Proofs")]
@@ -12,9 +18,13 @@ pub(crate) struct ProfileOptions {
     /// The proof system: the stand-in, or a backend that the genesis file lists
     #[arg(long, value_name = "NAME", default_value = StandIn::NAME)]
     system: SystemName,
-    /// A backend's own settings, in hexadecimal [default: none]
+    /// A backend's own settings, in hexadecimal. With --program they are the program's key
+    /// [default: none, or the key that --backend finds]
     #[arg(long, value_name = "HEX", requires = "system", value_parser = parse_settings)]
     settings: Option<Settings>,
+    /// The rollup's guest program, for a zkVM
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
     /// Levels of merges above the leaves, from 0 to 8; depth 8 has 256 leaves
     #[arg(long, value_name = "N", default_value = "8")]
     depth: Depth,
@@ -33,8 +43,21 @@ pub(crate) struct ProfileOptions {
 }
 
 impl ProfileOptions {
-    pub(crate) fn profile(&self) -> Profile {
-        if self.system.as_str() != StandIn::NAME {
+    /// The profile, and the program that it names if that was given as a file.
+    pub(crate) fn resolve(
+        &self,
+        backends: &BackendOptions,
+    ) -> Outcome<(Profile, Option<GuestProgram>)> {
+        let profile = self.stated();
+        let Some(path) = &self.program else { return Ok((profile, None)) };
+        let key = Some(&profile.settings).filter(|it| **it != Settings::default());
+        let (program, settings) = read_program(path, profile.system, key, backends)?;
+        Ok((Profile { settings, ..profile }, Some(program)))
+    }
+
+    fn stated(&self) -> Profile {
+        let names_a_program = self.settings.as_ref().is_some_and(|it| it.program().is_some());
+        if self.system.as_str() != StandIn::NAME || names_a_program {
             let settings = self.settings.clone().unwrap_or_default();
             return Profile { system: self.system, depth: self.depth, settings };
         }
@@ -50,7 +73,8 @@ impl ProfileOptions {
     /// The flags that spell `profile`.
     pub(crate) fn flags(profile: &Profile) -> String {
         let mut flags = format!("--depth {}", profile.depth);
-        let Ok(settings) = StandInSettings::of(profile) else {
+        let (Ok(settings), None) = (StandInSettings::of(profile), profile.settings.program())
+        else {
             flags += &format!(" --system {}", shell::quote(profile.system));
             if profile.settings != Settings::default() {
                 flags += &format!(" --settings {:?}", profile.settings);
@@ -64,6 +88,21 @@ impl ProfileOptions {
         }
         flags
     }
+}
+
+/// A guest program, and the settings that name it. Unless its `key` is given, the backend finds that.
+pub(crate) fn read_program(
+    path: &Path,
+    system: SystemName,
+    key: Option<&Settings>,
+    backends: &BackendOptions,
+) -> Outcome<(GuestProgram, Settings)> {
+    let program = GuestProgram::new(files::read_at_most(path, MAX_PROGRAM_BYTES)?.into());
+    let settings = match key {
+        Some(key) => Settings::with_program(program.blob(), key.own()),
+        None => Settings::with_program(program.blob(), &backends.program_key(system, &program)?),
+    };
+    Ok((program, settings.map_err(|error| Failure::bad_input("bad_program", error))?))
 }
 
 pub(crate) fn parse_settings(text: &str) -> Result<Settings, String> {

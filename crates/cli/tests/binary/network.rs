@@ -9,7 +9,8 @@ pub(crate) struct Network {
     pub(crate) urls: Vec<String>,
     /// Holds every coordinator's key and data.
     pub(crate) founder: User,
-    has_backend: bool,
+    /// The flag that gives a node its backend, from the name of its flaw file.
+    backend: fn(&str) -> String,
     _ports: PortBlock,
 }
 
@@ -20,15 +21,20 @@ impl Network {
     }
 
     pub(crate) fn with_rules(size: u16, rules: &[(&str, u64)]) -> Self {
-        Self::found(size, rules, false)
+        Self::found(size, rules, |_| String::new())
     }
 
     /// It lists the example backend. Node 2's has whatever flaw the founder writes to `flaw-2`.
     pub(crate) fn with_backend(size: u16, rules: &[(&str, u64)]) -> Self {
-        Self::found(size, rules, true)
+        Self::found(size, rules, backend_flag)
     }
 
-    fn found(size: u16, rules: &[(&str, u64)], has_backend: bool) -> Self {
+    /// It lists the mock zkVM.
+    pub(crate) fn with_vm(size: u16, rules: &[(&str, u64)]) -> Self {
+        Self::found(size, rules, |_| VM_FLAG.into())
+    }
+
+    fn found(size: u16, rules: &[(&str, u64)], backend: fn(&str) -> String) -> Self {
         let (mut founder, ports) =
             (User::new(), PortBlock::reserve(2 * usize::from(size)).unwrap());
         let mut line = "coppice genesis new --name test --faucet 10000000".to_owned();
@@ -40,14 +46,12 @@ impl Network {
             line += &format!(" --coordinator {address},127.0.0.1:{rpc},127.0.0.1:{peer}");
             urls.push(format!("https://127.0.0.1:{rpc}"));
         }
-        if has_backend {
-            line += &backend_flag("flaw");
-        }
+        line += &backend("flaw");
         founder.run(&line);
         founder.write("genesis.toml", edit(&founder.read("genesis.toml"), rules));
         founder.export("COPPICE_RPC_URL", &urls.join(","));
 
-        let mut network = Self { nodes: Vec::new(), urls, founder, has_backend, _ports: ports };
+        let mut network = Self { nodes: Vec::new(), urls, founder, backend, _ports: ports };
         for number in 0..size.into() {
             network.founder.run(&format!("coppice genesis found {}", flags(number)));
             network.nodes.push(network.start_node(number));
@@ -57,12 +61,8 @@ impl Network {
     }
 
     pub(crate) fn start_node(&self, number: usize) -> Terminal {
-        let backend = self.has_backend.then(|| backend_flag(&format!("flaw-{number}")));
-        self.founder.start(&format!(
-            "coppice node {}{}",
-            flags(number),
-            backend.unwrap_or_default()
-        ))
+        let backend = (self.backend)(&format!("flaw-{number}"));
+        self.founder.start(&format!("coppice node {}{}", flags(number), backend))
     }
 
     /// Someone who knows where the network is, and no more.
@@ -89,6 +89,8 @@ impl Network {
 pub(crate) fn flags(number: usize) -> String {
     format!("--genesis genesis.toml --data-dir data-{number} --account node-{number}")
 }
+
+pub(crate) const VM_FLAG: &str = " --backend 'example-vm=coppice backend example --vm'";
 
 pub(crate) fn backend_flag(flaw_file: &str) -> String {
     format!(" --backend 'example=coppice backend example --flaw-file {flaw_file}'")

@@ -12,13 +12,16 @@ use coppice_protocol::{Action, ApiError, SignedRequest};
 use super::Writes;
 
 impl Writes {
-    /// The account and role behind a staked prover's hello, or behind a claim, a give-back, a delivery or a
-    /// batch that the market is waiting for.
+    /// The account and role behind a staked prover's hello, or behind a claim, a give-back, a delivery, a
+    /// batch or an upload that the market is waiting for.
     pub(crate) fn account_behind(&self, sealed: &SignedRequest) -> Option<(Address, Role)> {
         let signed = sealed.open::<Action>(self.opener.network()).ok()?;
         let (account, market) = (signed.account, self.replica.market());
-        let role =
-            if matches!(signed.request, Action::Submit(_)) { Role::Operator } else { Role::Prover };
+        let role = if matches!(signed.request, Action::Submit(_) | Action::Upload(_)) {
+            Role::Operator
+        } else {
+            Role::Prover
+        };
         let is_working = match signed.request {
             Action::Order(_) | Action::Announce(_) | Action::Consent(_) | Action::Abandon(_) => {
                 false
@@ -29,7 +32,11 @@ impl Writes {
                     && market.may_work(account, signed.signer).is_ok()
                     && (money.stake >= market.rules().working_stake() || money.bonded > Amount(0))
             }
-            Action::Claim(_) | Action::GiveBack(_) | Action::Submit(_) | Action::Deliver(_) => {
+            Action::Claim(_)
+            | Action::GiveBack(_)
+            | Action::Submit(_)
+            | Action::Deliver(_)
+            | Action::Upload(_) => {
                 matches!(Request::new(signed).ok()?.preview(&market), Ok(Preview::Vet(_)))
             }
         };

@@ -1,7 +1,7 @@
 //! The way into vetting: where a case waits for its group.
 //!
 //! Batches have a queue of their own, so that no proof waits for one. Each backend has both again,
-//! so that one which hangs holds up no other system's cases.
+//! so that one which hangs holds up no other system's cases. Programs and witnesses share one more.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,6 +31,7 @@ pub(crate) struct Queues {
     replica: Arc<Replica>,
     examiner: Arc<Examiner>,
     built_in: Pair,
+    uploads: mpsc::Sender<Waiting>,
     backends: BTreeMap<SystemName, Pair>,
 }
 
@@ -56,6 +57,7 @@ impl Queues {
             replica: gatherer.replica.clone(),
             examiner: gatherer.examiner.clone(),
             built_in: pair(),
+            uploads: queue(Lane::Bulk, MAX_GROUP),
             backends: backends.map(|system| (system, pair())).collect(),
         }
     }
@@ -72,7 +74,11 @@ impl Queues {
             return Ok(Ruling::Unprovable(reason));
         }
         let Pair { batches, proofs } = self.pair_for(&case.request).await;
-        let queue = if matches!(case.request, Request::Submit(_)) { batches } else { proofs };
+        let queue = match case.request {
+            Request::Submit(_) => batches,
+            Request::Upload(_) => &self.uploads,
+            _ => proofs,
+        };
         let (ruling, ruled) = oneshot::channel();
         let waiting = Waiting { case, spare, ruling, _turn: turn };
         queue.try_send(waiting).map_err(|_| ApiError::busy("too much is waiting to be vetted"))?;

@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Case;
 
-/// The bytes of batches that a gateway holds, and the same again of proofs.
+/// The bytes of batches that a gateway holds, and the same again of proofs and of witnesses.
 const ROOM_BYTES: u64 = 512 << 20;
 /// A proof's resend need not wait for an original that may be stuck, while the room is less full
 /// than this. Each copy that goes round is encoded anew, and so takes memory of its own.
@@ -24,6 +24,8 @@ const SPARE_BELOW_BYTES: u64 = ROOM_BYTES / 4;
 pub(crate) struct Rooms {
     batches: Arc<Mutex<Room>>,
     proofs: Arc<Mutex<Room>>,
+    /// For programs and witnesses, so that they crowd out neither batches nor proofs.
+    uploads: Arc<Mutex<Room>>,
 }
 
 #[derive(Default)]
@@ -53,6 +55,7 @@ impl Rooms {
     pub(crate) fn enter(&self, case: Case) -> Result<Arc<Place>, ApiError> {
         let shared = match case.request {
             Request::Submit(_) => &self.batches,
+            Request::Upload(_) => &self.uploads,
             _ => &self.proofs,
         };
         let (mut room, request) = (shared.lock(), case.request.digest());

@@ -2,8 +2,10 @@
 //!
 //! Nothing of a batch is written before that, so one that is malformed or unpaid costs no disk.
 
-use coppice_market::{BatchFinding, Market, Preview, Refusal, Signed, Submission};
-use coppice_protocol::log::Finding;
+use coppice_market::{
+    BatchFinding, Market, Preview, Refusal, Signed, Submission, Upload, UploadTarget,
+};
+use coppice_protocol::log::{Finding, Request};
 
 use super::{Case, Examiner};
 use crate::replica::{Denial, Opinion, Reservation, spare_bytes};
@@ -38,6 +40,27 @@ impl Examiner {
         opinion
     }
 
+    /// Stores a program or a witness that the market awaits. A witness's batch has reserved its space.
+    /// A program must leave as much spare space as it takes.
+    pub(super) async fn vote_on_upload(&self, case: &Case) -> Option<Opinion> {
+        let Request::Upload(signed) = &case.request else { return None };
+        let Upload { target, blob } = signed.request;
+        let decide = |market: &Market| {
+            if matches!(target, UploadTarget::Program(_))
+                && spare_bytes(&self.storage.gauge, market) < 2 * blob.size
+            {
+                return Err(Opinion::NoSpace);
+            }
+            let kept = self.replica.holdings.lock().keep(&case.request, blob, market);
+            kept.map(|()| market.lease_time()).ok_or(Opinion::Abstain)
+        };
+        match self.replica.look(decide).await {
+            Ok(wanted_at) => self.store(case, wanted_at).await?,
+            Err(opinion) => return Some(opinion),
+        }
+        Some(Opinion::Found(Finding::Stored))
+    }
+
     fn reserve(
         &self,
         case: &Case,
@@ -53,7 +76,7 @@ impl Examiner {
         let reservation = Reservation {
             account: signed.account,
             batch,
-            bytes: market.space_for_batch(&signed.request, &finding.profile),
+            bytes: market.space_for_batch(&signed.request, &finding),
             stored: 0,
             expires_at: market.lease_time() + rules.verdict_lifetime,
         };

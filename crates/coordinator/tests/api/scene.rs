@@ -93,8 +93,8 @@ impl Scene {
         let systems = self.cluster.genesis().systems();
         let system = systems.get(task.profile.system)?;
         Ok(match self.client.inputs(lease.job).await? {
-            JobInputs::Leaf(input) => system.prove_leaf(task, &input.into(), &|| false)?,
             JobInputs::Merge(children) => system.merge(task, &children, &|| false)?,
+            leaf => system.prove_leaf(task, &leaf.leaf_input(None).unwrap(), &|| false)?,
         })
     }
 

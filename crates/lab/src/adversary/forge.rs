@@ -92,15 +92,15 @@ impl Forgery {
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         let prove = |task: &Task| match inputs {
-            JobInputs::Leaf(input) => system.prove_leaf(task, &input.clone().into(), cancelled),
             JobInputs::Merge(children) => system.merge(task, children, cancelled),
+            leaf => system.prove_leaf(task, &leaf.leaf_input(None).unwrap_or_default(), cancelled),
         };
         let lie = self.misstate(task.clone());
         match (prove(&lie), inputs) {
             (Err(ProveError::Failed(CheckError::Rejected(_))), JobInputs::Merge(children)) => {
                 Ok(Self::Stolen.doctor(&children[0].bytes, children[0].task.prover, task.prover))
             }
-            (Err(ProveError::Failed(CheckError::Rejected(_))), JobInputs::Leaf(_)) => {
+            (Err(ProveError::Failed(CheckError::Rejected(_))), _) => {
                 let mut proof = Vec::from(prove(task)?);
                 let middle = proof.len() / 2;
                 proof.iter_mut().skip(middle).take(1).for_each(|byte| *byte ^= 1);

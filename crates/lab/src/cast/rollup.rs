@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use coppice_market::{Amount, BatchFees, QuoteQuery, Registration, Rules, Timestamp};
 use coppice_proof::{
-    Digest, Position, Profile, RollupName, Sequence, Settings, StandIn, StandInSettings, State,
-    Transactions, Work,
+    Blob, Digest, Plan, Position, Profile, RollupName, Sequence, Settings, StandIn,
+    StandInSettings, State, Transactions, Work,
 };
 use rand::{Rng, RngCore};
 use rand_distr::LogNormal;
@@ -37,6 +38,7 @@ pub struct Rollup {
     proof_bytes: u32,
     first_seal: Duration,
     stop: Duration,
+    witness_bytes: u32,
     seed: Seed,
 }
 
@@ -53,6 +55,7 @@ impl Rollup {
                 proof_bytes: scenario.work.proof_bytes,
                 first_seal: group.start + group.every * turn / group.count,
                 stop: group.stop.map_or(scenario.duration, |stop| stop.min(scenario.duration)),
+                witness_bytes: scenario.work.witness_bytes,
                 seed: Seed(scenario.seed),
             }
         })
@@ -76,6 +79,27 @@ impl Rollup {
             draws.fill_bytes(&mut transaction);
             transaction
         })
+    }
+
+    /// The witness of one leaf. It is drawn as the transactions are, so no operator has to keep it.
+    pub(crate) fn witness(&self, sequence: Sequence, leaf: u16) -> Bytes {
+        let key = self.seed.bytes(&format!("witness {leaf} of {}", self.name), sequence.0);
+        let mut witness = vec![0; self.witness_bytes as usize];
+        blake3::Hasher::new_keyed(&key).finalize_xof().fill(&mut witness);
+        witness.into()
+    }
+
+    /// A `batch` under the plan that names its witnesses, if the scenario has any.
+    pub(crate) fn planned(
+        &self,
+        sequence: Sequence,
+        batch: Transactions,
+    ) -> anyhow::Result<Transactions> {
+        if self.witness_bytes == 0 {
+            return Ok(batch);
+        }
+        let name = |leaf| Some(Blob::of(&self.witness(sequence, leaf)));
+        Ok(batch.with_plan(Plan::even(batch.count(), (0..self.group.depth.leaves()).map(name)))?)
     }
 
     /// The work of each leaf of one batch, from the left. It is drawn as the transactions are.

@@ -133,7 +133,10 @@ fn is_lawful(&Entry { from, to, reason, .. }: &Entry) -> bool {
         (Reason::Genesis | Reason::Faucet, Mint, Balance(_))
         | (Reason::Transfer, Balance(_), Balance(_))
         | (
-            Reason::Registration(_) | Reason::OrderFee | Reason::HandlingFee(_),
+            Reason::Registration(_)
+            | Reason::ProgramFee(_)
+            | Reason::OrderFee
+            | Reason::HandlingFee(_),
             Balance(_),
             Burnt,
         )

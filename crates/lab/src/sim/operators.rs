@@ -267,7 +267,8 @@ impl World<'_> {
     fn admit(&mut self, rollup: usize, signed: Signed<Submission>) -> Result<Admission, Refusal> {
         if let Preview::Vet(task) = self.market.preview_submission(&signed)? {
             let manifest = self.rollups[rollup].describe(signed.request.batch, task.start);
-            let finding = BatchFinding { profile: task.profile, manifest };
+            let finding =
+                BatchFinding { profile: task.profile, manifest, plans: Default::default() };
             let vetted = Vetted { signed, finding, verdicts: self.verdicts(self.now) };
             if let Receipt::Admitted(admission) = self.apply(Command::Submit(vetted))? {
                 self.rollups[rollup].admitted = Some(admission);

@@ -3,12 +3,11 @@
 //! Each coordinator reserves space for all that the open batches have yet to store, and reports its
 //! [`Space`] with its readings. The market goes by the best state that a majority is in.
 
-use coppice_proof::Profile;
 use serde::{Deserialize, Serialize};
 
 use crate::proof_costs::ProofCosts;
 use crate::rollup::Rollup;
-use crate::{Market, Refusal, Rules, Span, Submission};
+use crate::{BatchFinding, Market, Refusal, Rules, Span, Submission};
 
 /// The history that is reserved for one job, in bytes. A job leaves about 630, its part of the
 /// stand-in's final proof included. The rest is for repeated leases, and for compaction.
@@ -44,11 +43,15 @@ impl ProofCosts {
 }
 
 impl Market {
-    /// The bytes to reserve for a new batch, which was found to have this `profile`.
-    pub fn space_for_batch(&self, submission: &Submission, profile: &Profile) -> u64 {
+    /// The bytes to reserve for a new batch, given what was found in its data.
+    pub fn space_for_batch(&self, submission: &Submission, finding: &BatchFinding) -> u64 {
+        let BatchFinding { profile, plans, .. } = finding;
         let rollup = self.rollups.find(submission.batch.rollup).ok();
-        let costs = self.rules.proof_costs(profile, rollup.and_then(|it| it.declaration));
-        costs.space_for(profile.depth.jobs() as u64).saturating_add(submission.data.size)
+        let costs = self.rules.proof_costs(profile, rollup.and_then(Rollup::next_declaration));
+        costs
+            .space_for(profile.depth.jobs() as u64)
+            .saturating_add(submission.data.size)
+            .saturating_add(plans.witness_bytes())
     }
 }
 
@@ -59,6 +62,7 @@ impl Rollup {
         let open = self.batches.range(self.next_final..).map(|(_, batch)| (batch, batch.jobs_left));
         open.chain(self.abandoned.values().map(|batch| (batch, batch.open_leases)))
             .map(|(batch, jobs)| batch.proof_costs(rules).space_for(jobs.into()))
+            .chain(self.batches.range(self.next_final..).map(|(_, it)| it.plan.awaited_bytes))
             .fold(0, u64::saturating_add)
     }
 
@@ -66,7 +70,11 @@ impl Rollup {
     pub(crate) fn space_taken(&self, rules: &Rules) -> u64 {
         let open = self.batches.range(self.next_final..);
         let open = open.flat_map(|(_, it)| {
-            [it.proof_costs(rules).space_for(it.depth().jobs() as u64), it.record.data.size]
+            [
+                it.proof_costs(rules).space_for(it.depth().jobs() as u64),
+                it.record.data.size,
+                it.plan.witness_bytes,
+            ]
         });
         let kept = self.abandoned.values().flat_map(|batch| batch.needed_blobs());
         open.chain(kept.map(|blob| blob.size)).fold(0, u64::saturating_add)

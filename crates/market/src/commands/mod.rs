@@ -14,5 +14,6 @@ mod hint;
 mod orders;
 mod reading;
 mod submit;
+mod upload;
 
 pub(crate) use submit::{profile_of_batch, seal_time};

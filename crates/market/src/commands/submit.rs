@@ -38,24 +38,28 @@ impl Market {
         if id.sequence > rollup.next_sequence {
             return Err(Refusal::SequenceGap { expected: rollup.next_sequence });
         }
-        let profile = profile_of_batch(&rollup.registration.profile, depth)?;
+        let profile = profile_of_batch(&rollup.next_profile(), depth)?;
         self.check_size_and_backlog(rollup, data.size)?;
         let settings = StandInSettings::of(&profile).ok();
         let registered_work = |position| settings.map_or(Work(0), |it| it.work(position));
-        self.check_fees(signed, &profile, registered_work)?;
+        self.check_fees(signed, &profile, registered_work, 0)?;
         self.backpressure.check_space(Space::Ample)?;
         let start = start_of_next_batch(rollup, rewind)?;
         Refusal::check_start(signed.request.start, start)?;
         Ok(Preview::Vet(BatchTask { rollup: id.rollup, profile, start }))
     }
 
-    /// Refuses the rollup's next batch if its `size` or the backlog is beyond a limit.
+    /// Refuses the rollup's next batch if its `size` or the backlog is beyond a limit, or its
+    /// program has not come.
     pub(crate) fn check_size_and_backlog(&self, rollup: &Rollup, size: u64) -> Result<(), Refusal> {
         if size == 0 {
             return Err(Refusal::EmptyBatch);
         }
         if size > self.rules.max_batch_bytes {
             return Err(Refusal::TooLarge { size, limit: self.rules.max_batch_bytes });
+        }
+        if rollup.next_program().is_some_and(|version| !version.is_stored) {
+            return Err(Refusal::ProgramMissing(rollup.registration.name));
         }
         let limit = rollup.registration.backlog_limit;
         if rollup.backlog() >= u64::from(limit) {
@@ -88,10 +92,10 @@ impl Market {
     pub fn check_batch_funds(
         &self,
         signed: &Signed<Submission>,
-        BatchFinding { profile, manifest }: &BatchFinding,
+        BatchFinding { profile, manifest, plans }: &BatchFinding,
     ) -> Result<(), Refusal> {
         let work = |position| manifest.work(position);
-        self.check_fees(signed, profile, work).map(drop)
+        self.check_fees(signed, profile, work, plans.witness_bytes()).map(drop)
     }
 
     /// A batch's escrow and its handling fee, if the operator can pay both.
@@ -100,9 +104,15 @@ impl Market {
         signed: &Signed<Submission>,
         profile: &Profile,
         work: impl Fn(Position) -> Work,
+        witness_bytes: u64,
     ) -> Result<BatchFees, Refusal> {
-        let declaration = self.rollups.find(signed.request.batch.rollup)?.declaration;
-        let fees = self.rules.fees(profile, declaration, work, signed.request.data.size);
+        let declaration = self.rollups.find(signed.request.batch.rollup)?.next_declaration();
+        let fees = self.rules.fees(
+            profile,
+            declaration,
+            work,
+            signed.request.data.size.saturating_add(witness_bytes),
+        );
         self.ledger.check_balance_for_both(signed.account, fees.fee, fees.handling_fee)?;
         Ok(fees)
     }
@@ -117,13 +127,14 @@ impl Market {
             Preview::Vet(task) if !task.matches(&finding) => return Err(Refusal::VerdictMismatch),
             Preview::Vet(_) => self.clock.check_majority(&verdicts)?,
         }
-        let BatchFinding { profile, manifest } = finding;
+        let BatchFinding { profile, manifest, plans } = &finding;
         if manifest.transaction_count == 0 {
             return Err(Refusal::EmptyBatch);
         }
         let Submission { batch: id, data, sealed_at, .. } = signed.request;
         let work = |position| manifest.work(position);
-        let BatchFees { fee, handling_fee } = self.check_fees(&signed, &profile, work)?;
+        let BatchFees { fee, handling_fee } =
+            self.check_fees(&signed, profile, work, plans.witness_bytes())?;
 
         let now = self.clock.now();
         let sealed_at = seal_time(sealed_at, now);
@@ -152,8 +163,8 @@ impl Market {
             abandonment: None,
             failing: None,
         };
-        let declaration = self.rollups.get(id.rollup).declaration;
-        self.rollups.admit(Batch::new(record, profile, declaration, manifest));
+        let declaration = self.rollups.get(id.rollup).next_declaration();
+        self.rollups.admit(Batch::new(record, finding, declaration));
 
         self.pay(Pot::Balance(signed.account), Pot::Escrow(id), fee, Reason::Fee);
         self.pay(Pot::Balance(signed.account), Pot::Burnt, handling_fee, Reason::HandlingFee(id));
@@ -161,6 +172,9 @@ impl Market {
         self.mark_late();
         let work = self.rollups.batch(id).work(&self.rules);
         self.scheduler.add_batch(id, work, deadline);
+        for &leaf in self.rollups.batch(id).plan.awaiting() {
+            self.scheduler.withhold_leaf(id.job(Position::leaf(leaf)));
+        }
         Ok(Receipt::Admitted(admission))
     }
 }

@@ -114,4 +114,6 @@ pub enum Reason {
     /// One from a later version, as a client sees it. The market never makes it.
     #[display("unknown")]
     Unknown,
+    /// The fee for the space of this rollup's program.
+    ProgramFee(RollupName),
 }

@@ -53,12 +53,14 @@ impl Rollups {
         batch.record.finality = Some(Finality { at, refund, root: root.id });
         self.deadlines.remove(&(batch.record.admission.deadline, batch.id()));
         let proof = |position| batch.proof(position).expect("a root stands on every job");
-        Some(ProvedBatch {
+        let proved = ProvedBatch {
             batch: batch.id(),
             profile: batch.profile.clone(),
             data: batch.record.data,
             proofs: batch.depth().positions().map(proof).collect(),
-        })
+        };
+        rollup.forget_past_programs();
+        Some(proved)
     }
 
     /// Starts the rollup's next epoch at `from`. Returns the open batches that this takes out of

@@ -1,10 +1,11 @@
 //! Rollups, their open batches, and the leases on those.
 //!
 //! `chain` holds every change to a rollup, with the batches' deadlines. `leases` finds leases, and
-//! holds their alarms. `risk` tells readers which batches may be late.
+//! holds their alarms. `risk` tells readers which batches may be late. `programs` holds its guests.
 
 mod chain;
 mod leases;
+mod programs;
 mod risk;
 mod void_abandons;
 
@@ -17,6 +18,7 @@ use coppice_proof::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::programs::ProgramVersion;
 pub use self::risk::AtRiskPage;
 use self::void_abandons::VoidAbandons;
 use crate::batch::{Batch, Contest};
@@ -26,7 +28,7 @@ use crate::{Abandon, LeaseTime, Refusal, Registration, RollupView, Signed, Times
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rollup {
     pub registration: Registration,
-    /// What a majority's backends declared for its profile, if they declared anything.
+    /// What a majority's backends declared at registration, if they declared anything.
     pub declaration: Option<Declaration>,
     pub operator: Address,
     pub next_sequence: Sequence,
@@ -44,6 +46,8 @@ pub(crate) struct Rollup {
     /// Abandoned batches on which a lease is still binding. They are not part of the backlog.
     pub abandoned: BTreeMap<BatchId, Arc<Batch>>,
     pub void_abandons: VoidAbandons,
+    /// The programs of its open and future batches, oldest first. Empty if it has no program.
+    pub programs: Vec<ProgramVersion>,
 }
 
 impl Rollup {
@@ -66,6 +70,7 @@ impl Rollup {
             batches: BTreeMap::new(),
             abandoned: BTreeMap::new(),
             void_abandons: VoidAbandons::default(),
+            programs: Vec::new(),
         }
     }
 
@@ -79,11 +84,16 @@ impl Rollup {
         (id.epoch, id.sequence) < (self.epoch, self.next_sequence)
     }
 
+    pub(crate) fn next_batch(&self) -> BatchId {
+        BatchId { rollup: self.registration.name, sequence: self.next_sequence, epoch: self.epoch }
+    }
+
     pub(crate) fn view(&self) -> RollupView {
         let Rollup { operator, next_sequence, next_final, state, next_cursor, epoch, .. } = *self;
-        let (registration, declaration) = (self.registration.clone(), self.declaration);
+        let (registration, declaration) = (self.registration.clone(), self.next_declaration());
         RollupView {
             registration,
+            programs: self.programs.clone(),
             operator,
             next_sequence,
             next_final,
@@ -127,7 +137,10 @@ impl Rollups {
     ) {
         let name = registration.name;
         self.by_look.insert(look_of(name), name);
-        self.by_name.insert(name, Rollup::new(registration, declaration, operator));
+        let settings = registration.profile.settings.clone();
+        let mut rollup = Rollup::new(registration, declaration, operator);
+        rollup.set_program(Sequence(0), settings, declaration);
+        self.by_name.insert(name, rollup);
     }
 
     pub(crate) fn note_void_abandon(&mut self, abandon: &Signed<Abandon>) {

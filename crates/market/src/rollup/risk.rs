@@ -54,9 +54,7 @@ impl Rollup {
         let mut times = scheduler.times_to_final(self.registration.name);
         times.find_map(|(id, time)| {
             let batch = self.find_batch(id)?;
-            let estimate = time.map(|span| now + span);
-            let outline = BatchView { record: batch.record, levels: Vec::new(), estimate };
-            outline.is_at_risk().then(|| batch.view(scheduler, now))
+            batch.outline(time, now).is_at_risk().then(|| batch.view(scheduler, now))
         })
     }
 }

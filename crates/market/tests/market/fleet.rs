@@ -118,7 +118,7 @@ impl Fleet {
         let batch = self.world.market.rollup(name.parse().unwrap()).unwrap().next_batch();
         let (mut vetted, depth) =
             (self.world.submission(batch, "data"), Depth::new(levels).unwrap());
-        let BatchFinding { profile, manifest } = &mut vetted.finding;
+        let BatchFinding { profile, manifest, .. } = &mut vetted.finding;
         (vetted.signed.request.depth, profile.depth, manifest.merge_work) =
             (Some(depth), depth, merge);
         manifest.leaves.truncate(depth.leaves().into());

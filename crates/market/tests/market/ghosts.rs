@@ -59,7 +59,7 @@ fn names_that_were_very_fast_and_now_only_renew_keep_no_large_leaf_from_an_idle_
     let mut fleet = with_very_fast_ghosts();
     let batch = fleet.world.market.rollup("victim".parse().unwrap()).unwrap().next_batch();
     let (mut vetted, depth) = (fleet.world.submission(batch, "data"), Depth::new(2).unwrap());
-    let BatchFinding { profile, manifest } = &mut vetted.finding;
+    let BatchFinding { profile, manifest, .. } = &mut vetted.finding;
     (vetted.signed.request.depth, profile.depth) = (Some(depth), depth);
     manifest.leaves.truncate(4);
     for (leaf, count) in manifest.leaves.iter_mut().zip(1..) {

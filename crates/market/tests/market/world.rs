@@ -242,7 +242,7 @@ impl World {
         data: &str,
     ) -> Vetted<Submission, BatchFinding> {
         let rollup = self.market.rollup(batch.rollup).expect("it is registered");
-        let profile = rollup.registration.profile;
+        let profile = rollup.next_profile();
         let leaf = |index: u16| {
             let transactions = Digest::of(format!("{data} {index}").as_bytes());
             Leaf { transactions, after: State(transactions), input_end: index.into(), work: LEAF }
@@ -268,7 +268,7 @@ impl World {
                     depth: None,
                 },
             ),
-            finding: BatchFinding { profile, manifest },
+            finding: BatchFinding { profile, manifest, plans: Default::default() },
             verdicts: self.verdicts(),
         }
     }

@@ -2,7 +2,7 @@
 
 use coppice_market::{
     Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, Exhibit, GiveBack,
-    Market, Order, Preview, Refusal, RequestKind, Signed, Submission, Verdict, Vetted,
+    Market, Order, Preview, Refusal, RequestKind, Signed, Submission, Upload, Verdict, Vetted,
 };
 use coppice_proof::{Address, Digest, SystemName, Task};
 
@@ -21,6 +21,7 @@ pub enum Request {
     Consent(Signed<Consent>),
     Abandon(Signed<Abandon>),
     GiveBack(Signed<GiveBack>),
+    Upload(Signed<Upload>),
 }
 
 /// What a request's bytes have to be checked against.
@@ -31,13 +32,15 @@ pub enum Terms {
     Batch(BatchTask),
     /// It is a delivery.
     Proof(Box<Task>),
+    /// It is an upload, whose bytes need only have their digest.
+    Upload,
 }
 
 impl Terms {
     /// The proof system that checks the bytes.
     pub fn system(&self) -> Option<SystemName> {
         match self {
-            Terms::NoBytes => None,
+            Terms::NoBytes | Terms::Upload => None,
             Terms::Batch(task) => Some(task.profile.system),
             Terms::Proof(task) => Some(task.profile.system),
         }
@@ -56,6 +59,7 @@ macro_rules! on_signed {
             Request::Consent($signed) => $body,
             Request::Abandon($signed) => $body,
             Request::GiveBack($signed) => $body,
+            Request::Upload($signed) => $body,
         }
     };
 }
@@ -83,6 +87,7 @@ impl Request {
             Action::Consent(consent) => Request::Consent(signed!(consent)),
             Action::Abandon(abandon) => Request::Abandon(signed!(abandon)),
             Action::GiveBack(report) => Request::GiveBack(signed!(report)),
+            Action::Upload(upload) => Request::Upload(signed!(upload)),
             Action::Hello(_) => return Err(Malformed::new("a hello only opens Work").into()),
         })
     }
@@ -102,6 +107,7 @@ impl Request {
         match self {
             Request::Submit(signed) => Some(signed.request.data),
             Request::Deliver(signed) => Some(signed.request.proof),
+            Request::Upload(signed) => Some(signed.request.blob),
             Request::Order(_)
             | Request::Announce(_)
             | Request::Claim(_)
@@ -139,6 +145,7 @@ impl Request {
             Request::Consent(signed) => map(market.preview_consent(signed)?, no_bytes),
             Request::Abandon(signed) => map(market.preview_abandon(signed)?, no_bytes),
             Request::Submit(signed) => map(market.preview_submission(signed)?, Terms::Batch),
+            Request::Upload(signed) => map(market.preview_upload(signed)?, |()| Terms::Upload),
             Request::Deliver(signed) => {
                 map(market.preview_delivery(signed)?, |task| Terms::Proof(task.into()))
             }
@@ -154,7 +161,7 @@ impl Request {
             Request::GiveBack(signed) => Some(Command::GiveBack(signed)),
             Request::Consent(signed) => Some(Command::Consent(signed)),
             Request::Abandon(signed) => Some(Command::Abandon(signed)),
-            Request::Submit(_) | Request::Deliver(_) => None,
+            Request::Submit(_) | Request::Deliver(_) | Request::Upload(_) => None,
         }
     }
 
@@ -163,6 +170,9 @@ impl Request {
         match (self, finding) {
             (Request::Submit(signed), Finding::Batch(finding)) => {
                 Some(Command::Submit(Vetted { signed, finding: *finding, verdicts }))
+            }
+            (Request::Upload(signed), Finding::Stored) => {
+                Some(Command::Upload(Vetted { signed, finding: (), verdicts }))
             }
             (Request::Deliver(signed), Finding::Proof(finding)) => {
                 Some(Command::Deliver(Vetted { signed, finding, verdicts }))

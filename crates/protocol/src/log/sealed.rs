@@ -97,6 +97,8 @@ pub enum Finding {
     Batch(Box<BatchFinding>),
     /// In a delivery.
     Proof(ProofFinding),
+    /// In an upload there is nothing to find. The bytes have their digest, and are on the disk.
+    Stored,
 }
 
 impl Finding {

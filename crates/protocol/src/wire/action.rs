@@ -20,6 +20,7 @@ impl Wire<proto::Action> for Action {
             Action::Claim(claim) => Kind::Claim(claim.to_wire()),
             Action::Submit(submission) => submission_to_wire(submission),
             Action::Deliver(delivery) => Kind::Deliver(delivery.to_wire()),
+            Action::Upload(upload) => Kind::Upload(upload.to_wire()),
             Action::Hello(hello) => Kind::Hello(hello.to_wire()),
             Action::Consent(consent) => Kind::Consent(consent.to_wire()),
             Action::Abandon(abandon) => Kind::Abandon(abandon.to_wire()),
@@ -40,6 +41,7 @@ impl Wire<proto::Action> for Action {
                 with_start_from_wire(wire).map_err(|error| error.within("submit_with_start"))
             }
             Kind::Deliver(delivery) => field("deliver", delivery).map(Action::Deliver),
+            Kind::Upload(upload) => field("upload", upload).map(Action::Upload),
             Kind::Hello(hello) => field("hello", hello).map(Action::Hello),
             Kind::Consent(consent) => field("consent", consent).map(Action::Consent),
             Kind::Abandon(abandon) => field("abandon", abandon).map(Action::Abandon),

@@ -34,7 +34,7 @@ fn merge_of(transactions: &Transactions) -> (Task, [Proof; 2]) {
 }
 
 fn attempt_merge(task: &Task, children: [Proof; 2]) -> Result<Bytes, Setback> {
-    attempt(&StandIn::default(), task, &JobInputs::Merge(children.into()), NEVER)
+    attempt(&StandIn::default(), task, &JobInputs::Merge(children.into()), None, NEVER)
 }
 
 #[test]
@@ -70,7 +70,8 @@ fn either_child_is_checked_before_merging() {
 fn a_leafs_input_is_checked_too() {
     let (merge, [leaf, _]) = merge();
     for task in [leaf.task, merge] {
-        let outcome = attempt(&StandIn::default(), &task, &JobInputs::Leaf("three".into()), NEVER);
+        let outcome =
+            attempt(&StandIn::default(), &task, &JobInputs::Leaf("three".into()), None, NEVER);
         assert!(matches!(outcome, Err(Setback::BadInputs(_))));
     }
 }
@@ -144,7 +145,12 @@ impl ProofSystem for Faulty {
 #[test]
 fn our_own_proof_is_checked_before_it_can_be_delivered() {
     let (task, children) = merge();
-    let outcome =
-        attempt(&Faulty(StandIn::default()), &task, &JobInputs::Merge(children.into()), NEVER);
+    let outcome = attempt(
+        &Faulty(StandIn::default()),
+        &task,
+        &JobInputs::Merge(children.into()),
+        None,
+        NEVER,
+    );
     assert!(matches!(outcome, Err(Setback::BadProof(_))));
 }

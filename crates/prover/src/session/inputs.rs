@@ -46,10 +46,13 @@ impl Session<'_> {
             job.inherit(&kept.arrival);
             (kept.until, kept.awaits_offer) = (until, false);
         }
+        job.share_programs(Arc::clone(&self.programs));
 
         let fetching = || self.proving.values().map(|(_, it)| &**it).filter(|it| it.is_fetching());
         let careful = self.prudence.as_ref().filter(|_| is_offer && job.is_fetching());
-        if careful.is_some_and(|it| !it.is_sure_to_fetch(fetching().chain([&job]))) {
+        if careful
+            .is_some_and(|it| job.lacks_program() || !it.is_sure_to_fetch(fetching().chain([&job])))
+        {
             // It takes the line from no download that a bond depends on, and repeats none.
             let goes_first = |it: LeaseId| !self.unclaimed.contains(&it) || it.job == lease.job;
             let ahead = fetching().filter(|other| goes_first(other.assignment().lease));

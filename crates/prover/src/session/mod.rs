@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::inputs::Kept;
 use crate::book::{Action, Book};
+use crate::programs::Programs;
 use crate::promises::{Finding, Promises};
 use crate::prudence::{Audit, Prudence, Statement};
 use crate::retry::until_answered;
@@ -70,6 +71,7 @@ pub(crate) struct Session<'a> {
     /// Oldest first.
     kept: Vec<Kept>,
     shelf: Option<Arc<Shelf>>,
+    programs: Arc<Programs>,
     /// The machine's totals at the latest welcome.
     tally: Option<Tally>,
     is_welcomed: bool,
@@ -102,6 +104,7 @@ impl<'a> Session<'a> {
             tasks: JoinSet::new(),
             proving: BTreeMap::new(),
             unclaimed: BTreeSet::new(),
+            programs: Arc::default(),
             kept: Vec::new(),
             shelf,
             tally: None,

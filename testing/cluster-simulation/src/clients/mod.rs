@@ -4,6 +4,7 @@ pub(crate) mod abandons;
 pub(crate) mod administrator;
 pub(crate) mod monitor;
 pub(crate) mod pauper;
+pub(crate) mod programs;
 pub(crate) mod transfers;
 
 use std::convert::Infallible;
@@ -108,7 +109,8 @@ impl Play {
             try_join_all(rollups),
             transfers::pay_around(plot, readers, recorder),
             abandons::operate(plot, readers, recorder.clock),
-            pauper::submit_unpaid(plot, &readers[0], recorder)
+            pauper::submit_unpaid(plot, &readers[0], recorder),
+            programs::operate(plot, readers, recorder.clock)
         )?;
         recorder.record(Fact::ProbeStopped);
         let entries = loop {

@@ -156,7 +156,7 @@ impl Clients {
         };
         Vetted {
             signed: signed(rollup.operator, submission),
-            finding: BatchFinding { profile, manifest },
+            finding: BatchFinding { profile, manifest, plans: Default::default() },
             verdicts: self.verdicts(),
         }
     }

@@ -9,6 +9,7 @@ mod submit;
 mod terms;
 mod verify;
 mod watch;
+mod witnesses;
 
 pub(super) use watch::describe;
 

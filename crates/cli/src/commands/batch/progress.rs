@@ -103,6 +103,12 @@ pub(super) fn outlook(view: &BatchView) -> String {
         (None, None) if is_proved => WAITING.into(),
         (None, Some(estimate)) if is_proved => format!("{WAITING}, expected at {}", date(estimate)),
         (None, Some(estimate)) => format!("expected at {}", date(estimate)),
+        (None, None) if !view.awaiting_witness.is_empty() => {
+            format!(
+                "waiting for its operator to upload witnesses ({} to come)",
+                view.awaiting_witness.len()
+            )
+        }
         (None, None) => "waiting for provers".into(),
     };
     let stand = failure(&view.record).unwrap_or(stand);
@@ -172,7 +178,12 @@ mod tests {
             abandonment: None,
         };
         let levels = vec![LevelProgress { jobs: 1, leased: 0, proved }];
-        BatchView { record, levels, estimate: estimate.map(Timestamp) }
+        BatchView {
+            record,
+            levels,
+            estimate: estimate.map(Timestamp),
+            awaiting_witness: Vec::new(),
+        }
     }
 
     #[test]

@@ -11,9 +11,9 @@ use serde::Serialize;
 
 use super::quote::{DryRun, warn_if_at_risk};
 use super::terms::Terms;
-use super::{progress, proof};
+use super::{progress, proof, witnesses};
 use crate::failure::{Failure, Outcome};
-use crate::options::{BackendOptions, Format, LeafWorkOptions, SignerOptions};
+use crate::options::{BackendOptions, Format, LeafWorkOptions, PlanFile, SignerOptions};
 use crate::output::Output;
 use crate::runtime::unless_stopped;
 use crate::shell;
@@ -31,6 +31,7 @@ Examples:
   coppice batch submit --wait transactions.txt
   coppice batch submit --rollup demo --sequence 7 --format hex signed.txt --json
   coppice batch submit --depth 2 --work-per-leaf 1s,9s,2s,500ms --wait transactions.txt
+  coppice batch submit --plan plan.json --wait transactions.txt
   coppice batch submit --rewind-to 4 after-the-reorganisation.txt";
 
 #[derive(clap::Args)]
@@ -62,6 +63,10 @@ pub(crate) struct Arguments {
     /// Give this batch a smaller tree, of 2^N leaves, and pay for that alone [default: the rollup's]
     #[arg(long, value_name = "N")]
     depth: Option<Depth>,
+    /// For a zkVM: a JSON file with each leaf's count of transactions, end state, budget and witness.
+    /// Witnesses are public. With --sequence, only those that are missing are uploaded
+    #[arg(long, value_name = "FILE")]
+    plan: Option<PathBuf>,
     #[command(flatten)]
     leaf_work: LeafWorkOptions,
     /// When the window started, in UTC, such as 2030-01-31T12:00:00Z. A time in the future counts
@@ -104,7 +109,10 @@ struct Proved {
     verify: String,
 }
 
-pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+pub(crate) async fn run(mut arguments: Arguments, output: Output) -> Outcome {
+    let plan = arguments.plan.as_deref().map(PlanFile::read).transpose()?;
+    let planned = plan.as_ref().and_then(|it| Depth::new(it.leaves().checked_ilog2()? as u8));
+    arguments.depth = arguments.depth.or(planned);
     let limit =
         async { Ok(arguments.signing.network.client()?.genesis().await?.rules.max_batch_bytes) };
     let transactions = arguments.format.read_within(&arguments.file, limit).await?;
@@ -116,6 +124,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let registered = signer.client().agreed_rollup(rollup).await?.registration.profile;
     let profile = registered.with_depth(arguments.depth.unwrap_or(registered.depth));
     let transactions = arguments.leaf_work.declare(&profile, transactions)?;
+    let transactions =
+        plan.as_ref().map_or(Ok(transactions.clone()), |it| it.apply(&transactions))?;
     let rewind = match arguments.rewind_to {
         Some(target) => Some(rewind(signer.client(), rollup, target).await?),
         None => None,
@@ -130,6 +140,9 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let admission =
         submit(&arguments, options, &signer, rollup, &transactions).await.map_err(advise)?;
     let output = output.once_applied();
+    if let Some(plan) = &plan {
+        witnesses::upload(&signer, admission.batch, &transactions, plan, output).await?;
+    }
     warn_if_at_risk(signer.client(), admission).await;
 
     let Admission { batch, fee, handling_fee, deadline, .. } = admission;

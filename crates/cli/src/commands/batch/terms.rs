@@ -49,6 +49,8 @@ impl Terms {
             .registration
             .profile
             .with_depth(admission.depth);
+        let settings = client.settings_of_batch(batch, &profile.settings).await?;
+        let profile = Profile { settings, ..profile };
         let standard = Standard::of(&*client.genesis().await?, &profile);
         let previous = match admission.rewind.and(batch.sequence.0.checked_sub(1)) {
             Some(number) => {

@@ -68,7 +68,7 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { batch, proof, transactions, format, start, previous, .. } = &arguments;
-    let profile = arguments.profile.profile();
+    let (profile, _) = arguments.profile.resolve(&arguments.backends)?;
     let standard = match (&arguments.genesis, arguments.hash_rate, arguments.identity) {
         (Some(path), ..) => Standard::of(&GenesisFile::load(path)?, &profile),
         (_, Some(rate), _) => Standard::HashRate(rate),

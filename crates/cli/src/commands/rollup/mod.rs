@@ -2,6 +2,7 @@
 
 mod list;
 mod register;
+mod set_program;
 mod show;
 
 use crate::failure::Outcome;
@@ -18,6 +19,8 @@ Examples:
 pub(crate) enum Command {
     /// Register a rollup, whose batches you will submit and pay for
     Register(Box<register::Arguments>),
+    /// Change a rollup's guest program, from a batch number on
+    SetProgram(Box<set_program::Arguments>),
     /// Show a rollup's terms and how far it has come
     #[command(alias = "status")]
     Show(show::Arguments),
@@ -29,6 +32,7 @@ impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
             Self::Register(arguments) => register::run(*arguments, output).await,
+            Self::SetProgram(arguments) => set_program::run(*arguments, output).await,
             Self::Show(arguments) => show::run(arguments, output).await,
             Self::List(arguments) => list::run(arguments, output).await,
         }

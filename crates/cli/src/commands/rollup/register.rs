@@ -5,7 +5,7 @@ use coppice_proof::{Digest, RollupName, State};
 use serde_json::json;
 
 use crate::failure::{Failure, Outcome};
-use crate::options::{OrderOptions, ProfileOptions, parse_span};
+use crate::options::{BackendOptions, OrderOptions, ProfileOptions, parse_span};
 use crate::output::Output;
 use crate::shell;
 
@@ -14,7 +14,8 @@ Examples:
   coppice rollup register heron
   coppice rollup register heron --window 5m --backlog-limit 10 --depth 4
   coppice rollup register heron --window 1h --thrifty
-  coppice rollup register heron --system plonky2 --depth 2";
+  coppice rollup register heron --system plonky2 --depth 2
+  coppice rollup register heron --system openvm --program guest.elf --backend openvm=coppice-openvm";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -37,16 +38,23 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     profile: ProfileOptions,
     #[command(flatten)]
+    backends: BackendOptions,
+    #[command(flatten)]
     order: OrderOptions,
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let Arguments { name, window, backlog_limit, thrifty, start, profile, order } = arguments;
-    let (profile, start) = (profile.profile(), start.unwrap_or(State(Digest::ZERO)));
+    let Arguments { name, window, backlog_limit, thrifty, start, profile, backends, order } =
+        arguments;
+    let ((profile, program), start) =
+        (profile.resolve(&backends)?, start.unwrap_or(State(Digest::ZERO)));
     let registration = Registration { name, profile, start, window, backlog_limit, thrifty };
     let signer = order.signer().await?;
     order.give(&signer, Instruction::Register(registration)).await?;
     let output = output.once_applied();
+    if let Some(program) = &program {
+        super::set_program::upload(&signer, name, program, output).await?;
+    }
     if let Err(Failure { message, .. }) = super::show::show(signer.client(), name, output).await {
         tracing::warn!("the order did apply, but the rollup cannot be shown: {message}");
         output.print(&json!({ "registration": { "name": name } }), format!("Registered {name}."));

@@ -1,7 +1,7 @@
 //! `coppice rollup show`
 
 use coppice_client::Client;
-use coppice_market::{Amount, Registration, RollupView};
+use coppice_market::{Amount, ProgramVersion, Registration, RollupView};
 use coppice_proof::{Declaration, RollupName, StandInSettings};
 use serde::Serialize;
 
@@ -42,7 +42,8 @@ struct Rollup {
 
 pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> Outcome {
     let (view, genesis) = (client.rollup(name).await?, client.genesis().await?);
-    let Registration { profile, window, backlog_limit, thrifty, .. } = &view.registration;
+    let Registration { window, backlog_limit, thrifty, .. } = &view.registration;
+    let profile = &view.next_profile();
     let fee = StandInSettings::of(profile)
         .map(|settings| genesis.rules.fees(profile, None, |job| settings.work(job), 0).fee)
         .ok();
@@ -65,6 +66,12 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
     if let Some(Declaration { proof_bytes, max_proof_bytes, check_micros }) = view.declaration {
         let size = format!("{proof_bytes} bytes a proof, and {max_proof_bytes} at most");
         table.field("declared", format!("{size}; {check_micros} µs a check"));
+    }
+    for ProgramVersion { from, program, is_stored, .. } in &view.programs {
+        let state =
+            if *is_stored { "" } else { "; NOT UPLOADED: run `coppice rollup set-program`" };
+        let text = format!("{}, {} bytes, from batch {from}{state}", program.digest, program.size);
+        table.field("program", text);
     }
     if let Some(fee) = fee {
         table.field("fee", format!("{fee} a batch of the registered tree and work; what provers do not earn is refunded"));

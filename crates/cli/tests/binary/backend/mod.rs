@@ -2,4 +2,5 @@
 
 mod cluster;
 mod conformance;
+mod programs;
 mod supervision;

@@ -105,7 +105,7 @@ async fn route(
             let intake = screen_delivery(&service, Intake::timed(body, visitor)).await?;
             (genesis.max_request_bytes(), intake)
         }
-        Some("Deliver" | "SubmitBatch") => {
+        Some("Deliver" | "SubmitBatch" | "UploadBlob") => {
             (genesis.max_request_bytes(), Intake::timed(body, visitor))
         }
         _ => (SMALL_MESSAGE_BYTES, Intake::timed(body, visitor)),

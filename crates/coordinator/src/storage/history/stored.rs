@@ -80,7 +80,7 @@ conversions! {
         lease, prover, machine, offered_at, term, ended_at, outcome, proof
     };
     SlashV1 for Slash { lease, prover, amount, time, corrected_time, evidence };
-    BatchViewV1 for BatchView { record, levels, estimate };
+    BatchViewV1 for BatchView { record, levels, estimate } else { awaiting_witness: Vec::new() };
     AbandonReceiptV1 for AbandonReceipt { next, count, refund, reserved };
     BatchRecordV1 for BatchRecord {
         admission, data, transaction_count, sealed_at, late, finality, abandonment, failing

@@ -8,6 +8,7 @@
 mod capabilities;
 mod declarations;
 mod difference;
+mod programs;
 mod tree;
 
 use ciborium::Value;
@@ -21,7 +22,7 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[capabilities::step, declarations::step];
+const STEPS: &[Step] = &[capabilities::step, declarations::step, programs::step];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use coppice_backend::Purpose;
 use coppice_market::{Assignment, FailureCause, LeaseId};
 use coppice_proof::{Address, Capabilities, Digest, ProofSystem, StandIn, SystemName, Systems};
-use coppice_protocol::JobInputs;
 use coppice_prover::{Executor, GaveUp, HonestExecutor, Job, Observer};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -168,7 +167,7 @@ impl Executor for Actor {
             expires_in: expires.saturating_sub(start),
             due_in: times.map_or(Duration::ZERO, |it| clock.0.length(it.due_at - it.now)),
             is_poisoned: self.expects_poison
-                && matches!(&inputs, JobInputs::Leaf(it) if is_poisoned(it)),
+                && inputs.leaf_input(None).is_some_and(|it| is_poisoned(&it.transactions)),
         });
         if let Some(delay) = plan.gives_back_after {
             let _effort = Effort { actor: self, lease: assignment.lease, plan, start };

@@ -21,7 +21,9 @@ pub(super) fn cost(
     match instruction {
         // A faucet's money is worthless, and a registration has a fee of its own.
         Instruction::Faucet | Instruction::Register(_) => (Amount::ZERO, Space::Ample),
-        Instruction::Transfer { .. } => (rules.order_fee, Space::Ample),
+        Instruction::Transfer { .. } | Instruction::SetProgram(_) => {
+            (rules.order_fee, Space::Ample)
+        }
         // A thief must never keep its power. This happens once for each key that was named.
         Instruction::Authorize(None) if account.hot_key.is_some() => (Amount::ZERO, Space::Full),
         Instruction::Stake(_)

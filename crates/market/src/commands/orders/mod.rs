@@ -4,6 +4,7 @@ mod declaration;
 mod fee;
 mod payments;
 mod register;
+mod set_program;
 mod staking;
 
 use coppice_proof::{Address, Declaration};
@@ -78,6 +79,9 @@ impl Market {
                 let Market { rollups, systems, rules, ledger, .. } = self;
                 register::check(account, registration, rollups, systems, rules, ledger).map(Some)
             }
+            Instruction::SetProgram(change) => {
+                self.check_program_change(account, change).map(|()| None)
+            }
         }
     }
 
@@ -108,6 +112,10 @@ impl Market {
     ) {
         match instruction {
             Instruction::Faucet | Instruction::Transfer { .. } => {}
+            Instruction::SetProgram(change) => {
+                self.pay_for_program(account, change.rollup, &change.settings);
+                self.rollups.set_program(change, declaration);
+            }
             Instruction::Withdraw(_) => self.forget_unpaid_machines(account),
             Instruction::Stake(_) => self.stake_changed(account),
             Instruction::Unbond(_) => {
@@ -123,6 +131,7 @@ impl Market {
                 self.accounts.authorize(account, hot_key, oldest_offer, self.clock.lease_time());
             }
             Instruction::Register(registration) => {
+                self.pay_for_program(account, registration.name, &registration.profile.settings);
                 self.scheduler.add_rollup(registration.name, register::terms(&registration));
                 self.rollups.register(registration, declaration, account);
             }

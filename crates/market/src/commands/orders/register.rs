@@ -6,6 +6,7 @@ use coppice_proof::{Address, SystemName};
 use coppice_scheduler::RollupTerms;
 
 use super::Movement;
+use super::set_program::program_fee;
 use crate::ledger::Ledger;
 use crate::rollup::Rollups;
 use crate::{Pot, Reason, Refusal, Registration, Rules, Span};
@@ -31,7 +32,7 @@ pub(super) fn check(
     let most = rules.max_backlog_limit.into();
     Refusal::check_range("the backlog limit", (*backlog_limit).into(), 1, most)?;
     let amount = rules.registration_fee;
-    ledger.check_balance(operator, amount)?;
+    ledger.check_balance_for_both(operator, amount, program_fee(&profile.settings, rules)?)?;
     Ok(Movement {
         from: Pot::Balance(operator),
         to: Pot::Burnt,

@@ -47,9 +47,11 @@ const READS: &[(&str, &str, Form)] = &[
     ("/v1/rollups/{name}", "GetRollup", Object),
     ("/v1/rollups/{rollup}/events", "WatchRollup", Events(Cursor { items: "events", id: "cursor", from: "cursor" })),
     ("/v1/rollups/{rollup}/quote", "GetQuote", Object),
+    ("/v1/rollups/{rollup}/programs/{digest}", "GetProgram", Object),
     ("/v1/at-risk", "ListBatchesAtRisk", Object),
     ("/v1/batches/{rollup}", "ListBatches", Object),
     ("/v1/batches/{rollup}/{sequence}", "GetBatch", Object),
+    ("/v1/batches/{rollup}/{sequence}/profile", "GetBatchProfile", Object),
     ("/v1/batches/{rollup}/{sequence}/tree", "WatchTree", Messages),
     ("/v1/batches/{rollup}/{sequence}/proof", "GetFinalProof", ProofFile),
     ("/v1/jobs/{rollup}/{sequence}/{level}/{index}", "ListAttempts", Object),
@@ -113,7 +115,7 @@ mod tests {
 
     #[test]
     fn every_method_that_only_reads_has_a_path_and_the_documents_give_it() {
-        let writes = ["Send", "SubmitBatch", "Work", "Deliver", "ShowPromotion"];
+        let writes = ["Send", "SubmitBatch", "UploadBlob", "Work", "Deliver", "ShowPromotion"];
         for method in json::service().methods() {
             let has_path = READS.iter().any(|(_, name, _)| *name == method.name());
             assert_ne!(has_path, writes.contains(&method.name()), "{}", method.name());

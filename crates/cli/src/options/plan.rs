@@ -1,0 +1,68 @@
+//! The file in which an operator states a batch's plan, and the witnesses that it names.
+
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use coppice_proof::{Blob, MAX_WITNESS_BYTES, Plan, State, Transactions};
+use serde::Deserialize;
+
+use crate::failure::{Failure, Outcome};
+use crate::files;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct PlanFile {
+    leaves: Vec<Leaf>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Leaf {
+    /// If it is absent, the leaf takes an even share.
+    transactions: Option<u32>,
+    after: Option<State>,
+    #[serde(default)]
+    budget: u64,
+    /// In the file, it is relative to the file's folder.
+    witness: Option<PathBuf>,
+}
+
+impl PlanFile {
+    pub(crate) fn read(path: &Path) -> Outcome<Self> {
+        let unreadable =
+            |error| Failure::bad_input("bad_plan", format!("{}: {error}", path.display()));
+        let mut file: Self = serde_json::from_slice(&files::read(path)?).map_err(unreadable)?;
+        for witness in file.leaves.iter_mut().filter_map(|leaf| leaf.witness.as_mut()) {
+            *witness = path.parent().unwrap_or(Path::new("")).join(&witness);
+        }
+        Ok(file)
+    }
+
+    pub(crate) fn leaves(&self) -> usize {
+        self.leaves.len()
+    }
+
+    /// `transactions` under this plan. Each witness is read and hashed, and not kept in memory.
+    pub(crate) fn apply(&self, transactions: &Transactions) -> Outcome<Transactions> {
+        let name = |leaf: &Leaf| {
+            let bytes =
+                leaf.witness.as_deref().map(|it| files::read_at_most(it, MAX_WITNESS_BYTES));
+            Ok(bytes.transpose()?.map(|bytes| Blob::of(&bytes)))
+        };
+        let witnesses: Vec<_> = self.leaves.iter().map(name).collect::<Outcome<_>>()?;
+        let mut plan = Plan::even(transactions.count(), witnesses);
+        for (planned, stated) in plan.leaves.iter_mut().zip(&self.leaves) {
+            planned.transactions = stated.transactions.unwrap_or(planned.transactions);
+            (planned.after, planned.budget) = (stated.after, stated.budget);
+        }
+        transactions.with_plan(plan).map_err(|error| Failure::bad_input("bad_plan", error))
+    }
+
+    /// One leaf's witness. A file that has gone or changed since [`PlanFile::apply`] fails its upload.
+    pub(crate) fn witness(&self, leaf: u16) -> Bytes {
+        let path = self.leaves[usize::from(leaf)].witness.as_deref();
+        path.and_then(|it| files::read_at_most(it, MAX_WITNESS_BYTES).ok())
+            .unwrap_or_default()
+            .into()
+    }
+}

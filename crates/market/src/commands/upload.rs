@@ -1,0 +1,42 @@
+//! An operator uploads a program or a witness that it has named, and paid for, before.
+
+use coppice_proof::Position;
+
+use crate::{Market, Preview, Receipt, Refusal, Signed, Upload, UploadTarget, Vetted};
+
+impl Market {
+    /// Whether the market awaits these bytes. They need no check but of their digest.
+    pub fn preview_upload(&self, signed: &Signed<Upload>) -> Result<Preview<()>, Refusal> {
+        let Upload { target, blob } = signed.request;
+        let is_stored = match target {
+            UploadTarget::Program(name) => {
+                self.find_own_rollup(signed, name)?.is_program_stored(blob)
+            }
+            UploadTarget::Witness(id) => {
+                let batch = self.find_own_rollup(signed, id.rollup)?.find_batch(id);
+                batch.filter(|it| it.record.is_open()).and_then(|it| it.plan.is_stored(blob))
+            }
+        };
+        if is_stored.ok_or(Refusal::NotAwaited)? {
+            return Ok(Preview::Answered(Receipt::Applied));
+        }
+        signed.check_expiry(self.lease_time()).map(Preview::Vet)
+    }
+
+    pub(crate) fn upload(&mut self, vetted: Vetted<Upload, ()>) -> Result<Receipt, Refusal> {
+        match self.preview_upload(&vetted.signed)? {
+            Preview::Answered(receipt) => return Ok(receipt),
+            Preview::Vet(()) => self.clock.check_majority(&vetted.verdicts)?,
+        }
+        let Upload { target, blob } = vetted.signed.request;
+        match target {
+            UploadTarget::Program(name) => self.rollups.note_program_stored(name, blob),
+            UploadTarget::Witness(id) => {
+                for leaf in self.rollups.batch_mut(id).plan.note_stored(blob) {
+                    self.scheduler.release_leaf(id.job(Position::leaf(leaf)));
+                }
+            }
+        }
+        Ok(Receipt::Applied)
+    }
+}

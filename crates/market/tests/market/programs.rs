@@ -1,0 +1,136 @@
+//! A rollup's program is a stored blob, which its owner can change from a batch number on.
+
+use coppice_market::*;
+use coppice_proof::{Address, Capabilities, Epoch, Sequence, Settings};
+
+use crate::witnesses::blob;
+use crate::world::*;
+
+fn settings(program: u8) -> Settings {
+    Settings::with_program(blob(program), &[program]).unwrap()
+}
+
+fn change(from: u64, settings: Settings) -> Instruction {
+    Instruction::SetProgram(ProgramChange {
+        rollup: kestrel(0).rollup,
+        from: Sequence(from),
+        settings,
+    })
+}
+
+impl World {
+    /// Kestrel has registered program 1, and has not uploaded it.
+    fn with_program() -> World {
+        let mut world = World::without_rollups(&genesis(Policy::Race));
+        let mut terms = registration(kestrel(0).rollup, 0);
+        terms.profile.settings = settings(1);
+        world.order(OPERATOR, Instruction::Register(terms)).unwrap();
+        world
+    }
+
+    fn upload_program(&mut self, program: u8) -> Answer {
+        self.upload(UploadTarget::Program(kestrel(0).rollup), blob(program))
+    }
+
+    fn kept_programs(&self) -> Vec<u8> {
+        (1..9).filter(|&it| self.market.open_blobs().any(|(_, kept)| kept == blob(it))).collect()
+    }
+
+    fn offered_settings(&self, prover: Address) -> Vec<Settings> {
+        self.assignments(prover).into_iter().map(|offer| offer.task.profile.settings).collect()
+    }
+}
+
+#[test]
+fn a_program_is_paid_for_at_registration_and_no_batch_is_accepted_before_it_is_stored() {
+    let (mut world, rules) = (World::with_program(), Rules::default());
+    let paid = FUNDS - world.market.account(OPERATOR).balance;
+    assert_eq!(paid, rules.registration_fee + rules.storage_price.scaled(64, 1));
+    assert_eq!(refused(world.submit(kestrel(0))), RefusalCode::ProgramMissing);
+    assert_eq!(refused(world.upload_program(2)), RefusalCode::NotAwaited);
+    assert!(world.kept_programs().is_empty());
+    world.upload_program(1).unwrap();
+    assert_eq!(world.kept_programs(), [1]);
+    world.submit(kestrel(0)).unwrap();
+
+    world.order(ADA, Instruction::Stake(STAKE)).unwrap();
+    let capabilities = Capabilities::ALL.without(Capabilities::PROGRAMS);
+    let announcement = Announcement { capabilities, ..Announcement::new(1, 1, vec![system()]) };
+    world.apply(Command::Announce(signed(ADA, announcement))).unwrap();
+    assert_eq!(world.market.offers_made(), 0);
+}
+
+#[test]
+fn open_batches_keep_their_program_and_it_goes_once_they_are_final() {
+    let mut world = World::with_program();
+    world.upload_program(1).unwrap();
+    world.submit(kestrel(0)).unwrap();
+    assert_eq!(
+        refused(world.order(OPERATOR, change(0, settings(2)))),
+        RefusalCode::AlreadyAccepted
+    );
+    world.order(OPERATOR, change(2, settings(2))).unwrap();
+    world.submit(kestrel(1)).unwrap();
+    assert_eq!(refused(world.submit(kestrel(2))), RefusalCode::ProgramMissing);
+    world.upload_program(2).unwrap();
+    world.submit(kestrel(2)).unwrap();
+    let profile = |it| world.market.batch_profile(kestrel(it)).unwrap().settings;
+    assert_eq!([0, 1, 2].map(profile), [1, 1, 2].map(settings));
+    assert_eq!(world.kept_programs(), [1, 2]);
+
+    world.join(ADA, 1);
+    assert_eq!(world.offered_settings(ADA), [settings(1)]);
+    world.prove_everything(ADA);
+    assert_eq!(world.kept_programs(), [2]);
+}
+
+#[test]
+fn verdicts_from_before_a_change_admit_no_batch_after_it() {
+    let mut world = World::with_program();
+    world.upload_program(1).unwrap();
+    let stale = world.submission(kestrel(0), "described under program 1");
+    world.order(OPERATOR, change(0, settings(2))).unwrap();
+    world.upload_program(2).unwrap();
+    assert_eq!(refused(world.apply(Command::Submit(stale))), RefusalCode::VerdictMismatch);
+}
+
+#[test]
+fn a_held_lease_keeps_the_program_of_an_abandoned_batch() {
+    let mut world = World::with_program();
+    world.upload_program(1).unwrap();
+    world.submit(kestrel(0)).unwrap();
+    world.join(ADA, 1);
+    let lease = world.take(ADA);
+    let abandon =
+        Abandon { rollup: kestrel(0).rollup, from: Sequence(0), epoch: Epoch::FIRST, data: None };
+    world.apply(Command::Abandon(signed(OPERATOR, abandon))).unwrap();
+    world.order(OPERATOR, change(0, settings(2))).unwrap();
+    assert_eq!(world.market.program(kestrel(0).rollup, blob(1).digest), Some(blob(1)));
+    world.deliver(&lease).unwrap();
+    assert!(world.kept_programs().is_empty());
+}
+
+#[test]
+fn only_the_owner_changes_a_program_and_only_within_bounds() {
+    let mut world = World::with_program();
+    assert_eq!(refused(world.order(ADA, change(0, settings(2)))), RefusalCode::NotYourRollup);
+    world.order(OPERATOR, Instruction::Authorize(Some(BEN))).unwrap();
+    let order = signed(OPERATOR, Order { nonce: 2, id: None, instruction: change(0, settings(2)) });
+    let by_hot_key = world.apply(Command::Order(Signed { signer: BEN, ..order }));
+    assert_eq!(refused(by_hot_key), RefusalCode::OwnerOnly);
+
+    assert_eq!(
+        refused(world.order(OPERATOR, change(0, Settings::default()))),
+        RefusalCode::NoProgram
+    );
+    let huge = Settings::with_program(Blob { size: u64::MAX, ..blob(2) }, &[]).unwrap();
+    assert_eq!(refused(world.order(OPERATOR, change(0, huge))), RefusalCode::OutOfRange);
+    (1..4).for_each(|from| _ = world.order(OPERATOR, change(from, settings(2))).unwrap());
+    assert_eq!(
+        refused(world.order(OPERATOR, change(4, settings(2)))),
+        RefusalCode::TooManyPrograms
+    );
+
+    let answer = World::new(Policy::Race, 0).order(OPERATOR, change(0, settings(2)));
+    assert_eq!(refused(answer), RefusalCode::NoProgram);
+}
