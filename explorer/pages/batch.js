@@ -80,7 +80,7 @@ function countdown(batch) {
     h('p.note', {}, forecast(batch)));
 }
 
-function forecast({ id, isFinal, isAbandoned, left, expectedIn, proved, jobs, record }) {
+function forecast({ id, isFinal, isAbandoned, left, expectedIn, proved, jobs, record, awaitedWitnesses }) {
   const margin = spare => `${length(Math.round(Math.abs(spare) / 1000) * 1000)} ${spare < 0 ? 'late' : 'to spare'}`;
   if (isAbandoned) {
     const latest = link(to.batch({ rollup: id.rollup, sequence: id.sequence }), 'the latest batch with this number');
@@ -89,6 +89,7 @@ function forecast({ id, isFinal, isAbandoned, left, expectedIn, proved, jobs, re
   if (isFinal) return `At ${timeOfDay(record.finality.at)}, ${left < 0 ? '' : 'with '}${margin(left)}.`;
   if (record.failing) return failure(record);
   if (proved === jobs) return 'Proved, and waiting for the batch before it.';
+  if (awaitedWitnesses) return `Waiting for its operator to upload witnesses (${count(awaitedWitnesses)} to come).`;
   if (expectedIn === null) return 'No prover is available for it.';
   const wait = expectedIn < 1000 ? 'any moment' : `in about ${length(Math.round(expectedIn / 1000) * 1000)}`;
   return `Expected ${wait}${left < expectedIn ? `, which is ${margin(left - expectedIn)}` : ''}.`;

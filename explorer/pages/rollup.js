@@ -8,7 +8,7 @@ import { to, withQuery } from '../lib/links.js';
 import { BATCH_STATES, deadlineChart, progress, timing } from '../parts/batches.js';
 import { card, figures, heading, link, muted, pager, table } from '../parts/layout.js';
 import { state } from '../parts/marks.js';
-import { name, proverLink } from '../parts/names.js';
+import { hex, name, proverLink } from '../parts/names.js';
 import { empty } from '../parts/states.js';
 import { backlogOf } from './rollups.js';
 
@@ -26,7 +26,7 @@ export async function rollupPage({ rollup: rollupName, before }, { signal, draw 
       heading({
         trail: [link('#/rollups', 'Rollups')],
         title: name(rollupName),
-        lead: ['Operated by ', proverLink(rollup.operator), `. Each batch is at most ${plural(2 ** (profile.depth + 1) - 1, 'job')}, proved with `, name(profile.system), '.', rollup.epoch > 0 && ` It has abandoned batches ${plural(rollup.epoch, 'time')}.`],
+        lead: ['Operated by ', proverLink(rollup.operator), `. Each batch is at most ${plural(2 ** (profile.depth + 1) - 1, 'job')}, proved with `, name(profile.system), '.', ...rollup.programs.flatMap(program), rollup.epoch > 0 && ` It has abandoned batches ${plural(rollup.epoch, 'time')}.`],
       }),
       summary(rollup, batches),
       batches.length
@@ -55,3 +55,7 @@ const list = (batches, now) => table(batches, [
   ['Sealed', batch => muted(ago(batch.record.sealed_at, now)), 'number wide'],
   ['Time', timing, 'number'],
 ]);
+
+function program({ from, program: { digest }, is_stored }) {
+  return [` From batch ${from} its program is `, hex(digest), is_stored ? '.' : ', which has not been uploaded.'];
+}

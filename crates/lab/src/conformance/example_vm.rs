@@ -12,7 +12,7 @@
 //! A proof is only a checksum of its task, which anybody could compute. It secures nothing.
 
 use bytes::Bytes;
-use coppice_proof::{
+use coppice_proof::{Declaration, 
     BatchId, Blob, Cancelled, CheckError, Digest, GuestProgram, LeafInput, Manifest, Plan,
     PlannedLeaf, Profile, Proof, ProofId, ProofSystem, ProveError, Sample, Settings, State,
     Statement, SystemName, Task, Transactions, Work,
@@ -147,6 +147,11 @@ impl ProofSystem for ExampleVm {
     fn validate(&self, Profile { settings, .. }: &Profile) -> Result<(), CheckError> {
         let is_whole = settings.program().is_some() && settings.own().len() == size_of::<Digest>();
         require(is_whole, "the settings must be a program and its key")
+    }
+
+    /// The root's proof lists every leaf.
+    fn declare(&self, _: &Profile) -> Result<Option<Declaration>, CheckError> {
+        Ok(Some(Declaration { proof_bytes: 1 << 10, max_proof_bytes: 64 << 10, check_micros: 10 }))
     }
 
     fn describe(
