@@ -30,7 +30,7 @@ pub(crate) fn describe(
 ) -> Result<Manifest, CheckError> {
     let mut state = from_digest(start.0).ok_or_else(not_a_state)?;
     let (mut leaves, mut commitments) = (Vec::new(), Vec::new());
-    for range in transactions.split(depth) {
+    for range in transactions.split(depth.tree()) {
         let input_end = u32::try_from(range.end).expect("a batch is smaller than 4 GiB");
         let share = Share::decode(transactions.bytes().slice(range))?;
         let (commitment, after) = leaf::execute(state, &share.transactions());
@@ -57,7 +57,7 @@ pub(crate) fn describe(
 /// What the root of a batch has to prove.
 pub(crate) fn root_statement(batch: BatchId, depth: Depth, manifest: &Manifest) -> Statement {
     Statement {
-        job: batch.job(depth.root()),
+        job: batch.job(depth.tree().root()),
         transactions: *manifest.merges.last().unwrap_or(&manifest.leaves[0].transactions),
         before: manifest.start,
         after: manifest.end(),

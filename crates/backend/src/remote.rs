@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
-    ProveError, RollupName, State, SystemName, Task, Transactions,
+    BatchId, Cancelled, CheckError, Digest, GuestProgram, LeafInput, Manifest, Profile, Proof,
+    ProofId, ProofSystem, ProveError, RollupName, Sample, State, SystemName, Task, Transactions,
+    Tree,
 };
 
 use crate::backend::ForRollup;
@@ -81,24 +82,56 @@ macro_rules! proof_system {
             fn describe(
                 &self,
                 profile: &Profile,
+                tree: Tree,
                 start: State,
                 transactions: &Transactions,
             ) -> Result<Manifest, CheckError> {
-                let call = call::Kind::Describe(batch(profile, start, transactions));
+                let call = call::Kind::Describe(batch(profile, tree, start, transactions));
                 let manifest = Manifest::try_from(expect!(Manifest, self.enquire(call)?));
                 let manifest = manifest.map_err(nonsense)?;
-                check_shape(&manifest, profile, start, transactions)?;
+                check_shape(&manifest, tree, start, transactions)?;
                 Ok(manifest.with_input_digests(transactions))
+            }
+
+            /// The process that gets the call knows, and rejects a plan if need be.
+            fn takes_plans(&self) -> bool {
+                true
+            }
+
+            fn program_key(
+                &self,
+                program: &GuestProgram,
+                cancelled: Cancelled<'_>,
+            ) -> Result<Bytes, ProveError> {
+                let call = call::Kind::ProgramKey(program.bytes().clone());
+                Ok(expect!(Key, self.ask(call, cancelled)?))
+            }
+
+            fn sample(&self, leaves: u16) -> Result<Option<Sample>, CheckError> {
+                match self.enquire(call::Kind::Sample(leaves.into()))? {
+                    reply::Kind::Done(_) => Ok(None),
+                    reply => Sample::try_from(expect!(Sample, reply)).map(Some).map_err(nonsense),
+                }
+            }
+
+            fn execute_leaf(
+                &self,
+                task: &Task,
+                input: &LeafInput,
+                cancelled: Cancelled<'_>,
+            ) -> Result<(), ProveError> {
+                let call = call::Kind::ExecuteLeaf(wire::ProveLeaf::new(task, input));
+                expect!(Done, self.ask(call, cancelled)?);
+                Ok(())
             }
 
             fn prove_leaf(
                 &self,
                 task: &Task,
-                input: &[u8],
+                input: &LeafInput,
                 cancelled: Cancelled<'_>,
             ) -> Result<Bytes, ProveError> {
-                let (task, input) = (Some(task.into()), Bytes::copy_from_slice(input));
-                let call = call::Kind::ProveLeaf(wire::ProveLeaf { task, input });
+                let call = call::Kind::ProveLeaf(wire::ProveLeaf::new(task, input));
                 Ok(expect!(Proof, self.ask(call, cancelled)?))
             }
 
@@ -123,13 +156,14 @@ macro_rules! proof_system {
             fn check_final(
                 &self,
                 profile: &Profile,
+                tree: Tree,
                 id: BatchId,
                 start: State,
                 transactions: &Transactions,
                 proof: &[u8],
             ) -> Result<State, CheckError> {
                 let call = call::Kind::CheckFinal(wire::CheckFinal {
-                    batch: Some(batch(profile, start, transactions)),
+                    batch: Some(batch(profile, tree, start, &transactions.without_plan())),
                     rollup: id.rollup.to_string(),
                     sequence: id.sequence.0,
                     epoch: id.epoch.0,
@@ -145,6 +179,10 @@ macro_rules! proof_system {
 }
 
 proof_system!(Process {
+    fn takes_uneven_trees(&self) -> bool {
+        self.greeting().takes_uneven_trees
+    }
+
     fn outage(&self) -> Option<String> {
         self.death()
     }
@@ -157,10 +195,11 @@ proof_system!(Backend {
         &self,
         rollup: RollupName,
         profile: &Profile,
+        tree: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
-        ForRollup(self, rollup).describe_for(rollup, profile, start, transactions)
+        ForRollup(self, rollup).describe_for(rollup, profile, tree, start, transactions)
     }
 
     fn outage(&self) -> Option<String> {
@@ -177,26 +216,33 @@ proof_system!(Backend {
     }
 });
 
-fn batch(profile: &Profile, start: State, transactions: &Transactions) -> wire::Describe {
-    let transactions = transactions.bytes().clone();
-    wire::Describe { profile: Some(profile.into()), start: start.0.into(), transactions }
+fn batch(
+    profile: &Profile,
+    tree: Tree,
+    start: State,
+    transactions: &Transactions,
+) -> wire::Describe {
+let leaves = if tree.is_uneven() { tree.leaves().into() } else { 0 };
+wire::Describe { leaves, ..wire::Describe::new(profile.into(), start, transactions) }
 }
 
 /// Coordinators index the batch by its manifest, so one that does not fit must go no further.
 fn check_shape(
     manifest: &Manifest,
-    profile: &Profile,
+    tree: Tree,
     start: State,
     transactions: &Transactions,
 ) -> Result<(), CheckError> {
     let ends = || manifest.leaves.iter().map(|leaf| leaf.input_end as usize);
     let mut works = manifest.leaves.iter().map(|leaf| leaf.work).chain([manifest.merge_work]);
+    let end = transactions.without_plan().bytes().len();
     let requirements = [
         (manifest.start == start, "start where the batch does"),
-        (manifest.fits(profile.depth), "have the tree's number of leaves and merges"),
+        (manifest.fits(tree), "have the tree's number of leaves and merges"),
         (manifest.transaction_count == transactions.count(), "count the batch's transactions"),
         (ends().is_sorted(), "have its leaves in order"),
-        (ends().next_back() == Some(transactions.bytes().len()), "end where the batch does"),
+        (ends().next_back() == Some(end), "end where the batch does"),
+        (manifest.follows_plan_of(transactions), "follow the batch's plan"),
         (works.all(|work| work.0 > 0), "give each job some work"),
     ];
     match requirements.into_iter().find(|(is_met, _)| !is_met) {

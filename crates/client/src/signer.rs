@@ -270,7 +270,7 @@ impl Signer {
     /// Does as [`Signer::submit`], with these options.
     pub async fn submit_with(
         &self,
-        BatchOptions { rewind, start, depth }: BatchOptions,
+        BatchOptions { rewind, start, tree }: BatchOptions,
         batch: BatchId,
         transactions: &Transactions,
         sealed_at: Timestamp,
@@ -284,8 +284,7 @@ impl Signer {
             transactions = sealed(&transactions, &profile)?;
         }
         let data = transactions.bytes();
-        let submission =
-            Submission { batch, data: Blob::of(data), sealed_at, rewind, start, depth };
+        let submission = Submission { batch, data: Blob::of(data), sealed_at, rewind, start, tree };
         match self.settle(submission.into(), Some(data)).await? {
             Receipt::Admitted(admission) => {
                 self.admitted_epochs.lock().insert(batch.rollup, batch.epoch);

@@ -166,7 +166,7 @@ impl World {
             sealed_at: self.market.now(),
             rewind: None,
             start: None,
-            depth: None,
+            tree: None,
         };
         self.apply(Command::Submit(self.vetted(
             OPERATOR,
@@ -238,7 +238,7 @@ fn system() -> SystemName {
 }
 
 fn profile() -> Profile {
-    Profile { system: system(), depth: Depth::FULL, settings: Settings::default() }
+    Profile { system: system(), depth: Depth::DEFAULT, settings: Settings::default() }
 }
 
 /// Bytes that look random and depend only on `value`.

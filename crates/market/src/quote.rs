@@ -1,7 +1,7 @@
 //! What a rollup's next batch would cost, and when it should be final. It reserves nothing.
 
 use coppice_proof::{
-    BatchId, Capabilities, Depth, Manifest, Position, RollupName, StandInSettings, Work,
+    BatchId, Capabilities, Manifest, Position, RollupName, StandInSettings, Tree, Work,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,8 @@ pub struct QuoteQuery {
     pub data_bytes: u64,
     /// When its window started, if not now.
     pub sealed_at: Option<Timestamp>,
-    /// Its tree, if that is smaller than the rollup's.
-    pub depth: Option<Depth>,
+    /// Its tree, if that is not the rollup's.
+    pub tree: Option<Tree>,
     /// The work of each leaf from the left, if they differ.
     pub leaves: Vec<Work>,
     /// Otherwise, the work of every leaf.
@@ -33,15 +33,20 @@ pub struct QuoteQuery {
 impl QuoteQuery {
     /// A batch of the rollup's usual work, sealed now.
     pub fn new(rollup: RollupName, data_bytes: u64) -> QuoteQuery {
-        let (sealed_at, depth, leaves, leaf_work, merge_work) = Default::default();
-        QuoteQuery { rollup, data_bytes, sealed_at, depth, leaves, leaf_work, merge_work }
+        let (sealed_at, tree, leaves, leaf_work, merge_work) = Default::default();
+        QuoteQuery { rollup, data_bytes, sealed_at, tree, leaves, leaf_work, merge_work }
     }
 
     /// The same with the tree and the work of a `manifest`.
     #[must_use]
-    pub fn with_work(self, depth: Depth, manifest: &Manifest) -> QuoteQuery {
-        let leaves = (0..depth.leaves()).map(|it| manifest.work(Position::leaf(it))).collect();
-        QuoteQuery { depth: Some(depth), leaves, merge_work: Some(manifest.merge_work), ..self }
+    pub fn with_work(self, manifest: &Manifest) -> QuoteQuery {
+        let leaves = manifest.leaves.iter().map(|leaf| leaf.work).collect();
+        QuoteQuery {
+            tree: Some(manifest.tree()),
+            leaves,
+            merge_work: Some(manifest.merge_work),
+            ..self
+        }
     }
 }
 
@@ -107,9 +112,9 @@ pub(crate) struct RecentBatches {
 const COST_MEMORY: u64 = 8;
 
 impl RecentBatches {
-    pub(crate) fn add(&mut self, depth: Depth, manifest: &Manifest, fee: Amount, refund: Amount) {
-        let leaves = (0..depth.leaves()).map(|it| manifest.work(Position::leaf(it)).0);
-        let mean_leaf = leaves.fold(0, u64::saturating_add) / u64::from(depth.leaves());
+    pub(crate) fn add(&mut self, manifest: &Manifest, fee: Amount, refund: Amount) {
+        let leaves = manifest.leaves.iter().map(|leaf| leaf.work.0);
+        let mean_leaf = leaves.fold(0, u64::saturating_add) / manifest.leaves.len() as u64;
         self.work = Some((Work(mean_leaf), manifest.merge_work));
         for (sum, sample) in [(&mut self.escrowed, fee.0), (&mut self.earned, fee.0 - refund.0)] {
             sum.0 = (sum.0 - sum.0 / COST_MEMORY).saturating_add(sample);
@@ -121,14 +126,14 @@ impl Market {
     /// The terms that a rollup's next batch would get. It fails only if the query names no such batch.
     pub fn quote(&self, query: &QuoteQuery) -> Result<Quote, Refusal> {
         let (rules, rollup) = (&self.rules, self.rollups.find(query.rollup)?);
-        let profile = profile_of_batch(&rollup.registration.profile, query.depth)?;
-        let work = work_of(query, rollup, profile.depth)?;
+        let (profile, tree) = profile_of_batch(&rollup.registration.profile, query.tree);
+        let work = work_of(query, rollup, tree)?;
 
-        let BatchFees { fee, handling_fee } = rules.fees(&profile, work, query.data_bytes);
-        let rewards = profile.depth.positions().map(|job| rules.reward(work(job)).0);
+        let BatchFees { fee, handling_fee } = rules.fees(&profile, tree, work, query.data_bytes);
+        let rewards = tree.positions().map(|job| rules.reward(work(job)).0);
         let least_cost = Amount(rewards.fold(0, u64::saturating_add));
         let RecentBatches { escrowed, earned, .. } = rollup.recent;
-        let deposit = rules.deposit(&profile, profile.depth.jobs() as u64);
+        let deposit = rules.deposit(&profile, tree.jobs() as u64);
         let most_cost = fee.saturating_sub(deposit).max(least_cost);
         let refusal = self
             .check_size_and_backlog(rollup, query.data_bytes)
@@ -140,11 +145,8 @@ impl Market {
             BatchId { rollup: query.rollup, sequence: rollup.next_sequence, epoch: rollup.epoch };
         let deadline =
             seal_time(query.sealed_at.unwrap_or(time), time) + rollup.registration.window;
-        let duration = self.scheduler.quote(
-            batch,
-            timed_work(rules, profile.depth, Capabilities::NONE, work),
-            deadline,
-        );
+        let needs = Capabilities::UNEVEN_TREES.only_if(tree.is_uneven());
+        let duration = self.scheduler.quote(batch, timed_work(rules, tree, needs, work), deadline);
         Ok(Quote {
             batch,
             time,
@@ -163,13 +165,13 @@ impl Market {
 fn work_of(
     query: &QuoteQuery,
     rollup: &Rollup,
-    depth: Depth,
+    tree: Tree,
 ) -> Result<impl Fn(Position) -> Work + Copy, Refusal> {
     let settings = StandInSettings::of(&rollup.registration.profile).ok();
     let usual = settings.map(|it| (it.leaf_work, it.merge_work)).or(rollup.recent.work);
     let leaves = query.leaves.as_slice();
     if !leaves.is_empty() {
-        let count = depth.leaves().into();
+        let count = tree.leaves().into();
         Refusal::check_range("the number of leaves", leaves.len() as u64, count, count)?;
     }
     let leaf = query.leaf_work.or(usual.map(|it| it.0)).or(leaves.first().copied());

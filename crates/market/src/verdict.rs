@@ -3,26 +3,10 @@
 //! A [`Preview`] says what the bytes must be vetted against. Vetting gives a finding, and each
 //! coordinator that reaches it signs a [`Verdict`]. A majority of those make the request [`Vetted`].
 
-use coppice_proof::{Address, Digest, Manifest, Profile, ProofId, RollupName, State};
+use coppice_proof::{Address, Digest, Manifest, Profile, ProofId, RollupName, State, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::{LeaseTime, Receipt, Signed};
-
-/// Names bytes that are stored beside the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Blob {
-    /// The digest of the bytes.
-    pub digest: Digest,
-    /// How many there are.
-    pub size: u64,
-}
-
-impl Blob {
-    /// The name of `bytes`.
-    pub fn of(bytes: &[u8]) -> Blob {
-        Blob { digest: Digest::of(bytes), size: bytes.len() as u64 }
-    }
-}
 
 /// What a coordinator learns before it spends disk or CPU on a request's bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +24,8 @@ pub struct BatchTask {
     pub rollup: RollupName,
     /// The rollup's profile, with the batch's depth.
     pub profile: Profile,
+    /// The batch's tree.
+    pub tree: Tree,
     /// The state after the rollup's previous batch.
     pub start: State,
 }
@@ -49,7 +35,7 @@ impl BatchTask {
     pub(crate) fn matches(&self, finding: &BatchFinding) -> bool {
         finding.profile == self.profile
             && finding.manifest.start == self.start
-            && finding.manifest.fits(self.profile.depth)
+            && finding.manifest.fits(self.tree)
     }
 }
 

@@ -16,14 +16,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let padded = StandInSettings { proof_bytes: 250_000, ..bare };
     let slow = StandInSettings { check_hashes: hashes_per_second / 100, ..bare };
     let transactions = Transactions::new((0..40_000).map(|number| [number as u8; 150]))?;
-    let (profile, start) = (bare.profile(Depth::FULL), State(Digest::ZERO));
+    let (profile, start) = (bare.profile(Depth::DEFAULT), State(Digest::ZERO));
     let manifest = time("describe 40,000 transactions", 20, |_| {
-        calibrated.describe(&profile, start, &transactions)
+        calibrated.describe(&profile, profile.depth.tree(), start, &transactions)
     })?;
 
     let batch = BatchId::new("kestrel".parse()?, Sequence(0));
     let leaf = |settings: StandInSettings, index| Task {
-        profile: settings.profile(Depth::FULL),
+        profile: settings.profile(Depth::DEFAULT),
         statement: manifest.leaf_statement(batch, index),
         children: None,
         prover: Address::ZERO,

@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Depth, Digest, Mismatch, Position, State, Statement, Transactions, Work};
+use crate::{
+    BatchId, CheckError, Tree, Digest, Mismatch, PlannedLeaf, Position, State, Statement,
+    Transactions, Work,
+};
 
 /// A batch as its proof system describes it on admission.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -13,7 +16,7 @@ pub struct Manifest {
     pub start: State,
     /// Every leaf, from the left. In a small batch some have no transactions.
     pub leaves: Vec<Leaf>,
-    /// The commitment to each merge's transactions, in the order of [`Depth::positions`], for a
+    /// The commitment to each merge's transactions, in the order of [`Tree::positions`], for a
     /// system whose circuits have a hash of their own. Empty if [`Statement::merge`]'s will do.
     pub merges: Vec<Digest>,
     /// The plain digest of each leaf's bytes. Empty if the leaves' commitments are just that.
@@ -39,6 +42,38 @@ pub struct Leaf {
 }
 
 impl Manifest {
+    /// Describes a batch by its plan, without running anything. `commit` hashes one leaf's bytes,
+    /// and `work` prices its budget. Each leaf starts where the one before it ends.
+    pub fn from_plan(
+        start: State,
+        transactions: &Transactions,
+        commit: impl Fn(&[u8]) -> Digest,
+        work: impl Fn(&PlannedLeaf) -> Work,
+        merge_work: Work,
+    ) -> Result<Self, CheckError> {
+        let incomplete =
+            || CheckError::rejected("this proof system needs a plan with each leaf's end state");
+        transactions.plan().ok_or_else(incomplete)?;
+        let leaves = transactions.planned_leaves().map(|(planned, range)| {
+            let (after, input_end) = (planned.after?, range.end as u32);
+            let transactions = commit(&transactions.bytes()[range]);
+            Some(Leaf { transactions, after, input_end, work: work(planned) })
+        });
+        let leaves = leaves.collect::<Option<_>>().ok_or_else(incomplete)?;
+        let (merges, inputs, transaction_count) = (Vec::new(), Vec::new(), transactions.count());
+        Ok(Self { start, leaves, merges, inputs, transaction_count, merge_work })
+    }
+
+    /// Whether it has the leaves and the end states that the batch's plan states, if there is a plan.
+    pub fn follows_plan_of(&self, transactions: &Transactions) -> bool {
+        let mut pairs = transactions.planned_leaves().zip(&self.leaves);
+        transactions.plan().is_none_or(|plan| plan.leaves.len() == self.leaves.len())
+            && pairs.all(|((planned, range), leaf)| {
+                range.end == leaf.input_end as usize
+                    && planned.after.is_none_or(|after| after == leaf.after)
+            })
+    }
+
     /// What leaf `index` has to prove. Panics if there is no such leaf.
     pub fn leaf_statement(&self, batch: BatchId, index: u16) -> Statement {
         let leaf = &self.leaves[usize::from(index)];
@@ -61,9 +96,15 @@ impl Manifest {
         Ok(Statement { transactions, ..merged })
     }
 
-    /// Whether it describes a tree of `depth`.
-    pub fn fits(&self, depth: Depth) -> bool {
-        let leaves = usize::from(depth.leaves());
+    /// Its tree. Panics unless the manifest [fits](Manifest::fits) some tree.
+    pub fn tree(&self) -> Tree {
+        let tree = self.leaves.len().try_into().ok().and_then(Tree::new);
+        tree.expect("the manifest fits a tree")
+    }
+
+    /// Whether it describes this `tree`.
+    pub fn fits(&self, tree: Tree) -> bool {
+        let leaves = usize::from(tree.leaves());
         self.leaves.len() == leaves && (self.merges.is_empty() || self.merges.len() == leaves - 1)
     }
 
@@ -108,8 +149,8 @@ impl Manifest {
     }
 
     fn commitment(&self, merge: Position) -> Option<Digest> {
-        let depth = Depth::new(self.leaves.len().checked_ilog2()?.try_into().ok()?)?;
-        self.merges.get(depth.slot(merge)?.checked_sub(self.leaves.len())?).copied()
+let tree = Tree::new(self.leaves.len().try_into().ok()?)?;
+        self.merges.get(tree.slot(merge)?.checked_sub(self.leaves.len())?).copied()
     }
 
     fn left_of(&self, index: u16) -> Option<&Leaf> {
@@ -162,9 +203,9 @@ mod tests {
         assert_eq!(manifest.merges, [left, right, root].map(|merge| merge.transactions));
         assert_eq!(manifest.merge_statement(&b, &c), Err(Mismatch::Position));
 
-        let depth = Depth::new(2).unwrap();
-        assert!(manifest.fits(depth));
+        let tree = Tree::new(4).unwrap();
+        assert!(manifest.fits(tree));
         manifest.merges.pop();
-        assert!(!manifest.fits(depth));
+        assert!(!manifest.fits(tree));
     }
 }

@@ -6,20 +6,25 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Digest, Manifest, Position, Profile, ProofId, RollupName, State, SystemName, Task,
-    Transactions,
+    BatchId, Digest, GuestProgram, Manifest, Position, Profile, ProofId, RollupName, Sample, State,
+    SystemName, Task, Transactions, Tree,
 };
 
 /// A way to prove statements and to check the proofs.
 ///
 /// Every method may block on the CPU, and none may panic, whatever bytes it is given. All but the
-/// two that prove are pure functions of their arguments, since coordinators have to agree on them.
+/// ones that can be cancelled are pure functions of their arguments, since coordinators must agree.
 pub trait ProofSystem: fmt::Debug + Send + Sync {
     /// The name by which rollups choose this system.
     fn name(&self) -> SystemName;
 
     /// Commits to what passes a check: a hash of the verifying keys. The genesis file pins it.
     fn identity(&self) -> Digest;
+
+    /// Whether it proves [uneven](Tree::is_uneven) trees. A backend that does not is never shown one.
+    fn takes_uneven_trees(&self) -> bool {
+        false
+    }
 
     /// Whether a rollup may register `profile`.
     fn validate(&self, profile: &Profile) -> Result<(), CheckError>;
@@ -29,34 +34,68 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
         self.validate(profile)
     }
 
-    /// Runs `transactions` from `start`, and says what each leaf has to prove and what that costs.
-    /// It rejects a batch that cannot be proved.
+    /// Whether [`describe`](Self::describe) may be given a batch that has a [plan](crate::Plan).
+    fn takes_plans(&self) -> bool {
+        false
+    }
+
+    /// Says what each leaf has to prove and what that costs, or rejects the batch. A fixed circuit
+    /// runs `transactions` from `start`. A zkVM runs nothing here: see [`Manifest::from_plan`].
+    /// The `profile` has the depth of the batch's `tree`.
     fn describe(
         &self,
         profile: &Profile,
+        tree: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError>;
 
-    /// Validates `profile`, since a batch may have a smaller depth than its rollup, and then describes
+    /// Validates `profile`, since a batch may have another depth than its rollup, and then describes
     /// the batch. A remote system holds a crash against that rollup alone.
     fn describe_for(
         &self,
         _rollup: RollupName,
         profile: &Profile,
+        tree: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
         self.validate(profile)?;
-        self.describe(profile, start, transactions)
+        if let Some(plan) = transactions.plan() {
+            let (planned, leaves) = (plan.leaves.len(), usize::from(tree.leaves()));
+            if !self.takes_plans() {
+                return Err(CheckError::takes_no_plans());
+            }
+            if planned != leaves {
+                let reason = format!("the plan has {planned} leaves, and the batch has {leaves}");
+                return Err(CheckError::Rejected(reason));
+            }
+        }
+        self.describe(profile, tree, start, transactions)
     }
 
-    /// Proves a leaf from its [range](Manifest::input_range) of the batch. An `input` that is not
-    /// the statement's is rejected.
+    /// The key that a rollup registers with `program`: see [`Settings::own`](crate::Settings::own).
+    fn program_key(&self, _program: &GuestProgram, _: Cancelled<'_>) -> Result<Bytes, ProveError> {
+        Err(CheckError::takes_no_programs().into())
+    }
+
+    /// A small batch of so many `leaves`, at most four, for timing and testing this system. A system
+    /// that can prove any text from the zero state, with no settings, needs none.
+    fn sample(&self, _leaves: u16) -> Result<Option<Sample>, CheckError> {
+        Ok(None)
+    }
+
+    /// Runs a leaf within its budget, without proving it. A prover does this before it risks a bond.
+    /// A rejection says why the leaf cannot be proved, in words for its operator.
+    fn execute_leaf(&self, _: &Task, _: &LeafInput, _: Cancelled<'_>) -> Result<(), ProveError> {
+        Ok(())
+    }
+
+    /// Proves a leaf. An `input` that does not give the task's statement is rejected.
     fn prove_leaf(
         &self,
         task: &Task,
-        input: &[u8],
+        input: &LeafInput,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError>;
 
@@ -73,7 +112,7 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
 
     /// Zero for a recursive system, whose final proof is the root's proof. Otherwise the final
     /// proof is this many bytes from the start of every job's proof, in the order of
-    /// [`Depth::positions`](crate::Depth::positions).
+    /// [`Tree::positions`](crate::Tree::positions).
     ///
     /// It is a constant, so that a backend that is down never holds up a batch that is proved.
     fn seal_bytes(&self) -> u32 {
@@ -87,24 +126,23 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
     }
 
     /// What a batch's final proof needs of its accepted proofs.
-    fn parts(&self, profile: &Profile) -> Vec<Part> {
-        let depth = profile.depth;
+    fn parts(&self, tree: Tree) -> Vec<Part> {
         match self.seal_bytes() as usize {
-            0 => vec![Part { position: depth.root(), prefix: usize::MAX }],
-            prefix => depth.positions().map(|position| Part { position, prefix }).collect(),
+            0 => vec![Part { position: tree.root(), prefix: usize::MAX }],
+            prefix => tree.positions().map(|position| Part { position, prefix }).collect(),
         }
     }
 
     /// Builds a batch's final proof from the bytes of its parts, in their order. A whole proof may
     /// stand where only a prefix was asked for.
-    fn assemble(&self, profile: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError> {
+    fn assemble(&self, tree: Tree, parts: &[Bytes]) -> Result<Bytes, CheckError> {
         let length = self.seal_bytes() as usize;
         if let (0, [root]) = (length, parts) {
             return Ok(root.clone());
         }
         let seals: Option<Vec<_>> = parts.iter().map(|part| part.get(..length)).collect();
         seals
-            .filter(|seals| length > 0 && seals.len() == profile.depth.jobs())
+            .filter(|seals| length > 0 && seals.len() == tree.jobs())
             .map(|seals| seals.concat().into())
             .ok_or_else(|| CheckError::rejected("a final proof needs each of its parts"))
     }
@@ -114,6 +152,7 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
     fn check_final(
         &self,
         profile: &Profile,
+        tree: Tree,
         batch: BatchId,
         start: State,
         transactions: &Transactions,
@@ -139,6 +178,26 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
 
 /// Asked now and then during proving. Once it says yes, the proving stops.
 pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
+
+/// What a leaf is proved from, besides its task. Cheap to clone.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LeafInput {
+    /// The leaf's [range](Manifest::input_range) of the batch.
+    pub transactions: Bytes,
+    /// The witness that the plan names. Empty if there is none.
+    pub witness: Bytes,
+    /// The budget that the plan states. Zero if there is no plan.
+    pub budget: u64,
+    /// The program that the task's settings name.
+    pub program: Option<GuestProgram>,
+}
+
+/// The input of a leaf that has only transactions.
+impl From<Bytes> for LeafInput {
+    fn from(transactions: Bytes) -> Self {
+        Self { transactions, ..Self::default() }
+    }
+}
 
 /// A job's proof, with what it takes to check it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -173,6 +232,16 @@ impl CheckError {
     /// A rejection for `reason`.
     pub fn rejected(reason: impl ToString) -> Self {
         Self::Rejected(reason.to_string())
+    }
+
+    /// The rejection of a batch with a plan, by a system that knows nothing of plans.
+    pub fn takes_no_plans() -> Self {
+        Self::rejected("this proof system takes no plan and no witnesses")
+    }
+
+    /// The rejection of a guest program, by a system that is no zkVM.
+    pub fn takes_no_programs() -> Self {
+        Self::rejected("this proof system takes no program")
     }
 }
 

@@ -7,15 +7,17 @@ use coppice_coordinator::Settings;
 use coppice_lab::cast::{Draws, Seed};
 use coppice_lab::history::Timeline;
 use coppice_lab::live::{Pace, Stage};
-use coppice_lab::scenario::{Overrides, Scenario};
+use coppice_lab::scenario::{Leaves, Overrides, Scenario};
 use coppice_market::{Policy, Rules, Span, Timestamp};
-use coppice_proof::{Address, Depth, JobId};
+use coppice_proof::{Tree, Address, Depth, JobId};
 use coppice_protocol::{GenesisFile, Key, Member};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::clients::{abandons, pauper, transfers};
 
+/// In these runs each batch draws its number of leaves.
+const UNEVEN_SEEDS: std::ops::Range<u64> = 60_000_000..70_000_000;
 /// How long rollups seal and faults strike.
 pub(crate) const CHAOS: Duration = Duration::from_secs(60);
 pub(crate) const TIMELINE: Timeline = Timeline { epoch: Timestamp(1_800_000_000_000), speedup: 1 };
@@ -88,7 +90,11 @@ impl Plot {
         (scenario.network.rtt, scenario.network.jitter) = (4 * tick + 2 * sync_time, 2 * jitter);
         let mut stage = Stage::new(scenario, Pace::REAL);
         let depth = Depth::new(draws.random_range(1..=3)).expect("that is not too deep");
-        stage.cast.rollups.iter_mut().for_each(|rollup| rollup.group.depth = depth);
+        stage.cast.rollups.iter_mut().for_each(|rollup| rollup.group.depth = Some(depth));
+        if UNEVEN_SEEDS.contains(&seed.0) {
+            let trees = [1, 11].map(|leaves| Tree::new(leaves).expect("that is a tree"));
+            stage.cast.rollups.iter_mut().for_each(|it| it.group.leaves = Some(Leaves(trees)));
+        }
 
         let key = |number| Key::from_seed(&seed.bytes("coordinator", number));
         let keys: Vec<_> = (0..size + spares).map(key).collect();

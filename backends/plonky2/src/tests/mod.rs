@@ -52,7 +52,7 @@ fn transactions() -> Transactions {
 }
 
 fn manifest() -> Manifest {
-    SYSTEM.describe(&profile(2), START, &transactions()).unwrap()
+    SYSTEM.describe(&profile(2), profile(2).depth.tree(), START, &transactions()).unwrap()
 }
 
 fn task(statement: Statement) -> Task {
@@ -63,5 +63,6 @@ fn task(statement: Statement) -> Task {
 
 fn leaf(statement: Statement, input: &[u8]) -> Proof {
     let task = task(statement);
-    Proof { bytes: SYSTEM.prove_leaf(&task, input, &|| false).unwrap(), task }
+    let input = bytes::Bytes::copy_from_slice(input).into();
+    Proof { bytes: SYSTEM.prove_leaf(&task, &input, &|| false).unwrap(), task }
 }

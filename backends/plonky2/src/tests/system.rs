@@ -26,9 +26,9 @@ fn assert_rejected<T: std::fmt::Debug>(outcome: Result<T, CheckError>) {
 
 #[test]
 fn the_final_proof_covers_exactly_its_batch() {
-    let proof = SYSTEM.assemble(&profile(2), &[root().bytes.clone()]).unwrap();
+    let proof = SYSTEM.assemble(profile(2).depth.tree(), &[root().bytes.clone()]).unwrap();
     let check = |depth, batch, start, transactions: &Transactions| {
-        SYSTEM.check_final(&profile(depth), batch, start, transactions, &proof)
+        SYSTEM.check_final(&profile(depth), profile(depth).depth.tree(), batch, start, transactions, &proof)
     };
     let (batch, all) = (batch(), transactions());
     assert_eq!(check(2, batch, START, &all), Ok(manifest().end()));
@@ -38,17 +38,17 @@ fn the_final_proof_covers_exactly_its_batch() {
     assert_rejected(check(2, batch, State(Digest([1; 32])), &all));
     assert_rejected(check(2, batch, START, &Transactions::new(all.iter().skip(1)).unwrap()));
     for subtree in &TREE[..6] {
-        assert_rejected(SYSTEM.check_final(&profile(2), batch, START, &all, &subtree.bytes));
+        assert_rejected(SYSTEM.check_final(&profile(2), profile(2).depth.tree(), batch, START, &all, &subtree.bytes));
     }
 }
 
 #[test]
 fn a_lone_leaf_is_a_final_proof() {
     let transactions = Transactions::new(["pay 5"]).unwrap();
-    let manifest = SYSTEM.describe(&profile(0), START, &transactions).unwrap();
+    let manifest = SYSTEM.describe(&profile(0), profile(0).depth.tree(), START, &transactions).unwrap();
     let task = Task { profile: profile(0), ..super::task(manifest.leaf_statement(batch(), 0)) };
-    let proof = SYSTEM.prove_leaf(&task, transactions.bytes(), &|| false).unwrap();
-    let end = SYSTEM.check_final(&profile(0), batch(), START, &transactions, &proof);
+    let proof = SYSTEM.prove_leaf(&task, &transactions.bytes().clone().into(), &|| false).unwrap();
+    let end = SYSTEM.check_final(&profile(0), profile(0).depth.tree(), batch(), START, &transactions, &proof);
     assert_eq!(end, Ok(manifest.end()));
 }
 
@@ -86,7 +86,7 @@ fn damaged_bytes_are_rejected() {
 fn a_proof_has_one_encoding() {
     // Only a word under 2³² has a second spelling. A proof ends in its proof of work, which is such
     // a word if one thread counted up to it.
-    let (task, input) = (&TREE[0].task, &transactions().bytes().slice(manifest().input_range(0)));
+    let (task, input) = (&TREE[0].task, &transactions().bytes().slice(manifest().input_range(0)).into());
     let bytes = Plonky2::new(NonZeroUsize::MIN).prove_leaf(task, input, &|| false).unwrap();
     let (rest, word) = bytes.split_last_chunk().unwrap();
     let alias = u64::from_le_bytes(*word).checked_add(Element::ORDER).unwrap();
@@ -106,7 +106,7 @@ fn batches_that_differ_only_in_zeroes_or_boundaries_have_different_commitments()
         &[b"ab", b""],
     ];
     let leaves = batches.map(|batch| {
-        SYSTEM.describe(&profile(0), START, &Transactions::new(batch).unwrap()).unwrap().leaves[0]
+        SYSTEM.describe(&profile(0), profile(0).depth.tree(), START, &Transactions::new(batch).unwrap()).unwrap().leaves[0]
     });
     assert_eq!(BTreeSet::from(leaves.map(|leaf| leaf.transactions)).len(), batches.len());
     assert_eq!(BTreeSet::from(leaves.map(|leaf| leaf.after)).len(), batches.len());
@@ -116,7 +116,7 @@ fn batches_that_differ_only_in_zeroes_or_boundaries_have_different_commitments()
 fn what_cannot_be_proved_is_not_admitted() {
     let describe = |depth, start, lengths: &[usize]| {
         let transactions = Transactions::new(lengths.iter().map(|&length| vec![1; length]));
-        SYSTEM.describe(&profile(depth), start, &transactions.unwrap())
+        SYSTEM.describe(&profile(depth), profile(depth).depth.tree(), start, &transactions.unwrap())
     };
     assert!(describe(0, START, &[960 * 56 - 4]).is_ok());
     assert_rejected(describe(0, START, &[960 * 56 - 3]));
@@ -133,7 +133,7 @@ fn a_rollup_cannot_start_from_bytes_that_are_no_state() {
 
 #[test]
 fn the_state_does_not_depend_on_the_tree() {
-    let deep = SYSTEM.describe(&profile(8), START, &transactions()).unwrap();
+    let deep = SYSTEM.describe(&profile(8), profile(8).depth.tree(), START, &transactions()).unwrap();
     assert_eq!(deep.end(), manifest().end());
 }
 

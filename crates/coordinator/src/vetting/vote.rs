@@ -53,7 +53,7 @@ impl Examiner {
         let reservation = Reservation {
             account: signed.account,
             batch,
-            bytes: rules.space_for_batch(&finding.profile, data.size),
+            bytes: rules.space_for_batch(&finding.profile, finding.manifest.tree(), data.size),
             stored: 0,
             expires_at: market.lease_time() + rules.verdict_lifetime,
         };

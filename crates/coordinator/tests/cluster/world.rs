@@ -109,7 +109,9 @@ impl World {
             // A client that has once asked a majority knows the other nodes, and would turn to them.
             timeout(LONGEST_BATCH, self.operator.wait_final(sequence)).await.unwrap().unwrap();
             let proof = node.final_proof(batch).await.unwrap();
-            state = system.check_final(profile, batch, state, transactions, &proof).unwrap();
+            state = system
+                .check_final(profile, profile.depth.tree(), batch, state, transactions, &proof)
+                .unwrap();
         }
     }
 
@@ -117,7 +119,7 @@ impl World {
     pub(crate) async fn audit(&self, node: &Client) {
         self.check_final_proofs(node, usize::MAX).await;
         let mut jobs: Vec<_> = rewards(node).await.iter().map(|lease| lease.job).collect();
-        assert_eq!(jobs.len(), self.batches.len() * self.depth.jobs());
+        assert_eq!(jobs.len(), self.batches.len() * self.depth.tree().jobs());
         jobs.sort();
         assert!(jobs.windows(2).all(|pair| pair[0] != pair[1]), "a job was paid for twice");
     }

@@ -92,7 +92,7 @@ impl Forgery {
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         let prove = |task: &Task| match inputs {
-            JobInputs::Leaf(input) => system.prove_leaf(task, input, cancelled),
+            JobInputs::Leaf(input) => system.prove_leaf(task, &input.clone().into(), cancelled),
             JobInputs::Merge(children) => system.merge(task, children, cancelled),
         };
         let lie = self.misstate(task.clone());
@@ -151,7 +151,7 @@ impl Forgery {
             }
             Self::Premature => task.children = None,
             Self::Subtree => {
-                job.position = job.position.children().map_or(Position::leaf(0), |[left, _]| left);
+                job.position = job.position.left_child().unwrap_or(Position::leaf(0));
             }
         }
         task

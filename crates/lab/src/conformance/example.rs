@@ -6,8 +6,9 @@ use std::{hint, process, thread};
 
 use bytes::Bytes;
 use coppice_proof::{
-    Address, BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId,
-    ProofSystem, ProveError, StandIn, StandInSettings, State, SystemName, Task, Transactions, Work,
+    Address, BatchId, Cancelled, CheckError, Digest, LeafInput, Manifest, Profile, Proof, ProofId,
+    ProofSystem, ProveError, StandIn, StandInSettings, State, SystemName, Task, Transactions, Tree,
+    Work,
 };
 
 use super::flaw::{DEADLY_TRANSACTION, Flaw, POISON};
@@ -40,7 +41,11 @@ pub struct Example {
 impl Example {
     /// It has whatever flaw `flaw_file` names at the moment, so a test can break it and mend it.
     pub fn new(flaw_file: Option<PathBuf>) -> Self {
-        Self { stand_in: StandIn::default(), flaw_file }
+        let example = Self { stand_in: StandIn::default(), flaw_file };
+        if example.flaw() == Some(Flaw::Chatty) {
+            println!("Building the circuits...");
+        }
+        example
     }
 
     fn flaw(&self) -> Option<Flaw> {
@@ -98,13 +103,14 @@ impl ProofSystem for Example {
     }
 
     fn identity(&self) -> Digest {
-        if self.flaw() == Some(Flaw::Chatty) {
-            println!("Building the circuits...");
-        }
         Digest::of_value(
             "example",
             &(self.stand_in.identity(), self.flaw() == Some(Flaw::Impostor)),
         )
+    }
+
+    fn takes_uneven_trees(&self) -> bool {
+        self.flaw() != Some(Flaw::FullTreesOnly)
     }
 
     fn seal_bytes(&self) -> u32 {
@@ -125,6 +131,7 @@ impl ProofSystem for Example {
     fn describe(
         &self,
         profile: &Profile,
+        tree: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
@@ -133,8 +140,9 @@ impl ProofSystem for Example {
             crash();
         }
         check_state(start)?;
-        let mut manifest = self.stand_in.describe(&self.inner(profile)?, start, transactions)?;
-        for index in 0..profile.depth.leaves() {
+        let mut manifest =
+            self.stand_in.describe(&self.inner(profile)?, tree, start, transactions)?;
+        for index in 0..tree.leaves() {
             manifest.leaves[usize::from(index)].work = work(manifest.input_range(index).len());
         }
         if self.flaw() == Some(Flaw::Fickle) {
@@ -146,10 +154,11 @@ impl ProofSystem for Example {
     fn prove_leaf(
         &self,
         task: &Task,
-        input: &[u8],
+        input: &LeafInput,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         let proof = self.stand_in.prove_leaf(&self.inner_task(task)?, input, &|| false)?;
+        let input = &input.transactions;
         let is_poisoned = input.windows(POISON.len()).any(|bytes| bytes == POISON);
         while self.flaw() == Some(Flaw::NeverFinishes) && is_poisoned && !cancelled() {
             thread::sleep(Duration::from_millis(5));
@@ -196,13 +205,14 @@ impl ProofSystem for Example {
     fn check_final(
         &self,
         profile: &Profile,
+        tree: Tree,
         batch: BatchId,
         start: State,
         transactions: &Transactions,
         proof: &[u8],
     ) -> Result<State, CheckError> {
         let profile = self.inner(profile)?;
-        let mut manifest = self.stand_in.describe(&profile, start, transactions)?;
+        let mut manifest = self.stand_in.describe(&profile, tree, start, transactions)?;
         // Its time is spent waiting, so every seal has one difficulty, whatever the batch declares.
         manifest.leaves.iter_mut().for_each(|leaf| leaf.work = JOB_TIME);
         self.stand_in.check_seals(&profile, batch, &manifest, proof)?;

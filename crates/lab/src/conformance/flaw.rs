@@ -51,6 +51,8 @@ pub(super) enum Flaw {
     IgnoresChildren,
     /// No two of its manifests are alike.
     Fickle,
+    /// It knows only the trees of release 0.1.0. That is allowed.
+    FullTreesOnly,
 }
 
 pub(super) const POISON: &[u8] = b"poison";

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use coppice_proof::{
-    Address, BatchId, CheckError, Position, Proof, ProofSystem, ProveError, State, Task,
+    Address, BatchId, CheckError, Position, Proof, ProofSystem, ProveError, Sample, State, Task,
 };
 
 use super::specimen::Job;
@@ -43,7 +43,7 @@ fn over_a_rival(rig: &Rig, specimen: &Specimen) -> Result<()> {
     let [left, right] = [0, 1].map(|index| specimen.job(Position::leaf(index)));
     let rival = Task { prover: Address([0x5a; 20]), ..right.proof.task.clone() };
     let rival = specimen.work(rig, rival)?;
-    let task = &specimen.job(Position::leaf(0).parent()).proof.task;
+    let task = &specimen.job(Position { level: 1, index: 0 }).proof.task;
     let lie = Task { children: Some([left.id, rival.id]), ..task.clone() };
     let proof = rig.prover.merge(&lie, &[left.proof.clone(), rival.proof], NEVER)?;
     must_reject(rig.checker.check(task, &proof), "a merge over another prover's child")
@@ -64,10 +64,17 @@ pub(super) fn other_jobs(rig: &Rig, specimen: &Specimen) -> Result<()> {
 }
 
 pub(super) fn other_batches(rig: &Rig, specimen: &Specimen) -> Result<()> {
-    let Specimen { profile, batch, transactions, manifest, .. } = specimen;
+    let Specimen { profile, batch, sample: Sample { transactions, .. }, manifest, .. } = specimen;
     let proof = specimen.final_proof(rig)?;
     let check = |batch, start: State, transactions| {
-        rig.checker.check_final(profile, batch, start, transactions, &proof)
+        rig.checker.check_final(
+            profile,
+            specimen.manifest.tree(),
+            batch,
+            start,
+            transactions,
+            &proof,
+        )
     };
     let next = BatchId { sequence: batch.sequence.next(), ..*batch };
     let foreign = BatchId { rollup: "another".parse()?, ..*batch };

@@ -3,7 +3,7 @@
 //! Each coordinator reserves space for all that the open batches have yet to store, and reports its
 //! [`Space`] with its readings. The market goes by the best state that a majority is in.
 
-use coppice_proof::{Profile, StandInSettings};
+use coppice_proof::{Profile, StandInSettings, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::rollup::Rollup;
@@ -31,8 +31,8 @@ impl Rules {
     pub const MEMO_BYTES_PER_LEASE: u64 = 3 << 10;
 
     /// The bytes to reserve for a new batch: its data, its proofs, their memos and its history.
-    pub fn space_for_batch(&self, profile: &Profile, data_bytes: u64) -> u64 {
-        self.space_for_jobs(profile, profile.depth.jobs() as u64).saturating_add(data_bytes)
+    pub fn space_for_batch(&self, profile: &Profile, tree: Tree, data_bytes: u64) -> u64 {
+        self.space_for_jobs(profile, tree.jobs() as u64).saturating_add(data_bytes)
     }
 
     /// The bytes to reserve for a batch with so many `jobs` to prove. Its final proof counts as
@@ -60,7 +60,8 @@ impl Rollup {
     /// The bytes that its batches have stored, or have yet to.
     pub(crate) fn space_taken(&self, rules: &Rules) -> u64 {
         let open = self.batches.range(self.next_final..);
-        let open = open.map(|(_, it)| rules.space_for_batch(&it.profile, it.record.data.size));
+        let open =
+            open.map(|(_, it)| rules.space_for_batch(&it.profile, it.tree(), it.record.data.size));
         let kept = self.abandoned.values().flat_map(|batch| batch.needed_blobs());
         open.chain(kept.map(|blob| blob.size)).fold(0, u64::saturating_add)
     }

@@ -119,9 +119,9 @@ impl Fleet {
         let (mut vetted, depth) =
             (self.world.submission(batch, "data"), Depth::new(levels).unwrap());
         let BatchFinding { profile, manifest } = &mut vetted.finding;
-        (vetted.signed.request.depth, profile.depth, manifest.merge_work) =
-            (Some(depth), depth, merge);
-        manifest.leaves.truncate(depth.leaves().into());
+        (vetted.signed.request.tree, profile.depth, manifest.merge_work) =
+            (Some(depth.tree()), depth, merge);
+        manifest.leaves.truncate(depth.tree().leaves().into());
         manifest.leaves.iter_mut().for_each(|it| it.work = leaf);
         self.apply(Command::Submit(vetted)).unwrap();
         batch

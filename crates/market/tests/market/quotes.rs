@@ -1,7 +1,7 @@
 //! What an operator is told before it pays.
 
 use coppice_market::*;
-use coppice_proof::{Depth, Work};
+use coppice_proof::{Tree, Work};
 
 use crate::world::*;
 
@@ -37,7 +37,7 @@ fn a_quote_has_the_terms_of_the_admission_and_the_least_that_is_paid() {
 fn a_quote_follows_the_tree_the_leaves_and_the_backlog() {
     let mut world = World::new(Policy::Race, 3);
     world.join(ADA, 8);
-    let small = QuoteQuery { depth: Depth::try_from(1).ok(), ..usual() };
+    let small = QuoteQuery { tree: Tree::new(2), ..usual() };
     let uneven = QuoteQuery { leaves: vec![Work(1_000), Work(900_000)], ..small.clone() };
     assert_eq!(world.market.quote(&small).unwrap().least_cost, Amount(24_000));
     assert_eq!(world.market.quote(&uneven).unwrap().least_cost, Amount(905_000));
@@ -66,8 +66,8 @@ fn a_quote_names_the_refusal_that_the_batch_would_meet() {
 #[test]
 fn a_query_that_fits_no_tree_of_the_rollup_has_no_quote() {
     let world = World::new(Policy::Race, 1);
-    let too_deep = QuoteQuery { depth: Some(Depth::FULL), ..usual() };
-    for query in [too_deep, QuoteQuery { leaves: vec![LEAF; 3], ..usual() }] {
+    let too_few = QuoteQuery { tree: Tree::new(5), leaves: vec![LEAF; 2], ..usual() };
+    for query in [too_few, QuoteQuery { leaves: vec![LEAF; 3], ..usual() }] {
         assert_eq!(world.market.quote(&query).unwrap_err().code(), RefusalCode::OutOfRange);
     }
 }

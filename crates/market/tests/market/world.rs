@@ -238,7 +238,7 @@ impl World {
         };
         let manifest = Manifest {
             start: rollup.state,
-            leaves: (0..profile.depth.leaves()).map(leaf).collect(),
+            leaves: (0..profile.depth.tree().leaves()).map(leaf).collect(),
             merges: Vec::new(),
             inputs: Vec::new(),
             transaction_count: 1,
@@ -254,7 +254,7 @@ impl World {
                     sealed_at: self.market.now(),
                     rewind: None,
                     start: None,
-                    depth: None,
+                    tree: None,
                 },
             ),
             finding: BatchFinding { profile, manifest },

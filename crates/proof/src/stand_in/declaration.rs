@@ -5,7 +5,9 @@
 //! Stack sequencer starts each block with one. The work is then a function of the batch's bytes:
 //! the operator's signature covers it, and whoever has the transactions can check the final proof.
 
-use crate::{CheckError, Depth, InvalidTransactions, StandIn, SystemName, Transactions, Work};
+use crate::{
+    CheckError, Tree, InvalidTransactions, Plan, StandIn, SystemName, Transactions, Work,
+};
 
 /// What a declaration starts with. A postcard list of each leaf's work in milliseconds follows.
 const PREFIX: &[u8] = b"coppice stand-in leaf work\0";
@@ -38,19 +40,20 @@ impl Transactions {
     fn after(&self, first: &[u8]) -> Result<Self, InvalidTransactions> {
         let mut batch = Self::new([first].into_iter().chain(self.iter()))?;
         batch.first_is_own = true;
-        Ok(batch)
+        let Some(plan) = self.plan() else { return Ok(batch) };
+        batch.with_plan(Plan::even(batch.count(), plan.leaves.iter().map(|leaf| leaf.witness)))
     }
 }
 
-/// The work that a batch declares for the leaves of a tree of `depth`, if it has a declaration.
+/// The work that a batch declares for the leaves of its `tree`, if it has a declaration.
 pub(super) fn declared_leaf_work(
     transactions: &Transactions,
-    depth: Depth,
+    tree: Tree,
 ) -> Result<Option<Vec<Work>>, CheckError> {
     let Some(list) = transactions.iter().next().and_then(|first| first.strip_prefix(PREFIX)) else {
         return Ok(None);
     };
-    let leaves = usize::from(depth.leaves());
+    let leaves = usize::from(tree.leaves());
     // The count is compared first, so that a long list is never decoded.
     let count = postcard::take_from_bytes::<usize>(list).map(|(count, _)| count);
     match (count == Ok(leaves)).then(|| postcard::take_from_bytes(list)) {

@@ -5,7 +5,7 @@ use coppice_proof::*;
 use crate::tree::*;
 
 fn full_tree(transactions: usize) -> Tree {
-    Tree::prove(settings().profile(Depth::FULL), batch("kestrel", 0), &payments(transactions))
+    Tree::prove(settings().profile(Depth::DEFAULT), batch("kestrel", 0), &payments(transactions))
 }
 
 #[test]
@@ -56,7 +56,14 @@ fn the_checker_brings_its_own_batch_start_state_and_difficulty() {
     let tree = Tree::small();
     let proof = tree.final_proof(&[]);
     let check = |profile, batch, start| {
-        StandIn::default().check_final(profile, batch, start, &tree.transactions, &proof)
+        StandIn::default().check_final(
+            profile,
+            profile.depth.tree(),
+            batch,
+            start,
+            &tree.transactions,
+            &proof,
+        )
     };
     let harder =
         StandInSettings { merge_work: Work(9000), ..settings() }.profile(tree.profile.depth);
@@ -71,13 +78,13 @@ fn the_checker_brings_its_own_batch_start_state_and_difficulty() {
 fn a_part_of_the_tree_is_not_a_final_proof() {
     let tree = Tree::small();
     let proof = tree.final_proof(&[]);
-    let left_half = Depth::new(2).unwrap().positions().map(|position| tree.proof(position).bytes);
+    let left_half = Depth::new(2).unwrap().tree().positions().map(|position| tree.proof(position).bytes);
     assert_rejected(tree.check_final(&left_half.collect::<Vec<_>>().concat()));
     assert_rejected(tree.check_final(&tree.proof(at(3, 0)).bytes));
     assert_rejected(tree.check_final(&proof[..proof.len() - 1]));
     assert_rejected(tree.check_final(&[&proof[..], &[0]].concat()));
     assert_rejected(tree.check_final(&[]));
-    assert_rejected(StandIn::default().assemble(&tree.profile, &[proof]));
+    assert_rejected(StandIn::default().assemble(tree.manifest.tree(), &[proof]));
 }
 
 #[test]
@@ -100,4 +107,17 @@ fn any_flipped_bit_fails_the_proof() {
         tree.check_final(&spoilt).is_ok()
     };
     assert_eq!((0..8 * proof.len()).filter(passes).count(), 0);
+}
+
+#[test]
+fn a_final_proof_holds_for_its_own_number_of_leaves_alone() {
+    let shape = |leaves| coppice_proof::Tree::new(leaves).unwrap();
+    for leaves in [3, 5, 6, 7, 13, 300] {
+        let (data, profile) = (Transactions::new(payments(50)).unwrap(), settings().profile(Depth::DEFAULT));
+        let tree = Tree::prove_in(shape(leaves), &profile, batch("tern", 3), data.clone());
+        let proof = tree.final_proof(&[]);
+        assert_eq!(tree.check_final(&proof), Ok(tree.manifest.end()));
+        let other = shape(leaves + 1);
+        assert_rejected(StandIn::default().check_final(&tree.profile, other, tree.batch, START, &data, &proof));
+    }
 }

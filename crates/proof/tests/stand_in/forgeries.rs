@@ -141,14 +141,14 @@ fn full_effort_merges_over_a_leaf_with_a_false_end_state() {
         let id = StandIn::default().check(&task, &bytes).expect("it passes against the lie");
         assert_rejected(StandIn::default().check(&tree.proof(position).task, &bytes));
         forged.push((position, bytes));
-        if position == tree.profile.depth.root() {
+        if position == tree.profile.depth.tree().root() {
             break;
         }
         let left = tree.proof(position.sibling()).task.statement;
         task = Task {
             statement: Statement::merge(&left, &task.statement).unwrap(),
             children: Some([tree.id(position.sibling()), id]),
-            ..tree.proof(position.parent()).task
+            ..tree.proof(tree.manifest.tree().parent(position).unwrap()).task
         };
     }
     assert_rejected(tree.check_final(&tree.final_proof(&forged)));
@@ -164,7 +164,11 @@ fn a_subtree_passed_off_as_the_root() {
 fn an_honest_prover_refuses_inputs_that_do_not_fit() {
     let (tree, system) = (Tree::small(), StandIn::default());
     let refused = |outcome| matches!(outcome, Err(ProveError::Failed(CheckError::Rejected(_))));
-    assert!(refused(system.prove_leaf(&tree.proof(LEAF).task, b"something else", NEVER)));
+    assert!(refused(system.prove_leaf(
+        &tree.proof(LEAF).task,
+        &bytes::Bytes::from("something else").into(),
+        NEVER
+    )));
     for children in [[3, 2], [2, 2], [1, 2], [0, 1]] {
         let children = children.map(|index| tree.proof(at(1, index)));
         assert!(refused(system.merge(&tree.proof(MERGE).task, &children, NEVER)));

@@ -56,10 +56,15 @@ impl Tree {
         batch: BatchId,
         transactions: Transactions,
     ) -> Self {
-        let system = StandIn::default();
-        let manifest = system.describe(&profile, START, &transactions).expect("a valid profile");
+Self::prove_in(profile.depth.tree(), &profile, batch, transactions)
+}
+
+pub(crate) fn prove_in(shape: coppice_proof::Tree, profile: &Profile, batch: BatchId, transactions: Transactions) -> Self {
+ let (system, profile) = (StandIn::default(), profile.for_tree(shape));
+ let manifest = system.describe(&profile, shape, START, &transactions)
+            .expect("a valid profile");
         let mut tree = Self { profile, batch, transactions, manifest, proofs: Vec::new() };
-        for position in tree.profile.depth.positions() {
+        for position in shape.positions() {
             let proof = tree.prove_job(position).expect("an honest job is provable");
             tree.proofs.push(proof);
         }
@@ -70,11 +75,12 @@ impl Tree {
         let system = StandIn::default();
         let (profile, prover) =
             (self.profile.for_job(&self.manifest, position), Address([position.index as u8; 20]));
-        let Some(children) = position.children() else {
+        let Some(children) = self.manifest.tree().children(position) else {
             let statement = self.manifest.leaf_statement(self.batch, position.index);
             let task = Task { profile, statement, children: None, prover };
             let input = &self.transactions.bytes()[self.manifest.input_range(position.index)];
-            return Ok(Proof { bytes: system.prove_leaf(&task, input, NEVER)?, task });
+            let input = Bytes::copy_from_slice(input).into();
+            return Ok(Proof { bytes: system.prove_leaf(&task, &input, NEVER)?, task });
         };
         let [left, right] = children.map(|child| self.proof(child));
         let statement = Statement::merge(&left.task.statement, &right.task.statement);
@@ -85,7 +91,7 @@ impl Tree {
     }
 
     pub(crate) fn proof(&self, position: Position) -> Proof {
-        self.proofs[self.profile.depth.slot(position).expect("a job of this tree")].clone()
+        self.proofs[self.manifest.tree().slot(position).expect("a job of this tree")].clone()
     }
 
     pub(crate) fn id(&self, position: Position) -> ProofId {
@@ -101,11 +107,18 @@ impl Tree {
             let bytes = replacement.map_or(self.proof(position).bytes, |(_, bytes)| bytes.clone());
             bytes.slice(..prefix)
         };
-        let parts: Vec<_> = system.parts(&self.profile).into_iter().map(part).collect();
-        system.assemble(&self.profile, &parts).expect("every part is there")
+        let parts: Vec<_> = system.parts(self.manifest.tree()).into_iter().map(part).collect();
+        system.assemble(self.manifest.tree(), &parts).expect("every part is there")
     }
 
     pub(crate) fn check_final(&self, proof: &[u8]) -> Result<State, CheckError> {
-        StandIn::default().check_final(&self.profile, self.batch, START, &self.transactions, proof)
+        StandIn::default().check_final(
+            &self.profile,
+            self.manifest.tree(),
+            self.batch,
+            START,
+            &self.transactions,
+            proof,
+        )
     }
 }

@@ -1,6 +1,7 @@
 //! What an honest executor refuses to prove or to deliver.
 
 use coppice_proof::*;
+use coppice_proof::{LeafInput, Tree};
 
 use super::*;
 
@@ -19,7 +20,8 @@ fn merge_of(transactions: &Transactions) -> (Task, [Proof; 2]) {
     let system = StandIn::default();
     let profile = StandInSettings::new(Work(1), Work(1)).profile(Depth::new(1).unwrap());
     let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(0));
-    let manifest = system.describe(&profile, State(Digest::ZERO), transactions).unwrap();
+    let manifest =
+        system.describe(&profile, profile.depth.tree(), State(Digest::ZERO), transactions).unwrap();
     let task = |statement: Statement, children| Task {
         profile: profile.for_job(&manifest, statement.job.position),
         statement,
@@ -109,15 +111,16 @@ impl ProofSystem for Faulty {
     fn describe(
         &self,
         profile: &Profile,
+        tree: Tree,
         start: State,
         data: &Transactions,
     ) -> Result<Manifest, CheckError> {
-        self.0.describe(profile, start, data)
+        self.0.describe(profile, tree, start, data)
     }
     fn prove_leaf(
         &self,
         task: &Task,
-        input: &[u8],
+        input: &LeafInput,
         stop: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         self.0.prove_leaf(task, input, stop)
@@ -131,12 +134,13 @@ impl ProofSystem for Faulty {
     fn check_final(
         &self,
         profile: &Profile,
+        tree: Tree,
         batch: BatchId,
         start: State,
         data: &Transactions,
         proof: &[u8],
     ) -> Result<State, CheckError> {
-        self.0.check_final(profile, batch, start, data, proof)
+        self.0.check_final(profile, tree, batch, start, data, proof)
     }
 }
 

@@ -28,13 +28,20 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let (story, system) = (&RECORDING.story, RECORDING.stand_in());
     let root = story.proofs.last().expect("the root");
     let transactions = Transactions::decode(story.data.clone()).expect("a batch");
-    let manifest = system.describe(&root.task.profile, root.task.statement.before, &transactions);
+    let manifest = system.describe(
+        &root.task.profile,
+        root.task.profile.depth.tree(),
+        root.task.statement.before,
+        &transactions,
+    );
     let greeting = wire::Greeting {
         protocol: wire::VERSION,
         name: system.name().to_string(),
         version: "1.0".into(),
         identity: system.identity().into(),
         seal_bytes: system.seal_bytes(),
+        revision: wire::REVISION,
+        takes_plans: system.takes_plans(),
     };
     let replies = [
         reply::Kind::Manifest(manifest.expect("it was proved").into()),

@@ -11,12 +11,17 @@ pub(crate) fn transactions(input: &[u8]) {
 
     let depth = Depth::new(input[input.len() - 1] % 9).expect("a valid depth");
     let profile = StandInSettings::new(Work(1), Work(1)).profile(depth);
-    let manifest = StandIn::default().describe(&profile, State(Digest::ZERO), &transactions);
+    let manifest = StandIn::default().describe(
+        &profile,
+        profile.depth.tree(),
+        State(Digest::ZERO),
+        &transactions,
+    );
     let Ok(manifest) = manifest else {
         let declares_work = input[4..].starts_with(b"coppice stand-in leaf work\0");
         return assert!(declares_work, "the stand-in can prove any other batch");
     };
-    let leaves = (0..depth.leaves()).map(|index| &input[manifest.input_range(index)]);
+    let leaves = (0..depth.tree().leaves()).map(|index| &input[manifest.input_range(index)]);
     assert_eq!(leaves.collect::<Vec<_>>().concat(), input, "the leaves do not cover the batch");
 }
 
@@ -49,7 +54,11 @@ pub(crate) fn final_proof(input: &[u8]) {
     let Ok(given) = postcard::from_bytes::<Final>(input) else { return };
     let (profile, batch, start, data, proof) = &given;
     let Ok(transactions) = Transactions::decode(data.clone()) else { return };
-    if RECORDING.stand_in().check_final(profile, *batch, *start, &transactions, proof).is_ok() {
+    if RECORDING
+        .stand_in()
+        .check_final(profile, profile.depth.tree(), *batch, *start, &transactions, proof)
+        .is_ok()
+    {
         assert_eq!(given, real_final(), "a forgery passed");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use coppice_proof::{BatchId, Digest, State};
+use coppice_proof::{BatchId, Digest, State, Tree};
 use coppice_protocol::GenesisFile;
 use serde_json::json;
 
@@ -18,7 +18,7 @@ const EVERY_LINE_COUNTS: &str = "the proof covers the file as release 0.1.0 read
 const EXAMPLES: &str = "\
 This asks no coordinator, and believes nothing that the proof says of itself: the transactions, the
 starting state and the difficulty are all yours to give. `batch submit --wait` and `batch proof`
-print the whole command. --depth is the batch's own, and --work-per-leaf is as it was submitted.
+print the whole command. --leaves or --depth, and --work-per-leaf, are as the batch was submitted.
 
 Examples:
   coppice batch verify demo/0 --proof demo-0.proof --transactions transactions.txt \\
@@ -60,6 +60,9 @@ pub(crate) struct Arguments {
     identity: Option<Digest>,
     #[command(flatten)]
     profile: ProfileOptions,
+    /// The batch's number of leaves [default: 2^depth]
+    #[arg(long, value_name = "N", conflicts_with = "depth")]
+    leaves: Option<Tree>,
     #[command(flatten)]
     leaf_work: LeafWorkOptions,
     #[command(flatten)]
@@ -69,6 +72,8 @@ pub(crate) struct Arguments {
 pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { batch, proof, transactions, format, start, previous, .. } = &arguments;
     let profile = arguments.profile.profile();
+    let tree = arguments.leaves.unwrap_or(profile.depth.tree());
+    let profile = profile.for_tree(tree);
     let standard = match (&arguments.genesis, arguments.hash_rate, arguments.identity) {
         (Some(path), ..) => Standard::of(&GenesisFile::load(path)?, &profile),
         (_, Some(rate), _) => Standard::HashRate(rate),
@@ -76,9 +81,10 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     };
     let proof = files::read(proof)?;
     let contents = files::read(transactions)?;
-    let terms = Terms { batch: *batch, profile, start: *start, previous: *previous, standard };
+    let terms =
+        Terms { batch: *batch, profile, tree, start: *start, previous: *previous, standard };
     let check = |transactions| -> Outcome<_> {
-        let transactions = arguments.leaf_work.declare(&terms.profile, transactions)?;
+        let transactions = arguments.leaf_work.declare(terms.profile.system, tree, transactions)?;
         Ok((terms.check(&arguments.backends, &transactions, &proof)?, transactions.count()))
     };
     let parsed = format.parse(&contents);

@@ -7,6 +7,7 @@
 
 mod capabilities;
 mod difference;
+mod leaves;
 mod tree;
 
 use ciborium::Value;
@@ -20,7 +21,7 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[capabilities::step];
+const STEPS: &[Step] = &[capabilities::step, leaves::step];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {

@@ -24,7 +24,7 @@ impl Rogue for HintsAtEveryone {
 
     async fn meddle(&self) {
         let (seat, network) = (&self.0, self.0.network());
-        let jobs = Depth::new(DEPTH).unwrap().positions().map(|it| first_batch().job(it));
+        let jobs = Depth::new(DEPTH).unwrap().tree().positions().map(|it| first_batch().job(it));
         let leases = jobs.flat_map(|job| (0..32).map(move |attempt| LeaseId { job, attempt }));
         let leases = leases.collect();
         let hint = Hint { coordinator: seat.key.address(), leases };
