@@ -72,9 +72,11 @@ def sealed(transactions: list[bytes]) -> list[bytes]:
     return [b"", *transactions] if is_stray else transactions
 
 
-def check_final(genesis, profile, batch, start, transactions: list[bytes], proof: bytes) -> bytes:
+def check_final(genesis, profile, batch, start, transactions, proof: bytes, leaves=None) -> bytes:
     """Checks that `proof` covers `transactions` run from `start`, and gives the new state."""
-    seals = io.BytesIO(proof)
+    seals, leaves = io.BytesIO(proof), leaves or 2**profile.depth
+    depth = (leaves - 1).bit_length()
+    profile = Profile(system=profile.system, depth=depth, settings=profile.settings)
 
     def check_next(level, index, children, **claim):
         job = JobId(batch=batch, position=Position(level=level, index=index))
@@ -82,19 +84,20 @@ def check_final(genesis, profile, batch, start, transactions: list[bytes], proof
         task = Task(profile=profile, statement=statement, children=children, prover=seal[:20])
         return statement, Puzzle(genesis, task).check_seal(seal)
 
-    row, state, count, leaves = [], start, len(transactions), 2**profile.depth
+    row, state, count = [], start, len(transactions)
     for index in range(leaves):
         share = transactions[index * count // leaves : (index + 1) * count // leaves]
         hashed = blake3(encode_transactions(share)).digest()
         before, state = state, digest("stand-in state", state + hashed)
         row.append(check_next(0, index, [], transactions=hashed, before=before, after=state))
 
-    for level in range(1, profile.depth + 1):
-        pairs, row = zip(row[::2], row[1::2]), []
+    for level in range(1, depth + 1):
+        pairs, odd, row = zip(row[::2], row[1::2]), row[len(row) // 2 * 2 :], []
         for index, ((left, left_id), (right, right_id)) in enumerate(pairs):
             hashed = digest("merge", left.transactions + right.transactions)
             claim = dict(transactions=hashed, before=left.before, after=right.after)
             row.append(check_next(level, index, [left_id, right_id], **claim))
+        row += odd
 
     if seals.read():
         raise BadProof("the proof is too long")

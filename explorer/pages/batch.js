@@ -49,7 +49,7 @@ function describe({ status, time, lease_time }, tree, crown) {
       h('div.canvas', {}, crown.describe(), legend(tree)),
       h('div.panel', {}, countdown(batch), levels(batch), facts(
         ['Transactions', `${count(record.transaction_count)} in ${size(record.data.size)}`],
-        ['Tree', `depth ${tree.depth}, ${plural(2 ** (tree.depth + 1) - 1, 'job')}`],
+        ['Tree', `${plural(tree.leaves, 'leaf', 'leaves')}, ${plural(tree.jobs.length, 'job')}`],
         ['Sealed', moment(record.sealed_at)],
         ['Deadline', moment(record.admission.deadline)],
         fee(record),

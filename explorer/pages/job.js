@@ -10,6 +10,7 @@ import { badge, state } from '../parts/marks.js';
 import { name, proverLink, trailTo } from '../parts/names.js';
 import { empty } from '../parts/states.js';
 import { timeline } from '../parts/timeline.js';
+import { childrenOf, parentOf } from '../tree/shape.js';
 
 const STORIES = {
   forged: 'A bad proof was caught before anything was built on it, so only this job was repeated.',
@@ -29,7 +30,7 @@ export async function jobPage({ rollup, sequence, epoch = 0, level, index, from 
         trail: trailTo(job.batch),
         title: jobName(job.position),
         badge: badge(standing(attempts)),
-        lead: [relatives(job, levels.length - 1), ' ', STORIES[troubleIn(attempts)]],
+        lead: [relatives(job, levels[0].jobs), ' ', STORIES[troubleIn(attempts)]],
       }),
       attempts.length
         ? [summary(attempts, now), chart(attempts, now), list(attempts, now)]
@@ -46,12 +47,13 @@ function standing(attempts) {
   return attempts.some(isUnderWay) ? ['Proving', 'working'] : ['Waiting', 'idle'];
 }
 
-function relatives({ batch, position: { level, index } }, depth) {
+function relatives({ batch, position: { level, index } }, leaves) {
   const relative = position => link(to.job({ batch, position }), jobName(position).toLowerCase());
-  const child = side => relative({ level: level - 1, index: 2 * index + side });
+  const [left, right] = childrenOf(leaves, { level, index }).map(relative);
+  const parent = parentOf(leaves, { level, index });
   return [
-    level ? ['Joins ', child(0), ' and ', child(1)] : `Proves part ${index + 1} of ${2 ** depth} of the transactions`,
-    level === depth ? ', and is the root.' : [', and goes into ', relative({ level: level + 1, index: index >> 1 }), '.'],
+    level ? ['Joins ', left, ' and ', right] : `Proves part ${index + 1} of ${leaves} of the transactions`,
+    parent ? [', and goes into ', relative(parent), '.'] : ', and is the root.',
   ];
 }
 

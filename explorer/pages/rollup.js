@@ -26,7 +26,7 @@ export async function rollupPage({ rollup: rollupName, before }, { signal, draw 
       heading({
         trail: [link('#/rollups', 'Rollups')],
         title: name(rollupName),
-        lead: ['Operated by ', proverLink(rollup.operator), `. Each batch is at most ${plural(2 ** (profile.depth + 1) - 1, 'job')}, proved with `, name(profile.system), '.', rollup.epoch > 0 && ` It has abandoned batches ${plural(rollup.epoch, 'time')}.`],
+        lead: ['Operated by ', proverLink(rollup.operator), `. A batch that chooses no tree is ${plural(2 ** (profile.depth + 1) - 1, 'job')}, proved with `, name(profile.system), '.', rollup.epoch > 0 && ` It has abandoned batches ${plural(rollup.epoch, 'time')}.`],
       }),
       summary(rollup, batches),
       batches.length

@@ -7,6 +7,7 @@ import { to } from '../lib/links.js';
 import { shape, state } from '../parts/marks.js';
 import { hex } from '../parts/names.js';
 import { layOut } from './geometry.js';
+import { parentOf } from './shape.js';
 
 const narrow = matchMedia('(max-width: 640px)');
 /** How far from a job the pointer may be, in the drawing's units. */
@@ -17,7 +18,7 @@ const MOVES = {
   ArrowLeft: ({ level, index }) => ({ level, index: index - 1 }),
   ArrowRight: ({ level, index }) => ({ level, index: index + 1 }),
   ArrowUp: ({ level, index }) => ({ level: level - 1, index: 2 * index }),
-  ArrowDown: ({ level, index }) => ({ level: level + 1, index: index >> 1 }),
+  ArrowDown: (job, leaves) => parentOf(leaves, job) ?? job,
 };
 
 export class Crown {
@@ -34,7 +35,7 @@ export class Crown {
 
   describe() {
     const degrees = narrow.matches ? 290 : 224;
-    if (degrees !== this.#degrees) [this.#places, this.#degrees] = [layOut(this.#tree.depth, degrees), degrees];
+    if (degrees !== this.#degrees) [this.#places, this.#degrees] = [layOut(this.#tree.leaves, degrees), degrees];
     const [{ jobs, criticalPath }, { box, of }] = [this.#tree, this.#places];
     const branch = job => h('path.branch', { class: job.state, d: of(job).branch, 'stroke-width': of(job).girth });
     const leaf = job => h('path.leaf', { class: job.state, d: of(job).leaf });
@@ -66,7 +67,7 @@ export class Crown {
         if (event.key === 'Enter') open(this.#chosen);
         if (!MOVES[event.key]) return;
         event.preventDefault();
-        const next = this.#chosen ? MOVES[event.key](this.#chosen) : { level: this.#tree.depth, index: 0 };
+        const next = this.#chosen ? MOVES[event.key](this.#chosen, this.#tree.leaves) : { level: this.#tree.depth, index: 0 };
         this.#choose(this.#tree.at(next) ?? this.#chosen);
       },
     };

@@ -1,6 +1,7 @@
 // A batch's tree, kept up to date from its stream.
 
 import { attemptsIn, isUnderWay, troubleIn } from '../lib/attempts.js';
+import { childrenOf } from './shape.js';
 
 export class Tree {
   /** For each level from the leaves up, its jobs from the left. */
@@ -28,6 +29,10 @@ export class Tree {
     return this.levels.flat();
   }
 
+  get leaves() {
+    return this.levels[0].length;
+  }
+
   get depth() {
     return this.levels.length - 1;
   }
@@ -44,7 +49,6 @@ export class Tree {
   #stateOf({ level, index, attempts, winner }) {
     if (winner) return 'proved';
     if (attempts.some(isUnderWay)) return 'working';
-    const children = level ? this.levels[level - 1].slice(2 * index, 2 * index + 2) : [];
-    return children.every(child => child.winner) ? 'queued' : 'waiting';
+    return childrenOf(this.leaves, { level, index }).every(child => this.at(child).winner) ? 'queued' : 'waiting';
   }
 }

@@ -11,7 +11,7 @@ use crate::{beside, cargo, plonky2, run, simulate, tidy, upgrade};
 pub(crate) const SEEDS_PER_CHECK: u32 = 200;
 /// The first seed of each other kind that it runs, and how many. See the simulation's `plot`.
 pub(crate) const OTHER_SEEDS: &[(u32, u32)] =
-    &[(9_000_000, 100), (20_000_000, 20), (30_000_000, 40), (40_000_000, 30)];
+    &[(9_000_000, 100), (20_000_000, 20), (30_000_000, 40), (40_000_000, 30), (70_000_000, 20)];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.
 const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[

@@ -74,15 +74,24 @@ impl TryFrom<wire::Greeting> for Greeting {
     type Error = String;
 
     fn try_from(greeting: wire::Greeting) -> Result<Self, String> {
-        let wire::Greeting { protocol, name, version, identity, seal_bytes, revision, takes_plans, takes_uneven_trees } =
-            greeting;
+        let wire::Greeting {
+            protocol,
+            name,
+            version,
+            identity,
+            seal_bytes,
+            revision,
+            takes_plans,
+            takes_uneven_trees,
+        } = greeting;
         if protocol != wire::VERSION {
             return Err(format!("it speaks protocol {protocol}, not {}", wire::VERSION));
         }
         let pin = Pin { identity: wire::fixed("identity", &identity)?, seal_bytes };
         Ok(Self {
             name: wire::name("name", &name)?,
-            version: wire::printable(&version), takes_uneven_trees,
+            version: wire::printable(&version),
+            takes_uneven_trees,
             pin,
             revision,
             takes_plans,

@@ -222,8 +222,8 @@ fn batch(
     start: State,
     transactions: &Transactions,
 ) -> wire::Describe {
-let leaves = if tree.is_uneven() { tree.leaves().into() } else { 0 };
-wire::Describe { leaves, ..wire::Describe::new(profile.into(), start, transactions) }
+    let leaves = if tree.is_uneven() { tree.leaves().into() } else { 0 };
+    wire::Describe { leaves, ..wire::Describe::new(profile.into(), start, transactions) }
 }
 
 /// Coordinators index the batch by its manifest, so one that does not fit must go no further.

@@ -5,8 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, CheckError, Tree, Digest, Mismatch, PlannedLeaf, Position, State, Statement,
-    Transactions, Work,
+    BatchId, CheckError, Digest, Mismatch, PlannedLeaf, Position, State, Statement, Transactions,
+    Tree, Work,
 };
 
 /// A batch as its proof system describes it on admission.
@@ -149,7 +149,7 @@ impl Manifest {
     }
 
     fn commitment(&self, merge: Position) -> Option<Digest> {
-let tree = Tree::new(self.leaves.len().try_into().ok()?)?;
+        let tree = Tree::new(self.leaves.len().try_into().ok()?)?;
         self.merges.get(tree.slot(merge)?.checked_sub(self.leaves.len())?).copied()
     }
 

@@ -36,7 +36,8 @@ impl Sample {
     ) -> Result<(Task, LeafInput, Work), CheckError> {
         let depth = Depth::new(0).expect("a tree may be one leaf");
         let profile = Profile { system: system.name(), depth, settings: self.settings.clone() };
-        let manifest = system.describe(&profile, profile.depth.tree(), self.start, &self.transactions)?;
+        let manifest =
+            system.describe(&profile, profile.depth.tree(), self.start, &self.transactions)?;
         let batch = BatchId::new("sample".parse().expect("that is a name"), Sequence(0));
         let statement = manifest.leaf_statement(batch, 0);
         let task = Task { profile, statement, children: None, prover: Address::ZERO };

@@ -38,7 +38,8 @@ impl Statement {
         if left.job.batch != right.job.batch {
             return Err(Mismatch::Batch);
         }
-let parent = Position::merge(left.job.position, right.job.position).ok_or(Mismatch::Position)?;
+        let parent =
+            Position::merge(left.job.position, right.job.position).ok_or(Mismatch::Position)?;
         if left.after != right.before {
             return Err(Mismatch::State);
         }

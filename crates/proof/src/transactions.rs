@@ -5,7 +5,7 @@ use std::{fmt, iter, ops::Range, sync::Arc};
 use bytes::Bytes;
 
 use crate::plan::even_shares;
-use crate::{Tree, Digest, Plan, PlannedLeaf};
+use crate::{Digest, Plan, PlannedLeaf, Tree};
 
 const PREFIX: usize = size_of::<u32>();
 /// Stands between the transactions and their plan. No transaction is long enough to have this prefix.

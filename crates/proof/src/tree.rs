@@ -132,7 +132,8 @@ impl Tree {
             return None;
         }
         // Each merge below this level has made one node out of two.
-        let below = if position.is_leaf() { 0 } else { 2 * self.0 - self.nodes(position.level - 1) };
+        let below =
+            if position.is_leaf() { 0 } else { 2 * self.0 - self.nodes(position.level - 1) };
         Some((below + position.index) as usize)
     }
 

@@ -28,7 +28,9 @@ fn an_odd_node_moves_up_and_keeps_its_position() {
     assert_eq!(tree.children(at(3, 0)), Some([at(2, 0), at(0, 4)]));
     assert_eq!([at(0, 3), at(0, 4)].map(|leaf| tree.ancestors(leaf).count()), [3, 1]);
     assert_eq!([at(1, 2), at(2, 1)].map(|place| tree.slot(place)), [None; 2]);
-    for (left, right) in [(at(0, 4), at(2, 0)), (at(2, 0), at(0, 5)), (at(1, 1), at(0, 4)), (at(0, 1), at(0, 0))] {
+    for (left, right) in
+        [(at(0, 4), at(2, 0)), (at(2, 0), at(0, 5)), (at(1, 1), at(0, 4)), (at(0, 1), at(0, 0))]
+    {
         assert_eq!(Position::merge(left, right), None);
     }
 }
@@ -37,7 +39,7 @@ fn an_odd_node_moves_up_and_keeps_its_position() {
 fn decoding_refuses_what_the_constructors_refuse() {
     assert!(serde_json::from_str::<Depth>("11").is_err());
     assert!(postcard::from_bytes::<Depth>(&[11]).is_err());
-assert!(["0", "1025"].iter().all(|text| serde_json::from_str::<Tree>(text).is_err()));
+    assert!(["0", "1025"].iter().all(|text| serde_json::from_str::<Tree>(text).is_err()));
     for name in ["", "a/b", "a\nb", "a\0", &"a".repeat(33)] {
         assert!(serde_json::from_value::<RollupName>(name.into()).is_err(), "{name:?}");
     }

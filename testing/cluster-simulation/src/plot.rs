@@ -9,15 +9,13 @@ use coppice_lab::history::Timeline;
 use coppice_lab::live::{Pace, Stage};
 use coppice_lab::scenario::{Leaves, Overrides, Scenario};
 use coppice_market::{Policy, Rules, Span, Timestamp};
-use coppice_proof::{Tree, Address, Depth, JobId};
+use coppice_proof::{Address, Depth, JobId, Tree};
 use coppice_protocol::{GenesisFile, Key, Member};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::clients::{abandons, pauper, transfers};
 
-/// In these runs each batch draws its number of leaves.
-const UNEVEN_SEEDS: std::ops::Range<u64> = 60_000_000..70_000_000;
 /// How long rollups seal and faults strike.
 pub(crate) const CHAOS: Duration = Duration::from_secs(60);
 pub(crate) const TIMELINE: Timeline = Timeline { epoch: Timestamp(1_800_000_000_000), speedup: 1 };
@@ -35,6 +33,8 @@ const HOSTILE_SEEDS: Range<u64> = 20_000_000..30_000_000;
 const RESTORE_SEEDS: Range<u64> = 30_000_000..40_000_000;
 /// These add disks that fail reads and syncs for a while.
 const FAILING_DISK_SEEDS: Range<u64> = 40_000_000..50_000_000;
+/// In these runs each batch draws its number of leaves.
+const UNEVEN_SEEDS: Range<u64> = 70_000_000..80_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]

@@ -7,7 +7,7 @@ use coppice_market::{
     Amount, BatchChange, Blob, Delivery, Entry, Evidence, LeaseOutcome, Pot, RefusalCode,
     RollupEvent,
 };
-use coppice_proof::{Tree, Digest, Sequence, Systems, Transactions, Work};
+use coppice_proof::{Digest, Sequence, Systems, Transactions, Tree, Work};
 use coppice_protocol::{ErrorCode, LedgerQuery, SignedRequest};
 use futures::{StreamExt, TryStreamExt};
 
@@ -53,8 +53,7 @@ async fn an_operator_gets_proofs_in_order_that_cover_its_own_transactions() -> R
 #[tokio::test]
 async fn a_batch_keeps_its_own_depth_and_work_after_it_is_final() -> Result<()> {
     let mut scene = Scene::start().await?;
-    let (tree, data) =
-        (Tree::try_from(1)?, transactions("small").with_leaf_work(&[Work(4_000)])?);
+    let (tree, data) = (Tree::try_from(1)?, transactions("small").with_leaf_work(&[Work(4_000)])?);
     let options = BatchOptions { tree: Some(tree), ..BatchOptions::default() };
     let admission = scene.operator.submit_with(options, &data).await?;
     assert_eq!((admission.tree, admission.fee), (tree, Amount(6_000)));

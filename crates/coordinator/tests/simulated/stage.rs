@@ -352,7 +352,8 @@ impl Stage {
     /// Submits the first batch, and has a new prover claim its every leaf.
     pub(crate) async fn lease_leaves(&self, name: &str) -> (Key, Vec<Assignment>) {
         let rollup = self.nodes[0].reads.rollup(first_batch().rollup).await.unwrap();
-        let prover = self.hire(name, rollup.registration.profile.depth.tree().leaves().into()).await;
+        let prover =
+            self.hire(name, rollup.registration.profile.depth.tree().leaves().into()).await;
         self.submit(&self.operator, transactions().bytes().clone()).await.unwrap();
         let leases = self.lease_offers(&prover).await;
         (prover, leases)

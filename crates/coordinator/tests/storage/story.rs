@@ -65,14 +65,17 @@ impl Batch {
             .expect("it is sound");
         let mut proofs: Vec<(Task, AcceptedProof, Bytes)> = Vec::new();
         for position in profile.depth.tree().positions() {
-            let child = |child| &proofs[profile.depth.tree().slot(child).expect("it is in the tree")];
-            let (statement, children) = match profile.depth.tree().children(position).map(|pair| pair.map(child)) {
-                None => (manifest.leaf_statement(id, position.index), None),
-                Some([left, right]) => (
-                    Statement::merge(&left.0.statement, &right.0.statement).expect("they chain"),
-                    Some([left.1.id, right.1.id]),
-                ),
-            };
+            let child =
+                |child| &proofs[profile.depth.tree().slot(child).expect("it is in the tree")];
+            let (statement, children) =
+                match profile.depth.tree().children(position).map(|pair| pair.map(child)) {
+                    None => (manifest.leaf_statement(id, position.index), None),
+                    Some([left, right]) => (
+                        Statement::merge(&left.0.statement, &right.0.statement)
+                            .expect("they chain"),
+                        Some([left.1.id, right.1.id]),
+                    ),
+                };
             let task = Task { profile: profile.clone(), statement, children, prover: address(9) };
             let bytes = system.solve(&task, &|| false).expect("nobody cancels it");
             let id = system.check(&task, &bytes).expect("it is honest");

@@ -204,7 +204,16 @@ impl Rollup {
 
     /// One attempt at every job of a batch, at speed 1.
     pub(crate) fn work_of_batch(&self, sequence: Sequence) -> Duration {
-        let leaves = u32::from(self.tree(sequence).leaves());
+self.work_of(self.tree(sequence))
+}
+
+/// The mean of that over its batches.
+pub(crate) fn work_per_batch(&self) -> Duration {
+ self.group.trees().map(|tree| self.work_of(tree)).iter().sum::<Duration>() / 2
+}
+
+fn work_of(&self, tree: Tree) -> Duration {
+let leaves = u32::from(tree.leaves());
         leaves * self.leaf + (leaves - 1) * self.merge
     }
 }

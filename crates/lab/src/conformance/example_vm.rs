@@ -140,7 +140,9 @@ impl ProofSystem for ExampleVm {
         Digest::of(b"example-vm")
     }
 
-fn takes_uneven_trees(&self) -> bool { true }
+    fn takes_uneven_trees(&self) -> bool {
+        true
+    }
 
     fn takes_plans(&self) -> bool {
         true
@@ -153,7 +155,7 @@ fn takes_uneven_trees(&self) -> bool { true }
 
     fn describe(
         &self,
-        _: &Profile,
+        _: &Profile, _: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
@@ -228,8 +230,11 @@ fn takes_uneven_trees(&self) -> bool { true }
     ) -> Result<State, CheckError> {
         let Body { task, leaves } = Body::open(proof)?;
         let Statement { job, before, after, .. } = task.statement;
-        require(task.profile == *profile, "the proof is for another program or tree")?;
-        require(job == batch.job(profile.depth.tree().root()), "the proof is for another job")?;
+        require(
+            task.profile == *profile && leaves.len() == usize::from(tree.leaves()),
+            "the proof is for another program or tree",
+        )?;
+        require(job == batch.job(tree.root()), "the proof is for another job")?;
         require(before == start, "the proof starts in another state")?;
         let mut rest = transactions.without_plan().bytes().clone();
         let is_next = |leaf: &Blob| {

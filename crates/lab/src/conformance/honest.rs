@@ -95,8 +95,8 @@ pub(super) fn proves_an_uneven_tree(rig: &Rig, specimen: &Specimen) -> Result<()
         return Ok(());
     }
     let tree = Tree::new(3).expect("three leaves are a tree");
-let sample = rig.prover.sample(tree.leaves())?.unwrap_or_else(|| specimen.sample.clone());
-let uneven = Specimen::describe(rig, tree, sample)?.prove(rig)?;
+    let sample = rig.prover.sample(tree.leaves())?.unwrap_or_else(|| specimen.sample.clone());
+    let uneven = Specimen::describe(rig, tree, sample)?.prove(rig)?;
     accepts_the_final_proof(rig, &uneven)?;
     forgeries::other_jobs(rig, &uneven)?;
     forgeries::partial_finals(rig, &uneven)

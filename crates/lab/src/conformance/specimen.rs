@@ -39,12 +39,7 @@ impl Specimen {
         let settings = sample.settings.clone();
         let profile = Profile { system: rig.checker.name(), depth: tree.depth(), settings };
         rig.checker.validate(&profile).context("its profile is refused; try other --settings")?;
-        let manifest = rig.checker.describe(
-            &profile,
-            tree,
-            sample.start,
-            &sample.transactions,
-        );
+        let manifest = rig.checker.describe(&profile, tree, sample.start, &sample.transactions);
         let manifest =
             manifest.context("the batch cannot be described; try other --transactions")?;
         let batch = BatchId::new("conformance".parse()?, Sequence(7));

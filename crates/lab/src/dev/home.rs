@@ -151,7 +151,8 @@ mod tests {
             name,
             version: String::new(),
             pin,
-            revision: 0, takes_uneven_trees: false,
+            revision: 0,
+            takes_uneven_trees: false,
             takes_plans: false,
         };
         backends.add("program".parse().unwrap(), &greeting);

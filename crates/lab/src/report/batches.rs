@@ -1,5 +1,7 @@
 //! How well rollups were served.
 
+use std::time::Duration;
+
 use coppice_proof::{BatchId, Sequence};
 use serde::Serialize;
 

@@ -6,11 +6,11 @@ use coppice_proof::{Position, Tree, Work};
 use crate::world::*;
 
 fn with_leaves(world: &World, leaves: u16) -> Command {
-let (mut vetted, tree) = (world.submission(kestrel(0), "data"), Tree::new(leaves).unwrap());
-vetted.signed = signed(OPERATOR, Submission { tree: Some(tree), ..vetted.signed.request });
-let BatchFinding { profile, manifest } = &mut vetted.finding;
-profile.depth = tree.depth();
-manifest.leaves.resize(leaves.into(), manifest.leaves[0]);
+    let (mut vetted, tree) = (world.submission(kestrel(0), "data"), Tree::new(leaves).unwrap());
+    vetted.signed = signed(OPERATOR, Submission { tree: Some(tree), ..vetted.signed.request });
+    let BatchFinding { profile, manifest } = &mut vetted.finding;
+    profile.depth = tree.depth();
+    manifest.leaves.resize(leaves.into(), manifest.leaves[0]);
     Command::Submit(vetted)
 }
 
@@ -72,7 +72,9 @@ fn a_batch_of_any_number_of_leaves_pays_for_one_merge_less_whatever_its_rollups_
     for leaves in [1, 3, 5, 6, 11, 33] {
         let mut world = World::new(Policy::Timeout, 2);
         world.join(ADA, 2);
-        let Ok(Receipt::Admitted(admission)) = world.apply(with_leaves(&world, leaves)) else { panic!() };
+        let Ok(Receipt::Admitted(admission)) = world.apply(with_leaves(&world, leaves)) else {
+            panic!()
+        };
         let leaves = u64::from(leaves);
         assert_eq!(admission.fee, Amount((leaves * LEAF.0 + (leaves - 1) * MERGE.0) * 3 / 2));
         world.prove_everything(ADA);
@@ -95,10 +97,15 @@ fn a_prover_of_the_first_release_is_offered_no_job_of_an_uneven_tree_and_is_told
     for (leaves, offers) in [(4, 2), (3, 0), (512, 0)] {
         let mut world = World::new(Policy::Timeout, 2);
         world.order(ADA, Instruction::Stake(STAKE)).unwrap();
-        world.apply(Command::Announce(signed(ADA, Announcement::new(1, 2, vec![system()])))).unwrap();
+        world
+            .apply(Command::Announce(signed(ADA, Announcement::new(1, 2, vec![system()]))))
+            .unwrap();
         world.apply(with_leaves(&world, leaves)).unwrap();
         assert_eq!(world.assignments(ADA).len(), offers);
-        assert_eq!(world.market.prover_report(ADA).explanation.contains("uneven_trees"), offers == 0);
+        assert_eq!(
+            world.market.prover_report(ADA).explanation.contains("uneven_trees"),
+            offers == 0
+        );
         world.announce(ADA, 2).unwrap();
         assert_eq!(world.assignments(ADA).len(), 2);
     }

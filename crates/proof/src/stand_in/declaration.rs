@@ -5,9 +5,7 @@
 //! Stack sequencer starts each block with one. The work is then a function of the batch's bytes:
 //! the operator's signature covers it, and whoever has the transactions can check the final proof.
 
-use crate::{
-    CheckError, Tree, InvalidTransactions, Plan, StandIn, SystemName, Transactions, Work,
-};
+use crate::{CheckError, InvalidTransactions, Plan, StandIn, SystemName, Transactions, Tree, Work};
 
 /// What a declaration starts with. A postcard list of each leaf's work in milliseconds follows.
 const PREFIX: &[u8] = b"coppice stand-in leaf work\0";

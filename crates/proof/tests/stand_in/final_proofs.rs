@@ -4,8 +4,12 @@ use coppice_proof::*;
 
 use crate::tree::*;
 
-fn full_tree(transactions: usize) -> Tree {
-    Tree::prove(settings().profile(Depth::DEFAULT), batch("kestrel", 0), &payments(transactions))
+fn full_tree(transactions: usize) -> ProvedTree {
+    ProvedTree::prove(
+        settings().profile(Depth::DEFAULT),
+        batch("kestrel", 0),
+        &payments(transactions),
+    )
 }
 
 #[test]
@@ -20,7 +24,7 @@ fn any_count_of_transactions_fills_the_whole_tree() {
 #[test]
 fn a_rollup_may_register_any_smaller_tree() {
     for depth in (0..8).filter_map(Depth::new) {
-        let tree = Tree::prove(settings().profile(depth), batch("tern", 3), &payments(50));
+        let tree = ProvedTree::prove(settings().profile(depth), batch("tern", 3), &payments(50));
         assert_eq!(tree.check_final(&tree.final_proof(&[])), Ok(tree.manifest.end()));
     }
 }
@@ -53,7 +57,7 @@ fn one_transaction_added_dropped_changed_or_moved_fails_the_proof() {
 
 #[test]
 fn the_checker_brings_its_own_batch_start_state_and_difficulty() {
-    let tree = Tree::small();
+    let tree = ProvedTree::small();
     let proof = tree.final_proof(&[]);
     let check = |profile, batch, start| {
         StandIn::default().check_final(
@@ -76,9 +80,10 @@ fn the_checker_brings_its_own_batch_start_state_and_difficulty() {
 
 #[test]
 fn a_part_of_the_tree_is_not_a_final_proof() {
-    let tree = Tree::small();
+    let tree = ProvedTree::small();
     let proof = tree.final_proof(&[]);
-    let left_half = Depth::new(2).unwrap().tree().positions().map(|position| tree.proof(position).bytes);
+    let left_half =
+        Depth::new(2).unwrap().tree().positions().map(|position| tree.proof(position).bytes);
     assert_rejected(tree.check_final(&left_half.collect::<Vec<_>>().concat()));
     assert_rejected(tree.check_final(&tree.proof(at(3, 0)).bytes));
     assert_rejected(tree.check_final(&proof[..proof.len() - 1]));
@@ -89,7 +94,7 @@ fn a_part_of_the_tree_is_not_a_final_proof() {
 
 #[test]
 fn a_junk_leaf_under_valid_merges_is_named() {
-    let tree = Tree::small();
+    let tree = ProvedTree::small();
     let junk = vec![7; settings().proof_length()].into();
     let outcome = tree.check_final(&tree.final_proof(&[(Position::leaf(5), junk)]));
     let reason = "job 0.5: the seal does not show the work for this statement";
@@ -98,8 +103,11 @@ fn a_junk_leaf_under_valid_merges_is_named() {
 
 #[test]
 fn any_flipped_bit_fails_the_proof() {
-    let tree =
-        Tree::prove(settings().profile(Depth::new(1).unwrap()), batch("tern", 0), &payments(2));
+    let tree = ProvedTree::prove(
+        settings().profile(Depth::new(1).unwrap()),
+        batch("tern", 0),
+        &payments(2),
+    );
     let proof = tree.final_proof(&[]);
     let passes = |bit: &usize| {
         let mut spoilt = proof.to_vec();
@@ -111,13 +119,21 @@ fn any_flipped_bit_fails_the_proof() {
 
 #[test]
 fn a_final_proof_holds_for_its_own_number_of_leaves_alone() {
-    let shape = |leaves| coppice_proof::Tree::new(leaves).unwrap();
+    let shape = |leaves| Tree::new(leaves).unwrap();
     for leaves in [3, 5, 6, 7, 13, 300] {
-        let (data, profile) = (Transactions::new(payments(50)).unwrap(), settings().profile(Depth::DEFAULT));
-        let tree = Tree::prove_in(shape(leaves), &profile, batch("tern", 3), data.clone());
+        let (data, profile) =
+            (Transactions::new(payments(50)).unwrap(), settings().profile(Depth::DEFAULT));
+        let tree = ProvedTree::prove_in(shape(leaves), &profile, batch("tern", 3), data.clone());
         let proof = tree.final_proof(&[]);
         assert_eq!(tree.check_final(&proof), Ok(tree.manifest.end()));
         let other = shape(leaves + 1);
-        assert_rejected(StandIn::default().check_final(&tree.profile, other, tree.batch, START, &data, &proof));
+        assert_rejected(StandIn::default().check_final(
+            &tree.profile,
+            other,
+            tree.batch,
+            START,
+            &data,
+            &proof,
+        ));
     }
 }

@@ -11,7 +11,7 @@ const MERGE: Position = Position { level: 2, index: 1 };
 
 /// Tries `forged` as the proof of the job at `position`.
 #[track_caller]
-fn assert_caught(tree: &Tree, position: Position, forged: Bytes) {
+fn assert_caught(tree: &ProvedTree, position: Position, forged: Bytes) {
     assert_rejected(StandIn::default().check(&tree.proof(position).task, &forged));
     assert_rejected(tree.check_final(&tree.final_proof(&[(position, forged)])));
 }
@@ -19,7 +19,7 @@ fn assert_caught(tree: &Tree, position: Position, forged: Bytes) {
 /// Spends full effort on a task that differs from the real one by `change`.
 #[track_caller]
 fn assert_change_is_caught(position: Position, change: impl Fn(&mut Task)) {
-    let tree = Tree::small();
+    let tree = ProvedTree::small();
     let mut task = tree.proof(position).task;
     change(&mut task);
     assert_caught(&tree, position, solve(&task));
@@ -32,7 +32,7 @@ fn change_children(change: impl Fn([ProofId; 2]) -> [ProofId; 2]) -> impl Fn(&mu
 proptest! {
     #[test]
     fn garbage(bytes in prop::collection::vec(any::<u8>(), 0..700), fill in any::<u8>()) {
-        let Proof { task, bytes: honest } = Tree::small().proof(LEAF);
+        let Proof { task, bytes: honest } = ProvedTree::small().proof(LEAF);
         assert_rejected(StandIn::default().check(&task, &bytes));
         let mut under_the_right_name = [task.prover.as_bytes().as_slice(), &bytes].concat();
         under_the_right_name.resize(honest.len(), fill);
@@ -42,7 +42,7 @@ proptest! {
 
 #[test]
 fn truncated_or_extended() {
-    let Proof { task, bytes } = Tree::small().proof(LEAF);
+    let Proof { task, bytes } = ProvedTree::small().proof(LEAF);
     for length in 0..bytes.len() {
         assert_rejected(StandIn::default().check(&task, &bytes[..length]));
     }
@@ -57,20 +57,20 @@ fn less_work_than_the_rollup_registered() {
 
 #[test]
 fn less_work_than_the_network_asks_for() {
-    let Proof { task, bytes } = Tree::small().proof(LEAF);
+    let Proof { task, bytes } = ProvedTree::small().proof(LEAF);
     let config = StandInConfig { hashes_per_second: 1_000_000, ..StandInConfig::default() };
     assert_rejected(StandIn::new(config).check(&task, &bytes));
 }
 
 #[test]
 fn stolen() {
-    let Proof { task, bytes } = Tree::small().proof(LEAF);
+    let Proof { task, bytes } = ProvedTree::small().proof(LEAF);
     assert_rejected(StandIn::default().check(&Task { prover: Address([66; 20]), ..task }, &bytes));
 }
 
 #[test]
 fn stolen_and_relabelled() {
-    let (tree, thief) = (Tree::small(), Address([66; 20]));
+    let (tree, thief) = (ProvedTree::small(), Address([66; 20]));
     let Proof { task, bytes } = tree.proof(at(3, 0));
     let relabelled = Bytes::from([thief.as_bytes(), &bytes[20..]].concat());
     assert_rejected(StandIn::default().check(&Task { prover: thief, ..task }, &relabelled));
@@ -114,7 +114,7 @@ fn a_duplicated_child() {
 
 #[test]
 fn children_with_a_gap_between_them() {
-    let distant = Tree::small().id(at(1, 0));
+    let distant = ProvedTree::small().id(at(1, 0));
     assert_change_is_caught(MERGE, change_children(|[_, right]| [distant, right]));
 }
 
@@ -125,14 +125,14 @@ fn a_merge_computed_before_its_children() {
 
 #[test]
 fn a_merge_over_a_valid_child_that_lost_its_race() {
-    let loser = Task { prover: Address([66; 20]), ..Tree::small().proof(at(1, 2)).task };
+    let loser = Task { prover: Address([66; 20]), ..ProvedTree::small().proof(at(1, 2)).task };
     let id = StandIn::default().check(&loser, &solve(&loser)).unwrap();
     assert_change_is_caught(MERGE, change_children(|[_, right]| [id, right]));
 }
 
 #[test]
 fn full_effort_merges_over_a_leaf_with_a_false_end_state() {
-    let tree = Tree::small();
+    let tree = ProvedTree::small();
     let mut task = tree.proof(Position::leaf(7)).task;
     task.statement.after = State(Digest::of(b"the liar is rich"));
     let mut forged = Vec::new();
@@ -156,13 +156,13 @@ fn full_effort_merges_over_a_leaf_with_a_false_end_state() {
 
 #[test]
 fn a_subtree_passed_off_as_the_root() {
-    let tree = Tree::small();
+    let tree = ProvedTree::small();
     assert_caught(&tree, at(3, 0), tree.proof(at(2, 0)).bytes);
 }
 
 #[test]
 fn an_honest_prover_refuses_inputs_that_do_not_fit() {
-    let (tree, system) = (Tree::small(), StandIn::default());
+    let (tree, system) = (ProvedTree::small(), StandIn::default());
     let refused = |outcome| matches!(outcome, Err(ProveError::Failed(CheckError::Rejected(_))));
     assert!(refused(system.prove_leaf(
         &tree.proof(LEAF).task,

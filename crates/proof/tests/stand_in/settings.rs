@@ -4,10 +4,10 @@ use coppice_proof::*;
 
 use crate::tree::*;
 
-fn padded() -> Tree {
+fn padded() -> ProvedTree {
     let settings = StandInSettings { proof_bytes: 10_000, check_hashes: 100, ..settings() };
     let depth = Depth::new(2).expect("a valid depth");
-    Tree::prove(settings.profile(depth), batch("kestrel", 0), &payments(9))
+    ProvedTree::prove(settings.profile(depth), batch("kestrel", 0), &payments(9))
 }
 
 #[test]
@@ -51,6 +51,6 @@ fn settings_beyond_the_networks_limits_are_refused() {
 fn an_hour_on_a_fast_core_is_allowed_and_can_be_cancelled() {
     let config = StandInConfig { hashes_per_second: 50_000_000, ..StandInConfig::default() };
     let profile = StandInSettings::new(Work(3_600_000), Work(1)).profile(Depth::DEFAULT);
-    let task = Task { profile, ..Tree::small().proof(Position::leaf(0)).task };
+    let task = Task { profile, ..ProvedTree::small().proof(Position::leaf(0)).task };
     assert_eq!(StandIn::new(config).solve(&task, &|| true), Err(ProveError::Cancelled));
 }

@@ -32,7 +32,7 @@ pub(crate) fn assert_rejected<T: std::fmt::Debug>(outcome: Result<T, CheckError>
     assert!(matches!(outcome, Err(CheckError::Rejected(_))), "{outcome:?}");
 }
 
-pub(crate) struct Tree {
+pub(crate) struct ProvedTree {
     pub(crate) profile: Profile,
     pub(crate) batch: BatchId,
     pub(crate) transactions: Transactions,
@@ -40,7 +40,7 @@ pub(crate) struct Tree {
     proofs: Vec<Proof>,
 }
 
-impl Tree {
+impl ProvedTree {
     /// Kestrel's batch 7, in eight leaves.
     pub(crate) fn small() -> Self {
         let depth = Depth::new(3).expect("a valid depth");
@@ -56,13 +56,18 @@ impl Tree {
         batch: BatchId,
         transactions: Transactions,
     ) -> Self {
-Self::prove_in(profile.depth.tree(), &profile, batch, transactions)
-}
+        Self::prove_in(profile.depth.tree(), &profile, batch, transactions)
+    }
 
-pub(crate) fn prove_in(shape: coppice_proof::Tree, profile: &Profile, batch: BatchId, transactions: Transactions) -> Self {
- let (system, profile) = (StandIn::default(), profile.for_tree(shape));
- let manifest = system.describe(&profile, shape, START, &transactions)
-            .expect("a valid profile");
+    pub(crate) fn prove_in(
+        shape: Tree,
+        profile: &Profile,
+        batch: BatchId,
+        transactions: Transactions,
+    ) -> Self {
+        let (system, profile) = (StandIn::default(), profile.for_tree(shape));
+        let manifest =
+            system.describe(&profile, shape, START, &transactions).expect("a valid profile");
         let mut tree = Self { profile, batch, transactions, manifest, proofs: Vec::new() };
         for position in shape.positions() {
             let proof = tree.prove_job(position).expect("an honest job is provable");

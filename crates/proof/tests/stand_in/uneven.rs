@@ -16,7 +16,7 @@ fn profile() -> Profile {
 
 #[test]
 fn each_leaf_is_proved_and_checked_at_its_declared_work() {
-    let tree = Tree::prove_encoded(profile(), batch("tern", 0), declaring(&WORK));
+    let tree = ProvedTree::prove_encoded(profile(), batch("tern", 0), declaring(&WORK));
     assert_eq!([0, 1, 2, 3].map(|index| tree.manifest.work(at(0, index))), WORK);
     assert_eq!(tree.manifest.work(at(2, 0)), settings().merge_work);
     assert_eq!(tree.check_final(&tree.final_proof(&[])), Ok(tree.manifest.end()));

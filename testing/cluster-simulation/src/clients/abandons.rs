@@ -12,7 +12,7 @@ use coppice_market::{
     Abandon, AbandonReceipt, Admission, Amount, BatchChange, Instruction, Receipt, RefusalCode,
     Registration, Rewind, Span, Timestamp,
 };
-use coppice_proof::{Address, BatchId, BatchQuery, Tree, Sequence, Transactions, Work};
+use coppice_proof::{Address, BatchId, BatchQuery, Sequence, Transactions, Tree, Work};
 use coppice_protocol::{ErrorCode, Key, SignedRequest};
 use futures::{StreamExt, TryStreamExt};
 use rand::Rng;
@@ -184,15 +184,8 @@ impl<'a> Operator<'a> {
             let proof = self.node().final_proof(by_number).await?;
             let system = systems.get(profile.system)?;
             let tree = own_tree(batch).unwrap_or(profile.depth.tree());
-let profile = profile.for_tree(tree);
-            system.check_final(
-                &profile,
-                tree,
-                batch,
-                start,
-                &data(batch)?,
-                &proof,
-            )?;
+            let profile = profile.for_tree(tree);
+            system.check_final(&profile, tree, batch, start, &data(batch)?, &proof)?;
         }
         Ok(())
     }

@@ -1,8 +1,8 @@
 //! What clients and coordinators may do next, honestly or not.
 
 use coppice_market::*;
-use coppice_proof::{Tree, 
-    Address, Depth, Digest, Epoch, Position, Profile, Sequence, Settings, State, Work,
+use coppice_proof::{
+    Address, Depth, Digest, Epoch, Position, Profile, Sequence, Settings, State, Tree, Work,
 };
 
 use super::clients::{Clients, data_of, signed};
@@ -173,12 +173,12 @@ impl Clients {
         let mut vetted = self.submission(rollup, works);
         let (submission, manifest) = (&mut vetted.signed.request, &mut vetted.finding.manifest);
         match dice.below(32) {
-15..=18 => {
- let leaves = if dice.one_in(256) { 1_000 } else { 1 + dice.below(11) as u16 };
- let tree = Tree::new(leaves).expect("a valid tree");
- manifest.leaves.resize(leaves.into(), manifest.leaves[0]);
- (submission.tree, vetted.finding.profile.depth) = (Some(tree), tree.depth());
-}
+            15..=18 => {
+                let leaves = if dice.one_in(256) { 1_000 } else { 1 + dice.below(11) as u16 };
+                let tree = Tree::new(leaves).expect("a valid tree");
+                manifest.leaves.resize(leaves.into(), manifest.leaves[0]);
+                (submission.tree, vetted.finding.profile.depth) = (Some(tree), tree.depth());
+            }
             19 => submission.start = Some(manifest.start),
             20 => submission.start = Some(State(Digest::ZERO)),
             21 | 22 => {

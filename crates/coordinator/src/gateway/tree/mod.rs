@@ -187,7 +187,7 @@ impl TreeWatch {
             .await
     }
 
-    async fn catch_up(&mut self, tree: Option<&[Attempts]>) -> Result<News, ApiError> {
+    async fn catch_up(&mut self, attempts: Option<&[Attempts]>) -> Result<News, ApiError> {
         let TreeWatch { reads, batch, tree, jobs, .. } = self;
         let (mut all, mut jobs) =
             (News::default(), tree.positions().zip(jobs).enumerate().peekable());
@@ -197,7 +197,7 @@ impl TreeWatch {
             }
             let mut group = Vec::new();
             for (slot, (position, told)) in jobs.by_ref().take(JOBS_AT_ONCE) {
-                group.push(reads.tell(batch.job(position), tree.map(|tree| &tree[slot]), told));
+                group.push(reads.tell(batch.job(position), attempts.map(|all| &all[slot]), told));
             }
             for news in try_join_all(group).await? {
                 all.open.extend(news.open);
