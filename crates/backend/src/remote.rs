@@ -2,9 +2,7 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Digest, GuestProgram, LeafInput, Manifest, Profile, Proof,
-    ProofId, ProofSystem, ProveError, RollupName, Sample, State, SystemName, Task, Transactions,
-    Tree,
+BatchId, Cancelled, CheckError, Declaration, Digest, GuestProgram, LeafInput, Manifest, Profile, Proof, ProofId, ProofSystem, ProveError, RollupName, Sample, State, SystemName, Task, Transactions, Tree,
 };
 
 use crate::backend::ForRollup;
@@ -77,6 +75,14 @@ macro_rules! proof_system {
                 let profile = wire::Profile { start: Some(start.0.into()), ..profile.into() };
                 expect!(Done, self.enquire(call::Kind::Validate(profile))?);
                 Ok(())
+            }
+
+            fn declare(&self, profile: &Profile) -> Result<Option<Declaration>, CheckError> {
+                let profile = wire::Profile { wants_declaration: true, ..profile.into() };
+                match self.enquire(call::Kind::Validate(profile))? {
+                    reply::Kind::Done(_) => Ok(None),
+                    reply => expect!(Declaration, reply).try_into().map(Some).map_err(nonsense),
+                }
             }
 
             fn describe(

@@ -129,11 +129,12 @@ impl Market {
         let (profile, tree) = profile_of_batch(&rollup.registration.profile, query.tree);
         let work = work_of(query, rollup, tree)?;
 
-        let BatchFees { fee, handling_fee } = rules.fees(&profile, tree, work, query.data_bytes);
+        let BatchFees { fee, handling_fee } =
+            rules.fees(&profile, tree, rollup.declaration, work, query.data_bytes);
         let rewards = tree.positions().map(|job| rules.reward(work(job)).0);
         let least_cost = Amount(rewards.fold(0, u64::saturating_add));
         let RecentBatches { escrowed, earned, .. } = rollup.recent;
-        let deposit = rules.deposit(&profile, tree.jobs() as u64);
+        let deposit = rules.deposit(&profile, rollup.declaration, tree.jobs() as u64);
         let most_cost = fee.saturating_sub(deposit).max(least_cost);
         let refusal = self
             .check_size_and_backlog(rollup, query.data_bytes)

@@ -128,8 +128,7 @@ impl Rollup {
             0 => leaves[usize::from(job.index)].max(settings.leaf_work),
             _ => settings.merge_work,
         };
-        let BatchFees { fee, handling_fee } =
-            rules.fees(profile, self.tree(sequence), work, data_bytes);
+        let BatchFees { fee, handling_fee } = rules.fees(profile, self.tree(sequence), None, work, data_bytes);
         fee + handling_fee
     }
 

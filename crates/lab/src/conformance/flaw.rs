@@ -53,6 +53,10 @@ pub(super) enum Flaw {
     Fickle,
     /// It knows only the trees of release 0.1.0. That is allowed.
     FullTreesOnly,
+    /// It declares proofs of 1 MiB, and checks of 62.5 ms.
+    DeclaresLongProofs,
+    /// It declares proofs of one byte.
+    DeclaresShortProofs,
 }
 
 pub(super) const POISON: &[u8] = b"poison";

@@ -6,6 +6,7 @@
 //! are deleted when the next release begins, as this release then runs them itself.
 
 mod capabilities;
+mod declarations;
 mod difference;
 mod leaves;
 mod tree;
@@ -21,7 +22,7 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[capabilities::step, leaves::step];
+const STEPS: &[Step] = &[declarations::step, capabilities::step, leaves::step];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {
