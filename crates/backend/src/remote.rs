@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-BatchId, Cancelled, CheckError, Declaration, Digest, GuestProgram, LeafInput, Manifest, Profile, Proof, ProofId, ProofSystem, ProveError, RollupName, Sample, State, SystemName, Task, Transactions, Tree,
+    BatchId, Cancelled, CheckError, Declaration, Digest, GuestProgram, LeafInput, Manifest,
+    Profile, Proof, ProofId, ProofSystem, ProveError, RollupName, Sample, State, SystemName, Task,
+    Transactions, Tree,
 };
 
 use crate::backend::ForRollup;

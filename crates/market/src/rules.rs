@@ -1,6 +1,6 @@
 //! The constants of one network, and the prices and times that follow from them.
 
-use coppice_proof::{Tree, Declaration, Manifest, Position, Profile, Work};
+use coppice_proof::{Declaration, Manifest, Position, Profile, Tree, Work};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::MAX_LEAD;
@@ -195,7 +195,8 @@ impl Rules {
     /// What a batch of `data_bytes` costs, given its own `profile`, its `tree` and each job's `work`.
     pub fn fees(
         &self,
-        profile: &Profile, tree: Tree,
+        profile: &Profile,
+        tree: Tree,
         declaration: Option<Declaration>,
         work: impl Fn(Position) -> Work,
         data_bytes: u64,
@@ -213,7 +214,8 @@ impl Rules {
     /// Nobody earns it, so an operator that proves its own batches does not get it back.
     pub fn handling_fee(
         &self,
-        profile: &Profile, tree: Tree,
+        profile: &Profile,
+        tree: Tree,
         declaration: Option<Declaration>,
         data_bytes: u64,
     ) -> Amount {

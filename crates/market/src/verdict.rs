@@ -3,7 +3,9 @@
 //! A [`Preview`] says what the bytes must be vetted against. Vetting gives a finding, and each
 //! coordinator that reaches it signs a [`Verdict`]. A majority of those make the request [`Vetted`].
 
-use coppice_proof::{Tree, Address, Declaration, Digest, Manifest, Profile, ProofId, RollupName, State};
+use coppice_proof::{
+    Address, Declaration, Digest, Manifest, Profile, ProofId, RollupName, State, Tree,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{LeaseTime, Receipt, Signed};

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-BatchId, Declaration, Digest, GuestProgram, Manifest, Position, Profile, ProofId, RollupName, Sample, State, SystemName, Task, Transactions, Tree,
+    BatchId, Declaration, Digest, GuestProgram, Manifest, Position, Profile, ProofId, RollupName,
+    Sample, State, SystemName, Task, Transactions, Tree,
 };
 
 /// A way to prove statements and to check the proofs.

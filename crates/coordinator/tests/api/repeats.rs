@@ -82,7 +82,12 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
         tree: None,
     };
     let rules = scene.cluster.genesis().rules.clone();
-    let handling_fee = rules.handling_fee(&kestrel().profile, kestrel().profile.depth.tree(), None, submission.data.size);
+    let handling_fee = rules.handling_fee(
+        &kestrel().profile,
+        kestrel().profile.depth.tree(),
+        None,
+        submission.data.size,
+    );
     transcript.add(&scene, Request::Batch(owner.sign(submission).await?, data)).await?;
 
     let mut rewards = Amount::ZERO;

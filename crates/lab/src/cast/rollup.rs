@@ -128,7 +128,8 @@ impl Rollup {
             0 => leaves[usize::from(job.index)].max(settings.leaf_work),
             _ => settings.merge_work,
         };
-        let BatchFees { fee, handling_fee } = rules.fees(profile, self.tree(sequence), None, work, data_bytes);
+        let BatchFees { fee, handling_fee } =
+            rules.fees(profile, self.tree(sequence), None, work, data_bytes);
         fee + handling_fee
     }
 
@@ -203,16 +204,16 @@ impl Rollup {
 
     /// One attempt at every job of a batch, at speed 1.
     pub(crate) fn work_of_batch(&self, sequence: Sequence) -> Duration {
-self.work_of(self.tree(sequence))
-}
+        self.work_of(self.tree(sequence))
+    }
 
-/// The mean of that over its batches.
-pub(crate) fn work_per_batch(&self) -> Duration {
- self.group.trees().map(|tree| self.work_of(tree)).iter().sum::<Duration>() / 2
-}
+    /// The mean of that over its batches.
+    pub(crate) fn work_per_batch(&self) -> Duration {
+        self.group.trees().map(|tree| self.work_of(tree)).iter().sum::<Duration>() / 2
+    }
 
-fn work_of(&self, tree: Tree) -> Duration {
-let leaves = u32::from(tree.leaves());
+    fn work_of(&self, tree: Tree) -> Duration {
+        let leaves = u32::from(tree.leaves());
         leaves * self.leaf + (leaves - 1) * self.merge
     }
 }

@@ -6,7 +6,9 @@ use std::{hint, process, thread};
 
 use bytes::Bytes;
 use coppice_proof::{
-Address, BatchId, Cancelled, CheckError, Declaration, Digest, LeafInput, Manifest, Profile, Proof, ProofId, ProofSystem, ProveError, StandIn, StandInSettings, State, SystemName, Task, Transactions, Tree, Work,
+    Address, BatchId, Cancelled, CheckError, Declaration, Digest, LeafInput, Manifest, Profile,
+    Proof, ProofId, ProofSystem, ProveError, StandIn, StandInSettings, State, SystemName, Task,
+    Transactions, Tree, Work,
 };
 
 use super::flaw::{DEADLY_TRANSACTION, Flaw, POISON};

@@ -155,7 +155,8 @@ impl ProofSystem for ExampleVm {
 
     fn describe(
         &self,
-        _: &Profile, _: Tree,
+        _: &Profile,
+        _: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {

@@ -48,7 +48,9 @@ impl Market {
     pub fn space_for_batch(&self, submission: &Submission, profile: &Profile) -> u64 {
         let rollup = self.rollups.find(submission.batch.rollup).ok();
         let costs = self.rules.proof_costs(profile, rollup.and_then(|it| it.declaration));
-        costs.space_for(submission.tree.unwrap_or(profile.depth.tree()).jobs() as u64).saturating_add(submission.data.size)
+        costs
+            .space_for(submission.tree.unwrap_or(profile.depth.tree()).jobs() as u64)
+            .saturating_add(submission.data.size)
     }
 }
 

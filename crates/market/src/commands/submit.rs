@@ -1,6 +1,6 @@
 //! An operator submits a sealed batch.
 
-use coppice_proof::{Tree,  Position, Profile, RollupName, StandInSettings, State, Work};
+use coppice_proof::{Position, Profile, RollupName, StandInSettings, State, Tree, Work};
 
 use crate::batch::Batch;
 use crate::rollup::Rollup;
@@ -124,7 +124,8 @@ impl Market {
         }
         let Submission { batch: id, data, sealed_at, .. } = signed.request;
         let work = |position| manifest.work(position);
-        let BatchFees { fee, handling_fee } = self.check_fees(&signed, &profile, manifest.tree(), work)?;
+        let BatchFees { fee, handling_fee } =
+            self.check_fees(&signed, &profile, manifest.tree(), work)?;
 
         let now = self.clock.now();
         let sealed_at = seal_time(sealed_at, now);

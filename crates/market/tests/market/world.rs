@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::{
-Address, BatchId, Capabilities, Declaration, Depth, Digest, Leaf, Manifest, Profile, ProofId, RollupName,
-    Sequence, Settings, State, SystemName, Work,
+    Address, BatchId, Capabilities, Declaration, Depth, Digest, Leaf, Manifest, Profile, ProofId,
+    RollupName, Sequence, Settings, State, SystemName, Work,
 };
 
 pub(crate) const OPERATOR: Address = address(1);

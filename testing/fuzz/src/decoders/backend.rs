@@ -35,6 +35,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         &transactions,
     );
     let greeting = wire::Greeting {
+        takes_uneven_trees: true,
         protocol: wire::VERSION,
         name: system.name().to_string(),
         version: "1.0".into(),

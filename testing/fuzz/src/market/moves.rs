@@ -2,7 +2,8 @@
 
 use coppice_market::*;
 use coppice_proof::{
-Address, Declaration, Depth, Digest, Epoch, Position, Profile, Sequence, Settings, State, Tree, Work,
+    Address, Declaration, Depth, Digest, Epoch, Position, Profile, Sequence, Settings, State, Tree,
+    Work,
 };
 
 use super::clients::{Clients, data_of, signed};

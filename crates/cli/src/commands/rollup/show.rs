@@ -44,7 +44,9 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
     let (view, genesis) = (client.rollup(name).await?, client.genesis().await?);
     let Registration { profile, window, backlog_limit, thrifty, .. } = &view.registration;
     let fee = StandInSettings::of(profile)
-        .map(|settings| genesis.rules.fees(profile, profile.depth.tree(), None, |job| settings.work(job), 0).fee)
+        .map(|settings| {
+            genesis.rules.fees(profile, profile.depth.tree(), None, |job| settings.work(job), 0).fee
+        })
         .ok();
 
     let mode = match thrifty {
@@ -72,8 +74,10 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
     if let Some(fee) = fee {
         table.field("fee", format!("{fee} a batch of the registered tree and work; what provers do not earn is refunded"));
     }
-    let (least_handling_fee, storage_price) =
-        (genesis.rules.handling_fee(profile, profile.depth.tree(), view.declaration, 0), genesis.rules.storage_price);
+    let (least_handling_fee, storage_price) = (
+        genesis.rules.handling_fee(profile, profile.depth.tree(), view.declaration, 0),
+        genesis.rules.storage_price,
+    );
     let handling = format!("{least_handling_fee} a batch and {storage_price} a MiB of data, burnt");
     table.field("handling fee", handling);
     output.print(&Rollup { view, fee, least_handling_fee, storage_price }, table);
