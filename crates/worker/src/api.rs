@@ -1,4 +1,4 @@
-//! What a coordinator and its worker ask of each other.
+//! What a coordinator and its worker ask of each other, and how workers reach each other.
 
 use std::ops::Range;
 
@@ -10,20 +10,36 @@ use coppice_protocol::{ApiError, BackendStatus, SignedRequest};
 use serde::{Deserialize, Serialize};
 
 use crate::blobs::{Content, Needs};
+use crate::{CheckLoad, Duty};
 
 /// A worker, as its coordinator sees it.
 #[async_trait]
 pub trait Worker: Send + Sync {
-    /// Syncs and checks a blob. Without `content`, the worker uses the bytes that it has, or pulls
-    /// them from [`Store::sources`]. Dropping the future skips a check that is still queued.
-    async fn store(&self, store: Store, content: Option<Content>) -> Result<Stored, Abstention>;
+    /// Returns once the worker has all the bytes of `blob`, and they match its digest. Bytes that
+    /// are not stored stay in memory for a few seconds.
+    async fn fetch(&self, blob: Blob, origin: Origin) -> Result<(), Abstention>;
+
+    /// Returns once `blob` would survive a power cut. The blob stays at least `until` then, and
+    /// afterwards for as long as each [`Sweep`] names it.
+    async fn store(&self, blob: Blob, origin: Origin, until: LeaseTime) -> Result<(), Abstention>;
+
+    /// Checks that `blob` proves `task`, and gives the proof's id unless the proof is forged. Nothing
+    /// is stored. Dropping the future skips a check that is still queued.
+    async fn check(&self, blob: Blob, origin: Origin, task: Box<Task>) -> Checked;
+
+    /// Sends a blob that the worker has to another worker, and returns once the blob has arrived.
+    /// Says how long the blob waited behind earlier pushes.
+    async fn push(&self, blob: Blob, to: Source, lane: Lane) -> Result<Span, Abstention>;
 
     /// As much of `range` as the blob has, if the worker has the blob.
     async fn read(&self, blob: Blob, range: Range<usize>) -> Option<Bytes>;
 
-    /// Prunes what is not needed. Says for each of [`Needs::blobs`] whether the worker has it.
+    /// Prunes what is not needed. Says for each of [`Needs::blobs`] whether the worker has synced it.
     /// A worker deletes nothing between sweeps, so a worker without its link keeps every blob.
-    async fn sweep(&self, needs: Needs) -> Result<Vec<bool>, Abstention>;
+    async fn sweep(&self, sweep: Sweep) -> Result<Vec<bool>, Abstention>;
+
+    /// Names every worker of every member, for [`Transport::set_peers`].
+    async fn introduce(&self, peers: Vec<Source>);
 
     /// The latest status that the worker has reported.
     fn status(&self) -> WorkerStatus;
@@ -40,43 +56,73 @@ pub trait Coordinator: Send + Sync {
     async fn received(&self, request: SignedRequest) -> Result<Receipt, ApiError>;
 }
 
-/// Tells a worker to store a blob, and perhaps to check it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Store {
-    /// The blob.
-    pub blob: Blob,
-    /// The workers that have the bytes, best first.
-    pub sources: Vec<Source>,
-    /// The task that the blob must prove. Without a task, the blob is only stored.
-    pub task: Option<Task>,
-    /// Whether to keep a valid proof. A late proof is kept only as the evidence of a forgery.
-    pub keeps_valid: bool,
-    /// Whether there is space to keep a forgery.
-    pub keeps_forged: bool,
-    /// The blob stays at least until then, and afterwards for as long as the [`Needs`] name it.
-    pub keep_until: LeaseTime,
+/// Carries blobs between workers, and vouches for who is at each end. A call may take for ever.
+#[async_trait]
+pub trait Transport: Send + Sync {
+    /// Gives `bytes` to that worker's [`crate::LocalWorker::take_push`]. Says whether they arrived.
+    async fn push(&self, to: &Source, bytes: Bytes, lane: Lane) -> bool;
+
+    /// What that worker's [`Worker::read`] gives for the whole of `blob`. The caller checks the digest.
+    async fn get(&self, from: &Source, blob: Blob, lane: Lane) -> Option<Bytes>;
+
+    /// Learns every worker of every member, this worker and the built-in ones included. Connections
+    /// to them stay open. Only their coordinators, and workers of those, may push and get.
+    fn set_peers(&self, _peers: &[Source]) {}
 }
 
-/// A worker from which a blob can be pulled.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A class of transfers. A transfer in one lane never waits behind a transfer in the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lane {
+    /// Proofs for which a lease or a prover waits.
+    Proofs,
+    /// Repair, and long uploads that are not proofs.
+    Bulk,
+}
+
+/// Where a worker gets the bytes of a blob that it lacks.
+#[derive(Clone, Debug)]
+pub enum Origin {
+    /// The caller has them.
+    Given(Content),
+    /// Another worker is pushing them.
+    Pushed,
+    /// These workers have them, best first.
+    Pulled(Vec<Source>, Lane),
+}
+
+impl Origin {
+    /// For a blob that the worker should have already.
+    pub const NONE: Origin = Origin::Pulled(Vec::new(), Lane::Proofs);
+}
+
+/// A worker, as other workers reach it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Source {
     /// The coordinator that signed the worker's certificate.
     pub coordinator: Address,
-    /// The name in that certificate.
-    pub worker: MachineName,
-    /// The worker's public port, as `host:port`.
+    /// The name in that certificate. The built-in worker has none, and shows its coordinator's.
+    pub worker: Option<MachineName>,
+    /// The worker's public port, as `host:port`. For the built-in worker, its coordinator's peer port.
     pub address: String,
 }
 
-/// The result of a [`Store`]. Any bytes that are to be kept were synced before it is given.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stored {
-    /// There was no task.
-    Unchecked,
-    /// The proof passed its check.
-    Valid(ProofId),
-    /// The proof failed its check.
-    Forged,
+/// The id of a valid proof, nothing for a forgery, or why the worker cannot tell.
+pub type Checked = Result<Option<ProofId>, Abstention>;
+
+/// Tells a worker what to keep.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sweep {
+    /// What open work needs.
+    pub needs: Needs,
+    /// Blobs that open work needs no more, and the end of their retention.
+    pub retained: Vec<(Vec<Blob>, LeaseTime)>,
+    /// Set when the coordinator has lost track of why this worker has its blobs. They all stay until
+    /// a sweep that `releases` them, and for at least this long.
+    pub inherits: Option<Span>,
+    /// Whether the coordinator knows every reason to keep a blob again.
+    pub releases: bool,
+    /// This worker's share of the space that open work has reserved.
+    pub duty: Option<Duty>,
 }
 
 /// Why a worker has no result. A worker's failure is never a verdict.
@@ -103,10 +149,16 @@ pub struct WorkerStatus {
     pub name: MachineName,
     /// The worker's public port, as `host:port`. The built-in worker shares its coordinator's.
     pub address: Option<String>,
+    /// Whether the worker is about to stop, so that its blobs must move to other workers.
+    pub is_draining: bool,
     /// The disk space that is left for blobs.
     pub free_bytes: u64,
-    /// How long the oldest queued check or pull has waited.
-    pub delay: Span,
+    /// The part of that space which new work may reserve.
+    pub spare_bytes: u64,
+    /// How long the oldest unfinished write has waited for the disk.
+    pub disk_delay: Span,
+    /// The load of each of the worker's checkers.
+    pub checks: Vec<CheckLoad>,
     /// The worker's checker for each proof system that is a separate program.
     pub backends: Vec<BackendStatus>,
 }
