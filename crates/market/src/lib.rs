@@ -56,6 +56,7 @@ mod consistency;
 mod event;
 mod finality;
 mod genesis;
+mod holders;
 mod lease;
 mod ledger;
 mod market;
@@ -72,6 +73,7 @@ mod settled;
 mod verdict;
 mod view;
 
+pub use holders::Copies;
 pub use amount::Amount;
 pub use backpressure::{Space, Workload};
 pub use clock::{MAX_CLOCK_SKEW, MonotonicClock};

@@ -5,7 +5,7 @@ use coppice_proof::{Address, BatchId, JobId, MachineName, RollupName, Sequence};
 use crate::lease::Phase;
 use crate::rollup::Rollup;
 use crate::{
-    AccountView, Assignment, AtRiskPage, Attempts, BatchView, Blob, Consent, CoordinatorView,
+    Copies,     AccountView, Assignment, AtRiskPage, Attempts, BatchView, Blob, Consent, CoordinatorView,
     FarmSize, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview, ProverView,
     Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
 };
@@ -197,7 +197,12 @@ impl Market {
     /// Every blob that open work depends on.
     pub fn open_blobs(&self) -> impl Iterator<Item = (BatchId, Blob)> {
         let batches = self.rollups.batches();
-        batches.flat_map(|batch| batch.needed_blobs().map(|blob| (batch.id(), blob)))
+        batches.flat_map(|batch| batch.needed_blobs().map(|(blob, _)| (batch.id(), blob)))
+    }
+
+    /// The same blobs, and which coordinators keep each.
+    pub fn copies_of_open_blobs(&self) -> impl Iterator<Item = (Blob, Copies)> {
+        self.rollups.batches().flat_map(|batch| batch.needed_blobs())
     }
 
     /// The fleet against the load.

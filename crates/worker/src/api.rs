@@ -68,6 +68,12 @@ pub trait Transport: Send + Sync {
     /// Learns every worker of every member, this worker and the built-in ones included. Connections
     /// to them stay open. Only their coordinators, and workers of those, may push and get.
     fn set_peers(&self, _peers: &[Source]) {}
+
+    /// How many unsent bytes keep one connection full. A transport drops the bytes of a push once it
+    /// has sent them, and the next push then leaves its queue.
+    fn unsent_limit(&self) -> u32 {
+        4 << 20
+    }
 }
 
 /// A class of transfers. A transfer in one lane never waits behind a transfer in the other.

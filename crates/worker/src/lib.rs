@@ -12,11 +12,17 @@ mod check;
 pub mod disk;
 mod gauge;
 pub mod link;
+mod local;
+mod staging;
 mod thread_pool;
+mod transfers;
 
 pub use self::api::{
-    Abstention, Admission, Coordinator, Source, Store, Stored, Worker, WorkerStatus,
+    Abstention, Admission, Checked, Coordinator, Lane, Origin, Source, Sweep, Transport, Worker, WorkerStatus,
 };
-pub use self::check::{Backends, Checker, Checkers};
+pub use self::check::{Backends, CheckLoad, Checker, Checkers};
 pub use self::gauge::{Claim, Duty, Gauge, Watermark};
+pub use self::local::{LocalWorker, Parts};
+pub use self::staging::Staged;
 pub use self::thread_pool::ThreadPool;
+pub use self::transfers::until_sent;

@@ -8,11 +8,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Receipt, Span};
-use coppice_proof::{Digest, MachineName};
+use coppice_proof::{Digest, MachineName, Task};
 use coppice_protocol::{ApiError, NetworkId, Signature, SignedRequest};
 use coppice_worker::blobs::{Content, Needs, clamp};
 use coppice_worker::link::{self, Uplink};
-use coppice_worker::{Abstention, Admission, Coordinator, Store, Stored, Worker, WorkerStatus};
+use coppice_worker::{Abstention, Admission, Checked, Coordinator, Lane, Origin, Source, Sweep, Worker, WorkerStatus};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::io::{DuplexStream, copy_bidirectional, duplex};
@@ -36,27 +36,50 @@ struct Local {
 
 #[async_trait]
 impl Worker for Local {
-    async fn store(&self, _: Store, content: Option<Content>) -> Result<Stored, Abstention> {
+    async fn fetch(&self, blob: Blob, origin: Origin) -> Result<(), Abstention> {
         let _waiting = self.waiting.clone();
-        let Some(content) = content else { return pending().await };
+        let Origin::Given(content) = origin else { return pending().await };
+        (content.blob() == blob).then_some(()).ok_or(Abstention::NoBytes)?;
         *self.latest.lock() = content.into_bytes();
-        Ok(Stored::Unchecked)
+        Ok(())
     }
+
+    async fn store(&self, blob: Blob, origin: Origin, _: LeaseTime) -> Result<(), Abstention> {
+        self.fetch(blob, origin).await
+    }
+
+    async fn check(&self, _: Blob, _: Origin, _: Box<Task>) -> Checked {
+        Ok(None)
+    }
+
+    async fn push(&self, _: Blob, _: Source, _: Lane) -> Result<Span, Abstention> {
+        Err(Abstention::NoBytes)
+    }
+
+    async fn introduce(&self, _: Vec<Source>) {}
 
     async fn read(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
         let bytes = self.latest.lock();
         (Blob::of(&bytes) == blob).then(|| bytes.slice(clamp(&range, bytes.len())))
     }
 
-    async fn sweep(&self, needs: Needs) -> Result<Vec<bool>, Abstention> {
+    async fn sweep(&self, Sweep { needs, .. }: Sweep) -> Result<Vec<bool>, Abstention> {
         let latest = Blob::of(&self.latest.lock());
         Ok(needs.blobs.iter().map(|blob| *blob == latest).collect())
     }
 
     fn status(&self) -> WorkerStatus {
         let free_bytes = u64::MAX - self.latest.lock().len() as u64;
-        let (name, delay) = (name("elm"), Span::ZERO);
-        WorkerStatus { name, address: None, free_bytes, delay, backends: Vec::new() }
+        WorkerStatus {
+            name: name("elm"),
+            address: None,
+            is_draining: false,
+            free_bytes,
+            spare_bytes: 0,
+            disk_delay: Span::ZERO,
+            checks: Vec::new(),
+            backends: Vec::new(),
+        }
     }
 }
 
@@ -120,13 +143,9 @@ impl Scene {
     }
 }
 
-fn store(bytes: &[u8]) -> Store {
-    let (blob, sources, keep_until) = (Blob::of(bytes), Vec::new(), LeaseTime(0));
-    Store { blob, sources, task: None, keeps_valid: true, keeps_forged: true, keep_until }
-}
-
-fn needs(blobs: Vec<Blob>) -> Needs {
-    Needs { now: LeaseTime(0), blobs, vouched: Vec::new() }
+fn needs(blobs: Vec<Blob>) -> Sweep {
+    let needs = Needs { now: LeaseTime(0), blobs, vouched: Vec::new() };
+    Sweep { needs, retained: Vec::new(), inherits: None, releases: false, duty: None }
 }
 
 #[tokio::test(start_paused = true)]
@@ -135,9 +154,9 @@ async fn a_remote_worker_stores_reads_sweeps_and_reports_under_its_certified_nam
     let bytes = Bytes::from_iter((0..9u32 << 18).flat_map(u32::to_le_bytes));
     let blob = Blob::of(&bytes);
     assert_eq!(remote.read(blob, 0..1).await, None);
-    let content = Some(Content::new(bytes.clone()));
-    assert_eq!(remote.store(store(b"other"), content.clone()).await, Err(Abstention::NoBytes));
-    assert_eq!(remote.store(store(&bytes), content).await, Ok(Stored::Unchecked));
+    let store = |blob| remote.store(blob, Origin::Given(Content::new(bytes.clone())), LeaseTime(0));
+    assert_eq!(store(Blob::of(b"other")).await, Err(Abstention::NoBytes));
+    assert_eq!(store(blob).await, Ok(()));
     assert!(remote.read(blob, 7..usize::MAX).await == Some(bytes.slice(7..)));
     assert_eq!(remote.sweep(needs(vec![Blob::of(b"other"), blob])).await, Ok(vec![false, true]));
     sleep(SECOND).await;
@@ -164,7 +183,7 @@ async fn giving_up_a_call_cancels_it_at_the_other_end() {
     let scene = Scene::start(NETWORK);
     let remote = scene.remote().await;
     let waiting = || Arc::strong_count(&scene.local.waiting) - 1;
-    let mut stores = join_all((0..50).map(|_| remote.store(store(b"slow"), None)));
+    let mut stores = join_all((0..50).map(|_| remote.fetch(Blob::of(b"slow"), Origin::Pushed)));
     assert!(timeout(SECOND, &mut stores).await.is_err());
     assert_eq!(waiting(), 50);
     drop(stores);

@@ -17,7 +17,6 @@ use crate::log::{Identity, Log};
 use crate::replica::{Replica, space};
 use crate::storage::Storage;
 use crate::strain::Strain;
-use coppice_worker::Checkers;
 
 /// How long a reading may stay uncommitted before clients are sent elsewhere. An election and the
 /// backlog behind it fit with room to spare, or the loss of a leader would hang up on every prover.
@@ -51,7 +50,6 @@ pub(crate) struct Timekeeper {
     pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
     pub(crate) storage: Arc<Storage>,
-    pub(crate) checkers: Arc<Checkers>,
     pub(crate) strain: Arc<Strain>,
     pub(crate) reading_interval: Span,
 }
@@ -111,9 +109,9 @@ impl Timekeeper {
             cleared_until,
             synced,
             checks_per_second: self
-                .checkers
-                .built_in
-                .checks_per_second(market.rules())
+                .storage
+                .workers
+                .checks_per_second(None, market.rules())
                 .min(bearable),
             delay: delay.into(),
             space,

@@ -15,9 +15,11 @@ pub(crate) async fn keep_storage(upkeep: Upkeep, replica: Arc<Replica>) -> DiskF
     let needs = move || {
         replica.is_in_service().then(|| {
             let market = replica.market();
+            let (blobs, placed) = replica.blobs_to_hold(&market);
             Needs {
                 now: market.lease_time(),
-                blobs: market.open_blobs().map(|(_, blob)| blob).collect(),
+                blobs,
+                placed,
                 vouched: replica.holdings.lock().vouched(market.lease_time()),
             }
         })

@@ -1,10 +1,12 @@
 //! How one coordinator reaches another.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_proof::Address;
+use coppice_worker::Transport;
 
 /// A class of traffic. Messages in one lane never wait behind those in another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +41,11 @@ pub trait Network: Send + Sync {
 
     /// How many unsent bytes keep a lane full, if this network drops each message once it is sent.
     fn unsent_limit(&self) -> Option<u32> {
+        None
+    }
+
+    /// How the built-in worker reaches remote workers, if it can.
+    fn transport(&self) -> Option<Arc<dyn Transport>> {
         None
     }
 

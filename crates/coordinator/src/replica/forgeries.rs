@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use coppice_market::{Amount, Delivery, LeaseId, LeaseTime, Market, Signed};
 use coppice_proof::{Address, Digest};
 
-use super::spare_bytes;
 use crate::storage::{Gauge, Watermark};
 
 /// About the most history that one forgery leaves beside its own bytes: its slash and the verdicts.
@@ -58,11 +57,13 @@ impl Forgeries {
         }
         // The blob is part of the pledge unless the gauge has seen it, or a burst could outrun that.
         let bytes = HISTORY_BYTES + if is_stored { proof.size } else { 2 * proof.size };
-        let surcharge = if self.bytes + bytes <= spare_bytes(gauge, market) {
+        let reserved = gauge.own_part(market.space_reserved());
+        let spare = gauge.free_above(Watermark::NewWork).saturating_sub(reserved);
+        let surcharge = if self.bytes + bytes <= spare {
             Amount::ZERO
         } else {
             let unneeded =
-                gauge.free_above(Watermark::Blobs).saturating_sub(market.space_reserved());
+                gauge.free_above(Watermark::Blobs).saturating_sub(reserved);
             (self.bytes + bytes <= unneeded).then_some(())?;
             market.surcharge_for_forgery(lease, bytes, self.owed_by(prover, market))?
         };

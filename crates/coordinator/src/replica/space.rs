@@ -1,13 +1,13 @@
 //! What this node's disk has space for, given what the market has promised.
 
-use coppice_market::{Market, Space};
+use coppice_market::{Blob, Copies, Market, Space};
 
 use super::Replica;
-use crate::storage::{Duty, Gauge, Watermark};
+use crate::storage::{Duty, Gauge, Watermark, is_long};
 
 /// The bytes that are left for new batches and orders.
 pub(crate) fn spare_bytes(gauge: &Gauge, market: &Market) -> u64 {
-    gauge.free_above(Watermark::NewWork).saturating_sub(market.space_reserved())
+    gauge.spare_in_all(market.space_reserved())
 }
 
 /// Tells the gauge what the market expects, and gives the state that this node reports in return.
@@ -24,6 +24,18 @@ pub(crate) fn space(gauge: &Gauge, market: &Market) -> Space {
 }
 
 impl Replica {
+    /// The blobs of open work that this node must have: on its own disk, and on any of its workers.
+    pub(crate) fn blobs_to_hold(&self, market: &Market) -> (Vec<Blob>, Vec<Blob>) {
+        let (mut own_disk, mut placed) = (Vec::new(), Vec::new());
+        for (blob, copies) in market.copies_of_open_blobs() {
+            match copies {
+                Copies::Majority if is_long(blob) => placed.push(blob),
+                _ => own_disk.push(blob),
+            }
+        }
+        (own_disk, placed)
+    }
+
     /// The state that the market last heard of from this node.
     fn reported_space(&self, market: &Market) -> Space {
         market.coordinator(self.own).unwrap_or_default().workload.space

@@ -2,7 +2,7 @@
 //!
 //! | part | holds | for how long |
 //! |---|---|---|
-//! | `blobs` | batch data and inner proofs | while a verdict, a lease or the archive needs them |
+//! | `workers` | batch data and inner proofs | while a verdict, a lease or the archive needs them |
 //! | `history` | the ledger, rollups' events, and settled orders, leases and slashes | for good |
 //! | `archive` | final proofs and forgeries | for good |
 //!
@@ -21,6 +21,7 @@ mod keepsake;
 mod key_locks;
 mod peers;
 mod repair;
+mod workers;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -33,23 +34,26 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::history::missing_from_history;
+pub(crate) use self::{repair::is_long, workers::Body};
 use self::{
     archive::Pin,
     history::{History, first_page},
     keepsake::Keepsake,
     key_locks::KeyLocks,
     peers::Neighbours,
-    repair::{DOWNLOAD_BUDGET, MENDING_BUDGET, Progress},
+    repair::{DOWNLOAD_BUDGET, MENDING_BUDGET, Progress, RESTORING_BUDGET},
+    workers::BuiltInTransport,
 };
 pub use self::{
     history::{Chapter, Link, SlashRecord},
     peers::Peers,
-    repair::{Health, Upkeep},
+    repair::{Health, Needs, Upkeep},
+    workers::{Attachment, WorkerHandle, Workers},
 };
 use crate::machine::disk::{Disk, DiskFailure};
-use coppice_worker::ThreadPool;
+use coppice_worker::{Abstention, Backends, Checkers, LocalWorker, Parts, ThreadPool, Worker};
 use coppice_worker::blobs::{self, Blobs, WHOLE};
-pub use coppice_worker::blobs::{Content, Needs, Stopped};
+pub use coppice_worker::blobs::{Content, Stopped};
 pub(crate) use coppice_worker::{Duty, Gauge, Watermark};
 
 const READS_AT_ONCE: usize = 16;
@@ -61,6 +65,15 @@ pub struct Settings {
     pub systems: Systems,
     /// How long a batch's data and inner proofs stay after its finality, at the least.
     pub retention: Span,
+}
+
+/// The threads that storage and its built-in worker use.
+pub(crate) struct Threads {
+    pub(crate) checkers: Arc<Checkers>,
+    /// See [`crate::Machine::check_pool`].
+    pub(crate) check_pool: ThreadPool,
+    /// See [`crate::Machine::quick_pool`].
+    pub(crate) quick_pool: ThreadPool,
 }
 
 /// This node cannot answer just now. Another may, and so may this one later.
@@ -82,17 +95,20 @@ pub enum Unavailable {
 
 /// One coordinator's blobs, history and archive.
 pub struct Storage {
-    pub(crate) gauge: Gauge,
+    pub(crate) workers: Arc<Workers>,
+    pub(crate) gauge: Arc<Gauge>,
     settings: Settings,
     pool: ThreadPool,
+    quick_pool: ThreadPool,
     peers: Neighbours,
-    blobs: Blobs,
+    blobs: Arc<Blobs>,
     history: History,
     pins: Mutex<BTreeMap<Keepsake, Pin>>,
     archiving: KeyLocks<Keepsake>,
     fetching: KeyLocks<Digest>,
     downloads: Semaphore,
     mends: Semaphore,
+    restores: Semaphore,
     repair: Mutex<Progress>,
     surveyed: Notify,
 }
@@ -105,27 +121,48 @@ impl Storage {
         peers: Arc<dyn Peers>,
         pool: ThreadPool,
     ) -> Result<(Arc<Self>, Upkeep), DiskFailure> {
-        let gauge = Gauge::new(disk.segments.clone()).await?;
-        let (blobs, [short_writer, long_writer]) = Blobs::open(disk.segments).await?;
+        let checkers = Checkers::new(settings.systems.clone(), pool.clone(), &Backends::default());
+        let threads =
+            Threads { checkers: checkers.into(), check_pool: pool.clone(), quick_pool: pool };
+        Self::open_with(disk, settings, peers, threads).await
+    }
+
+    pub(crate) async fn open_with(
+        disk: Disk,
+        settings: Settings,
+        peers: Arc<dyn Peers>,
+        Threads { checkers, check_pool, quick_pool }: Threads,
+    ) -> Result<(Arc<Self>, Upkeep), DiskFailure> {
+        let parts = Parts {
+            name: "built-in".parse().expect("it is a valid name"),
+            address: None,
+            disk: disk.segments,
+            checkers,
+            hash_pool: quick_pool.clone(),
+            transport: Arc::new(BuiltInTransport(peers.clone())),
+        };
+        let (built_in, blob_writer) = LocalWorker::open(parts).await?;
         let (history, history_writer) = History::new(disk.table);
         let storage = Arc::new(Self {
-            gauge,
+            gauge: built_in.gauge.clone(),
             settings,
-            pool,
+            pool: check_pool,
+            quick_pool,
             peers: Neighbours::new(peers),
-            blobs,
+            blobs: built_in.blobs.clone(),
+            workers: Workers::new(built_in),
             history,
             pins: Mutex::default(),
             archiving: KeyLocks::new(),
             fetching: KeyLocks::new(),
             downloads: Semaphore::new(DOWNLOAD_BUDGET as usize),
             mends: Semaphore::new(MENDING_BUDGET as usize),
+            restores: Semaphore::new(RESTORING_BUDGET as usize),
             repair: Mutex::default(),
             surveyed: Notify::new(),
         });
         let writers = vec![
-            short_writer.run().boxed(),
-            long_writer.run().boxed(),
+            blob_writer.map(Err).boxed(),
             history_writer.run().boxed(),
         ];
         Ok((storage.clone(), Upkeep { storage, writers }))
@@ -143,14 +180,18 @@ impl Storage {
         content: Content,
         keep_until: LeaseTime,
     ) -> Result<bool, Stopped> {
-        let new_bytes = self.blobs.doubtful(&[content.blob()]).iter().map(|blob| blob.size).sum();
-        let Some(_claim) = self.gauge.claim(new_bytes, Watermark::Blobs) else { return Ok(false) };
-        self.put(content, keep_until).await.map(|()| true)
+        match self.workers.store(&Body::Here(content), keep_until).await {
+            Err(Abstention::NoSpace) => Ok(false),
+            stored => stored.map(|()| true).or(Err(Stopped)),
+        }
     }
 
-    /// A blob's bytes, if this node has them without asking anybody.
+    /// A blob's bytes, if one of this node's workers has them.
     pub async fn read_own(&self, blob: Blob) -> Option<Bytes> {
-        self.blobs.read(blob.digest, WHOLE).await
+        match self.workers.built_in.read(blob, WHOLE).await {
+            None => self.workers.read_remote(blob, WHOLE).await,
+            found => found,
+        }
     }
 
     /// Reads each of this node's blobs whose length `is_wanted`.

@@ -11,13 +11,15 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use coppice_market::Blob;
 use coppice_proof::{Address, Digest};
 use coppice_protocol::codec::{decode, encode};
+use coppice_worker::{Lane, Transport};
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
-use super::{Storage, blobs::WHOLE, history::Search, keepsake::Keepsake};
+use super::{Storage, history::Search, keepsake::Keepsake};
 
 /// A peer that has not answered a short request by now may be frozen, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
@@ -49,6 +51,21 @@ pub trait Peers: Send + Sync {
     async fn is_there(&self, peer: Address) -> bool {
         self.ask(peer, Bytes::new()).await.is_some()
     }
+
+    /// Gives `bytes` to a peer's built-in worker, and says whether they arrived.
+    async fn push(&self, _peer: Address, _bytes: Bytes, _lane: Lane) -> bool {
+        false
+    }
+
+    /// See [`crate::machine::Network::unsent_limit`].
+    fn unsent_limit(&self) -> Option<u32> {
+        None
+    }
+
+    /// See [`crate::machine::Network::transport`].
+    fn transport(&self) -> Option<Arc<dyn Transport>> {
+        None
+    }
 }
 
 /// Each is answered from the peer's own disk alone, with an `Option` of what it names.
@@ -70,6 +87,8 @@ pub(super) enum Request {
     WholeBefore(u64),
     /// Nothing, if the peer has these pages and has synced them.
     Synced(Range<u64>),
+    /// For each blob, the worker of the peer that has it.
+    Locate(Vec<Blob>),
 }
 
 impl Storage {
@@ -81,7 +100,9 @@ impl Storage {
 
     async fn answer(&self, request: &[u8]) -> Option<Bytes> {
         Some(match decode(request)? {
-            Request::Blob(digest) => encode(&self.blobs.read(digest, WHOLE).await),
+            // A read goes by the digest alone.
+            Request::Blob(digest) => encode(&self.read_own(Blob { digest, size: 0 }).await),
+            Request::Locate(blobs) => encode(&Some(self.answer_locate(&blobs))),
             Request::Keepsake(keepsake) => encode(&self.kept(keepsake).await.ok()?),
             Request::Holdings(keepsakes) => encode(&self.holdings(&keepsakes).await),
             Request::Search(search, range) => {

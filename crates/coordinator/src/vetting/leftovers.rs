@@ -11,6 +11,8 @@ use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use super::Examiner;
+use super::check::Role;
+use crate::storage::{Body, Content};
 
 /// How often it looks for them, and how long it waits for their checks, which are then seen through.
 const INTERVAL: Duration = Duration::from_secs(2);
@@ -36,7 +38,8 @@ impl Examiner {
         let find = |market: &Market| self.replica.holdings.lock().unjudged(market);
         let check = |(task, proof, docket)| async move {
             if let Some(bytes) = self.storage.read_own(proof).await {
-                self.check_once(Terms::Proof(Box::new(task)), bytes, docket, false).await;
+                let body = Body::Here(Content::new(bytes));
+                self.check_once(Terms::Proof(Box::new(task)), &body, docket, Role::SOLE).await;
             }
         };
         let unjudged = stream::iter(self.replica.look(find).await);

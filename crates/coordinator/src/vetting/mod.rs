@@ -20,6 +20,7 @@
 //! Its readings tell the market how much it can check ([`coppice_worker::Checker`]), and which slashes must wait
 //! ([`crate::receipts`]).
 
+mod check;
 mod courier;
 mod duty_rota;
 mod examine;
@@ -40,13 +41,19 @@ pub(crate) use self::gather::{Gatherer, Ruling};
 pub(crate) use self::queues::Queues;
 pub(crate) use self::room::{Rooms, Turn};
 use crate::replica::Opinion;
-use crate::storage::Content;
+use crate::storage::{Body, is_long};
 
 /// A properly signed request, with the bytes that it names.
 pub(crate) struct Case {
     pub(crate) sealed: SignedRequest,
     pub(crate) request: Request,
-    pub(crate) content: Content,
+    pub(crate) body: Body,
+}
+
+/// Whether a request's blob is *placed*: kept by a majority only, and there by any worker. It must agree
+/// with the market's [`coppice_market::Copies`].
+pub(crate) fn has_majority_copies(request: &Request) -> bool {
+    matches!(request, Request::Deliver(_)) && request.blob().is_some_and(is_long)
 }
 
 /// A group on its way to the other coordinators, who borrow each case's `Data` from the message.

@@ -59,7 +59,7 @@ impl Rooms {
         if let Some(place) = room.places.get(&request).and_then(Weak::upgrade) {
             return Ok(place);
         }
-        if !room.take(case.request.account(), case.content.blob().size) {
+        if !room.take(case.request.account(), case.body.blob().size) {
             return Err(ApiError::busy("this coordinator has too many uploads in hand"));
         }
         let turns = Arc::new(Semaphore::new(1));
@@ -99,18 +99,18 @@ impl Place {
     }
 
     fn take_spare_room(&self) -> bool {
-        let (mut room, Case { request, content, .. }) = (self.room.lock(), &*self.case);
+        let (mut room, Case { request, body, .. }) = (self.room.lock(), &*self.case);
         matches!(request, Request::Deliver(_))
             && room.taken < SPARE_BELOW_BYTES
-            && room.take(request.account(), content.blob().size)
+            && room.take(request.account(), body.blob().size)
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
         if self.permit.is_none() {
-            let Case { request, content, .. } = &*self.place.case;
-            self.place.room.lock().give_back(request.account(), content.blob().size);
+            let Case { request, body, .. } = &*self.place.case;
+            self.place.room.lock().give_back(request.account(), body.blob().size);
         }
     }
 }
@@ -118,7 +118,7 @@ impl Drop for Turn {
 impl Drop for Place {
     fn drop(&mut self) {
         let (mut room, request) = (self.room.lock(), &self.case.request);
-        room.give_back(request.account(), self.case.content.blob().size);
+        room.give_back(request.account(), self.case.body.blob().size);
         // A copy may have taken a new place since this one lost its last holder.
         if room.places.get(&request.digest()).is_some_and(|place| place.strong_count() == 0) {
             room.places.remove(&request.digest());

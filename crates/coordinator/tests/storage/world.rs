@@ -97,7 +97,7 @@ impl World {
             Some(Needs {
                 now: time_since(began),
                 blobs: needed.lock().clone()?,
-                vouched: Vec::new(),
+                ..Needs::default()
             })
         };
         self.upkeeps.insert(node, tokio::spawn(upkeep.run(needs)));

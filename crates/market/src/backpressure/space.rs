@@ -62,7 +62,7 @@ impl Rollup {
         let open = self.batches.range(self.next_final..);
         let open = open.map(|(_, it)| rules.space_for_batch(&it.profile, it.record.data.size));
         let kept = self.abandoned.values().flat_map(|batch| batch.needed_blobs());
-        open.chain(kept.map(|blob| blob.size)).fold(0, u64::saturating_add)
+        open.chain(kept.map(|(blob, _)| blob.size)).fold(0, u64::saturating_add)
     }
 }
 

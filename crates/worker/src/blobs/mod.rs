@@ -205,6 +205,12 @@ impl Blobs {
         blobs.iter().filter(|blob| !index.is_verified(&blob.digest)).copied().collect()
     }
 
+    /// Says for each digest whether its blob is here, and known to be synced.
+    pub fn holds<'a>(&self, digests: impl IntoIterator<Item = &'a Digest>) -> Vec<bool> {
+        let index = self.index.lock();
+        digests.into_iter().map(|digest| index.is_verified(digest)).collect()
+    }
+
     /// Keeps whichever of `blobs` are here at least `until` then.
     pub fn keep(&self, blobs: &[Blob], until: LeaseTime) {
         let mut index = self.index.lock();

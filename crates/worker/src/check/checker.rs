@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{Rules, Workload};
+use coppice_proof::SystemName;
 use coppice_telemetry::Scrape;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -23,6 +25,26 @@ const LULL: Duration = Duration::from_millis(100);
 /// How long a node that stands by waits for those on duty: when all is quick, and at the most.
 const LEAST_STANDBY: Duration = Duration::from_millis(500);
 const MOST_STANDBY: Duration = Duration::from_secs(10);
+
+/// How busy one checker is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckLoad {
+    /// The backend that it serves, or nothing for the built-in proof systems.
+    pub backend: Option<SystemName>,
+    /// The time for one proof, divided by the threads.
+    pub each: Duration,
+    /// How long the oldest check has waited for a thread.
+    pub backlog: Duration,
+    /// See [`Checker::is_pressed`].
+    pub is_pressed: bool,
+}
+
+impl CheckLoad {
+    /// See [`coppice_market::Workload::checks_per_second`].
+    pub fn checks_per_second(&self, rules: &Rules) -> u32 {
+        Workload::rate(self.each, self.backlog, rules.check_backlog_limit().into())
+    }
+}
 
 #[derive(Clone)]
 /// The threads that check proofs, and a measure of their load.
@@ -121,6 +143,12 @@ impl Checker {
     /// See [`coppice_market::Workload::checks_per_second`].
     pub fn checks_per_second(&self, rules: &Rules) -> u32 {
         self.meter.lock().rate(self.pool.threads(), rules.check_backlog_limit().into())
+    }
+
+    pub(super) fn load(&self, backend: Option<SystemName>) -> CheckLoad {
+        let meter = self.meter.lock();
+        let each = meter.mean / self.pool.threads() as u32;
+        CheckLoad { backend, each, backlog: meter.backlog(), is_pressed: meter.is_pressed() }
     }
 
     /// Adds the metrics of this checker to `scrape`.

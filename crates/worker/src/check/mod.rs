@@ -9,15 +9,15 @@ mod checker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use coppice_market::Rules;
-use coppice_proof::{CheckError, Profile, ProofSystem, State, SystemName, Systems};
+use bytes::Bytes;
+use coppice_proof::{CheckError, Profile, ProofSystem, State, SystemName, Systems, Task};
 use coppice_protocol::BackendStatus;
 use coppice_protocol::log::Terms;
 use tokio::sync::Mutex;
 
 pub use self::backends::Backends;
-pub use self::checker::Checker;
-use crate::ThreadPool;
+pub use self::checker::{CheckLoad, Checker};
+use crate::{Abstention, Checked, ThreadPool};
 
 /// The checkers of every proof system.
 pub struct Checkers {
@@ -70,13 +70,38 @@ impl Checkers {
         backend.checker.run(in_turn).await
     }
 
-    /// How many checks a second each backend can take on.
-    pub fn rates(&self, rules: &Rules) -> Vec<(SystemName, u32)> {
-        let rate = |(&system, backend): (_, &Backend)| match backend.system.outage() {
-            Some(_) => (system, 0),
-            None => (system, backend.checker.checks_per_second(rules)),
+    /// Checks a proof in its turn. Dropping the future skips a check that is still queued.
+    pub(crate) async fn check(&self, task: Box<Task>, proof: Bytes) -> Checked {
+        let backend = self.backends.get(&task.profile.system).map(|it| &it.checker);
+        let checker = backend.unwrap_or(&self.built_in);
+        let (system, meter) = (self.systems.get(task.profile.system).cloned(), checker.clone());
+        let system = system.map_err(|unknown| Abstention::Checker(unknown.to_string()))?;
+        let interest = Arc::new(());
+        let caller = Arc::downgrade(&interest);
+        let in_turn = move || {
+            if caller.strong_count() == 0 {
+                // Uncounted, these would make a node report the least capacity during a backlog.
+                meter.note_spared();
+                return Err(Abstention::Unreachable);
+            }
+            meter.time(|| match system.check(&task, &proof) {
+                Ok(id) => Ok(Some(id)),
+                Err(CheckError::Rejected(_)) => Ok(None),
+                Err(error) => {
+                    tracing::warn!(%error, "abstaining");
+                    meter.note_abstention();
+                    Err(Abstention::Checker(error.to_string()))
+                }
+            })
         };
-        self.backends.iter().map(rate).collect()
+        // A backend may hang, however quick it has been.
+        let is_trivial = backend.is_none() && checker.has_trivial_checks();
+        if is_trivial { in_turn() } else { checker.run(in_turn).await }
+    }
+
+    pub(crate) fn loads(&self) -> Vec<CheckLoad> {
+        let backends = self.backends.iter().map(|(&system, it)| it.checker.load(Some(system)));
+        backends.chain([self.built_in.load(None)]).collect()
     }
 
     /// Whether each backend can check, and how often it has abstained.

@@ -7,18 +7,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_market::Blob;
-use coppice_proof::MachineName;
+use coppice_market::{Blob, LeaseTime, Span};
+use coppice_proof::{MachineName, Task};
 use coppice_protocol::{NetworkId, codec};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
 use super::WORKER_TIMEOUT;
 use super::rpc::{Caller, End, Server};
-use super::{CoordinatorCall, Greeting, Refused, WorkerCall, hear, say};
-use crate::blobs::{Content, Needs};
-use crate::{Abstention, Coordinator, Store, Stored, Worker, WorkerStatus};
+use super::{CoordinatorCall, Greeting, Refused, Whence, WorkerCall, hear, say};
+use crate::{Abstention, Checked, Coordinator, Lane, Origin, Source, Sweep, Worker, WorkerStatus};
 
 /// Serves the link of the worker that has proved to be called `name`, until it ends, and says why.
 ///
@@ -57,15 +57,35 @@ struct RemoteWorker {
     status: Mutex<WorkerStatus>,
 }
 
+impl RemoteWorker {
+    async fn call<T: DeserializeOwned>(
+        &self,
+        call: WorkerCall,
+        attachment: Bytes,
+    ) -> Result<T, Abstention> {
+        self.caller.call(&call, attachment).await.ok_or(Abstention::Unreachable)?.0
+    }
+}
+
 #[async_trait]
 impl Worker for RemoteWorker {
-    async fn store(&self, store: Store, content: Option<Content>) -> Result<Stored, Abstention> {
-        if content.as_ref().is_some_and(|content| content.blob() != store.blob) {
-            return Err(Abstention::NoBytes);
-        }
-        let call = WorkerCall::Store { store: store.into(), has_content: content.is_some() };
-        let attachment = content.map(Content::into_bytes).unwrap_or_default();
-        self.caller.call(&call, attachment).await.ok_or(Abstention::Unreachable)?.0
+    async fn fetch(&self, blob: Blob, origin: Origin) -> Result<(), Abstention> {
+        let (whence, attachment) = Whence::split(origin);
+        self.call(WorkerCall::Fetch(blob, whence), attachment).await
+    }
+
+    async fn store(&self, blob: Blob, origin: Origin, until: LeaseTime) -> Result<(), Abstention> {
+        let (whence, attachment) = Whence::split(origin);
+        self.call(WorkerCall::Store(blob, whence, until), attachment).await
+    }
+
+    async fn check(&self, blob: Blob, origin: Origin, task: Box<Task>) -> Checked {
+        let (whence, attachment) = Whence::split(origin);
+        self.call(WorkerCall::Check(blob, whence, task), attachment).await
+    }
+
+    async fn push(&self, blob: Blob, to: Source, lane: Lane) -> Result<Span, Abstention> {
+        self.call(WorkerCall::Push(blob, to, lane), Bytes::new()).await
     }
 
     async fn read(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
@@ -74,11 +94,14 @@ impl Worker for RemoteWorker {
         is_found.then_some(bytes)
     }
 
-    async fn sweep(&self, needs: Needs) -> Result<Vec<bool>, Abstention> {
-        let count = needs.blobs.len();
-        let reply = self.caller.call(&WorkerCall::Sweep(needs), Bytes::new()).await;
-        let (held, _): (Result<Vec<bool>, Abstention>, _) = reply.ok_or(Abstention::Unreachable)?;
-        Some(held?).filter(|held| held.len() == count).ok_or(Abstention::Unreachable)
+    async fn sweep(&self, sweep: Sweep) -> Result<Vec<bool>, Abstention> {
+        let count = sweep.needs.blobs.len();
+        let held: Vec<bool> = self.call(WorkerCall::Sweep(sweep), Bytes::new()).await?;
+        Some(held).filter(|held| held.len() == count).ok_or(Abstention::Unreachable)
+    }
+
+    async fn introduce(&self, peers: Vec<Source>) {
+        self.caller.call::<()>(&WorkerCall::Introduce(peers), Bytes::new()).await;
     }
 
     fn status(&self) -> WorkerStatus {

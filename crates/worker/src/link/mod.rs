@@ -14,7 +14,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::Blob;
+use coppice_market::{Blob, LeaseTime};
+use coppice_proof::Task;
 use coppice_protocol::{ApiError, NetworkId, SignedRequest, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,8 +24,8 @@ use tonic::Status;
 
 pub use self::coordinator_end::accept;
 pub use self::worker_end::Uplink;
-use crate::blobs::Needs;
-use crate::{Store, WorkerStatus};
+use crate::blobs::Content;
+use crate::{Lane, Origin, Source, Sweep, WorkerStatus};
 
 /// The version of the link. Raise it when any type that crosses the link changes.
 const VERSION: u32 = 1;
@@ -56,14 +57,41 @@ struct Greeting {
 /// The calls of [`crate::Worker`].
 #[derive(Serialize, Deserialize)]
 enum WorkerCall {
-    /// If `has_content`, the content is the attachment.
-    Store {
-        store: Box<Store>,
-        has_content: bool,
-    },
+    Fetch(Blob, Whence),
+    Store(Blob, Whence, LeaseTime),
+    Check(Blob, Whence, Box<Task>),
+    Push(Blob, Source, Lane),
     /// The reply says whether its attachment is the bytes.
     Read(Blob, Range<usize>),
-    Sweep(Needs),
+    Sweep(Sweep),
+    Introduce(Vec<Source>),
+}
+
+/// An [`Origin`], less the bytes that are its call's attachment.
+#[derive(Serialize, Deserialize)]
+enum Whence {
+    /// The coordinator has hashed the attachment to this, and TLS has guarded it since.
+    Attached(Blob),
+    Pushed,
+    Pulled(Vec<Source>, Lane),
+}
+
+impl Whence {
+    fn split(origin: Origin) -> (Whence, Bytes) {
+        match origin {
+            Origin::Given(content) => (Whence::Attached(content.blob()), content.into_bytes()),
+            Origin::Pushed => (Whence::Pushed, Bytes::new()),
+            Origin::Pulled(sources, lane) => (Whence::Pulled(sources, lane), Bytes::new()),
+        }
+    }
+
+    fn with(self, attachment: Bytes) -> Origin {
+        match self {
+            Whence::Attached(blob) => Origin::Given(Content::with_digest(blob.digest, attachment)),
+            Whence::Pushed => Origin::Pushed,
+            Whence::Pulled(sources, lane) => Origin::Pulled(sources, lane),
+        }
+    }
 }
 
 /// The calls of [`crate::Coordinator`].

@@ -17,7 +17,6 @@ use tokio::time::{sleep, timeout};
 use super::rpc::{Caller, End, Server};
 use super::{CONNECT_TIMEOUT, COORDINATOR_TIMEOUT, REDIAL_INTERVAL};
 use super::{CoordinatorCall, Greeting, Refused, WorkerCall, hear, say};
-use crate::blobs::Content;
 use crate::{Admission, Coordinator, Worker, WorkerStatus};
 
 /// The link that is up, or why there is none.
@@ -107,19 +106,26 @@ impl Server for WorkerServer {
     type Call = WorkerCall;
 
     async fn answer(&self, call: WorkerCall, attachment: Bytes) -> (Bytes, Bytes) {
-        match call {
-            WorkerCall::Store { store, has_content } => {
-                // The coordinator has hashed these bytes, and TLS has guarded them since.
-                let content =
-                    has_content.then(|| Content::with_digest(store.blob.digest, attachment));
-                (codec::encode(&self.0.store(*store, content).await), Bytes::new())
+        let worker = &self.0;
+        let reply = match call {
+            WorkerCall::Fetch(blob, whence) => {
+                codec::encode(&worker.fetch(blob, whence.with(attachment)).await)
             }
+            WorkerCall::Store(blob, whence, until) => {
+                codec::encode(&worker.store(blob, whence.with(attachment), until).await)
+            }
+            WorkerCall::Check(blob, whence, task) => {
+                codec::encode(&worker.check(blob, whence.with(attachment), task).await)
+            }
+            WorkerCall::Push(blob, to, lane) => codec::encode(&worker.push(blob, to, lane).await),
             WorkerCall::Read(blob, range) => {
-                let bytes = self.0.read(blob, range).await;
-                (codec::encode(&bytes.is_some()), bytes.unwrap_or_default())
+                let bytes = worker.read(blob, range).await;
+                return (codec::encode(&bytes.is_some()), bytes.unwrap_or_default());
             }
-            WorkerCall::Sweep(needs) => (codec::encode(&self.0.sweep(needs).await), Bytes::new()),
-        }
+            WorkerCall::Sweep(sweep) => codec::encode(&worker.sweep(sweep).await),
+            WorkerCall::Introduce(peers) => codec::encode(&worker.introduce(peers).await),
+        };
+        (reply, Bytes::new())
     }
 
     fn status(&self) -> Option<WorkerStatus> {

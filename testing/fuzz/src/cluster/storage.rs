@@ -62,7 +62,7 @@ async fn open(disk: Disk, peer: Option<Arc<Storage>>) -> Option<Arc<Storage>> {
     let needs = Needs {
         now: LeaseTime(NOON.0),
         blobs: blobs().map(Blob::of).collect(),
-        vouched: Vec::new(),
+        ..Needs::default()
     };
     tokio::spawn(upkeep.run(move || Some(needs.clone())));
     Some(storage)

@@ -93,7 +93,7 @@ impl Storage {
             // Under the lock, or a sweep in between would find no reason to keep the blobs.
             let mut pins = self.pins.lock();
             if let Some(pin) = pins.remove(keepsake) {
-                self.blobs.keep(&pin.blobs, pin.since + self.settings.retention);
+                self.workers.keep(&pin.blobs, pin.since + self.settings.retention);
             }
         }
         Ok(released.len())

@@ -55,9 +55,13 @@ impl Storage {
         is_here.then_some(()).ok_or(Unavailable::Blob(blob.digest))
     }
 
-    /// A blob's bytes from a peer, and whether this node had the space to keep them.
+    /// A blob's bytes from a remote worker or a peer, and whether this node had the space to keep them.
     async fn fetch(&self, blob: Blob) -> Result<(Bytes, bool), Unavailable> {
-        let content = self.download(self.peers.all(), &Request::Blob(blob.digest), blob).await;
+        let own = self.workers.read_remote(blob, WHOLE).await.map(Content::new);
+        let content = match own.filter(|content| content.blob() == blob) {
+            None => self.download(self.peers.all(), &Request::Blob(blob.digest), blob).await,
+            own => own,
+        };
         let content = content.ok_or(Unavailable::Blob(blob.digest))?;
         let bytes = content.bytes().clone();
         // No verdict vouches for this copy, so it stays only while it is needed.
@@ -90,7 +94,7 @@ impl Storage {
             let check = check.clone();
             async move {
                 let bytes = self.peers.ask(peer, request).await?;
-                let checked = self.pool.run(|| check(bytes)).await;
+                let checked = self.quick_pool.run(|| check(bytes)).await;
                 if checked.is_none() {
                     tracing::warn!(%peer, ?request, "a peer sent the wrong bytes");
                 }

@@ -7,6 +7,7 @@
 mod complete;
 mod fetch;
 mod health;
+mod placed;
 mod reconcile;
 mod scrub;
 mod surplus;
@@ -15,14 +16,29 @@ mod survey;
 use std::{collections::BTreeSet, future::pending, sync::Arc};
 
 use coppice_market::{Blob, LeaseTime};
-use coppice_worker::blobs::Needs;
-use futures::{FutureExt, future::BoxFuture};
+use coppice_proof::Digest;
+use futures::future::BoxFuture;
 use tokio::task::JoinSet;
 
 pub(super) use self::fetch::{DOWNLOAD_BUDGET, MENDING_BUDGET};
 pub use self::health::Health;
+pub(super) use self::placed::RESTORING_BUDGET;
+pub(crate) use self::placed::is_long;
 use super::{Storage, keepsake::Keepsake};
 use crate::machine::disk::DiskFailure;
+
+/// What the market needs of this node, read from one and the same state.
+#[derive(Clone, Debug, Default)]
+pub struct Needs {
+    /// The lease clock. No verdict that expired before it can still enter the log.
+    pub now: LeaseTime,
+    /// The blobs of open work that every coordinator keeps on its own disk.
+    pub blobs: Vec<Blob>,
+    /// The blobs of open work that a majority keeps on any workers, if this node is in that majority.
+    pub placed: Vec<Blob>,
+    /// What this node's verdicts vouch for, if they have neither expired nor done their work.
+    pub vouched: Vec<Digest>,
+}
 
 /// How far this node has come since it last lost track of why it holds its blobs.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -44,6 +60,9 @@ pub(super) struct Progress {
     /// What the latest survey did not find, if there has been one.
     absences: Option<(BTreeSet<Blob>, BTreeSet<Keepsake>)>,
     missing_blobs: Vec<Blob>,
+    /// The absent blobs that may go to any worker, and the blobs that must leave a draining worker.
+    to_place: BTreeSet<Blob>,
+    surveyed_at: LeaseTime,
     missing_keepsakes: usize,
     missing_chapters: u64,
     /// The latest read of the history's scrub failed.
@@ -53,12 +72,13 @@ pub(super) struct Progress {
 impl Storage {
     /// What this node lacks.
     pub fn health(&self) -> Health {
-        let repair = self.repair.lock();
+        let (mut missing_blobs, repair) = (self.workers.lost(), self.repair.lock());
+        missing_blobs.extend(&repair.missing_blobs);
         Health {
             is_reconciling: repair.stage == Stage::Reconciling || repair.absences.is_none(),
             is_damaged: self.history.is_damaged(),
             is_unreadable: repair.is_unreadable,
-            missing_blobs: repair.missing_blobs.len(),
+            missing_blobs: missing_blobs.len(),
             missing_chapters: repair.missing_chapters,
             missing_keepsakes: repair.missing_keepsakes,
         }
@@ -92,11 +112,9 @@ impl Upkeep {
         tasks.spawn(async move {
             let chores = async {
                 let _stopped = futures::try_join!(
-                    storage.gauge.run().map(Ok),
                     storage.archive(),
                     storage.reconcile(),
                     storage.mend_missing(),
-                    storage.scrub_blobs(&needs),
                     storage.scrub_history(),
                 );
                 // A chore ends only if a writer has, and that writer knows why.

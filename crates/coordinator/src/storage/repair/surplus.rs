@@ -29,8 +29,8 @@ impl Storage {
         self.gauge.is_below(Watermark::History).then_some(())?;
         // In this order, whatever made a blob unneeded is in the history that is asked about.
         let mut blobs = self.blobs.digests();
-        let Needs { blobs: needed, vouched, .. } = needs()?;
-        for digest in needed.iter().map(|blob| blob.digest).chain(vouched) {
+        let Needs { blobs: needed, placed, vouched, .. } = needs()?;
+        for digest in needed.iter().chain(&placed).map(|blob| blob.digest).chain(vouched) {
             blobs.remove(&digest);
         }
         (!blobs.is_empty()).then_some(())?;

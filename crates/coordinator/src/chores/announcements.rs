@@ -1,0 +1,60 @@
+//! Tells the other members of this coordinator's workers, and tells those workers of everybody's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_proof::Address;
+use coppice_protocol::codec;
+use tokio::time::timeout;
+
+use crate::machine::Tasks;
+use crate::peers::{Peers, Topic};
+use crate::replica::Replica;
+use crate::storage::Workers;
+
+/// How often the workers are announced, besides whenever one comes or goes.
+const INTERVAL: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Keeps every member's directory of workers current.
+pub(crate) struct Announcer {
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) workers: Arc<Workers>,
+    pub(crate) tasks: Tasks,
+}
+
+impl Announcer {
+    /// A coordinator that has never had a remote worker sends nothing.
+    pub(crate) async fn run(self) {
+        let Announcer { peers, replica, workers, tasks } = self;
+        let mut has_had_workers = false;
+        loop {
+            workers.review();
+            let listings = workers.listings();
+            workers.directory.set_members(replica.own, replica.membership.lock().enrolled());
+            workers.directory.hear(replica.own, listings.clone());
+            has_had_workers |= !listings.is_empty();
+            if has_had_workers {
+                let (peers, colleagues) = (peers.clone(), replica.colleagues());
+                let message = peers.message(Topic::Workers, &listings);
+                tasks.spawn(async move { _ = peers.ask_each::<()>(colleagues, message, PATIENCE).await });
+            }
+            // A market that replays the log may still list a key that has been removed.
+            let mut all = workers.directory.all();
+            all.retain(|source| peers.id_of(source.coordinator).is_some());
+            for at in workers.not_introduced_to(&all) {
+                let all = all.clone();
+                tasks.spawn(async move { at.worker.introduce(all).await });
+            }
+            let _ = timeout(INTERVAL, workers.changed.notified()).await;
+        }
+    }
+}
+
+/// Takes in another member's announcement.
+pub(crate) fn answer_announcement(workers: &Workers, member: Address, body: &[u8]) -> Option<Bytes> {
+    workers.directory.hear(member, codec::decode(body)?);
+    Some(Bytes::new())
+}

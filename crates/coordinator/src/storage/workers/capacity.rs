@@ -1,0 +1,91 @@
+//! What all of a coordinator's workers can store and check together.
+
+use std::collections::BTreeMap;
+
+use coppice_market::Rules;
+use coppice_proof::SystemName;
+use coppice_worker::{Duty, Worker, WorkerStatus};
+
+use super::{HUNG_DISK, Workers, is_open};
+
+/// About how many checks a mean looks back over.
+const MEMORY: u32 = 256;
+
+/// For each checker, the part of the network's proofs that falls to this coordinator.
+#[derive(Default)]
+pub(super) struct Shares(BTreeMap<Option<SystemName>, Share>);
+
+#[derive(Clone, Copy)]
+struct Share {
+    built_in: f64,
+    remote: f64,
+    samples: u32,
+}
+
+impl Default for Share {
+    fn default() -> Share {
+        Share { built_in: 1.0, remote: 0.0, samples: 0 }
+    }
+}
+
+impl Shares {
+    pub(super) fn note(&mut self, backend: Option<SystemName>, is_remote: bool, share: f64) {
+        let mean = self.0.entry(backend).or_default();
+        let (built_in, remote) = if is_remote { (0.0, share) } else { (share, 0.0) };
+        mean.samples = MEMORY.min(mean.samples + 1);
+        mean.built_in += (built_in - mean.built_in) / f64::from(mean.samples);
+        mean.remote += (remote - mean.remote) / f64::from(mean.samples);
+    }
+}
+
+impl Workers {
+    /// How many of the network's proofs a second this coordinator can do its part of, for one backend
+    /// or for the built-in proof systems. See [`coppice_market::Workload::checks_per_second`].
+    pub(crate) fn checks_per_second(&self, backend: Option<SystemName>, rules: &Rules) -> u32 {
+        let rate = |status: &WorkerStatus| {
+            backend.is_none_or(|system| !is_out(status, system)).then_some(())?;
+            let load = status.checks.iter().find(|load| load.backend == backend)?;
+            Some(f64::from(load.checks_per_second(rules)))
+        };
+        // Batches and short proofs need the built-in worker's checker.
+        let Some(built_in) = rate(&self.built_in.status()) else { return 0 };
+        let remote = self.open().iter().filter_map(|(_, it)| rate(it)).reduce(|sum, it| sum + it);
+        let share = self.shares.lock().0.get(&backend).copied().unwrap_or_default();
+        // A checker with no share sets no limit: `min` passes over both infinity and NaN.
+        let limit = match remote {
+            Some(remote) => (built_in / share.built_in).min(remote / share.remote),
+            None => built_in / (share.built_in + share.remote),
+        };
+        limit as u32
+    }
+
+    /// The same for each backend.
+    pub(crate) fn backend_rates(&self, rules: &Rules) -> Vec<(SystemName, u32)> {
+        let rate = |system| (system, self.checks_per_second(Some(system), rules));
+        self.built_in.checkers.backends().map(rate).collect()
+    }
+
+    /// Takes in the remote workers' latest statuses: their space, and any disk that hangs.
+    pub(crate) fn review(&self) {
+        let mut spare = 0u64;
+        for (at, status) in self.remote() {
+            if is_open(&status) {
+                spare = spare.saturating_add(status.spare_bytes);
+            }
+            if let Some(number) = at.number.filter(|_| status.disk_delay >= HUNG_DISK) {
+                self.state.lock().lose_blobs_of(number);
+            }
+        }
+        self.built_in.gauge.note_space_elsewhere(spare);
+    }
+
+    /// Each open worker keeps an equal part of the reserved space from other programs.
+    pub(super) fn duty_of_each(&self) -> Option<Duty> {
+        let (duty, workers) = (self.built_in.gauge.duty()?, self.open().len().max(1));
+        Some(Duty { reserved: duty.reserved / workers as u64, ..duty })
+    }
+}
+
+pub(super) fn is_out(status: &WorkerStatus, system: SystemName) -> bool {
+    status.backends.iter().any(|backend| backend.system == system && backend.outage.is_some())
+}

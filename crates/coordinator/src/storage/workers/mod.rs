@@ -1,0 +1,320 @@
+//! This coordinator's workers, and which of them has each *placed* blob.
+//!
+//! A placed blob, such as a long inner proof, has copies on a majority only. The market says which
+//! coordinators hold it. Which worker has it is known only here, in memory, and every [`sweep`]
+//! learns that afresh. All other blobs are on the coordinator's own disk, with the built-in worker.
+
+mod capacity;
+mod directory;
+mod sweep;
+mod transport;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_market::{Blob, LeaseTime, Span};
+use coppice_proof::{Digest, MachineName, Task};
+use coppice_worker::blobs::{Content, WHOLE};
+use coppice_worker::{Abstention, Checked, LocalWorker, Origin, Source, Worker, WorkerStatus};
+use futures::future::ready;
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use self::capacity::Shares;
+pub(crate) use self::directory::Directory;
+pub(super) use self::sweep::Memory;
+pub(super) use self::transport::BuiltInTransport;
+
+/// The most remote workers of one coordinator.
+const MAX_WORKERS: usize = 256;
+/// A worker with less free space than the longest placed blob is given no new blobs.
+const LEAST_FREE_BYTES: u64 = 64 << 20;
+/// A worker whose write has waited this long for the disk counts as lost, until the write ends.
+const HUNG_DISK: Span = Span::seconds(10);
+/// The longest wait for a remote worker's disk. A gateway waits no longer for a verdict.
+const DISK_PATIENCE: Duration = Duration::from_secs(30);
+
+/// One worker of this coordinator.
+#[derive(Clone)]
+pub struct WorkerHandle {
+    /// A remote worker gets a new number each time that it attaches. The built-in worker has none.
+    number: Option<u64>,
+    pub(crate) worker: Arc<dyn Worker>,
+}
+
+/// Lists a remote worker until it is dropped. That worker's blobs count as missing from then on.
+pub struct Attachment {
+    workers: Arc<Workers>,
+    handle: WorkerHandle,
+}
+
+/// Where this coordinator has the bytes of an upload, which match their digest.
+#[derive(Clone)]
+pub(crate) enum Body {
+    /// In this process.
+    Here(Content),
+    /// On a remote worker.
+    At(WorkerHandle, Blob),
+}
+
+/// The built-in worker, and the remote workers that are attached.
+pub struct Workers {
+    /// The worker inside this process, on the coordinator's own disk.
+    pub built_in: Arc<LocalWorker>,
+    pub(crate) directory: Directory,
+    /// Fires when a worker has come or gone.
+    pub(crate) changed: Notify,
+    state: Mutex<State>,
+    shares: Mutex<Shares>,
+}
+
+#[derive(Default)]
+struct State {
+    remote: BTreeMap<u64, Remote>,
+    last_number: u64,
+    /// Counts the blobs that were placed, so that the workers take turns.
+    turn: usize,
+    places: BTreeMap<Digest, Place>,
+    /// The blobs of workers that are gone, until each is stored again or is not needed.
+    lost: BTreeSet<Blob>,
+    /// The latest list of all workers, and the last number of those that were given it.
+    introduced: (Vec<Source>, u64),
+}
+
+struct Remote {
+    name: MachineName,
+    worker: Arc<dyn Worker>,
+    told: sweep::Told,
+}
+
+struct Place {
+    number: u64,
+    size: u64,
+    is_synced: bool,
+    /// How many sweeps have set out since this was noted.
+    age: u32,
+}
+
+impl WorkerHandle {
+    pub(crate) fn is_remote(&self) -> bool {
+        self.number.is_some()
+    }
+}
+
+impl Attachment {
+    /// The worker that is attached.
+    pub fn handle(&self) -> WorkerHandle {
+        self.handle.clone()
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        let (mut state, number) = (self.workers.state.lock(), self.handle.number);
+        let number = number.expect("only a remote worker is attached");
+        state.remote.remove(&number);
+        state.lose_blobs_of(number);
+        self.workers.changed.notify_one();
+    }
+}
+
+impl Body {
+    /// The bytes, if they are in this process.
+    pub(crate) fn bytes(&self) -> Option<&Bytes> {
+        match self {
+            Body::Here(content) => Some(content.bytes()),
+            Body::At(..) => None,
+        }
+    }
+
+    pub(crate) fn blob(&self) -> Blob {
+        match self {
+            Body::Here(content) => content.blob(),
+            Body::At(_, blob) => *blob,
+        }
+    }
+}
+
+impl State {
+    fn handle(&self, number: u64) -> Option<WorkerHandle> {
+        Some(WorkerHandle { number: Some(number), worker: self.remote.get(&number)?.worker.clone() })
+    }
+
+    fn handles(&self) -> Vec<WorkerHandle> {
+        self.remote.keys().filter_map(|number| self.handle(*number)).collect()
+    }
+
+    fn lose_blobs_of(&mut self, number: u64) {
+        let places = self.places.extract_if(.., |_, place| place.number == number);
+        self.lost.extend(places.map(|(digest, Place { size, .. })| Blob { digest, size }));
+    }
+
+    /// Notes that a worker has `blob`. Fails if that worker has gone meanwhile.
+    fn note(&mut self, at: &WorkerHandle, blob: Blob, is_synced: bool) -> Result<(), Abstention> {
+        if let Some(number) = at.number {
+            self.remote.contains_key(&number).then_some(()).ok_or(Abstention::Unreachable)?;
+            if is_synced || !self.places.get(&blob.digest).is_some_and(|it| it.is_synced) {
+                self.places.insert(blob.digest, Place { number, size: blob.size, is_synced, age: 0 });
+            }
+        }
+        if is_synced {
+            self.lost.remove(&blob);
+        }
+        Ok(())
+    }
+}
+
+impl Workers {
+    pub(super) fn new(built_in: Arc<LocalWorker>) -> Arc<Workers> {
+        let (directory, changed, state, shares) = Default::default();
+        Arc::new(Workers { built_in, directory, changed, state, shares })
+    }
+
+    /// Puts a remote worker to use, or says why not.
+    pub fn attach(self: &Arc<Self>, worker: Arc<dyn Worker>) -> Result<Attachment, String> {
+        let (name, state) = (worker.status().name, &mut *self.state.lock());
+        if state.remote.values().any(|other| other.name == name) {
+            return Err(format!("another worker called {name} is attached; give each its own name"));
+        }
+        if state.remote.len() >= MAX_WORKERS {
+            return Err(format!("a coordinator takes at most {MAX_WORKERS} workers"));
+        }
+        state.last_number += 1;
+        let handle = WorkerHandle { number: Some(state.last_number), worker: worker.clone() };
+        state.remote.insert(state.last_number, Remote { name, worker, told: Default::default() });
+        self.changed.notify_one();
+        Ok(Attachment { workers: self.clone(), handle })
+    }
+
+    pub(crate) fn built_in_handle(&self) -> WorkerHandle {
+        WorkerHandle { number: None, worker: self.built_in.clone() }
+    }
+
+    fn remote(&self) -> impl Iterator<Item = (WorkerHandle, WorkerStatus)> + use<> {
+        let handles = self.state.lock().handles();
+        handles.into_iter().map(|handle| (handle.clone(), handle.worker.status()))
+    }
+
+    /// The status of each remote worker.
+    pub fn statuses(&self) -> Vec<WorkerStatus> {
+        self.remote().map(|(_, status)| status).collect()
+    }
+
+    /// The remote workers that take new blobs.
+    pub fn open(&self) -> Vec<(WorkerHandle, WorkerStatus)> {
+        self.remote().filter(|(_, status)| is_open(status)).collect()
+    }
+
+    /// The remote worker with this name, or without a name the built-in worker.
+    pub(crate) fn named(&self, name: Option<MachineName>) -> Option<WorkerHandle> {
+        let Some(name) = name else { return Some(self.built_in_handle()) };
+        let state = self.state.lock();
+        state.handle(*state.remote.iter().find(|(_, remote)| remote.name == name)?.0)
+    }
+
+    /// The worker for the next placed blob. That is the built-in worker only if no other is open.
+    pub(crate) fn next(&self) -> WorkerHandle {
+        let (mut open, mut state) = (self.open(), self.state.lock());
+        state.turn += 1;
+        let seat = state.turn.checked_rem(open.len());
+        seat.map_or_else(|| self.built_in_handle(), |seat| open.swap_remove(seat).0)
+    }
+
+    /// The worker that is known to have `blob`.
+    pub(crate) fn holder(&self, blob: Blob) -> Option<WorkerHandle> {
+        let state = self.state.lock();
+        let remote = state.places.get(&blob.digest).and_then(|place| state.handle(place.number));
+        drop(state);
+        let is_here = || self.built_in.blobs.doubtful(&[blob]).is_empty();
+        remote.or_else(|| is_here().then(|| self.built_in_handle()))
+    }
+
+    /// Has the worker `at` get all the bytes of `blob`.
+    pub(crate) async fn fetch(&self, at: WorkerHandle, blob: Blob, from: Origin) -> Option<Body> {
+        if !at.is_remote() {
+            return self.built_in.content(blob, from).await.ok().map(Body::Here);
+        }
+        timeout(DISK_PATIENCE, at.worker.fetch(blob, from)).await.ok()?.ok()?;
+        self.state.lock().note(&at, blob, false).ok()?;
+        Some(Body::At(at, blob))
+    }
+
+    /// Hands a placed blob that came to this process to a remote worker, if one takes it.
+    pub(crate) async fn place(&self, body: &Body) -> Option<Body> {
+        let (Body::Here(content), blob) = (body, body.blob()) else { return None };
+        let at = Some(self.holder(blob).unwrap_or_else(|| self.next()));
+        self.fetch(at.filter(WorkerHandle::is_remote)?, blob, Origin::Given(content.clone())).await
+    }
+
+    /// Syncs `body` where it is. See [`Worker::store`].
+    pub(crate) async fn store(&self, body: &Body, until: LeaseTime) -> Result<(), Abstention> {
+        let (at, origin) = match body {
+            Body::Here(content) => (&self.built_in_handle(), Origin::Given(content.clone())),
+            Body::At(at, _) => (at, Origin::NONE),
+        };
+        self.store_at(at, body.blob(), origin, until).await
+    }
+
+    pub(super) async fn store_at(
+        &self,
+        at: &WorkerHandle,
+        blob: Blob,
+        origin: Origin,
+        until: LeaseTime,
+    ) -> Result<(), Abstention> {
+        let stored = at.worker.store(blob, origin, until);
+        match at.is_remote() {
+            true => timeout(DISK_PATIENCE, stored).await.or(Err(Abstention::Unreachable))??,
+            false => stored.await?,
+        }
+        self.state.lock().note(at, blob, true)
+    }
+
+    /// Checks `body` where it is, unless that worker's backend is out. This node checks a `share` of
+    /// all such proofs. See [`Worker::check`].
+    pub(crate) async fn check(&self, body: &Body, task: Box<Task>, share: f64) -> Checked {
+        let system = task.profile.system;
+        let remote = match body {
+            Body::At(at, _) if !capacity::is_out(&at.worker.status(), system) => Some(at),
+            _ => None,
+        };
+        let backend = self.built_in.checkers.backends().find(|backend| *backend == system);
+        self.shares.lock().note(backend, remote.is_some(), share);
+        if let Some(at) = remote {
+            return at.worker.check(body.blob(), Origin::NONE, task).await;
+        }
+        let content = self.content(body).await.ok_or(Abstention::NoBytes)?;
+        self.built_in.check(body.blob(), Origin::Given(content), task).await
+    }
+
+    /// The bytes of `body`, in this process.
+    pub(crate) async fn content(&self, body: &Body) -> Option<Content> {
+        match body {
+            Body::Here(content) => Some(content.clone()),
+            Body::At(at, blob) => {
+                let bytes = timeout(DISK_PATIENCE, at.worker.read(*blob, WHOLE)).await.ok()??;
+                Some(Content::new(bytes)).filter(|content| content.blob() == *blob)
+            }
+        }
+    }
+
+    /// As much of `range` as the blob has, if a remote worker has it. After a restart, the place of an
+    /// undecided blob is unknown, so every worker is asked.
+    pub(super) async fn read_remote(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
+        let known = self.holder(blob).filter(WorkerHandle::is_remote);
+        let asked = known.map_or_else(|| self.state.lock().handles(), |known| vec![known]);
+        let reads = asked.iter().map(|at| at.worker.read(blob, range.clone()));
+        let mut found = pin!(FuturesUnordered::from_iter(reads).filter_map(ready));
+        timeout(HUNG_DISK.into(), found.next()).await.ok()?
+    }
+}
+
+fn is_open(status: &WorkerStatus) -> bool {
+    !status.is_draining && status.free_bytes >= LEAST_FREE_BYTES && status.disk_delay < HUNG_DISK
+}

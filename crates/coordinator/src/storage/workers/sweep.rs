@@ -1,0 +1,130 @@
+//! Tells each remote worker what to keep, and learns what that worker has.
+//!
+//! A sweep states all that is needed. So a lost message, or a restart of either end, needs no protocol.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::time::Duration;
+
+use coppice_market::{Blob, LeaseTime, Span};
+use coppice_proof::Digest;
+use coppice_worker::Sweep;
+use coppice_worker::blobs::Needs;
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::{HUNG_DISK, State, WorkerHandle, Workers};
+
+/// How long a worker may take over a sweep. The survey of the coordinator's own disk waits meanwhile.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// What a worker has yet to hear, or has heard, besides the needs.
+#[derive(Default)]
+pub(super) struct Told {
+    /// The [`Memory::skips`] of the latest sweep, if that sweep was answered.
+    skips: Option<u64>,
+    retained: Vec<(Vec<Blob>, LeaseTime)>,
+}
+
+/// How far the coordinator knows why its workers hold their blobs.
+#[derive(Clone, Copy)]
+pub(in crate::storage) struct Memory {
+    /// Counts the times that the coordinator has lost track.
+    pub(in crate::storage) skips: u64,
+    /// Whether the coordinator has learnt every reason again since then.
+    pub(in crate::storage) is_whole: bool,
+    pub(in crate::storage) retention: Span,
+}
+
+impl State {
+    /// Those of `blobs` that are on this worker, or may be.
+    fn share_of(&self, number: u64, blobs: &[Blob]) -> Vec<Blob> {
+        let place = |blob: &Blob| self.places.get(&blob.digest).filter(|place| place.is_synced);
+        blobs.iter().filter(|it| place(it).is_none_or(|at| at.number == number)).copied().collect()
+    }
+}
+
+impl Workers {
+    /// Keeps whichever of `blobs` any worker has, at least `until` then.
+    pub(in crate::storage) fn keep(&self, blobs: &[Blob], until: LeaseTime) {
+        self.built_in.blobs.keep(blobs, until);
+        for remote in self.state.lock().remote.values_mut() {
+            remote.told.retained.push((blobs.to_vec(), until));
+        }
+    }
+
+    /// Sweeps every remote worker.
+    pub(in crate::storage) async fn sweep(&self, needs: &Needs, memory: Memory) {
+        {
+            let named = needs.blobs.iter().map(|blob| &blob.digest).chain(&needs.vouched);
+            let (named, state): (BTreeSet<&Digest>, _) = (named.collect(), &mut *self.state.lock());
+            // A blob that came after the market was read is named by the next sweep.
+            state.places.retain(|digest, place| {
+                place.age = place.age.saturating_add(1);
+                place.age == 1 || named.contains(digest)
+            });
+        }
+        join_all(self.remote().map(|(at, _)| self.sweep_one(at, needs, memory))).await;
+    }
+
+    async fn sweep_one(&self, at: WorkerHandle, needs: &Needs, memory: Memory) -> Option<()> {
+        let (number, duty) = (at.number?, self.duty_of_each());
+        let sweep = {
+            let mut state = self.state.lock();
+            let Told { skips, mut retained } = mem::take(&mut state.remote.get_mut(&number)?.told);
+            retained.iter_mut().for_each(|(blobs, _)| *blobs = state.share_of(number, blobs));
+            let (blobs, vouched) = (state.share_of(number, &needs.blobs), needs.vouched.clone());
+            Sweep {
+                needs: Needs { now: needs.now, blobs, vouched },
+                retained,
+                inherits: (skips != Some(memory.skips)).then_some(memory.retention),
+                releases: memory.is_whole,
+                duty,
+            }
+        };
+        let blobs = sweep.needs.blobs.clone();
+        let held = timeout(PATIENCE, at.worker.sweep(sweep)).await.ok()?.ok()?;
+        (at.worker.status().disk_delay < HUNG_DISK).then_some(())?;
+
+        let state = &mut *self.state.lock();
+        state.remote.get_mut(&number)?.told.skips = Some(memory.skips);
+        for (blob, is_held) in blobs.into_iter().zip(held) {
+            match state.places.get(&blob.digest).filter(|place| place.is_synced) {
+                None if is_held => state.note(&at, blob, true).ok()?,
+                Some(place) if !is_held && place.number == number && place.age > 0 => {
+                    state.places.remove(&blob.digest);
+                    state.lost.insert(blob);
+                }
+                _ => {}
+            }
+        }
+        Some(())
+    }
+
+    /// Those of `placed` that no worker has synced, and those that are only on a draining worker.
+    pub(in crate::storage) fn lacking(&self, placed: &[Blob]) -> (Vec<Blob>, Vec<Blob>) {
+        let draining = self.remote().filter(|(_, status)| status.is_draining);
+        let draining = BTreeSet::from_iter(draining.filter_map(|(at, _)| at.number));
+        let (mut missing, mut leaving) = (Vec::new(), Vec::new());
+        let (elsewhere, state) = (self.built_in.blobs.doubtful(placed), self.state.lock());
+        for blob in elsewhere {
+            match state.places.get(&blob.digest).filter(|place| place.is_synced) {
+                None => missing.push(blob),
+                Some(place) if draining.contains(&place.number) => leaving.push(blob),
+                Some(_) => {}
+            }
+        }
+        (missing, leaving)
+    }
+
+    /// The blobs that went with a worker, and that are not stored again yet.
+    pub(in crate::storage) fn lost(&self) -> BTreeSet<Blob> {
+        self.state.lock().lost.clone()
+    }
+
+    /// Stops counting these blobs as lost, because nothing needs them.
+    pub(in crate::storage) fn write_off(&self, blobs: impl Iterator<Item = Blob>) {
+        let lost = &mut self.state.lock().lost;
+        blobs.for_each(|blob| _ = lost.remove(&blob));
+    }
+}

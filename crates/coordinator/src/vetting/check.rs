@@ -1,0 +1,104 @@
+//! One request's check on this node, which is done once however often the request comes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coppice_market::{BatchFinding, BatchTask, ProofFinding};
+use coppice_proof::{CheckError, Systems, Task, Transactions};
+use coppice_protocol::log::{Finding, Terms};
+use futures::FutureExt;
+use tokio::sync::{OwnedMutexGuard, oneshot};
+
+use super::Examiner;
+use crate::replica::{Docket, Opinion};
+use crate::storage::Body;
+
+/// This node's part in the checks of one group.
+#[derive(Clone, Copy)]
+pub(super) struct Role {
+    /// Whether to leave the checks to those on duty, unless they fail.
+    pub(super) stands_by: bool,
+    /// The part of all such groups that is sent to this node.
+    pub(super) share: f64,
+}
+
+impl Role {
+    /// For a check that nobody else does.
+    pub(super) const SOLE: Role = Role { stands_by: false, share: 1.0 };
+}
+
+impl Examiner {
+    /// The check is seen through even if its caller gives up, so that a resend finds it done. But
+    /// if the log has accepted the request by the time that its turn comes, it is left out.
+    pub(super) async fn check_once(
+        &self,
+        terms: Terms,
+        body: &Body,
+        docket: Arc<Docket>,
+        role: Role,
+    ) -> Option<Opinion> {
+        let turn = docket.turn.clone().lock_owned().await;
+        if let Some(opinion) = docket.opinion() {
+            return Some(opinion);
+        }
+        let backend = self.checkers.backend_for(&terms).inspect(|_| docket.refer_to_backend());
+        let checker = backend.unwrap_or(&self.checkers.built_in);
+        let task = match terms {
+            Terms::Proof(_) if role.stands_by && checker.stand_by(&docket.accepted).await => {
+                return None;
+            }
+            Terms::Proof(task) => return self.check_proof(task, body, docket, turn, role).await,
+            Terms::Batch(task) => task,
+            Terms::NoBytes => return None,
+        };
+        let (systems, meter) = (self.checkers.systems.clone(), checker.clone());
+        let data = body.bytes()?.clone();
+        let check = move || match describe(&systems, task, data) {
+            Ok(finding) => Some(Opinion::Found(finding)),
+            Err(CheckError::Rejected(reason)) => Some(Opinion::Unprovable(reason)),
+            Err(error @ CheckError::Unavailable(_)) => {
+                tracing::warn!(%error, "abstaining");
+                meter.note_abstention();
+                None
+            }
+        };
+        let in_turn = move || {
+            let _turn = turn;
+            (!docket.accepted.is_cancelled()).then(|| docket.form_opinion(check))?
+        };
+        checker.run(in_turn).await
+    }
+
+    async fn check_proof(
+        &self,
+        task: Box<Task>,
+        body: &Body,
+        docket: Arc<Docket>,
+        turn: OwnedMutexGuard<()>,
+        role: Role,
+    ) -> Option<Opinion> {
+        let (workers, body) = (self.storage.workers.clone(), body.clone());
+        let mut check = Box::pin(async move {
+            let (_turn, digest) = (turn, task.digest());
+            let checked = workers.check(&body, task, role.share);
+            let valid = docket.accepted.run_until_cancelled(checked).await?.ok();
+            let finding = valid.map(|valid| Finding::Proof(ProofFinding { task: digest, valid }));
+            docket.form_opinion(|| finding.map(Opinion::Found))
+        });
+        // A trivial check needs no task of its own.
+        if let Some(opinion) = (&mut check).now_or_never() {
+            return opinion;
+        }
+        let (sender, opinion) = oneshot::channel();
+        self.tasks.spawn(check.map(|opinion| _ = sender.send(opinion)));
+        opinion.await.ok()?
+    }
+}
+
+fn describe(systems: &Systems, task: BatchTask, data: Bytes) -> Result<Finding, CheckError> {
+    let BatchTask { rollup, profile, start } = task;
+    let transactions = Transactions::decode(data).map_err(CheckError::rejected)?;
+    let system = systems.get(profile.system)?;
+    let manifest = system.describe_for(rollup, &profile, start, &transactions)?;
+    Ok(Finding::Batch(Box::new(BatchFinding { profile, manifest })))
+}
