@@ -18,7 +18,8 @@ mod thread_pool;
 mod transfers;
 
 pub use self::api::{
-    Abstention, Admission, Checked, Coordinator, Lane, Origin, Source, Sweep, Transport, Worker, WorkerStatus,
+    Abstention, Admission, Checked, Coordinator, Lane, Origin, Source, Sweep, Transport, Worker,
+    WorkerStatus,
 };
 pub use self::check::{Backends, CheckLoad, Checker, Checkers};
 pub use self::gauge::{Claim, Duty, Gauge, Watermark};

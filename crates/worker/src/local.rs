@@ -1,9 +1,9 @@
 //! The worker in this process: a blob store, checkers, and memory for the blobs on their way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::blobs::{Blobs, Content, Needs, WHOLE, clamp};
 use crate::disk::{DiskFailure, Segments};
@@ -69,8 +69,6 @@ pub struct LocalWorker {
     sweeps: mpsc::Sender<(Sweep, oneshot::Sender<Vec<bool>>)>,
     /// The blobs that the latest sweep named and found.
     needed: Mutex<Vec<Blob>>,
-    /// Each unfinished write holds a token, listed by the time at which it began.
-    writes: Mutex<BTreeMap<Instant, Weak<()>>>,
     is_draining: AtomicBool,
     empty_sweeps: watch::Sender<u32>,
 }
@@ -95,7 +93,6 @@ impl LocalWorker {
             transfers: Transfers::new(transport, hash_pool),
             sweeps,
             needed: Mutex::default(),
-            writes: Mutex::default(),
             is_draining: AtomicBool::new(false),
             empty_sweeps: watch::Sender::default(),
         });
@@ -242,16 +239,7 @@ impl LocalWorker {
         loop {
             sleep(EXPIRY_INTERVAL).await;
             self.staging.lock().expire();
-            self.writes.lock().retain(|_, token| token.strong_count() > 0);
         }
-    }
-
-    fn begin_write(&self) -> Arc<()> {
-        let mut writes = self.writes.lock();
-        let known = writes.entry(Instant::now()).or_default();
-        let token = known.upgrade().unwrap_or_default();
-        *known = Arc::downgrade(&token);
-        token
     }
 }
 
@@ -265,7 +253,6 @@ impl Worker for LocalWorker {
         let content = self.content(blob, origin).await?;
         let new_bytes = self.blobs.doubtful(&[blob]).iter().map(|blob| blob.size).sum();
         let _claim = self.gauge.claim(new_bytes, Watermark::Blobs).ok_or(Abstention::NoSpace)?;
-        let _write = self.begin_write();
         self.blobs.put(content, until).await.or(Err(Abstention::Unreachable))?;
         self.staging.lock().release(&blob.digest);
         Ok(())
@@ -299,15 +286,13 @@ impl Worker for LocalWorker {
     }
 
     fn status(&self) -> WorkerStatus {
-        let is_open = |(since, token): (&Instant, &Weak<()>)| token.upgrade().map(|_| *since);
-        let oldest_write = self.writes.lock().iter().find_map(is_open);
         WorkerStatus {
             name: self.name,
             address: self.address.clone(),
             is_draining: self.is_draining.load(Relaxed),
             free_bytes: self.gauge.free_above(Watermark::Blobs),
             spare_bytes: self.gauge.free_above(Watermark::NewWork),
-            disk_delay: oldest_write.map_or(Span::ZERO, |since| since.elapsed().into()),
+            disk_delay: self.blobs.disk_delay().into(),
             checks: self.checkers.loads(),
             backends: self.checkers.statuses(),
         }

@@ -12,7 +12,9 @@ use coppice_proof::{Digest, MachineName, Task};
 use coppice_protocol::{ApiError, NetworkId, Signature, SignedRequest};
 use coppice_worker::blobs::{Content, Needs, clamp};
 use coppice_worker::link::{self, Uplink};
-use coppice_worker::{Abstention, Admission, Checked, Coordinator, Lane, Origin, Source, Sweep, Worker, WorkerStatus};
+use coppice_worker::{
+    Abstention, Admission, Checked, Coordinator, Lane, Origin, Source, Sweep, Worker, WorkerStatus,
+};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::io::{DuplexStream, copy_bidirectional, duplex};

@@ -37,6 +37,8 @@ mod standby;
 mod terms;
 mod unread_answers;
 mod vetting;
+mod worker_host;
+mod workers;
 
 use std::time::Duration;
 

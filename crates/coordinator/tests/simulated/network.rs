@@ -13,10 +13,13 @@ use coppice_market::Membership;
 use coppice_proof::Address;
 use coppice_protocol::NetworkId;
 use coppice_testbed::Thief;
+use coppice_worker::Transport;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-const ONE_WAY: Duration = Duration::from_millis(2);
+use crate::worker_host::{WorkerLinks, WorkerPlug};
+
+pub(crate) const ONE_WAY: Duration = Duration::from_millis(2);
 
 /// How a node treats what its peers send it. Unless it says otherwise, its part in consensus is sound.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,11 +74,18 @@ pub(crate) struct Links {
     pub(crate) tampers: Mutex<BTreeMap<Address, Arc<dyn Tamper>>>,
     thieves: Mutex<BTreeMap<Address, Arc<Thief>>>,
     traffic: Mutex<Traffic>,
+    pub(crate) workers: WorkerLinks,
 }
 
 impl Links {
     pub(crate) fn attach(&self, node: &Arc<Node>, manner: Manner) {
         self.nodes.lock().insert(node.address(), (node.clone(), manner));
+    }
+
+    /// The node with this address, unless it is cut off.
+    pub(crate) fn reachable(&self, address: Address) -> Option<Arc<Node>> {
+        let (node, manner) = self.nodes.lock().get(&address)?.clone();
+        (!matches!(manner, Manner::CutOff | Manner::Vanished)).then_some(node)
     }
 
     /// Puts a thief in the place of the node whose key is `stolen`.
@@ -129,6 +139,10 @@ impl Network for Plug {
 
     fn unsent_limit(&self) -> Option<u32> {
         Some(1)
+    }
+
+    fn transport(&self) -> Option<Arc<dyn Transport>> {
+        Some(Arc::new(WorkerPlug { links: self.links.clone(), coordinator: self.owner }))
     }
 }
 

@@ -68,7 +68,7 @@ pub(crate) struct Stage {
     memories: Vec<SimulatedMemory>,
     pub(crate) anchors: Vec<Arc<dyn AnchorStore>>,
     boots: u64,
-    check_time: Duration,
+    pub(crate) check_time: Duration,
 }
 
 pub(crate) fn proof_for(assignment: &Assignment) -> Bytes {

@@ -13,7 +13,7 @@ mod index;
 mod reader;
 mod writer;
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coppice_disk::is_damage;
@@ -22,6 +22,7 @@ use coppice_proof::Digest;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use self::{
     cache::Cache,
@@ -105,6 +106,7 @@ pub struct Blobs {
     cache: Mutex<Cache>,
     short_queue: mpsc::Sender<Append>,
     long_queue: mpsc::Sender<Append>,
+    busy_since: [Arc<Mutex<Option<Instant>>>; 2],
 }
 
 impl Blobs {
@@ -113,14 +115,19 @@ impl Blobs {
         let index = Arc::new(Mutex::new(reader::recover(&*disk).await?));
         let lane = |capacity| {
             let (sender, queue) = mpsc::channel(capacity);
-            (
-                sender,
-                Writer { queue, waiting: Vec::new(), disk: disk.clone(), index: index.clone() },
-            )
+            let (disk, index, busy_since) = (disk.clone(), index.clone(), Arc::default());
+            (sender, Writer { queue, waiting: Vec::new(), disk, index, busy_since })
         };
         let ((short_queue, short), (long_queue, long)) = (lane(SHORT_QUEUE), lane(LONG_QUEUE));
         let cache = Mutex::new(Cache::new());
-        Ok((Self { disk, index, cache, short_queue, long_queue }, [short, long]))
+        let busy_since = [&short, &long].map(|writer| writer.busy_since.clone());
+        Ok((Self { disk, index, cache, short_queue, long_queue, busy_since }, [short, long]))
+    }
+
+    /// How long the oldest unfinished write has waited for the disk.
+    pub fn disk_delay(&self) -> Duration {
+        let oldest = self.busy_since.iter().filter_map(|since| *since.lock()).min();
+        oldest.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Returns once the blob would survive a power cut. It stays at least until `keep_until`.

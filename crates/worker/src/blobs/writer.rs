@@ -44,6 +44,8 @@ pub struct Writer {
     pub(super) waiting: Vec<Append>,
     pub(super) disk: Arc<dyn Segments>,
     pub(super) index: Arc<Mutex<Index>>,
+    /// When the write that is under way began.
+    pub(super) busy_since: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Writer {
@@ -77,6 +79,7 @@ impl Writer {
     /// Waits until some blob is to be written, and says whether the store is still open. Copies of
     /// blobs that were saved while they waited are confirmed at once.
     async fn gather(&mut self) -> bool {
+        *self.busy_since.lock() = None;
         while self.waiting.is_empty() {
             if self.queue.recv_many(&mut self.waiting, self.queue.max_capacity()).await == 0 {
                 return false;
@@ -93,6 +96,7 @@ impl Writer {
     /// Saves a group at the segment's `end`, and says whether that had room. A segment's first
     /// group is so short that even a full disk has.
     async fn commit(&mut self, segment: SegmentId, end: &mut u64) -> Result<bool, DiskFailure> {
+        self.busy_since.lock().get_or_insert_with(Instant::now);
         let mut bytes = 0;
         let fits = |it: &&Append| {
             bytes += stored_length(it.content.header.length);

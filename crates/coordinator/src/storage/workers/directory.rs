@@ -28,8 +28,9 @@ pub(crate) struct Listing {
     is_open: bool,
 }
 
+/// The workers of every member.
 #[derive(Default)]
-pub(crate) struct Directory(Mutex<Members>);
+pub struct Directory(Mutex<Members>);
 
 #[derive(Default)]
 struct Members {
@@ -76,7 +77,7 @@ impl Directory {
     }
 
     /// Every worker of every member. Those of a member that is down stay listed, as they serve pulls.
-    pub(crate) fn all(&self) -> Vec<Source> {
+    pub fn all(&self) -> Vec<Source> {
         let of = |(&member, entry): (_, &Entry)| {
             let listings = entry.workers.iter().map(Some).chain([None]);
             Vec::from_iter(listings.map(|listing| entry.source(member, listing)))
@@ -93,7 +94,7 @@ impl Directory {
     }
 
     /// The worker of `member` to which the next placed blob goes.
-    pub(crate) fn next(&self, member: Address) -> Option<Source> {
+    pub fn next(&self, member: Address) -> Option<Source> {
         let mut members = self.0.lock();
         let entry = members.entries.get_mut(&member)?;
         entry.turn += 1;
@@ -115,7 +116,8 @@ impl Workers {
     /// The workers that have yet to be told that `peers` are all the workers. Each is given only once.
     pub(crate) fn not_introduced_to(&self, peers: &[Source]) -> Vec<WorkerHandle> {
         let state = &mut *self.state.lock();
-        let (known, last) = mem::replace(&mut state.introduced, (peers.to_vec(), state.last_number));
+        let (known, last) =
+            mem::replace(&mut state.introduced, (peers.to_vec(), state.last_number));
         let all = state.handles().into_iter().chain([self.built_in_handle()]);
         all.filter(|at| known != peers || at.number > Some(last)).collect()
     }

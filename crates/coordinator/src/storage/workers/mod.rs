@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use self::capacity::Shares;
-pub(crate) use self::directory::Directory;
+pub use self::directory::Directory;
 pub(super) use self::sweep::Memory;
 pub(super) use self::transport::BuiltInTransport;
 
@@ -67,7 +67,8 @@ pub(crate) enum Body {
 pub struct Workers {
     /// The worker inside this process, on the coordinator's own disk.
     pub built_in: Arc<LocalWorker>,
-    pub(crate) directory: Directory,
+    /// The workers of every member.
+    pub directory: Directory,
     /// Fires when a worker has come or gone.
     pub(crate) changed: Notify,
     state: Mutex<State>,
@@ -143,7 +144,10 @@ impl Body {
 
 impl State {
     fn handle(&self, number: u64) -> Option<WorkerHandle> {
-        Some(WorkerHandle { number: Some(number), worker: self.remote.get(&number)?.worker.clone() })
+        Some(WorkerHandle {
+            number: Some(number),
+            worker: self.remote.get(&number)?.worker.clone(),
+        })
     }
 
     fn handles(&self) -> Vec<WorkerHandle> {
@@ -160,7 +164,8 @@ impl State {
         if let Some(number) = at.number {
             self.remote.contains_key(&number).then_some(()).ok_or(Abstention::Unreachable)?;
             if is_synced || !self.places.get(&blob.digest).is_some_and(|it| it.is_synced) {
-                self.places.insert(blob.digest, Place { number, size: blob.size, is_synced, age: 0 });
+                self.places
+                    .insert(blob.digest, Place { number, size: blob.size, is_synced, age: 0 });
             }
         }
         if is_synced {
@@ -180,7 +185,9 @@ impl Workers {
     pub fn attach(self: &Arc<Self>, worker: Arc<dyn Worker>) -> Result<Attachment, String> {
         let (name, state) = (worker.status().name, &mut *self.state.lock());
         if state.remote.values().any(|other| other.name == name) {
-            return Err(format!("another worker called {name} is attached; give each its own name"));
+            return Err(format!(
+                "another worker called {name} is attached; give each its own name"
+            ));
         }
         if state.remote.len() >= MAX_WORKERS {
             return Err(format!("a coordinator takes at most {MAX_WORKERS} workers"));
@@ -212,7 +219,7 @@ impl Workers {
     }
 
     /// The remote worker with this name, or without a name the built-in worker.
-    pub(crate) fn named(&self, name: Option<MachineName>) -> Option<WorkerHandle> {
+    pub fn named(&self, name: Option<MachineName>) -> Option<WorkerHandle> {
         let Some(name) = name else { return Some(self.built_in_handle()) };
         let state = self.state.lock();
         state.handle(*state.remote.iter().find(|(_, remote)| remote.name == name)?.0)

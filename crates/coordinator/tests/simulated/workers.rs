@@ -1,0 +1,169 @@
+//! Workers come, drain and are lost while the network runs.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_coordinator::storage::Content;
+use coppice_market::{Assignment, Blob, LeaseOutcome, Receipt};
+use coppice_protocol::Key;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use crate::stage::{PROOF_BYTES, Stage, proof_for};
+use crate::vetting::has_won;
+use crate::worker_host::WorkerHost;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Nodes with two workers each, and a prover that holds sixteen leaves.
+pub(crate) struct Farm {
+    pub(crate) stage: Stage,
+    /// Those of node `n` are at `2n` and `2n + 1`.
+    pub(crate) hosts: Vec<WorkerHost>,
+    pub(crate) prover: Key,
+    pub(crate) leases: Vec<Assignment>,
+}
+
+impl Farm {
+    pub(crate) async fn new(size: usize) -> Farm {
+        let (stage, mut hosts) = (Stage::new(size, 4, |_| {}).await, Vec::new());
+        for node in 0..size {
+            hosts.push(stage.add_worker(node, "oak").await);
+            hosts.push(stage.add_worker(node, "ash").await);
+        }
+        sleep(5 * SECOND).await;
+        let (prover, leases) = stage.lease_leaves("prover").await;
+        Farm { stage, hosts, prover, leases }
+    }
+
+    /// Delivers each leaf to the next worker, and gives the proofs' names.
+    pub(crate) async fn prove_leaves(&self) -> Vec<Blob> {
+        let deliver = async |(held, host): (&Assignment, _)| {
+            let answer =
+                self.stage.deliver_at(host, &self.prover, held.lease, proof_for(held)).await;
+            assert!(has_won(&answer), "{answer:?}");
+            Blob::of(&proof_for(held))
+        };
+        join_all(self.leases.iter().zip(self.hosts.iter().cycle()).map(deliver)).await
+    }
+
+    /// Proves the leaves, and gives those that the first worker holds.
+    async fn fill_first_worker(&self) -> Vec<Blob> {
+        let mut proofs = self.prove_leaves().await;
+        sleep(10 * SECOND).await;
+        proofs.retain(|proof| self.hosts[0].holds(*proof));
+        assert!(!proofs.is_empty() && !proofs.iter().any(|proof| self.hosts[1].holds(*proof)));
+        proofs
+    }
+
+    fn is_repairing(&self) -> bool {
+        self.stage.nodes[0].status().repairing.is_some()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_long_proof_reaches_the_disk_of_a_coordinator_that_has_a_worker() {
+    let mut farm = Farm::new(3).await;
+    let by_the_old_port = farm.leases.pop().unwrap();
+    let proof = proof_for(&by_the_old_port);
+    assert!(has_won(&farm.stage.deliver(0, &farm.prover, by_the_old_port.lease, proof).await));
+    farm.prove_leaves().await;
+    sleep(10 * SECOND).await;
+    assert!(farm.stage.stored().iter().all(|bytes| *bytes < PROOF_BYTES as usize));
+    assert!(!farm.is_repairing());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_is_repairing_from_the_loss_of_a_worker_until_the_blobs_are_back() {
+    let mut farm = Farm::new(3).await;
+    let proofs = farm.fill_first_worker().await;
+    assert!(!farm.is_repairing());
+
+    farm.hosts.remove(0);
+    assert!(farm.is_repairing());
+    let repaired = async {
+        while farm.is_repairing() {
+            sleep(SECOND / 100).await;
+        }
+    };
+    timeout(30 * SECOND, repaired).await.unwrap();
+    assert!(proofs.iter().all(|proof| farm.hosts[0].holds(*proof)));
+
+    farm.hosts.remove(0);
+    assert!(farm.is_repairing());
+    sleep(10 * SECOND).await;
+    assert!(!farm.is_repairing());
+    assert_eq!(farm.stage.nodes[0].workers().built_in.blobs.doubtful(&proofs), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_whose_disk_hangs_counts_as_lost() {
+    let farm = Farm::new(3).await;
+    let proofs = farm.fill_first_worker().await;
+    farm.hosts[0].disk.with(|platter| platter.sync_delay = 1_000 * SECOND);
+    let merge = &farm.stage.lease_offers(&farm.prover).await[0];
+    let deliver =
+        farm.stage.deliver_at(&farm.hosts[0], &farm.prover, merge.lease, proof_for(merge));
+    assert!(has_won(&deliver.await));
+    // The write's caller gives up, and the disk still hangs.
+    let hung = farm.hosts[0].worker.blobs.put(Content::new("hung".into()), Default::default());
+    timeout(SECOND, hung).await.unwrap_err();
+    sleep(40 * SECOND).await;
+    assert_eq!(farm.stage.nodes[0].workers().open().len(), 1);
+    assert!(!farm.is_repairing() && proofs.iter().all(|proof| farm.hosts[1].holds(*proof)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_copies_move_to_a_sibling_before_a_drain_ends() {
+    let mut farm = Farm::new(1).await;
+    let proofs = farm.fill_first_worker().await;
+    timeout(30 * SECOND, farm.hosts[0].worker.drain()).await.unwrap();
+    assert!(proofs.iter().all(|proof| farm.hosts[1].holds(*proof)));
+    timeout(30 * SECOND, farm.hosts[1].worker.drain()).await.unwrap();
+    farm.hosts.clear();
+    assert!(!farm.is_repairing());
+    assert_eq!(farm.stage.nodes[0].workers().built_in.blobs.doubtful(&proofs), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_to_a_coordinator_and_its_workers_loses_nothing() {
+    let mut farm = Farm::new(1).await;
+    let proofs = farm.prove_leaves().await;
+    let disks = Vec::from_iter(farm.hosts.drain(..).map(|host| host.disk.clone()));
+    farm.stage.cut_power(&[0]).await;
+    sleep(20 * SECOND).await;
+    assert!(farm.is_repairing());
+
+    for (disk, name) in disks.into_iter().zip(["oak", "ash"]) {
+        farm.hosts.push(farm.stage.start_worker(0, name, disk).await);
+    }
+    sleep(20 * SECOND).await;
+    assert!(!farm.is_repairing());
+    assert!(proofs.iter().all(|proof| farm.hosts.iter().any(|host| host.holds(*proof))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgery_outlives_every_worker() {
+    let mut farm = Farm::new(3).await;
+    let (lease, forgery) = (farm.leases[0].lease, Bytes::from(vec![7; PROOF_BYTES as usize]));
+    let answer = farm.stage.deliver_at(&farm.hosts[0], &farm.prover, lease, forgery.clone()).await;
+    assert!(matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Forged { .. }))), "{answer:?}");
+    farm.hosts.clear();
+    for node in &farm.stage.nodes {
+        assert_eq!(node.reads.slash(lease).await.unwrap().proof, Some(forgery.clone()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn space_adds_up_over_workers_and_a_name_is_taken_once() {
+    let stage = Stage::new(1, 0, |_| {}).await;
+    let spare = async || {
+        sleep(SECOND).await;
+        stage.nodes[0].status().spare_bytes
+    };
+    let (alone, host) = (spare().await, stage.add_worker(0, "oak").await);
+    assert!(spare().await > alone + alone / 2);
+    assert!(stage.nodes[0].workers().attach(host.worker.clone()).is_err());
+    drop(host);
+    assert!(spare().await <= alone);
+}
