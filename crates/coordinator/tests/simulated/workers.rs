@@ -98,12 +98,12 @@ async fn a_coordinator_is_repairing_from_the_loss_of_a_worker_until_the_blobs_ar
 
 #[tokio::test(start_paused = true)]
 async fn a_worker_whose_disk_hangs_counts_as_lost() {
-    let farm = Farm::new(3).await;
+    let mut farm = Farm::new(3).await;
+    let last = &farm.leases.pop().unwrap();
     let proofs = farm.fill_first_worker().await;
     farm.hosts[0].disk.with(|platter| platter.sync_delay = 1_000 * SECOND);
-    let merge = &farm.stage.lease_offers(&farm.prover).await[0];
     let deliver =
-        farm.stage.deliver_at(&farm.hosts[0], &farm.prover, merge.lease, proof_for(merge));
+        farm.stage.deliver_at(&farm.hosts[0], &farm.prover, last.lease, proof_for(last));
     assert!(has_won(&deliver.await));
     // The write's caller gives up, and the disk still hangs.
     let hung = farm.hosts[0].worker.blobs.put(Content::new("hung".into()), Default::default());
