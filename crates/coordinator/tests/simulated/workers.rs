@@ -102,8 +102,7 @@ async fn a_worker_whose_disk_hangs_counts_as_lost() {
     let last = &farm.leases.pop().unwrap();
     let proofs = farm.fill_first_worker().await;
     farm.hosts[0].disk.with(|platter| platter.sync_delay = 1_000 * SECOND);
-    let deliver =
-        farm.stage.deliver_at(&farm.hosts[0], &farm.prover, last.lease, proof_for(last));
+    let deliver = farm.stage.deliver_at(&farm.hosts[0], &farm.prover, last.lease, proof_for(last));
     assert!(has_won(&deliver.await));
     // The write's caller gives up, and the disk still hangs.
     let hung = farm.hosts[0].worker.blobs.put(Content::new("hung".into()), Default::default());
