@@ -34,7 +34,7 @@ const RESTORE_SEEDS: Range<u64> = 30_000_000..40_000_000;
 /// These add disks that fail reads and syncs for a while.
 const FAILING_DISK_SEEDS: Range<u64> = 40_000_000..50_000_000;
 /// In these runs each batch draws its number of leaves.
-const UNEVEN_SEEDS: Range<u64> = 70_000_000..80_000_000;
+const UNEVEN_SEEDS: Range<u64> = 80_000_000..90_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]

@@ -71,7 +71,7 @@ impl Rollup {
             [it.proof_costs(rules).space_for(it.tree().jobs() as u64), it.record.data.size]
         });
         let kept = self.abandoned.values().flat_map(|batch| batch.needed_blobs());
-        open.chain(kept.map(|blob| blob.size)).fold(0, u64::saturating_add)
+        open.chain(kept.map(|(blob, _)| blob.size)).fold(0, u64::saturating_add)
     }
 }
 
