@@ -14,7 +14,7 @@ fn main() -> Result<()> {
     let threads = std::env::args().nth(1).map_or(Ok(NonZeroUsize::MIN), |text| text.parse())?;
     let system = Plonky2::new(threads);
     let profile =
-        Profile { system: system.name(), depth: Depth::FULL, settings: Settings::default() };
+        Profile { system: system.name(), depth: Depth::DEFAULT, settings: Settings::default() };
     let transactions = Transactions::new((0..40_000).map(|n| vec![n as u8; 100 + n % 101]))?;
     let (batch, start): (BatchId, _) = ("kestrel/0".parse()?, State(Digest::ZERO));
     let task = |statement, children| Task {
@@ -24,7 +24,7 @@ fn main() -> Result<()> {
         prover: Address::ZERO,
     };
 
-    let describe = || system.describe(&profile, start, &transactions);
+    let describe = || system.describe(&profile, profile.depth.tree(), start, &transactions);
     let manifest = timed("describe 40,000 transactions", describe)?;
     let leaf = |what, index| -> Result<Proof> {
         let task = task(manifest.leaf_statement(batch, index), None);

@@ -270,7 +270,7 @@ impl Signer {
     /// Does as [`Signer::submit`], with these options.
     pub async fn submit_with(
         &self,
-        BatchOptions { rewind, start, depth }: BatchOptions,
+        BatchOptions { rewind, start, tree }: BatchOptions,
         batch: BatchId,
         transactions: &Transactions,
         sealed_at: Timestamp,
@@ -283,9 +283,8 @@ impl Signer {
             let profile = self.client.agreed_rollup(batch.rollup).await?.registration.profile;
             transactions = sealed(&transactions, &profile)?;
         }
-        let (data, depth) = (transactions.bytes(), depth.or(planned_depth(&transactions)));
-        let submission =
-            Submission { batch, data: Blob::of(data), sealed_at, rewind, start, depth };
+        let (data, tree) = (transactions.bytes(), tree.or(transactions.planned_tree()));
+        let submission = Submission { batch, data: Blob::of(data), sealed_at, rewind, start, tree };
         match self.settle(submission.into(), Some(data)).await? {
             Receipt::Admitted(admission) => {
                 self.admitted_epochs.lock().insert(batch.rollup, batch.epoch);
@@ -350,9 +349,4 @@ pub(crate) fn sealed(
 ) -> Result<Transactions, Error> {
     let sealed = transactions.sealed_for(profile.system);
     Ok(sealed.map_err(|error| ApiError::from(Malformed::new(error.to_string())))?)
-}
-
-/// The tree that a batch's plan asks for, if it has a plan.
-pub(crate) fn planned_depth(transactions: &Transactions) -> Option<coppice_proof::Depth> {
-    coppice_proof::Depth::new(transactions.plan()?.leaves.len().ilog2() as u8)
 }

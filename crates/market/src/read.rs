@@ -6,8 +6,8 @@ use crate::lease::Phase;
 use crate::rollup::Rollup;
 use crate::{
     AccountView, Assignment, AtRiskPage, Attempts, BatchView, Blob, Consent, CoordinatorView,
-    FarmSize, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview, ProverView,
-    Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
+    Copies, FarmSize, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview,
+    ProverView, Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
 };
 
 impl Market {
@@ -177,10 +177,10 @@ impl Market {
         Some(self.rollups.find_batch(job.batch)?.attempts(job.position, self.lease_time()))
     }
 
-    /// The same for each job of a batch, in the order of [`coppice_proof::Depth::positions`].
+    /// The same for each job of a batch, in the order of [`coppice_proof::Tree::positions`].
     pub fn tree(&self, id: BatchId) -> Option<Vec<Attempts>> {
         let batch = self.rollups.find_batch(id)?;
-        Some(batch.depth().positions().map(|job| batch.attempts(job, self.lease_time())).collect())
+        Some(batch.tree().positions().map(|job| batch.attempts(job, self.lease_time())).collect())
     }
 
     /// Where the inputs of a job are stored, once it is ready and for as long as they are needed.
@@ -201,8 +201,18 @@ impl Market {
             rollup.needed_programs().map(|program| (rollup.next_batch(), program))
         });
         batches
-            .flat_map(|batch| batch.needed_blobs().map(|blob| (batch.id(), blob)))
+            .flat_map(|batch| batch.needed_blobs().map(|(blob, _)| (batch.id(), blob)))
             .chain(programs)
+    }
+
+    /// The same blobs, and which coordinators keep each.
+    pub fn copies_of_open_blobs(&self) -> impl Iterator<Item = (Blob, Copies)> {
+        let programs = self
+            .rollups
+            .iter()
+            .flat_map(Rollup::needed_programs)
+            .map(|it| (it, Copies::Everywhere));
+        self.rollups.batches().flat_map(|batch| batch.needed_blobs()).chain(programs)
     }
 
     /// The profile of a batch, until it is closed.

@@ -1,6 +1,6 @@
 //! The constants of one network, and the prices and times that follow from them.
 
-use coppice_proof::{Declaration, Manifest, Position, Profile, Work};
+use coppice_proof::{Declaration, Manifest, Position, Profile, Tree, Work};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::MAX_LEAD;
@@ -192,20 +192,21 @@ impl Rules {
         self.reward(work).scaled(1, PREMIUM_DIVISOR)
     }
 
-    /// What a batch of `data_bytes` costs, given its own `profile` and the `work` of each job.
+    /// What a batch of `data_bytes` costs, given its own `profile`, its `tree` and each job's `work`.
     pub fn fees(
         &self,
         profile: &Profile,
+        tree: Tree,
         declaration: Option<Declaration>,
         work: impl Fn(Position) -> Work,
         data_bytes: u64,
     ) -> BatchFees {
         let most = |work| self.reward(work).0.saturating_add(self.premium(work).0);
-        let escrow = profile.depth.positions().map(work).map(most).fold(0, u64::saturating_add);
-        let deposit = self.deposit(profile, declaration, profile.depth.jobs() as u64);
+        let escrow = tree.positions().map(work).map(most).fold(0, u64::saturating_add);
+        let deposit = self.deposit(profile, declaration, tree.jobs() as u64);
         BatchFees {
             fee: Amount(escrow).saturating_add(deposit),
-            handling_fee: self.handling_fee(profile, declaration, data_bytes),
+            handling_fee: self.handling_fee(profile, tree, declaration, data_bytes),
         }
     }
 
@@ -214,10 +215,11 @@ impl Rules {
     pub fn handling_fee(
         &self,
         profile: &Profile,
+        tree: Tree,
         declaration: Option<Declaration>,
         data_bytes: u64,
     ) -> Amount {
-        let (jobs, costs) = (profile.depth.jobs() as u64, self.proof_costs(profile, declaration));
+        let (jobs, costs) = (tree.jobs() as u64, self.proof_costs(profile, declaration));
         let proof_bytes = jobs * LEAST_BILLED_BYTES.max(costs.billed_bytes);
         let storage = self.price_of_space(data_bytes.saturating_add(proof_bytes));
         let checks = self.check_price.scaled(costs.check_hashes.saturating_mul(jobs), 1_000_000);
@@ -247,12 +249,15 @@ impl Rules {
     }
 
     /// The bond for a lease: the greatest reward among a merge and the leaves that the job covers.
-    /// It is that at a leaf, five times that at level 8, and at most what the working stake covers.
+    /// It is that at a leaf, five times that from level 8, and at most what the working stake covers.
     pub fn bond(&self, manifest: &Manifest, position: Position) -> Amount {
-        let leaves = position.leaves().map(|index| manifest.work(Position::leaf(index)));
+        let leaves = manifest
+            .tree()
+            .leaves_under(position)
+            .map(|index| manifest.work(Position::leaf(index)));
         let dearest = self.reward(leaves.fold(manifest.merge_work, Work::max));
         let base = dearest.min(self.largest_leaf_bond());
-        base.scaled(u64::from(position.level) + 2, 2)
+        base.scaled(u64::from(position.level.min(8)) + 2, 2)
     }
 
     /// The most that a leaf's bond can be, however dear the job.

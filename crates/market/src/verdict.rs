@@ -3,7 +3,9 @@
 //! A [`Preview`] says what the bytes must be vetted against. Vetting gives a finding, and each
 //! coordinator that reaches it signs a [`Verdict`]. A majority of those make the request [`Vetted`].
 
-use coppice_proof::{Address, Declaration, Digest, Manifest, Profile, ProofId, RollupName, State};
+use coppice_proof::{
+    Address, Declaration, Digest, Manifest, Profile, ProofId, RollupName, State, Tree,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{LeafPlans, LeaseTime, Receipt, Signed};
@@ -24,6 +26,8 @@ pub struct BatchTask {
     pub rollup: RollupName,
     /// The rollup's profile, with the batch's depth.
     pub profile: Profile,
+    /// The batch's tree.
+    pub tree: Tree,
     /// The state after the rollup's previous batch.
     pub start: State,
 }
@@ -34,7 +38,7 @@ impl BatchTask {
         finding.profile == self.profile
             && [0, finding.manifest.leaves.len()].contains(&finding.plans.0.len())
             && finding.manifest.start == self.start
-            && finding.manifest.fits(self.profile.depth)
+            && finding.manifest.fits(self.tree)
     }
 }
 

@@ -5,7 +5,7 @@ use std::{fmt, iter, ops::Range, sync::Arc};
 use bytes::Bytes;
 
 use crate::plan::even_shares;
-use crate::{Depth, Digest, Plan, PlannedLeaf};
+use crate::{Digest, Plan, PlannedLeaf, Tree};
 
 const PREFIX: usize = size_of::<u32>();
 /// Stands between the transactions and their plan. No transaction is long enough to have this prefix.
@@ -87,6 +87,11 @@ impl Transactions {
         self.plan.as_ref().map(|(plan, _)| &**plan)
     }
 
+    /// The tree that has a leaf for each of the plan's, if the batch has a plan.
+    pub fn planned_tree(&self) -> Option<Tree> {
+        Tree::new(self.plan()?.leaves.len() as u16)
+    }
+
     /// Each leaf of the plan, with its range of the encoding. Empty if there is no plan.
     pub(crate) fn planned_leaves(&self) -> impl Iterator<Item = (&PlannedLeaf, Range<usize>)> {
         let leaves = self.plan().map_or(&[][..], |plan| &plan.leaves);
@@ -115,8 +120,8 @@ impl Transactions {
 
     /// Each leaf's range of the encoding, from the left. Their counts of transactions differ by one
     /// at most, so with fewer transactions than leaves some ranges are empty.
-    pub fn split(&self, depth: Depth) -> impl Iterator<Item = Range<usize>> {
-        self.ranges(even_shares(self.count, depth.leaves().into()))
+    pub fn split(&self, tree: Tree) -> impl Iterator<Item = Range<usize>> {
+        self.ranges(even_shares(self.count, tree.leaves().into()))
     }
 
     /// The consecutive ranges of the encoding that hold so many transactions each.

@@ -92,7 +92,7 @@ fn an_expected_start_is_an_action_that_an_older_coordinator_cannot_take_for_a_su
             sealed_at: Default::default(),
             rewind: None,
             start,
-            depth: None,
+            tree: None,
         });
         let wire: proto::Action = action.clone().to_wire();
         let older = OlderAction::decode(&wire.encode_to_vec()[..]).unwrap();

@@ -77,7 +77,7 @@ fn batch(id: BatchId, data: &Transactions) -> Result<(Value, Task)> {
     let (system, prover) = (StandIn::new(config), key().address());
     let settings = StandInSettings::new(Work(2_000), Work(100));
     let profile = StandInSettings { proof_bytes: 400, ..settings }.profile(Depth::try_from(1)?);
-    let manifest = system.describe(&profile, START, data)?;
+    let manifest = system.describe(&profile, profile.depth.tree(), START, data)?;
 
     let (mut jobs, mut proofs) = (Vec::new(), Vec::new());
     let mut prove = |statement, children, work: Work| -> Result<(Task, ProofId)> {
@@ -101,7 +101,7 @@ fn batch(id: BatchId, data: &Transactions) -> Result<(Value, Task)> {
     let merged = Statement::merge(&left.statement, &right.statement)?;
     let (root, _) = prove(merged, Some([left_id, right_id]), settings.merge_work)?;
 
-    let proof = system.assemble(&profile, &proofs)?;
+    let proof = system.assemble(profile.depth.tree(), &proofs)?;
     let batch = json!({
         "transactions": TRANSACTIONS.map(hex),
         "data": hex(data.bytes()),
@@ -110,7 +110,7 @@ fn batch(id: BatchId, data: &Transactions) -> Result<(Value, Task)> {
         "start": START,
         "jobs": jobs,
         "final_proof": hex(&proof),
-        "end": system.check_final(&profile, id, START, data, &proof)?,
+        "end": system.check_final(&profile, profile.depth.tree(), id, START, data, &proof)?,
     });
     Ok((batch, root))
 }
@@ -165,7 +165,7 @@ fn abandoning(offer: &Assignment) -> Result<Value> {
             sealed_at: Timestamp(1),
             rewind,
             start: None,
-            depth: None,
+            tree: None,
         }
         .into(),
     ];
@@ -204,7 +204,7 @@ fn vectors() -> Result<Value> {
             sealed_at,
             rewind: None,
             start: None,
-            depth: None,
+            tree: None,
         }
         .into(),
         Claim::from(&offer).into(),
@@ -216,7 +216,7 @@ fn vectors() -> Result<Value> {
     Ok(json!({
         "abandoning": abandoning(&offer)?,
         "expiring": expiring(id, &data),
-        "expected_start": request(Submission { batch: id, data: Blob::of(data.bytes()), sealed_at, rewind: None, start: Some(START), depth: None }.into()),
+        "expected_start": request(Submission { batch: id, data: Blob::of(data.bytes()), sealed_at, rewind: None, start: Some(START), tree: None }.into()),
         "network": NETWORK,
         "key": { "secret": hex(key().secret()), "address": key().address() },
         "requests": actions.map(request),

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use coppice_proof::{Blob, MAX_WITNESS_BYTES, Plan, State, Transactions};
+use coppice_proof::{Blob, MAX_WITNESS_BYTES, Plan, State, Transactions, Tree};
 use serde::Deserialize;
 
 use crate::failure::{Failure, Outcome};
@@ -38,8 +38,8 @@ impl PlanFile {
         Ok(file)
     }
 
-    pub(crate) fn leaves(&self) -> usize {
-        self.leaves.len()
+    pub(crate) fn tree(&self) -> Option<Tree> {
+        Tree::new(self.leaves.len().try_into().ok()?)
     }
 
     /// `transactions` under this plan. Each witness is read and hashed, and not kept in memory.

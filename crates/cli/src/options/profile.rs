@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use coppice_market::Span;
 use coppice_proof::{
     Depth, GuestProgram, MAX_PROGRAM_BYTES, Profile, Settings, StandIn, StandInSettings,
-    SystemName, Work,
+    SystemName, Tree, Work,
 };
 
 use super::{BackendOptions, parse_span};
@@ -25,7 +25,7 @@ pub(crate) struct ProfileOptions {
     /// The rollup's guest program, for a zkVM
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
-    /// Levels of merges above the leaves, from 0 to 8; depth 8 has 256 leaves
+    /// Levels of merges above the leaves, from 0 to 10; depth 8 has 256 leaves
     #[arg(long, value_name = "N", default_value = "8")]
     depth: Depth,
     /// What one of the stand-in's leaves takes on the reference prover
@@ -70,9 +70,12 @@ impl ProfileOptions {
         settings.profile(self.depth)
     }
 
-    /// The flags that spell `profile`.
-    pub(crate) fn flags(profile: &Profile) -> String {
-        let mut flags = format!("--depth {}", profile.depth);
+    /// The flags that spell `profile` and `tree`.
+    pub(crate) fn flags(profile: &Profile, tree: Tree) -> String {
+        let mut flags = match tree == profile.depth.tree() {
+            true => format!("--depth {}", profile.depth),
+            false => format!("--leaves {}", tree.leaves()),
+        };
         let (Ok(settings), None) = (StandInSettings::of(profile), profile.settings.program())
         else {
             flags += &format!(" --system {}", shell::quote(profile.system));

@@ -85,7 +85,7 @@ impl Arena {
             slots * it.speed[0].midpoint(it.speed[1])
         };
         let capacity: f64 = self.scenario.provers.iter().map(capacity).sum();
-        let (work, leaves) = (self.scenario.work, u32::from(rollup.depth.leaves()));
+        let (work, leaves) = (self.scenario.work, u32::from(rollup.largest_tree().leaves()));
         (leaves * work.leaf + (leaves - 1) * work.merge).mul_f64(rollup.weight / capacity)
     }
 

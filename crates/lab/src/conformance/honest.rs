@@ -8,13 +8,13 @@ use std::{fs, thread};
 use anyhow::{Context, Result, anyhow, ensure};
 use coppice_backend::wire::{self, call::Kind};
 use coppice_proof::{
-    CheckError, Depth, Leaf, LeafInput, Position, ProofSystem, ProveError, Sample, Task,
-    Transactions,
+    CheckError, Leaf, LeafInput, Position, ProofSystem, ProveError, Sample, Task, Transactions,
+    Tree,
 };
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::specimen::Job;
-use super::{NEVER, Rig, Specimen};
+use super::{NEVER, Rig, Specimen, forgeries};
 
 const PAUSE: Duration = Duration::from_millis(10);
 /// How long a backend with nothing to do is watched, and how much of a core it may use meanwhile.
@@ -25,7 +25,7 @@ const IDLE_PERCENT: u128 = 20;
 pub(super) fn describes_alike(rig: &Rig, specimen: &Specimen) -> Result<()> {
     let Specimen { profile, sample: Sample { transactions, .. }, manifest, .. } = specimen;
     for process in [&rig.checker, &rig.prover] {
-        let again = process.describe(profile, manifest.start, transactions)?;
+        let again = process.describe(profile, manifest.tree(), manifest.start, transactions)?;
         ensure!(again == *manifest, "the same batch got another manifest");
     }
     Ok(())
@@ -37,7 +37,9 @@ pub(super) fn commits_to_transactions(rig: &Rig, specimen: &Specimen) -> Result<
     for moved in (0..count).step_by(count.div_ceil(8)) {
         let reordered = specimen.reordered(moved).context("the transactions are all the same")?;
         // A system whose transactions have an order of their own may well refuse.
-        if let Ok(other) = rig.checker.describe(profile, manifest.start, &reordered) {
+        if let Ok(other) =
+            rig.checker.describe(profile, manifest.tree(), manifest.start, &reordered)
+        {
             let differ = |(one, other): (&Leaf, &Leaf)| one.transactions != other.transactions;
             let is_noticed = manifest.leaves.iter().zip(&other.leaves).any(differ);
             ensure!(is_noticed, "moving transaction {moved} changed no leaf's commitment");
@@ -64,8 +66,8 @@ pub(super) fn checks_alike(rig: &Rig, specimen: &Specimen) -> Result<()> {
 pub(super) fn proves_an_empty_leaf(rig: &Rig, specimen: &Specimen) -> Result<()> {
     let Specimen { profile, batch, sample: Sample { transactions, .. }, manifest, .. } = specimen;
     let single = Transactions::new(transactions.iter().take(1))?;
-    let small = rig.checker.describe(profile, manifest.start, &single)?;
-    let index = (0..profile.depth.leaves()).find(|&index| small.input_range(index).is_empty());
+    let small = rig.checker.describe(profile, manifest.tree(), manifest.start, &single)?;
+    let index = (0..manifest.tree().leaves()).find(|&index| small.input_range(index).is_empty());
     let index = index.context("one transaction was spread over every leaf")?;
     let statement = small.leaf_statement(*batch, index);
     let task = Task { statement, ..specimen.job(Position::leaf(0)).proof.task.clone() };
@@ -75,7 +77,8 @@ pub(super) fn proves_an_empty_leaf(rig: &Rig, specimen: &Specimen) -> Result<()>
 
 /// An operator may give a batch a smaller tree than its rollup's. In the smallest, the leaf is the root.
 pub(super) fn proves_or_refuses_one_leaf(rig: &Rig, specimen: &Specimen) -> Result<()> {
-    let profile = specimen.profile.with_depth(Depth::new(0).expect("one leaf is a tree"));
+    let tree = Tree::new(1).expect("one leaf is a tree");
+    let profile = specimen.profile.for_tree(tree);
     match rig.checker.validate(&profile) {
         Err(CheckError::Rejected(_)) => return Ok(()),
         answer => answer?,
@@ -83,7 +86,20 @@ pub(super) fn proves_or_refuses_one_leaf(rig: &Rig, specimen: &Specimen) -> Resu
     let transactions = Transactions::new(specimen.sample.transactions.iter().take(1))?;
     let single =
         rig.prover.sample(1)?.unwrap_or(Sample { transactions, ..specimen.sample.clone() });
-    accepts_the_final_proof(rig, &Specimen::describe(rig, profile.depth, single)?.prove(rig)?)
+    accepts_the_final_proof(rig, &Specimen::describe(rig, tree, single)?.prove(rig)?)
+}
+
+/// With three leaves the root merges a merge and a leaf.
+pub(super) fn proves_an_uneven_tree(rig: &Rig, specimen: &Specimen) -> Result<()> {
+    if !rig.checker.takes_uneven_trees() {
+        return Ok(());
+    }
+    let tree = Tree::new(3).expect("three leaves are a tree");
+    let sample = rig.prover.sample(tree.leaves())?.unwrap_or_else(|| specimen.sample.clone());
+    let uneven = Specimen::describe(rig, tree, sample)?.prove(rig)?;
+    accepts_the_final_proof(rig, &uneven)?;
+    forgeries::other_jobs(rig, &uneven)?;
+    forgeries::partial_finals(rig, &uneven)
 }
 
 pub(super) fn accepts_the_final_proof(rig: &Rig, specimen: &Specimen) -> Result<()> {
@@ -94,7 +110,7 @@ pub(super) fn accepts_the_final_proof(rig: &Rig, specimen: &Specimen) -> Result<
 
 /// A prover with several slots checks one job's inputs while it proves another.
 pub(super) fn answers_while_proving(rig: &Rig, specimen: &Specimen) -> Result<()> {
-    let (root, leaf) = (specimen.profile.depth.root(), &specimen.job(Position::leaf(0)).proof);
+    let (root, leaf) = (specimen.manifest.tree().root(), &specimen.job(Position::leaf(0)).proof);
     let (task, is_proved) = (&specimen.job(root).proof.task, AtomicBool::new(false));
     let began = Instant::now();
     thread::scope(|scope| {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use coppice_proof::JobId;
 
 use super::Latency;
+use crate::history::story::Story;
 use crate::history::{Fact, Observation, Step};
 
 #[derive(Default)]
@@ -25,13 +26,16 @@ struct Merge {
 }
 
 impl Handovers {
-    pub(super) fn observe(&mut self, &Observation { at, ref fact }: &Observation) {
+    pub(super) fn observe(&mut self, &Observation { at, ref fact }: &Observation, story: &Story) {
         let Fact::Lease { lease, step, .. } = fact else { return };
         let JobId { batch, position } = lease.job;
         match step {
             Step::Delivering { valid: true } => {
-                let merge = self.merges.entry(batch.job(position.parent())).or_default();
-                merge.children[usize::from(position.index % 2)].get_or_insert(at);
+                let tree = story.rollups.get(&batch.rollup).map(|it| it.tree(batch.sequence));
+                let Some(parent) = tree.and_then(|tree| tree.parent(position)) else { return };
+                let merge = self.merges.entry(batch.job(parent)).or_default();
+                merge.children[usize::from(parent.left_child() != Some(position))]
+                    .get_or_insert(at);
             }
             Step::Offered { .. } => {
                 if let Some(merge) = self.merges.get_mut(&lease.job)

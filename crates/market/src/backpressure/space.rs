@@ -49,7 +49,7 @@ impl Market {
         let rollup = self.rollups.find(submission.batch.rollup).ok();
         let costs = self.rules.proof_costs(profile, rollup.and_then(Rollup::next_declaration));
         costs
-            .space_for(profile.depth.jobs() as u64)
+            .space_for(submission.tree.unwrap_or(profile.depth.tree()).jobs() as u64)
             .saturating_add(submission.data.size)
             .saturating_add(plans.witness_bytes())
     }
@@ -71,13 +71,13 @@ impl Rollup {
         let open = self.batches.range(self.next_final..);
         let open = open.flat_map(|(_, it)| {
             [
-                it.proof_costs(rules).space_for(it.depth().jobs() as u64),
+                it.proof_costs(rules).space_for(it.tree().jobs() as u64),
                 it.record.data.size,
                 it.plan.witness_bytes,
             ]
         });
         let kept = self.abandoned.values().flat_map(|batch| batch.needed_blobs());
-        open.chain(kept.map(|blob| blob.size)).fold(0, u64::saturating_add)
+        open.chain(kept.map(|(blob, _)| blob.size)).fold(0, u64::saturating_add)
     }
 }
 

@@ -5,9 +5,7 @@
 //! Stack sequencer starts each block with one. The work is then a function of the batch's bytes:
 //! the operator's signature covers it, and whoever has the transactions can check the final proof.
 
-use crate::{
-    CheckError, Depth, InvalidTransactions, Plan, StandIn, SystemName, Transactions, Work,
-};
+use crate::{CheckError, InvalidTransactions, Plan, StandIn, SystemName, Transactions, Tree, Work};
 
 /// What a declaration starts with. A postcard list of each leaf's work in milliseconds follows.
 const PREFIX: &[u8] = b"coppice stand-in leaf work\0";
@@ -45,15 +43,15 @@ impl Transactions {
     }
 }
 
-/// The work that a batch declares for the leaves of a tree of `depth`, if it has a declaration.
+/// The work that a batch declares for the leaves of its `tree`, if it has a declaration.
 pub(super) fn declared_leaf_work(
     transactions: &Transactions,
-    depth: Depth,
+    tree: Tree,
 ) -> Result<Option<Vec<Work>>, CheckError> {
     let Some(list) = transactions.iter().next().and_then(|first| first.strip_prefix(PREFIX)) else {
         return Ok(None);
     };
-    let leaves = usize::from(depth.leaves());
+    let leaves = usize::from(tree.leaves());
     // The count is compared first, so that a long list is never decoded.
     let count = postcard::take_from_bytes::<usize>(list).map(|(count, _)| count);
     match (count == Ok(leaves)).then(|| postcard::take_from_bytes(list)) {

@@ -32,7 +32,7 @@ pub(crate) fn assert_rejected<T: std::fmt::Debug>(outcome: Result<T, CheckError>
     assert!(matches!(outcome, Err(CheckError::Rejected(_))), "{outcome:?}");
 }
 
-pub(crate) struct Tree {
+pub(crate) struct ProvedTree {
     pub(crate) profile: Profile,
     pub(crate) batch: BatchId,
     pub(crate) transactions: Transactions,
@@ -40,7 +40,7 @@ pub(crate) struct Tree {
     proofs: Vec<Proof>,
 }
 
-impl Tree {
+impl ProvedTree {
     /// Kestrel's batch 7, in eight leaves.
     pub(crate) fn small() -> Self {
         let depth = Depth::new(3).expect("a valid depth");
@@ -56,10 +56,20 @@ impl Tree {
         batch: BatchId,
         transactions: Transactions,
     ) -> Self {
-        let system = StandIn::default();
-        let manifest = system.describe(&profile, START, &transactions).expect("a valid profile");
+        Self::prove_in(profile.depth.tree(), &profile, batch, transactions)
+    }
+
+    pub(crate) fn prove_in(
+        shape: Tree,
+        profile: &Profile,
+        batch: BatchId,
+        transactions: Transactions,
+    ) -> Self {
+        let (system, profile) = (StandIn::default(), profile.for_tree(shape));
+        let manifest =
+            system.describe(&profile, shape, START, &transactions).expect("a valid profile");
         let mut tree = Self { profile, batch, transactions, manifest, proofs: Vec::new() };
-        for position in tree.profile.depth.positions() {
+        for position in shape.positions() {
             let proof = tree.prove_job(position).expect("an honest job is provable");
             tree.proofs.push(proof);
         }
@@ -70,7 +80,7 @@ impl Tree {
         let system = StandIn::default();
         let (profile, prover) =
             (self.profile.for_job(&self.manifest, position), Address([position.index as u8; 20]));
-        let Some(children) = position.children() else {
+        let Some(children) = self.manifest.tree().children(position) else {
             let statement = self.manifest.leaf_statement(self.batch, position.index);
             let task = Task { profile, statement, children: None, prover };
             let input = &self.transactions.bytes()[self.manifest.input_range(position.index)];
@@ -86,7 +96,7 @@ impl Tree {
     }
 
     pub(crate) fn proof(&self, position: Position) -> Proof {
-        self.proofs[self.profile.depth.slot(position).expect("a job of this tree")].clone()
+        self.proofs[self.manifest.tree().slot(position).expect("a job of this tree")].clone()
     }
 
     pub(crate) fn id(&self, position: Position) -> ProofId {
@@ -102,11 +112,18 @@ impl Tree {
             let bytes = replacement.map_or(self.proof(position).bytes, |(_, bytes)| bytes.clone());
             bytes.slice(..prefix)
         };
-        let parts: Vec<_> = system.parts(&self.profile).into_iter().map(part).collect();
-        system.assemble(&self.profile, &parts).expect("every part is there")
+        let parts: Vec<_> = system.parts(self.manifest.tree()).into_iter().map(part).collect();
+        system.assemble(self.manifest.tree(), &parts).expect("every part is there")
     }
 
     pub(crate) fn check_final(&self, proof: &[u8]) -> Result<State, CheckError> {
-        StandIn::default().check_final(&self.profile, self.batch, START, &self.transactions, proof)
+        StandIn::default().check_final(
+            &self.profile,
+            self.manifest.tree(),
+            self.batch,
+            START,
+            &self.transactions,
+            proof,
+        )
     }
 }

@@ -18,7 +18,7 @@ fn id(index: u16) -> LeaseId {
 pub(crate) fn offer(index: u16) -> Box<Assignment> {
     let (job, state) = (id(index).job, State(Digest::ZERO));
     let task = Task {
-        profile: StandInSettings::new(Work(6), Work(3)).profile(Depth::FULL),
+        profile: StandInSettings::new(Work(6), Work(3)).profile(Depth::DEFAULT),
         statement: Statement { job, transactions: Digest::ZERO, before: state, after: state },
         children: None,
         prover: Address::ZERO,

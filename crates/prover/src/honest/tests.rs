@@ -1,7 +1,7 @@
 //! What an honest executor refuses to prove or to deliver.
 
-use coppice_proof::LeafInput;
 use coppice_proof::*;
+use coppice_proof::{LeafInput, Tree};
 
 use super::*;
 
@@ -20,7 +20,8 @@ fn merge_of(transactions: &Transactions) -> (Task, [Proof; 2]) {
     let system = StandIn::default();
     let profile = StandInSettings::new(Work(1), Work(1)).profile(Depth::new(1).unwrap());
     let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(0));
-    let manifest = system.describe(&profile, State(Digest::ZERO), transactions).unwrap();
+    let manifest =
+        system.describe(&profile, profile.depth.tree(), State(Digest::ZERO), transactions).unwrap();
     let task = |statement: Statement, children| Task {
         profile: profile.for_job(&manifest, statement.job.position),
         statement,
@@ -111,10 +112,11 @@ impl ProofSystem for Faulty {
     fn describe(
         &self,
         profile: &Profile,
+        tree: Tree,
         start: State,
         data: &Transactions,
     ) -> Result<Manifest, CheckError> {
-        self.0.describe(profile, start, data)
+        self.0.describe(profile, tree, start, data)
     }
     fn prove_leaf(
         &self,
@@ -133,12 +135,13 @@ impl ProofSystem for Faulty {
     fn check_final(
         &self,
         profile: &Profile,
+        tree: Tree,
         batch: BatchId,
         start: State,
         data: &Transactions,
         proof: &[u8],
     ) -> Result<State, CheckError> {
-        self.0.check_final(profile, batch, start, data, proof)
+        self.0.check_final(profile, tree, batch, start, data, proof)
     }
 }
 

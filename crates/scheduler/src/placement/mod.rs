@@ -183,8 +183,7 @@ impl<'a> Candidate<'a> {
 
     /// Its own work, and that of the merges above it.
     fn path(&self) -> Span {
-        let levels = self.batch.depth() - self.id.position.level;
-        self.work + self.batch.merge().scaled(levels.into(), 1)
+        self.work + self.batch.merge().scaled(self.batch.merges_above(self.id.position), 1)
     }
 
     fn has_slack_on(&self, score: Ratio) -> bool {

@@ -12,7 +12,7 @@ use coppice_market::{
     Abandon, AbandonReceipt, Admission, Amount, BatchChange, Instruction, Receipt, RefusalCode,
     Registration, Rewind, Span, Timestamp,
 };
-use coppice_proof::{Address, BatchId, BatchQuery, Depth, Sequence, Transactions, Work};
+use coppice_proof::{Address, BatchId, BatchQuery, Sequence, Transactions, Tree, Work};
 use coppice_protocol::{ErrorCode, Key, SignedRequest};
 use futures::{StreamExt, TryStreamExt};
 use rand::Rng;
@@ -183,8 +183,9 @@ impl<'a> Operator<'a> {
             ensure!(record.admission == admission, "{batch} is final as {record:?}");
             let proof = self.node().final_proof(by_number).await?;
             let system = systems.get(profile.system)?;
-            let profile = profile.with_depth(own_depth(batch).unwrap_or(profile.depth));
-            system.check_final(&profile, batch, start, &data(batch)?, &proof)?;
+            let tree = own_tree(batch).unwrap_or(profile.depth.tree());
+            let profile = profile.for_tree(tree);
+            system.check_final(&profile, tree, batch, start, &data(batch)?, &proof)?;
         }
         Ok(())
     }
@@ -232,16 +233,16 @@ fn says_to_wait(error: &Error) -> bool {
 /// The same in every epoch, so that only the epoch tells a batch from the one that it replaces.
 fn data(batch: BatchId) -> Result<Transactions> {
     let data = Transactions::new((0..8).map(|index| format!("{} {index}", batch.sequence)))?;
-    Ok(if own_depth(batch).is_some() { data.with_leaf_work(&[OWN_WORK])? } else { data })
+    Ok(if own_tree(batch).is_some() { data.with_leaf_work(&[OWN_WORK])? } else { data })
 }
 
 /// Every fourth batch has a tree of one leaf, and declares that leaf's work.
-fn own_depth(batch: BatchId) -> Option<Depth> {
-    Depth::new(0).filter(|_| batch.sequence.0 % 4 == 3)
+fn own_tree(batch: BatchId) -> Option<Tree> {
+    Tree::new(1).filter(|_| batch.sequence.0 % 4 == 3)
 }
 
 fn options(batch: BatchId, rewind: Option<Rewind>) -> BatchOptions {
-    BatchOptions { rewind, start: None, depth: own_depth(batch) }
+    BatchOptions { rewind, start: None, tree: own_tree(batch) }
 }
 
 fn key(seed: Seed) -> Key {

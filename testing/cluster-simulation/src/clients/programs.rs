@@ -56,7 +56,7 @@ pub(super) async fn operate(plot: &Plot, nodes: &[Client], clock: Clock) -> Resu
             let change = || signer.set_program(name, batch.sequence, &program, own.own());
             until_there_is_space(change).await.context("cannot change the program")?;
         }
-        let leaves = 1 << terms.profile.depth.get();
+        let leaves = draws.random_range(1..=5);
         let submitted = submit(&signer, batch, leaves, draws).await;
         batches
             .push((submitted.with_context(|| format!("cannot submit {batch}"))?, program.blob()));
@@ -96,7 +96,7 @@ async fn submit(
         |it: coppice_client::UploadProgress| resumed_with = it.witnesses_left.max(resumed_with);
     signer.upload_witnesses(batch, &planned, witness, note).await?;
     ensure!(resumed_with <= left_at_crash, "a witness that had its receipt was sent again");
-    Ok(bare)
+    Ok(planned)
 }
 
 fn blob(draws: &mut Draws) -> Bytes {

@@ -101,7 +101,7 @@ impl Story {
             sealed_at: NOON,
             rewind: None,
             start: None,
-            depth: None,
+            tree: None,
         };
         let request = self.sign(node, &operator, submission);
         let chunks = || stream::iter([Ok(self.data.clone())]);

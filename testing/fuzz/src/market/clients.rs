@@ -137,7 +137,7 @@ impl Clients {
             input_end: 0,
             work: leaf_work,
         };
-        let leaves = vec![leaf; profile.depth.leaves().into()];
+        let leaves = vec![leaf; profile.depth.tree().leaves().into()];
         let manifest = Manifest {
             start: rollup.state,
             leaves,
@@ -152,7 +152,7 @@ impl Clients {
             sealed_at: self.market().now(),
             rewind: None,
             start: None,
-            depth: None,
+            tree: None,
         };
         Vetted {
             signed: signed(rollup.operator, submission),

@@ -150,7 +150,7 @@ pub(super) async fn submit_unpaid(plot: &Plot, victim: &Member) -> Result<()> {
     let (rollup, day) = ("pauper".parse()?, Work(86_400_000));
     let instruction = Instruction::Register(Registration {
         name: rollup,
-        profile: StandInSettings::new(day, day).profile(Depth::FULL),
+        profile: StandInSettings::new(day, day).profile(Depth::DEFAULT),
         start: State(Digest::ZERO),
         window: Span::seconds(600),
         backlog_limit: 1,
@@ -168,7 +168,7 @@ pub(super) async fn submit_unpaid(plot: &Plot, victim: &Member) -> Result<()> {
         sealed_at: Timestamp(0),
         rewind: None,
         start: None,
-        depth: None,
+        tree: None,
     };
     let pieces = [BatchPiece::Request(sign(plot, &pauper, submission)), BatchPiece::Chunk(data)];
     let upload = pieces.map(|piece| frame(&Wire::<proto::BatchPiece>::to_wire(piece)));

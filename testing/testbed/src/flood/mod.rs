@@ -114,7 +114,7 @@ impl Plot {
         let rollup = insider.address().to_string()[..20].parse().expect("a short name");
         let registration = Registration {
             name: rollup,
-            profile: StandInSettings::new(Work(1), Work(1)).profile(Depth::FULL),
+            profile: StandInSettings::new(Work(1), Work(1)).profile(Depth::DEFAULT),
             start: State(Digest::ZERO),
             window: Span::seconds(600),
             backlog_limit: 1,

@@ -165,7 +165,8 @@ mod tests {
             start: state,
             end: state,
             rewind: None,
-            depth: coppice_proof::Depth::FULL,
+            depth: coppice_proof::Depth::DEFAULT,
+            tree: coppice_proof::Depth::DEFAULT.tree(),
         };
         let record = BatchRecord {
             failing: None,

@@ -5,7 +5,9 @@ use std::time::SystemTime;
 
 use coppice_client::{BatchOptions, Client, Signer};
 use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Span, Timestamp};
-use coppice_proof::{BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Transactions};
+use coppice_proof::{
+    BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Transactions, Tree,
+};
 use coppice_protocol::ErrorCode;
 use serde::Serialize;
 
@@ -30,7 +32,7 @@ Examples:
   coppice batch submit --dry-run transactions.txt
   coppice batch submit --wait transactions.txt
   coppice batch submit --rollup demo --sequence 7 --format hex signed.txt --json
-  coppice batch submit --depth 2 --work-per-leaf 1s,9s,2s,500ms --wait transactions.txt
+  coppice batch submit --leaves 3 --work-per-leaf 1s,9s,500ms --wait transactions.txt
   coppice batch submit --plan plan.json --wait transactions.txt
   coppice batch submit --rewind-to 4 after-the-reorganisation.txt";
 
@@ -60,8 +62,12 @@ pub(crate) struct Arguments {
     /// abandon has undone a rewind, give this or --rewind-to
     #[arg(long, value_name = "STATE")]
     start: Option<State>,
-    /// Give this batch a smaller tree, of 2^N leaves, and pay for that alone [default: the rollup's]
+    /// Give this batch so many leaves, from 1 to 1024, and pay for that tree alone [default: 2^depth,
+    /// by the rollup's depth]
     #[arg(long, value_name = "N")]
+    leaves: Option<Tree>,
+    /// Give this batch 2^N leaves
+    #[arg(long, value_name = "N", conflicts_with = "leaves")]
     depth: Option<Depth>,
     /// For a zkVM: a JSON file with each leaf's count of transactions, end state, budget and witness.
     /// Witnesses are public. With --sequence, only those that are missing are uploaded
@@ -109,10 +115,8 @@ struct Proved {
     verify: String,
 }
 
-pub(crate) async fn run(mut arguments: Arguments, output: Output) -> Outcome {
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let plan = arguments.plan.as_deref().map(PlanFile::read).transpose()?;
-    let planned = plan.as_ref().and_then(|it| Depth::new(it.leaves().checked_ilog2()? as u8));
-    arguments.depth = arguments.depth.or(planned);
     let limit =
         async { Ok(arguments.signing.network.client()?.genesis().await?.rules.max_batch_bytes) };
     let transactions = arguments.format.read_within(&arguments.file, limit).await?;
@@ -122,15 +126,22 @@ pub(crate) async fn run(mut arguments: Arguments, output: Output) -> Outcome {
         None => only_rollup(&signer).await?,
     };
     let registered = signer.client().agreed_rollup(rollup).await?.registration.profile;
-    let profile = registered.with_depth(arguments.depth.unwrap_or(registered.depth));
-    let transactions = arguments.leaf_work.declare(&profile, transactions)?;
+    let tree = arguments
+        .leaves
+        .or(arguments.depth.map(Depth::tree))
+        .or(plan.as_ref().and_then(PlanFile::tree));
+    let transactions = arguments.leaf_work.declare(
+        registered.system,
+        tree.unwrap_or(registered.depth.tree()),
+        transactions,
+    )?;
     let transactions =
         plan.as_ref().map_or(Ok(transactions.clone()), |it| it.apply(&transactions))?;
     let rewind = match arguments.rewind_to {
         Some(target) => Some(rewind(signer.client(), rollup, target).await?),
         None => None,
     };
-    let options = BatchOptions { rewind, start: arguments.start, depth: arguments.depth };
+    let options = BatchOptions { rewind, start: arguments.start, tree };
     let advise = |failure: Failure| failure.if_code("start_needed", START_ADVICE);
     if arguments.dry_run {
         return dry_run(&arguments, options, &signer, rollup, &transactions, output)
@@ -204,6 +215,7 @@ async fn submit(
 ) -> Outcome<Admission> {
     let sealed_at = timestamp(arguments.sealed_at.unwrap_or_else(SystemTime::now));
 
+    let is_extended = options.start.is_some() || options.tree.is_some_and(Tree::is_uneven);
     let mut clashes_left = if arguments.sequence.is_some() { 0 } else { MOST_CLASHES };
     loop {
         let next = signer.client().agreed_rollup(rollup).await?.next;
@@ -224,8 +236,8 @@ async fn submit(
             Err(error) if error.is(RefusalCode::BatchConflict) && clashes_left > 0 => {
                 clashes_left -= 1;
             }
-            Err(error) if error.is(ErrorCode::Malformed) && options.start.is_some() => {
-                let advice = "A network of release 0.1.0 cannot check --start, and refuses it.";
+            Err(error) if error.is(ErrorCode::Malformed) && is_extended => {
+                let advice = "A network of release 0.1.0 cannot check --start or --leaves, and refuses them.";
                 return Err(Failure::from(error).advising(advice));
             }
             answer => {
@@ -249,7 +261,7 @@ async fn dry_run(
 ) -> Outcome {
     let query = QuoteQuery {
         sealed_at: arguments.sealed_at.map(timestamp),
-        depth: arguments.depth,
+        tree: options.tree,
         ..QuoteQuery::new(rollup, transactions.bytes().len() as u64)
     };
     let (name, backends) = ((arguments.sequence, arguments.epoch), &arguments.backends);

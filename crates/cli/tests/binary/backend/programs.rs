@@ -55,7 +55,8 @@ fn prove(operator: &User, flags: &str) -> Value {
 fn a_rollup_changes_its_program_and_the_proofs_of_both_verify_offline() {
     let network = Network::with_vm(3, &[ENDLESS]);
     let operator = operator(&network);
-    let witnesses = [vec![1; 300_000].into(), Bytes::new(), "short".into(), "short".into()];
+    let witnesses =
+        [vec![1; 300_000].into(), Bytes::new(), "short".into(), "short".into(), "odd".into()];
     let middle = prepare(&operator, PROGRAMS[0], ZERO, &witnesses);
     operator.run("coppice batch submit --plan plan.json batch.txt");
     operator.run(&format!("coppice rollup set-program own second.guest{VM_FLAG}"));

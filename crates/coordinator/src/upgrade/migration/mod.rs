@@ -8,6 +8,7 @@
 mod capabilities;
 mod declarations;
 mod difference;
+mod leaves;
 mod programs;
 mod tree;
 
@@ -22,7 +23,7 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[capabilities::step, declarations::step, programs::step];
+const STEPS: &[Step] = &[declarations::step, capabilities::step, leaves::step, programs::step];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {

@@ -138,7 +138,16 @@ impl<R: Rogue> Court<R> {
         let (systems, proof) =
             (node.genesis().systems(), node.reads.final_proof(batch).await.unwrap());
         let system = systems.get(profile.system).unwrap();
-        system.check_final(&profile, batch, State(Digest::ZERO), &transactions(), &proof).unwrap();
+        system
+            .check_final(
+                &profile,
+                profile.depth.tree(),
+                batch,
+                State(Digest::ZERO),
+                &transactions(),
+                &proof,
+            )
+            .unwrap();
     }
 
     /// Money has moved as the clients ordered and earned, and in no other way.
