@@ -26,13 +26,12 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
     install_if_missing("fmt", "rustfmt")?;
     install_if_missing("clippy", "clippy")?;
     cargo(root, "fmt --all --check")?;
-    let clippy = "clippy --workspace --all-targets --locked -- --deny warnings";
-    beside(|| plonky2::check_alone(root), || cargo(root, clippy))?;
-    // Naming no target is what makes cargo run the documentation's examples too.
-    cargo(root, "test --workspace --locked --no-fail-fast")?;
-    let real_processes =
-        || beside(|| upgrade::check(root, &[]), || plonky2::check_plugged_in(root));
-    beside(real_processes, || simulate_each_kind(root))?;
+    let on_idle_cores = || {
+        // On Linux this lowers only the present thread, and the programs that the thread starts.
+        rustix::process::nice(19)?;
+        simulate_each_kind(root)
+    };
+    beside(on_idle_cores, || lint_and_test(root))?;
     eprintln!("==> every check passed");
     for (program, probe, subject) in OPTIONAL_PROGRAMS {
         // A variable of the same name, in capitals, may say where the program is.
@@ -42,6 +41,16 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn lint_and_test(root: &Path) -> Result<()> {
+    let clippy = "clippy --workspace --all-targets --locked -- --deny warnings";
+    let build =
+        || cargo(root, clippy).and_then(|()| cargo(root, "test --workspace --locked --no-run"));
+    beside(|| plonky2::check_alone(root), build)?;
+    // Naming no target is what makes cargo run the documentation's examples too.
+    cargo(root, "test --workspace --locked --no-fail-fast")?;
+    beside(|| upgrade::check(root, &[]), || plonky2::check_plugged_in(root))
 }
 
 fn simulate_each_kind(root: &Path) -> Result<()> {
