@@ -10,7 +10,7 @@ import sys
 import time
 
 import stand_in
-from coppice.v1.batch_pb2 import Submission, SubmissionWithStart
+from coppice.v1.batch_pb2 import Submission, ExtendedSubmission
 from coppice.v1.proof_pb2 import BatchId
 from coppice.v1.request_pb2 import BatchPiece
 from coppice.v1.rollup_pb2 import BATCH_CHANGE_FINAL, Registration, WatchQuery
@@ -24,8 +24,8 @@ CHUNK_BYTES = 1 << 20
 async def submit(wallet: Wallet, batch: BatchId, start: bytes, data: bytes):
     """The batch is refused, and costs nothing, if the rollup's state is not `start`."""
     submission = Submission(batch=batch, data=blob(data), sealed_at=int(time.time() * 1000))
-    action = SubmissionWithStart(submission=submission, start=start)
-    pieces = [BatchPiece(request=wallet.sign(await wallet.expiry(), submit_with_start=action))]
+    action = ExtendedSubmission(submission=submission, start=start)
+    pieces = [BatchPiece(request=wallet.sign(await wallet.expiry(), submit_extended=action))]
     for offset in range(0, len(data), CHUNK_BYTES):
         pieces.append(BatchPiece(chunk=data[offset : offset + CHUNK_BYTES]))
     await wallet.network.call(lambda stub: stub.SubmitBatch(iter(pieces)))

@@ -1,13 +1,13 @@
 //! Questions that change nothing.
 
-use coppice_proof::{Address, BatchId, JobId, MachineName, RollupName, Sequence};
+use coppice_proof::{Address, BatchId, Digest, JobId, MachineName, Profile, RollupName, Sequence};
 
 use crate::lease::Phase;
 use crate::rollup::Rollup;
 use crate::{
     AccountView, Assignment, AtRiskPage, Attempts, BatchView, Blob, Consent, CoordinatorView,
-    FarmSize, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview, ProverView,
-    Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
+    Copies, FarmSize, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview,
+    ProverView, Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
 };
 
 impl Market {
@@ -177,10 +177,10 @@ impl Market {
         Some(self.rollups.find_batch(job.batch)?.attempts(job.position, self.lease_time()))
     }
 
-    /// The same for each job of a batch, in the order of [`coppice_proof::Depth::positions`].
+    /// The same for each job of a batch, in the order of [`coppice_proof::Tree::positions`].
     pub fn tree(&self, id: BatchId) -> Option<Vec<Attempts>> {
         let batch = self.rollups.find_batch(id)?;
-        Some(batch.depth().positions().map(|job| batch.attempts(job, self.lease_time())).collect())
+        Some(batch.tree().positions().map(|job| batch.attempts(job, self.lease_time())).collect())
     }
 
     /// Where the inputs of a job are stored, once it is ready and for as long as they are needed.
@@ -194,10 +194,35 @@ impl Market {
         batch.is_ready(job.position).then(|| batch.bytes_to_move(job.position, &self.rules))
     }
 
-    /// Every blob that open work depends on.
+    /// Every blob that open work depends on. A program counts as its rollup's next batch's.
     pub fn open_blobs(&self) -> impl Iterator<Item = (BatchId, Blob)> {
         let batches = self.rollups.batches();
-        batches.flat_map(|batch| batch.needed_blobs().map(|blob| (batch.id(), blob)))
+        let programs = self.rollups.iter().flat_map(|rollup| {
+            rollup.needed_programs().map(|program| (rollup.next_batch(), program))
+        });
+        batches
+            .flat_map(|batch| batch.needed_blobs().map(|(blob, _)| (batch.id(), blob)))
+            .chain(programs)
+    }
+
+    /// The same blobs, and which coordinators keep each.
+    pub fn copies_of_open_blobs(&self) -> impl Iterator<Item = (Blob, Copies)> {
+        let programs = self
+            .rollups
+            .iter()
+            .flat_map(Rollup::needed_programs)
+            .map(|it| (it, Copies::Everywhere));
+        self.rollups.batches().flat_map(|batch| batch.needed_blobs()).chain(programs)
+    }
+
+    /// The profile of a batch, until it is closed.
+    pub fn batch_profile(&self, id: BatchId) -> Option<Profile> {
+        Some(self.rollups.find_batch(id)?.profile.clone())
+    }
+
+    /// The rollup's program with this `digest`, if it is stored and still needed.
+    pub fn program(&self, rollup: RollupName, digest: Digest) -> Option<Blob> {
+        self.rollups.find(rollup).ok()?.needed_programs().find(|program| program.digest == digest)
     }
 
     /// The fleet against the load.

@@ -1,6 +1,6 @@
 //! The answers to commands that were accepted.
 
-use coppice_proof::{BatchId, Depth, State};
+use coppice_proof::{BatchId, Depth, State, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::{Amount, LeaseOutcome, LeaseTime, Rewind, Timestamp};
@@ -60,4 +60,7 @@ pub struct Admission {
     pub rewind: Option<Rewind>,
     /// The depth of its tree.
     pub depth: Depth,
+    /// Its tree.
+    #[serde(rename = "leaves")]
+    pub tree: Tree,
 }

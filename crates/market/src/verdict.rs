@@ -3,10 +3,12 @@
 //! A [`Preview`] says what the bytes must be vetted against. Vetting gives a finding, and each
 //! coordinator that reaches it signs a [`Verdict`]. A majority of those make the request [`Vetted`].
 
-use coppice_proof::{Address, Declaration, Digest, Manifest, Profile, ProofId, RollupName, State};
+use coppice_proof::{
+    Address, Declaration, Digest, Manifest, Profile, ProofId, RollupName, State, Tree,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaseTime, Receipt, Signed};
+use crate::{LeafPlans, LeaseTime, Receipt, Signed};
 
 /// What a coordinator learns before it spends disk or CPU on a request's bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +26,8 @@ pub struct BatchTask {
     pub rollup: RollupName,
     /// The rollup's profile, with the batch's depth.
     pub profile: Profile,
+    /// The batch's tree.
+    pub tree: Tree,
     /// The state after the rollup's previous batch.
     pub start: State,
 }
@@ -32,8 +36,9 @@ impl BatchTask {
     /// Whether `finding` describes a batch under these terms, with a leaf for each position.
     pub(crate) fn matches(&self, finding: &BatchFinding) -> bool {
         finding.profile == self.profile
+            && [0, finding.manifest.leaves.len()].contains(&finding.plans.0.len())
             && finding.manifest.start == self.start
-            && finding.manifest.fits(self.profile.depth)
+            && finding.manifest.fits(self.tree)
     }
 }
 
@@ -55,6 +60,8 @@ pub struct BatchFinding {
     pub profile: Profile,
     /// Its leaves and their work.
     pub manifest: Manifest,
+    /// Its leaves' budgets and witnesses.
+    pub plans: LeafPlans,
 }
 
 /// The result of checking a proof.

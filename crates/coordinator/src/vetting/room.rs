@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Case;
 
-/// The bytes of batches that a gateway holds, and the same again of proofs.
+/// The bytes of batches that a gateway holds, and the same again of proofs and of witnesses.
 const ROOM_BYTES: u64 = 512 << 20;
 /// A proof's resend need not wait for an original that may be stuck, while the room is less full
 /// than this. Each copy that goes round is encoded anew, and so takes memory of its own.
@@ -24,6 +24,8 @@ const SPARE_BELOW_BYTES: u64 = ROOM_BYTES / 4;
 pub(crate) struct Rooms {
     batches: Arc<Mutex<Room>>,
     proofs: Arc<Mutex<Room>>,
+    /// For programs and witnesses, so that they crowd out neither batches nor proofs.
+    uploads: Arc<Mutex<Room>>,
 }
 
 #[derive(Default)]
@@ -53,13 +55,14 @@ impl Rooms {
     pub(crate) fn enter(&self, case: Case) -> Result<Arc<Place>, ApiError> {
         let shared = match case.request {
             Request::Submit(_) => &self.batches,
+            Request::Upload(_) => &self.uploads,
             _ => &self.proofs,
         };
         let (mut room, request) = (shared.lock(), case.request.digest());
         if let Some(place) = room.places.get(&request).and_then(Weak::upgrade) {
             return Ok(place);
         }
-        if !room.take(case.request.account(), case.content.blob().size) {
+        if !room.take(case.request.account(), case.body.blob().size) {
             return Err(ApiError::busy("this coordinator has too many uploads in hand"));
         }
         let turns = Arc::new(Semaphore::new(1));
@@ -99,18 +102,18 @@ impl Place {
     }
 
     fn take_spare_room(&self) -> bool {
-        let (mut room, Case { request, content, .. }) = (self.room.lock(), &*self.case);
+        let (mut room, Case { request, body, .. }) = (self.room.lock(), &*self.case);
         matches!(request, Request::Deliver(_))
             && room.taken < SPARE_BELOW_BYTES
-            && room.take(request.account(), content.blob().size)
+            && room.take(request.account(), body.blob().size)
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
         if self.permit.is_none() {
-            let Case { request, content, .. } = &*self.place.case;
-            self.place.room.lock().give_back(request.account(), content.blob().size);
+            let Case { request, body, .. } = &*self.place.case;
+            self.place.room.lock().give_back(request.account(), body.blob().size);
         }
     }
 }
@@ -118,7 +121,7 @@ impl Drop for Turn {
 impl Drop for Place {
     fn drop(&mut self) {
         let (mut room, request) = (self.room.lock(), &self.case.request);
-        room.give_back(request.account(), self.case.content.blob().size);
+        room.give_back(request.account(), self.case.body.blob().size);
         // A copy may have taken a new place since this one lost its last holder.
         if room.places.get(&request.digest()).is_some_and(|place| place.strong_count() == 0) {
             room.places.remove(&request.digest());

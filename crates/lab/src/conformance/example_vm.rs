@@ -13,9 +13,9 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Blob, Cancelled, CheckError, Digest, GuestProgram, LeafInput, Manifest, Plan,
-    PlannedLeaf, Profile, Proof, ProofId, ProofSystem, ProveError, Sample, Settings, State,
-    Statement, SystemName, Task, Transactions, Work,
+    BatchId, Blob, Cancelled, CheckError, Declaration, Digest, GuestProgram, LeafInput, Manifest,
+    Plan, PlannedLeaf, Profile, Proof, ProofId, ProofSystem, ProveError, Sample, Settings, State,
+    Statement, SystemName, Task, Transactions, Tree, Work,
 };
 use coppice_protocol::codec;
 use serde::{Deserialize, Serialize};
@@ -140,6 +140,10 @@ impl ProofSystem for ExampleVm {
         Digest::of(b"example-vm")
     }
 
+    fn takes_uneven_trees(&self) -> bool {
+        true
+    }
+
     fn takes_plans(&self) -> bool {
         true
     }
@@ -149,9 +153,15 @@ impl ProofSystem for ExampleVm {
         require(is_whole, "the settings must be a program and its key")
     }
 
+    /// The root's proof lists every leaf.
+    fn declare(&self, _: &Profile) -> Result<Option<Declaration>, CheckError> {
+        Ok(Some(Declaration { proof_bytes: 1 << 10, max_proof_bytes: 64 << 10, check_micros: 10 }))
+    }
+
     fn describe(
         &self,
         _: &Profile,
+        _: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
@@ -218,6 +228,7 @@ impl ProofSystem for ExampleVm {
     fn check_final(
         &self,
         profile: &Profile,
+        tree: Tree,
         batch: BatchId,
         start: State,
         transactions: &Transactions,
@@ -225,8 +236,11 @@ impl ProofSystem for ExampleVm {
     ) -> Result<State, CheckError> {
         let Body { task, leaves } = Body::open(proof)?;
         let Statement { job, before, after, .. } = task.statement;
-        require(task.profile == *profile, "the proof is for another program or tree")?;
-        require(job == batch.job(profile.depth.root()), "the proof is for another job")?;
+        require(
+            task.profile == *profile && leaves.len() == usize::from(tree.leaves()),
+            "the proof is for another program or tree",
+        )?;
+        require(job == batch.job(tree.root()), "the proof is for another job")?;
         require(before == start, "the proof starts in another state")?;
         let mut rest = transactions.without_plan().bytes().clone();
         let is_next = |leaf: &Blob| {

@@ -1,9 +1,10 @@
 //! The `[[rollups]]` and `[[provers]]` tables.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use coppice_proof::{Depth, StandIn, SystemName};
-use serde::{Deserialize, Serialize};
+use coppice_proof::{Depth, StandIn, SystemName, Tree};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use super::one;
 
@@ -47,9 +48,12 @@ pub struct RollupGroup {
     /// The chance per batch that one leaf fails, halfway, on every prover.
     #[serde(default)]
     pub poison: f64,
-    /// The levels of merges in each batch's tree.
-    #[serde(default = "full")]
-    pub depth: Depth,
+    /// The levels of merges in each batch's tree, which is full. Ask [`RollupGroup::trees`].
+    #[serde(default)]
+    pub depth: Option<Depth>,
+    /// In place of `depth`, the number of each batch's leaves.
+    #[serde(default)]
+    pub leaves: Option<Leaves>,
     /// The proof system. Only a drill that is given its backend can play any but the stand-in.
     #[serde(default = "stand_in")]
     pub system: SystemName,
@@ -58,7 +62,41 @@ pub struct RollupGroup {
     pub huge_leaves: Option<u16>,
 }
 
+/// The smallest and the largest tree that a batch may draw. A file gives one number, or `[min, max]`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Leaves(pub [Tree; 2]);
+
+impl<'de> Deserialize<'de> for Leaves {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged, expecting = "expected a number from 1 to 1024, or [min, max] of such")]
+        enum Written {
+            One(Tree),
+            Range(Vec<Tree>),
+        }
+        if !deserializer.is_human_readable() {
+            return Deserialize::deserialize(deserializer).map(Self);
+        }
+        match Written::deserialize(deserializer)? {
+            Written::One(tree) => Ok(Self([tree; 2])),
+            Written::Range(ends) => {
+                ends.try_into().map(Self).map_err(|_| D::Error::custom("expected [min, max]"))
+            }
+        }
+    }
+}
+
 impl RollupGroup {
+    /// The smallest and the largest tree of its batches.
+    pub fn trees(&self) -> [Tree; 2] {
+        self.leaves.map_or([self.depth.unwrap_or(Depth::DEFAULT).tree(); 2], |leaves| leaves.0)
+    }
+
+    /// The largest tree of its batches. Its rollups register that tree's depth.
+    pub fn largest_tree(&self) -> Tree {
+        self.trees()[1]
+    }
+
     /// The names of the group's rollups: `hot-0`, `hot-1` and so on if there are several.
     pub fn names(&self) -> impl Iterator<Item = String> {
         (0..self.count).map(|index| match self.count {
@@ -122,7 +160,7 @@ pub struct ProverGroup {
     /// The lowest level at which it misbehaves.
     #[serde(default)]
     pub min_level: u8,
-    /// The highest level at which it misbehaves.
+    /// The highest level at which it misbehaves. 8 stands for the root, in a deeper tree too.
     #[serde(default = "root_level")]
     pub max_level: u8,
     /// The proof system that it runs.
@@ -131,6 +169,15 @@ pub struct ProverGroup {
 }
 
 impl ProverGroup {
+    /// The levels at which it misbehaves.
+    pub(crate) fn levels(&self) -> RangeInclusive<u8> {
+        self.min_level..=if self.max_level == root_level() {
+            Depth::MAX.get()
+        } else {
+            self.max_level
+        }
+    }
+
     /// One honest prover, with every default of the file.
     pub(crate) fn named(name: &str) -> Self {
         let table = toml::Table::from_iter([("name".to_owned(), name.into())]);
@@ -146,12 +193,8 @@ pub(crate) fn stand_in() -> SystemName {
     StandIn::NAME.parse().expect("the stand-in's name is a name")
 }
 
-fn full() -> Depth {
-    Depth::FULL
-}
-
 fn root_level() -> u8 {
-    Depth::FULL.get()
+    Depth::DEFAULT.get()
 }
 
 fn yes() -> bool {

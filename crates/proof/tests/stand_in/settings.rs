@@ -4,10 +4,10 @@ use coppice_proof::*;
 
 use crate::tree::*;
 
-fn padded() -> Tree {
+fn padded() -> ProvedTree {
     let settings = StandInSettings { proof_bytes: 10_000, check_hashes: 100, ..settings() };
     let depth = Depth::new(2).expect("a valid depth");
-    Tree::prove(settings.profile(depth), batch("kestrel", 0), &payments(9))
+    ProvedTree::prove(settings.profile(depth), batch("kestrel", 0), &payments(9))
 }
 
 #[test]
@@ -33,7 +33,7 @@ fn a_final_proof_leaves_the_padding_out() {
 #[test]
 fn settings_beyond_the_networks_limits_are_refused() {
     let system = StandIn::default();
-    let valid = settings().profile(Depth::FULL);
+    let valid = settings().profile(Depth::DEFAULT);
     assert_eq!(system.validate(&valid), Ok(()));
     for settings in [
         StandInSettings { leaf_work: Work(0), ..settings() },
@@ -41,7 +41,7 @@ fn settings_beyond_the_networks_limits_are_refused() {
         StandInSettings { proof_bytes: u32::MAX, ..settings() },
         StandInSettings { check_hashes: u64::MAX, ..settings() },
     ] {
-        assert_rejected(system.validate(&settings.profile(Depth::FULL)));
+        assert_rejected(system.validate(&settings.profile(Depth::DEFAULT)));
     }
     assert_rejected(system.validate(&Profile { settings: Settings::default(), ..valid.clone() }));
     assert_rejected(system.validate(&Profile { system: "plonky2".parse().unwrap(), ..valid }));
@@ -50,7 +50,7 @@ fn settings_beyond_the_networks_limits_are_refused() {
 #[test]
 fn an_hour_on_a_fast_core_is_allowed_and_can_be_cancelled() {
     let config = StandInConfig { hashes_per_second: 50_000_000, ..StandInConfig::default() };
-    let profile = StandInSettings::new(Work(3_600_000), Work(1)).profile(Depth::FULL);
-    let task = Task { profile, ..Tree::small().proof(Position::leaf(0)).task };
+    let profile = StandInSettings::new(Work(3_600_000), Work(1)).profile(Depth::DEFAULT);
+    let task = Task { profile, ..ProvedTree::small().proof(Position::leaf(0)).task };
     assert_eq!(StandIn::new(config).solve(&task, &|| true), Err(ProveError::Cancelled));
 }

@@ -2,7 +2,8 @@
 
 use coppice_market::*;
 use coppice_proof::{
-    Address, Declaration, Depth, Digest, Epoch, Position, Profile, Sequence, Settings, State, Work,
+    Address, Declaration, Depth, Digest, Epoch, Position, Profile, Sequence, Settings, State, Tree,
+    Work,
 };
 
 use super::clients::{Clients, data_of, signed};
@@ -187,6 +188,12 @@ impl Clients {
         let mut vetted = self.submission(rollup, works);
         let (submission, manifest) = (&mut vetted.signed.request, &mut vetted.finding.manifest);
         match dice.below(32) {
+            15..=18 => {
+                let leaves = if dice.one_in(256) { 1_000 } else { 1 + dice.below(11) as u16 };
+                let tree = Tree::new(leaves).expect("a valid tree");
+                manifest.leaves.resize(leaves.into(), manifest.leaves[0]);
+                (submission.tree, vetted.finding.profile.depth) = (Some(tree), tree.depth());
+            }
             19 => submission.start = Some(manifest.start),
             20 => submission.start = Some(State(Digest::ZERO)),
             21 | 22 => {

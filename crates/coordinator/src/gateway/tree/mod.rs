@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{Attempts, LeaseId, LeaseOutcome, LeaseRecord, LeaseTime, OpenLease};
-use coppice_proof::{BatchId, BatchQuery, Depth, JobId};
+use coppice_proof::{BatchId, BatchQuery, JobId, Tree};
 use coppice_protocol::{ApiError, AttemptPage, AttemptsQuery, MAX_PAGE, PULSE, TreeUpdate};
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -56,7 +56,7 @@ impl News {
 pub(crate) struct TreeWatch {
     reads: Arc<Reads>,
     batch: BatchId,
-    depth: Depth,
+    tree: Tree,
     jobs: Vec<Told>,
     has_more: bool,
 }
@@ -67,14 +67,14 @@ impl Reads {
         self: &Arc<Self>,
         query: BatchQuery,
     ) -> Result<TreeWatch, ApiError> {
-        let (batch, depth) = self.find_tree(query).await?;
-        let jobs = vec![Told::default(); depth.jobs()];
-        Ok(TreeWatch { reads: self.clone(), batch, depth, jobs, has_more: true })
+        let (batch, tree) = self.find_tree(query).await?;
+        let jobs = vec![Told::default(); tree.jobs()];
+        Ok(TreeWatch { reads: self.clone(), batch, tree, jobs, has_more: true })
     }
 
-    async fn find_tree(&self, query: BatchQuery) -> Result<(BatchId, Depth), ApiError> {
+    async fn find_tree(&self, query: BatchQuery) -> Result<(BatchId, Tree), ApiError> {
         let admission = self.batch(query).await?.record.admission;
-        Ok((admission.batch, admission.depth))
+        Ok((admission.batch, admission.tree))
     }
 
     /// A page of one job's offers and leases.
@@ -84,10 +84,10 @@ impl Reads {
 
     async fn attempt_page(&self, query: AttemptsQuery) -> Result<AttemptPage, ApiError> {
         let AttemptsQuery { job, from } = query;
-        let depth = self.accepted_batch(job.batch.into()).await?.record.admission.depth;
+        let tree = self.accepted_batch(job.batch.into()).await?.record.admission.tree;
         let (attempts, lease_time) =
             self.replica.look(|market| (market.attempts(job), market.lease_time())).await;
-        if depth.slot(job.position).is_none() {
+        if tree.slot(job.position).is_none() {
             return Err(ApiError::not_found(format!("job {job}")));
         }
         let mut told = Told { next: from, ..Told::default() };
@@ -180,24 +180,24 @@ impl TreeWatch {
                 };
                 let News { open, ended, more } = self.catch_up(tree.as_deref()).await?;
                 let critical_path =
-                    if more { Vec::new() } else { critical_path(self.depth, &self.jobs) };
+                    if more { Vec::new() } else { critical_path(self.tree, &self.jobs) };
                 self.has_more = more;
                 Ok(TreeUpdate { status, time, lease_time, open, ended, more, critical_path })
             })
             .await
     }
 
-    async fn catch_up(&mut self, tree: Option<&[Attempts]>) -> Result<News, ApiError> {
-        let TreeWatch { reads, batch, depth, jobs, .. } = self;
+    async fn catch_up(&mut self, attempts: Option<&[Attempts]>) -> Result<News, ApiError> {
+        let TreeWatch { reads, batch, tree, jobs, .. } = self;
         let (mut all, mut jobs) =
-            (News::default(), depth.positions().zip(jobs).enumerate().peekable());
+            (News::default(), tree.positions().zip(jobs).enumerate().peekable());
         while jobs.peek().is_some() {
             if all.len() >= MAX_PAGE {
                 return Ok(News { more: true, ..all });
             }
             let mut group = Vec::new();
             for (slot, (position, told)) in jobs.by_ref().take(JOBS_AT_ONCE) {
-                group.push(reads.tell(batch.job(position), tree.map(|tree| &tree[slot]), told));
+                group.push(reads.tell(batch.job(position), attempts.map(|all| &all[slot]), told));
             }
             for news in try_join_all(group).await? {
                 all.open.extend(news.open);

@@ -1,8 +1,8 @@
 //! The things that history holds, and the topics under which each is found.
 
 use bytes::Bytes;
-use coppice_market::{Blob, Evidence, LeaseId, Pot, ProvedBatch, Reason};
-use coppice_proof::{BatchId, Epoch};
+use coppice_market::{Blob, Evidence, LeaseId, Pot, ProvedBatch, Reason, RollupEvent};
+use coppice_proof::{BatchId, Epoch, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::keys::Topic;
@@ -28,18 +28,40 @@ pub(super) enum Record {
     /// The verdicts on all the forgeries in one command, filed under the first one's lease.
     Verdicts(LeaseId, Bytes),
     EndOfEpoch(Box<EndOfEpoch>),
+    /// The event of a batch whose tree is not the full one of its depth.
+    RollupWithTree(Box<RollupEventV1>, Tree),
 }
 
 /// What one abandon did, so that answering it again reads none of its other batches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct EndOfEpoch {
     pub(super) epoch: Epoch,
-    /// The first batch that was abandoned, as it stood then.
+    /// The first batch that was abandoned, as it stood then. Its number of leaves is not kept.
     pub(super) first: BatchRecordV1,
     pub(super) receipt: AbandonReceiptV1,
 }
 
 impl Record {
+    pub(super) fn of_rollup_event(event: RollupEvent) -> Record {
+        let (admission, stored) = (event.batch.admission, Box::new(Stored::store(event)));
+        match admission.tree == admission.depth.tree() {
+            true => Record::Rollup(stored),
+            false => Record::RollupWithTree(stored, admission.tree),
+        }
+    }
+
+    pub(super) fn into_rollup_event(self) -> Option<RollupEvent> {
+        match self {
+            Record::Rollup(event) => Some((*event).load()),
+            Record::RollupWithTree(event, tree) => {
+                let mut event: RollupEvent = (*event).load();
+                event.batch.admission.tree = tree;
+                Some(event)
+            }
+            _ => None,
+        }
+    }
+
     /// The topics under which it is found, with its position in each.
     pub(super) fn topics(&self) -> impl Iterator<Item = (Topic, u64)> + use<> {
         let alone = |topic| [Some((topic, 0)), None, None, None];
@@ -57,7 +79,7 @@ impl Record {
                 [Some(Topic::Ledger), from, to.or(slashes), own_slashes]
                     .map(|topic| Some((topic?, entry.serial)))
             }
-            Record::Rollup(event) => {
+            Record::Rollup(event) | Record::RollupWithTree(event, _) => {
                 let BatchId { rollup, sequence, epoch } = event.batch.admission.batch;
                 let abandonment = event.batch.abandonment;
                 [

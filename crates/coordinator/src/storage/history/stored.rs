@@ -15,7 +15,7 @@ use coppice_market::{
 };
 use coppice_proof::{
     Address, BatchId, Depth, Digest, Epoch, MachineName, Position, Profile, ProofId, Sequence,
-    State,
+    State, Tree,
 };
 use serde::{Deserialize, Serialize};
 
@@ -80,20 +80,72 @@ conversions! {
         lease, prover, machine, offered_at, term, ended_at, outcome, proof
     };
     SlashV1 for Slash { lease, prover, amount, time, corrected_time, evidence };
-    BatchViewV1 for BatchView { record, levels, estimate };
     AbandonReceiptV1 for AbandonReceipt { next, count, refund, reserved };
     BatchRecordV1 for BatchRecord {
         admission, data, transaction_count, sealed_at, late, finality, abandonment, failing
     };
     AcceptedProofV1 for AcceptedProof { prover, id, blob };
     LevelProgressV1 for LevelProgress { jobs, leased, proved };
-    AdmissionV1 for Admission {
-        batch, admitted_at, deadline, fee, handling_fee, start, end, rewind, depth
-    };
     FinalityV1 for Finality { at, refund, root };
     AbandonmentV1 for Abandonment { at, next_epoch, refund, reserved };
     FailingV1 for Failing { position, cause };
     RewindV1 for Rewind { after, state };
+}
+
+/// It loads with the full tree of its depth. A record of any other tree has that tree beside it.
+impl Stored<Admission> for AdmissionV1 {
+    fn store(live: Admission) -> Self {
+        let Admission {
+            batch,
+            admitted_at,
+            deadline,
+            fee,
+            handling_fee,
+            start,
+            end,
+            rewind,
+            depth,
+            tree: _,
+        } = live;
+        let rewind = Stored::store(rewind);
+        Self { batch, admitted_at, deadline, fee, handling_fee, start, end, rewind, depth }
+    }
+
+    fn load(self) -> Admission {
+        let Self { batch, admitted_at, deadline, fee, handling_fee, start, end, rewind, depth } =
+            self;
+        let (rewind, tree) = (rewind.load(), depth.tree());
+        Admission {
+            batch,
+            admitted_at,
+            deadline,
+            fee,
+            handling_fee,
+            start,
+            end,
+            rewind,
+            depth,
+            tree,
+        }
+    }
+}
+
+impl Stored<BatchView> for BatchViewV1 {
+    fn store(BatchView { record, levels, estimate, awaiting_witness: _ }: BatchView) -> Self {
+        Self { record: Stored::store(record), levels: Stored::store(levels), estimate }
+    }
+
+    fn load(self) -> BatchView {
+        let mut record: BatchRecord = self.record.load();
+        let tree = self.levels.first().and_then(|leaves| Tree::new(leaves.jobs));
+        record.admission.tree = tree.unwrap_or(record.admission.tree);
+        BatchView {
+            record,
+            levels: self.levels.load(),
+            estimate: self.estimate,
+            awaiting_witness: Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
