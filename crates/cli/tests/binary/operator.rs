@@ -42,7 +42,9 @@ fn a_batch_with_its_own_tree_and_work_pays_for_those_and_is_checked_offline() {
     let (prover, operator) = (network.prover(), network.newcomer());
     operator.run("coppice rollup register demo --depth 4; seq 100 > batch.txt");
     let submit = "coppice batch submit --wait batch.txt";
-    operator.fails(&format!("{submit} --depth 5"), REFUSED, "out_of_range");
+    for flags in ["--leaves 0", "--leaves 1025", "--depth 11", "--leaves 4 --depth 2"] {
+        assert_eq!(operator.attempt(&format!("{submit} {flags}")).status.code(), Some(BAD_INPUT));
+    }
     operator.fails(&format!("{submit} --work-per-leaf 1s,2s"), BAD_INPUT, "bad_leaf_work");
 
     let uneven = operator.json(&format!("{submit} --depth 2 --work-per-leaf 1s,9s,2s,500ms"));
@@ -50,12 +52,18 @@ fn a_batch_with_its_own_tree_and_work_pays_for_those_and_is_checked_offline() {
     let single = operator.json(&format!("{submit} --depth 0"));
     assert_eq!(single["admission"]["fee"], 6_000 * 3 / 2);
     assert_eq!(operator.json(submit)["admission"]["depth"], 4);
+    let odd = operator.json(&format!("{submit} --leaves 21"));
+    assert_eq!(odd["admission"]["leaves"], 21);
+    assert_eq!(odd["admission"]["fee"], (21 * 6_000 + 20 * 3_000) * 3 / 2);
 
     let status = operator.json("coppice batch status demo/0");
     assert_eq!(status["levels"].as_array().unwrap().len(), 3);
-    assert_eq!(operator.json("coppice audit")["rewards"], 7 + 1 + 31);
+    assert_eq!(operator.json("coppice audit")["rewards"], 7 + 1 + 31 + 41);
     drop((prover, network));
 
+    let verify = odd["verify"].as_str().unwrap();
+    operator.run(verify);
+    operator.fails(&verify.replace("--leaves 21", "--leaves 22"), FAILED, "bad_proof");
     operator.run(single["verify"].as_str().unwrap());
     let verify = uneven["verify"].as_str().unwrap();
     assert_eq!(operator.json(verify)["end"], uneven["admission"]["end"]);

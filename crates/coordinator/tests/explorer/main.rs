@@ -303,3 +303,23 @@ async fn the_cluster_page_works_without_a_majority_and_shows_who_is_catching_up(
     browser.sees(".badge", "Healthy").await;
     browser.close().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_odd_leaf_is_drawn_as_a_child_of_the_merge_that_takes_it() {
+    let Some(mut browser) = Browser::open().await else { return };
+    let cluster = Cluster::builder(1).genesis(unhurried).start().await;
+    let mut operator = register(&cluster.signer().await, "kestrel", 1, Work(1)).await;
+    let options =
+        coppice_client::BatchOptions { tree: coppice_proof::Tree::new(5), ..Default::default() };
+    let transactions = Transactions::new(["pay"]).unwrap();
+    prove(&cluster, operator.submit_with(options, &transactions).await.unwrap().batch).await;
+
+    browser.go(&first_coordinator(&cluster).explorer()).await;
+    browser.follows(".batch-rows a", "#0").await;
+    browser.counts(".branch.proved", 9).await;
+    browser.sees("main", "5 leaves, 9 jobs").await;
+    browser.follows("main a", "3.0").await;
+    browser.follows(".lead a", "0.4").await;
+    browser.sees(".lead", "part 5 of 5").await;
+    browser.sees(".lead a", "3.0").await;
+}

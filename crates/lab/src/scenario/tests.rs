@@ -63,6 +63,7 @@ fn the_command_line_overrides_seed_and_duration() {
 #[test]
 fn every_complaint_names_its_key() {
     let fault = "[[faults]]\nat = '1s'\nduration = '1s'\n";
+    let rollup = "[[rollups]]\nname = 'b'\nevery = '1s'\ntransactions = 1\nwindow = '1m'\nbacklog_limit = 1\n";
     for (more, key) in [
         ("stal = 0.1".to_owned(), "`stal`"),
         ("join = 'soon'".to_owned(), "join"),
@@ -71,6 +72,11 @@ fn every_complaint_names_its_key() {
         ("stall = nan".to_owned(), "`provers[0].stall`"),
         ("min_level = 11".to_owned(), "`provers[0].min_level`"),
         ("[[provers]]\nname = 'fleet'".to_owned(), "`provers[1].name`"),
+        (format!("{rollup}leaves = 0"), "from 1 to 1024"),
+        (format!("{rollup}leaves = [1, 1025]"), "from 1 to 1024"),
+        (format!("{rollup}leaves = [1, 2, 3]"), "[min, max]"),
+        (format!("{rollup}leaves = [9, 3]"), "`rollups[1].leaves`"),
+        (format!("{rollup}leaves = 4\ndepth = 2"), "`rollups[1].leaves`"),
         ("[expect]\nontime = 1".to_owned(), "`ontime`"),
         (format!("{fault}kind = 'kill'"), "`faults[0].target`"),
         (format!("{fault}kind = 'kill'\ntarget = 'boss'"), "`target`"),

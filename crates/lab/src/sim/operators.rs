@@ -128,7 +128,8 @@ impl SimulatedRollup {
         let pending = self.outbox.pending().expect("only a sealed batch is sent");
         let batch = pending.batch;
         let (data, sealed_at) = (self.data(batch), TIMELINE.timestamp(pending.sealed));
-        (pending, Submission { batch, data, sealed_at, rewind: None, start: None, tree: None })
+        let tree = self.rollup.chosen_tree(batch.sequence);
+        (pending, Submission { batch, data, sealed_at, rewind: None, start: None, tree })
     }
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use coppice_backend::{Backend, Deadlines, Pin, Process, Program, Purpose, checking_threads};
 use coppice_lab::conformance::Example;
-use coppice_proof::LeafInput;
 use coppice_proof::*;
+use coppice_proof::{LeafInput, Tree};
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
 use tempfile::TempDir;
@@ -371,4 +371,23 @@ fn a_made_up_profile_that_hangs_a_checker_holds_up_no_rollup_s_first_batch() {
         assert!(hung.join().unwrap().is_err());
         answer.expect("it needs no process that anybody can take for nothing");
     });
+}
+
+#[test]
+fn a_backend_that_knows_only_full_trees_has_any_other_batch_refused_by_name() {
+    let (registered, batch) = (leaf(ADA).0.profile, Transactions::new(["pay"]).unwrap());
+    for (flaw, takes_uneven_trees) in [("", true), ("full-trees-only", false)] {
+        let bench = Bench::new(flaw);
+        let backend = bench.patient_backend(Purpose::Check);
+        for tree in [4, 3, 512].map(|leaves| Tree::new(leaves).unwrap()) {
+            let (rollup, profile) = ("demo".parse().unwrap(), registered.for_tree(tree));
+            let described =
+                backend.describe_for(rollup, &profile, tree, State(Digest::ZERO), &batch);
+            let refusal =
+                CheckError::rejected("example proves only trees of 1, 2, 4, ... 256 leaves");
+            let expected =
+                if takes_uneven_trees || tree.leaves() == 4 { Ok(tree) } else { Err(refusal) };
+            assert_eq!(described.map(|manifest| manifest.tree()), expected);
+        }
+    }
 }
