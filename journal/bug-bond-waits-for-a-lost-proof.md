@@ -12,5 +12,5 @@ the whole wait, and so does one that may gain a majority from a coordinator that
 
 **Cost.** A prover whose proof no coordinator could keep, and that stays silent for 150 s, is excused and can no longer be paid.
 
-**Test.** `a_lease_whose_named_proof_is_lost_ends_within_five_minutes`, `a_lease_stays_open_while_a_coordinator_still_works_on_its_proof`,
+**Test.** `a_lease_whose_received_proof_is_lost_ends_within_five_minutes`, `a_lease_stays_open_while_a_coordinator_still_works_on_its_proof`,
 `a_proof_that_the_coordinators_hold_is_paid_after_its_first_names_have_run_out`

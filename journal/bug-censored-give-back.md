@@ -17,4 +17,4 @@ Once the give-back has applied, its names are left alone. At first a coordinator
 **Test.** `a_give_back_that_is_kept_out_of_the_log_until_expiry_costs_no_bond`,
 `an_early_give_back_that_one_gateway_had_is_free_however_long_it_is_kept_out`,
 `a_give_back_that_reaches_the_log_after_the_expiry_counts_from_when_a_majority_had_it`,
-`a_give_back_that_a_minority_had_in_time_counts_only_if_it_cannot_be_ruled_out`, `a_name_needs_no_more_care_once_its_lease_has_been_given_back`
+`a_give_back_that_a_minority_had_in_time_counts_only_if_it_cannot_be_ruled_out`, `a_receipt_needs_no_more_care_once_its_lease_has_been_given_back`

@@ -11,4 +11,4 @@ If the leader drops the names too, no majority ever passes the expiry, and the l
 **Cost.** While a leader censors a majority's names, a staller's lease can be excused with the rest.
 
 **Test.** `a_proof_that_all_had_in_time_and_that_never_reaches_the_log_costs_no_bond`,
-`a_request_that_a_majority_names_saves_its_own_lease_and_holds_up_no_other`
+`a_request_that_a_majority_received_saves_its_own_lease_and_holds_up_no_other`

@@ -16,6 +16,6 @@ the lease clock had surely reached, and so makes no punctual proof late. A proof
 
 **Cost.** The formats of a memo and of the watermark, which is now also updated for each memo.
 
-**Test.** `a_late_proof_that_one_coordinator_names_costs_its_bond_though_most_have_restarted`, `a_proof_that_one_node_has_saves_no_bond_though_all_have_restarted_before`,
+**Test.** `a_late_proof_with_one_receipt_costs_its_bond_though_most_have_restarted`, `a_proof_that_one_node_has_saves_no_bond_though_all_have_restarted_before`,
 `a_process_that_restarts_can_deny_a_proof_unless_its_disk_has_lost_a_memo`,
 `a_node_that_has_stalled_does_not_vouch_for_a_late_proof`, `neither_a_stall_nor_an_outage_makes_a_punctual_proof_late`

@@ -15,4 +15,4 @@ revocation's commit and their applying it. One that a minority had can be [in do
 **Test.** `a_proof_is_not_slashed_if_its_hot_key_is_revoked_while_it_is_being_checked`,
 `a_valid_proof_that_a_majority_had_is_paid_promptly_though_its_hot_key_is_then_revoked`,
 `a_forgery_whose_hot_key_is_then_revoked_costs_just_the_bond`, `a_revoked_key_s_proof_that_no_majority_had_saves_no_bond`,
-`a_former_key_s_delivery_is_taken_only_if_a_majority_names_it_and_it_is_valid`
+`a_former_key_s_delivery_is_taken_only_if_a_majority_received_it_and_it_is_valid`

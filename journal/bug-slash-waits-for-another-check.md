@@ -9,4 +9,4 @@ the proof is bad. A name that was taken back stays in the lease, so that a leade
 
 **Cost.** A checkup can withdraw a name, which changes the log's format.
 
-**Test.** `a_proof_that_is_still_being_checked_holds_up_no_other_slash`, `a_name_that_is_taken_back_saves_no_lease_though_it_is_replayed`
+**Test.** `a_proof_that_is_still_being_checked_holds_up_no_other_slash`, `a_receipt_that_is_withdrawn_saves_no_lease_though_it_is_replayed`

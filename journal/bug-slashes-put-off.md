@@ -16,4 +16,4 @@ One that only a minority had is not sent round. The others would get it late, so
 A proof that a minority had in time [is not ruled out](bug-withheld-proof-in-doubt.md) while too many of the rest are down.
 
 **Test.** `a_proof_in_another_guise_at_each_node_puts_off_no_slash`,
-`neither_a_minority_s_names_nor_a_different_request_at_each_coordinator_saves_a_lease`
+`neither_a_minority_s_receipts_nor_a_different_request_at_each_coordinator_saves_a_lease`

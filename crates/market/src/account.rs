@@ -66,6 +66,13 @@ impl Accounts {
             || former.any(|&(key, until)| key == signer && until >= time)
     }
 
+    /// When `signer` last lost the right to work for `account`, if it lacks that right and had it under an open lease.
+    pub(crate) fn revoked_at(&self, account: Address, signer: Address) -> Option<LeaseTime> {
+        self.may_work(account, signer).err()?;
+        let former = self.former_keys.get(&account)?;
+        former.iter().rfind(|&&(key, _)| key == signer).map(|&(_, until)| until)
+    }
+
     /// An account takes memory on every replica, so a key that never had money cannot open one.
     pub(crate) fn check_authorize(&self, account: Address, ledger: &Ledger) -> Result<(), Refusal> {
         if self.all.contains_key(&account) {

@@ -42,7 +42,7 @@
 //! | `coppice_scheduler` | which job to offer next, and to which machine |
 //! | `panel/` | whether a job that provers give back can be proved at all |
 //! | `backpressure/` | how many offers, slashes and batches the coordinators can keep up with |
-//! | `clock/` | the time |
+//! | `clock/` | the time, and how far each coordinator has logged its receipts |
 //! | `membership/` | the coordinators, with the commands that change them |
 
 mod account;
@@ -74,7 +74,7 @@ mod view;
 
 pub use amount::Amount;
 pub use backpressure::{Space, Workload};
-pub use clock::{MAX_CLOCK_SKEW, MonotonicClock};
+pub use clock::{JournalLoss, MAX_CLOCK_SKEW, MonotonicClock};
 pub use command::*;
 pub use coppice_proof::{InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, Span, Timestamp};
 pub use coppice_scheduler::{Params, Policy, Ratio};

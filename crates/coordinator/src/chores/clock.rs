@@ -14,6 +14,7 @@ use coppice_protocol::log::Record;
 use tokio::time::{self, Instant, MissedTickBehavior};
 
 use crate::log::{Identity, Log};
+use crate::receipts::watermark;
 use crate::replica::{Replica, space};
 use crate::storage::Storage;
 use crate::strain::Strain;
@@ -90,7 +91,7 @@ impl Timekeeper {
             let reading = self.read(clock, booted);
             let record = Record::Reading(self.identity.seal(reading));
             if let Ok(Ok(_)) = self.log.commit_one(&record, Haste::Urgent).await {
-                return;
+                return watermark::note_logged(&self.replica, reading.workload);
             }
             time::sleep(RETRY_PAUSE).await;
         }
@@ -105,11 +106,7 @@ impl Timekeeper {
         // A proof that cannot be stored cannot be accepted, so its job had better not be offered.
         let bearable = if space == Space::Full { 0 } else { bearable };
         let synced = self.log.consensus.synced_in_this_run().end;
-        let synced = self.replica.holdings.lock().synced_to_report(synced, &market, coordinator);
-        let cleared_until = self.replica.holdings.lock().cleared_until(&market, coordinator);
         let workload = Workload {
-            cleared_until,
-            synced,
             checks_per_second: self
                 .checkers
                 .built_in
@@ -117,6 +114,7 @@ impl Timekeeper {
                 .min(bearable),
             delay: delay.into(),
             space,
+            ..watermark::report(&self.replica, &market, synced)
         };
         Reading {
             coordinator,

@@ -5,16 +5,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Blob, Market, Span};
+use coppice_market::Blob;
 use coppice_protocol::{ProofUpload, SignedRequest};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::Writes;
-use crate::replica::Memory;
+use crate::receipts::Resends;
+use crate::replica::JournalState;
 
-/// For this long after the expiry, the proof's own gateway may still be gathering verdicts.
-const PATIENCE: Span = Span::seconds(30);
 const INTERVAL: Duration = Duration::from_secs(5);
 const GLANCE: Duration = Duration::from_millis(50);
 /// How many proofs are read from the disk and sent round at once.
@@ -23,16 +22,12 @@ const AT_ONCE: usize = 8;
 impl Writes {
     /// Does that for ever, beginning with what this node had in hand when it last stopped.
     pub(crate) async fn relay_punctual_requests(&self) {
-        while self.replica.holdings.lock().memory == Memory::Unread {
+        while self.replica.holdings.lock().journal == JournalState::Unread {
             sleep(GLANCE).await;
         }
+        let mut resends = Resends::default();
         loop {
-            let find = |market: &Market| {
-                // However short the rules make the wait for a request, most of it is left.
-                let patience = PATIENCE.min(market.rules().longest_slash_delay().scaled(1, 4));
-                self.replica.holdings.lock().stranded(market, patience)
-            };
-            let stranded = self.replica.look(find).await;
+            let stranded = self.replica.look(|market| resends.due(&self.replica, market)).await;
             let relay = |(envelope, proof)| async move { _ = self.relay(envelope, proof).await };
             stream::iter(stranded).for_each_concurrent(AT_ONCE, relay).await;
             sleep(INTERVAL).await;

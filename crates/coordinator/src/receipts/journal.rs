@@ -1,11 +1,12 @@
-//! Makes sure that a majority can vouch for a delivery or a give-back that came in time.
+//! The journal: keeps a receipt on this coordinator's disk until the log has it.
 //!
-//! A delivery reaches every coordinator by being vetted. A give-back needs no vetting, so its gateway
-//! passes it on for this purpose alone. Each coordinator then syncs a *memo* of when it had the
-//! request, beside the proof, and reads its memos back after a restart. The watermark lists them, so a
-//! process that restarts knows whether its disk has lost any.
+//! Each coordinator syncs a *memo* of when it had a request, beside the proof, and reads its memos back
+//! after a restart. The boot gate's watermark lists them, so a process that restarts knows whether its
+//! disk has lost any. A reboot erases that list. A disk is then known to be old only if the node's own
+//! last reading tells of a longer log than it found.
 //!
-//! A memo may outlast its proof's bytes. So junk that has one gets a *refutation*, which stays until its lease ends.
+//! A delivery reaches other coordinators by being vetted. A give-back needs no vetting, so its gateway
+//! passes it on for the sake of their receipts alone.
 
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -13,7 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Blob, BootId, LeaseId, LeaseTime, Market, Preview, RequestKind};
+use coppice_market::{
+    BootId, JournalLoss, LeaseId, LeaseTime, Market, Preview, RequestKind, Rules,
+};
 use coppice_proof::Digest;
 use coppice_protocol::log::Request;
 use coppice_protocol::{Opener, SignedRequest, codec};
@@ -25,7 +28,7 @@ use tokio::time::timeout;
 use crate::log::{Identity, Log};
 use crate::machine::Tasks;
 use crate::peers::{Peers, Topic};
-use crate::replica::{MEMO_BYTES, Memory, Replica};
+use crate::replica::{JournalState, Replica};
 use crate::storage::{Content, Storage};
 
 /// How long a peer has to catch up with the gateway, and to answer it.
@@ -34,7 +37,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const MEMO_UNIT_BYTES: usize = 389;
 /// Enough for the longest signed request.
 const LONGEST_MEMO_BYTES: usize = 7 * MEMO_UNIT_BYTES;
-const _: () = assert!((LONGEST_MEMO_BYTES as u64) < MEMO_BYTES);
+const _: () = assert!((LONGEST_MEMO_BYTES as u64) < Rules::MEMO_BYTES_PER_LEASE);
 
 #[derive(Serialize, Deserialize)]
 struct Memo {
@@ -121,28 +124,6 @@ impl ReceiptJournal {
         }
     }
 
-    /// Syncs a refutation of each proof that has a memo and has turned out to be junk.
-    pub(crate) async fn refute_junk(&self) {
-        let junk = self.replica.holdings.lock().unrefuted();
-        join_all(junk.into_iter().map(|(lease, proof)| self.refute(lease, proof))).await;
-    }
-
-    async fn refute(&self, lease: LeaseId, proof: Blob) {
-        let refutation = Content::new(self.refutation(lease, proof));
-        let digest = refutation.blob().digest;
-        let keep_until =
-            self.replica.look(|it| it.lease_time() + it.rules().verdict_lifetime).await;
-        if self.storage.put_if_space(refutation, keep_until).await == Ok(true) {
-            self.replica.holdings.lock().refute(lease, proof, digest);
-        }
-    }
-
-    /// It is a stamp and nothing else, so no client can make one.
-    fn refutation(&self, lease: LeaseId, proof: Blob) -> Bytes {
-        let stamp = self.identity.stamp(&codec::encode(&("junk", lease, proof.digest)));
-        Bytes::copy_from_slice(stamp.as_bytes())
-    }
-
     /// Tells the next run which memos it must find.
     pub(crate) fn list_memos(&self) {
         let holdings = self.replica.holdings.lock();
@@ -152,14 +133,12 @@ impl ReceiptJournal {
     }
 
     /// Holds again what came in time during an earlier run, and says whether that is surely all.
-    pub(crate) async fn recall(&self) -> Memory {
+    pub(crate) async fn recall(&self) -> JournalState {
         let may_be_memo =
             |length: usize| length.is_multiple_of(MEMO_UNIT_BYTES) && length <= LONGEST_MEMO_BYTES;
         let blobs = self.storage.read_all_of_length(may_be_memo);
         let memos: Vec<_> =
             blobs.filter_map(|bytes| ready(Memo::decode(&bytes, &self.identity))).collect().await;
-        let stamps = self.storage.read_all_of_length(|length| length == size_of::<Digest>());
-        let stamps: BTreeSet<_> = stamps.collect().await;
         self.replica.until_in_service_is(true).await;
         let found = BTreeSet::from_iter(memos.iter().map(|memo| memo.number));
         let mut is_whole = self.log.consensus.last_footnote().map(|[boot, start, end]| {
@@ -179,21 +158,16 @@ impl ReceiptJournal {
                 (request.blob().is_some() || market.expiry(lease).is_some()).then_some(())?;
                 let held = self.replica.holdings.lock().recall(&request, received_at, market);
                 is_whole = is_whole.filter(|was| !was || held.is_some());
-                Some((lease, request, market.lease_time()))
+                Some((request, market.lease_time()))
             };
             recalled.extend(self.replica.look(hold).await);
         }
         // They become this run's own.
-        let junk = recalled.iter().filter_map(|(lease, it, _)| Some((*lease, it.blob()?)));
-        let junk = junk.filter(|&(lease, proof)| stamps.contains(&self.refutation(lease, proof)));
-        futures::join!(
-            join_all(junk.map(|(lease, proof)| self.refute(lease, proof))),
-            join_all(recalled.iter().map(|(_, request, now)| self.write_memo(request, *now))),
-        );
+        join_all(recalled.iter().map(|(request, now)| self.write_memo(request, *now))).await;
         match is_whole {
-            Some(true) => Memory::Whole,
-            Some(false) => Memory::Partial(self.replica.market().lease_time()),
-            None => Memory::Own,
+            Some(true) => JournalState::Complete,
+            Some(false) => JournalState::Incomplete(JournalLoss::Certain),
+            None => JournalState::Incomplete(JournalLoss::Possible),
         }
     }
 }

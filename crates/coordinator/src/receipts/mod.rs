@@ -1,10 +1,19 @@
-//! Receipts: which deliveries and give-backs this coordinator received in time.
+//! Receipts: how the log learns which deliveries and give-backs this coordinator received in time.
 //!
-//! The [`journal`] keeps receipts across a restart. After a reboot, the [`inquiry`] asks the other
-//! members for the receipts that this coordinator may have lost.
+//! | module | its part |
+//! |---|---|
+//! | [`journal`] | syncs a memo of each request as it comes, and reads the memos back after a restart |
+//! | [`logger`] | logs a *receipt* for each request that stays undecided, and withdraws it if the request is void |
+//! | [`watermark`] | says in each reading how far the receipts are complete, and reports a *gap* after a reboot |
+//! | [`stranded`] | finds the requests that nobody is working on any more |
+//!
+//! The market judges leases by those receipts, watermarks and gaps. `docs/receipts.md` has the whole protocol.
 
-mod inquiry;
 mod journal;
+mod logger;
+mod stranded;
+pub(crate) mod watermark;
 
-pub(crate) use self::inquiry::{Inquirer, answer_inquiry};
 pub(crate) use self::journal::ReceiptJournal;
+pub(crate) use self::logger::ReceiptLogger;
+pub(crate) use self::stranded::{Resends, unchecked_proofs};

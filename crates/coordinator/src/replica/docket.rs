@@ -1,7 +1,7 @@
 //! One request's check on this node, which is done once however often the request is sent.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use coppice_market::{Amount, LeaseTime};
 use coppice_protocol::log::Finding;
@@ -59,11 +59,13 @@ struct Arrival {
     heard_of: Option<Instant>,
     /// The most that the lease clock could show then, by this node's own clock.
     reckoned: Option<LeaseTime>,
+    /// The uploads of it that this gateway has dated and not admitted. One that is dropped no longer counts.
+    queued: Vec<(LeaseTime, Weak<dyn Send + Sync>)>,
 }
 
 impl Default for Arrival {
     fn default() -> Arrival {
-        Arrival { time: None, heard_of: Some(Instant::now()), reckoned: None }
+        Arrival { time: None, heard_of: Some(Instant::now()), reckoned: None, queued: Vec::new() }
     }
 }
 
@@ -72,6 +74,29 @@ impl Docket {
     pub(crate) fn receive(&self, time: LeaseTime) -> LeaseTime {
         let first = &mut self.arrival.lock().time;
         *first.insert(first.map_or(time, |first| first.min(time)))
+    }
+
+    /// Holds the watermark at the `time` with which an `upload` is dated, until that is admitted or dropped.
+    pub(crate) fn note_queued(&self, time: LeaseTime, upload: &Arc<impl Send + Sync + 'static>) {
+        let (queued, upload) = (&mut self.arrival.lock().queued, Arc::downgrade(upload));
+        queued.retain(|(_, earlier)| earlier.strong_count() > 0);
+        queued.push((time, upload));
+    }
+
+    /// Lets a queued upload hold the watermark for as long as its `case` lasts too.
+    pub(crate) fn keep_queued(&self, case: &Arc<impl Send + Sync + 'static>) {
+        if let Some(time) = self.queued_since() {
+            self.note_queued(time, case);
+        }
+    }
+
+    pub(super) fn note_dequeued(&self) {
+        self.arrival.lock().queued = Vec::new();
+    }
+
+    pub(super) fn queued_since(&self) -> Option<LeaseTime> {
+        let queued = &self.arrival.lock().queued;
+        queued.iter().filter(|(_, upload)| upload.strong_count() > 0).map(|&(time, _)| time).min()
     }
 
     pub(super) fn reckon(&self, time: Option<LeaseTime>) {
@@ -86,7 +111,7 @@ impl Docket {
 
     /// Moves the time of its arrival on, if that was read from a stale market, and gives it.
     pub(super) fn correct(&self, past: &Past) -> Option<LeaseTime> {
-        let Arrival { time, heard_of, reckoned } = &mut *self.arrival.lock();
+        let Arrival { time, heard_of, reckoned, .. } = &mut *self.arrival.lock();
         let least = heard_of.and_then(|instant| past.reached(instant.elapsed()));
         // A machine that is suspended loses count of the time, which makes the request seem younger.
         *time = time.and((*time).max(least.min(*reckoned)));
@@ -112,12 +137,12 @@ impl Docket {
     }
 
     /// Whether its check is queued or running.
-    pub(super) fn is_being_checked(&self) -> bool {
+    pub(crate) fn is_being_checked(&self) -> bool {
         self.turn.try_lock().is_err()
     }
 
     /// Whether no check of it is under way, and no backend has failed at it.
-    pub(super) fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         !self.is_being_checked() && !self.is_unchecked(false)
     }
 

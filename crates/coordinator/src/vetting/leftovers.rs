@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use super::Examiner;
+use crate::receipts::unchecked_proofs;
 
 /// How often it looks for them, and how long it waits for their checks, which are then seen through.
 const INTERVAL: Duration = Duration::from_secs(2);
@@ -19,21 +20,20 @@ const AT_ONCE: usize = 8;
 impl Examiner {
     /// Reads this node's memos back, and then checks for ever what they leave open.
     pub(crate) async fn check_leftovers(self: Arc<Self>) {
-        let memory = self.receipts.recall().await;
-        // The peers are told of no forgery that is quickly found out, which spares them a doubt.
+        let journal = self.receipts.recall().await;
+        // Only a proof whose check is over is sent round again.
         self.check_unjudged().await;
-        self.replica.holdings.lock().memory = memory;
+        self.replica.holdings.lock().journal = journal;
         loop {
             self.replica.holdings.lock().forget_memos();
             self.receipts.list_memos();
-            self.receipts.refute_junk().await;
             sleep(INTERVAL).await;
             self.check_unjudged().await;
         }
     }
 
     async fn check_unjudged(&self) {
-        let find = |market: &Market| self.replica.holdings.lock().unjudged(market);
+        let find = |market: &Market| unchecked_proofs(&self.replica, market);
         let check = |(task, proof, docket)| async move {
             if let Some(bytes) = self.storage.read_own(proof).await {
                 self.check_once(Terms::Proof(Box::new(task)), bytes, docket, false).await;

@@ -200,7 +200,7 @@ async fn a_proof_that_is_still_being_checked_holds_up_no_other_slash() {
 async fn revoke_after_delivery(
     holders: &[usize],
     is_valid: bool,
-    is_named_first: bool,
+    is_past_expiry: bool,
     persists: bool,
 ) -> (Assignment, Option<LeaseOutcome>) {
     let (stage, prover, leases) = two_leases().await;
@@ -219,7 +219,7 @@ async fn revoke_after_delivery(
     leave_with(&stage, holders, &upload).await;
     (0..3).for_each(|node| stage.behave(node, Manner::Sound));
 
-    sleep_until(if is_named_first { expiry + 3 * SECOND } else { Instant::now() + SECOND }).await;
+    sleep_until(if is_past_expiry { expiry + 3 * SECOND } else { Instant::now() + SECOND }).await;
     authorize(3, None).await;
     sleep(SECOND).await;
     while Instant::now() < expiry + 13 * SECOND {
@@ -237,8 +237,8 @@ async fn revoke_after_delivery(
 
 #[tokio::test(start_paused = true)]
 async fn a_valid_proof_that_a_majority_had_is_paid_promptly_though_its_hot_key_is_then_revoked() {
-    for (holders, is_named_first) in [(&[0, 1, 2][..], true), (&[1, 2], false)] {
-        let (held, outcome) = revoke_after_delivery(holders, true, is_named_first, false).await;
+    for (holders, is_past_expiry) in [(&[0, 1, 2][..], true), (&[1, 2], false)] {
+        let (held, outcome) = revoke_after_delivery(holders, true, is_past_expiry, false).await;
         assert_eq!(outcome, Some(LeaseOutcome::Won { reward: held.reward }));
     }
 }
@@ -317,12 +317,12 @@ async fn a_proof_that_is_sent_again_to_a_node_that_is_starting_is_not_called_lat
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_proof_that_the_coordinators_hold_is_paid_after_its_first_names_have_run_out() {
+async fn a_proof_that_the_coordinators_hold_is_paid_after_its_first_receipts_have_run_out() {
     let stage = Stage::new(3, 0, |rules| rules.speedup = 60).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
     strand(&stage, |_| guise(&stage, &prover, &leases[0], 0)).await;
     (0..3).for_each(|node| stage.behave(node, Manner::MissesProofs));
-    sleep(Duration::from(leases[0].time_allowed + Name::LIFETIME) + 20 * SECOND).await;
+    sleep(Duration::from(leases[0].time_allowed + RequestReceipt::LIFETIME) + 20 * SECOND).await;
 
     (0..3).for_each(|node| stage.behave(node, Manner::Sound));
     sleep(10 * SECOND).await;
@@ -400,7 +400,7 @@ async fn a_proof_is_not_slashed_if_one_holder_loses_its_disk_and_then_the_other_
     let (status, now) = (stage.nodes[1].status(), stage.nodes[1].inspect(|it, _| it.lease_time()));
     assert!(status.ready && Some(now) < leases[0].expires_at, "{status:?}");
     stage.behave(2, Manner::CutOff);
-    sleep(Duration::from(leases[0].time_allowed + Name::LIFETIME) + 10 * SECOND).await;
+    sleep(Duration::from(leases[0].time_allowed + RequestReceipt::LIFETIME) + 10 * SECOND).await;
 
     assert!(!is_slashed(&stage, &leases[0]).await, "a punctual proof was slashed");
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Presence, Space};
 use crate::clock::Clock;
-use crate::{LeaseTime, Span};
+use crate::{JournalLoss, LeaseTime, Span};
 
 /// The delay of an absent coordinator.
 const NO_ANSWER: Span = Span(u64::MAX);
@@ -17,9 +17,11 @@ const NO_ANSWER: Span = Span(u64::MAX);
 /// How one coordinator's vetting stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Workload {
-    /// It has named, abstained on or doubted every request that it had in time, and whose deadline
-    /// was before this. That is about the past, so it stays true when its coordinator stops.
+    /// Its watermark: the log has a receipt for every undecided request that it received before this.
+    /// That is about the past, so it stays true when its coordinator stops.
     pub cleared_until: LeaseTime,
+    /// Set in the first reading that moves the watermark after a start, if the journal may be incomplete.
+    pub journal_loss: Option<JournalLoss>,
     /// How far its copy of the log is synced. Only its own next run reads this, to tell an old disk.
     pub synced: u64,
     /// How many proofs it can take in and check in a second, or zero while it works off a backlog.

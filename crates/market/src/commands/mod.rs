@@ -13,6 +13,7 @@ mod give_back;
 mod hint;
 mod orders;
 mod reading;
+mod receipts;
 mod submit;
 
 pub(crate) use submit::{profile_of_batch, seal_time};

@@ -6,7 +6,7 @@ use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
 /// A majority of the members or, in the middle of a change, of both the old and the new.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Quorum(Vec<BTreeSet<Address>>);
 
 fn majority(members: &BTreeSet<Address>) -> usize {

@@ -133,14 +133,7 @@ fn an_old_checkup_or_a_strangers_does_nothing() {
     let (signed_at, rates) = (world.market.lease_time(), vec![(system(), OUT)]);
     let old = |coordinator| {
         let (rates, abstentions) = (rates.clone(), Vec::new());
-        Command::Checkup(Checkup {
-            coordinator,
-            signed_at,
-            rates,
-            abstentions,
-            punctual: Vec::new(),
-            doubts: Vec::new(),
-        })
+        Command::Checkup(Checkup { coordinator, signed_at, rates, abstentions })
     };
     world.wait(Span::seconds(1));
     world.report(5, FINE, &[]);

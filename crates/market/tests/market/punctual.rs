@@ -16,43 +16,41 @@ fn two_expired_leases() -> (World, Assignment, Assignment) {
     (world, ada, ben)
 }
 
-fn name(world: &mut World, coordinator: Address, lease: &Assignment, request: Digest) {
-    let (kind, received_at) = (RequestKind::Delivery, Some(lease.offered_at));
-    say(world, coordinator, Name { lease: lease.lease, request, kind, received_at });
+/// The coordinator gives a receipt, or with no time withdraws it.
+pub(crate) fn give(
+    world: &mut World,
+    coordinator: Address,
+    request: LeaseRequest,
+    received_at: Option<LeaseTime>,
+) {
+    let receipts = vec![RequestReceipt { request, received_at }];
+    let batch = ReceiptBatch { coordinator, signed_at: world.market.lease_time(), receipts };
+    world.apply(Command::Receipts(batch)).unwrap();
 }
 
-fn say(world: &mut World, coordinator: Address, name: Name) {
-    check_up(world, coordinator, vec![name], Vec::new());
+fn delivery(lease: &Assignment, digest: Digest) -> LeaseRequest {
+    let (account, kind) = (lease.prover(), RequestKind::Delivery);
+    LeaseRequest { lease: lease.lease, kind, digest, account, signer: account }
 }
 
-/// The coordinator has restarted, and found that it has lost a delivery.
-fn doubt(world: &mut World, coordinator: Address, lease: &Assignment) {
-    let witness = Some(coordinator);
-    let doubt =
-        Doubt { lease: lease.lease, kind: RequestKind::Delivery, witness, is_inherited: false };
-    check_up(world, coordinator, Vec::new(), vec![doubt]);
-}
-
-fn check_up(world: &mut World, coordinator: Address, punctual: Vec<Name>, doubts: Vec<Doubt>) {
-    let (signed_at, rates, abstentions) = (world.market.lease_time(), Vec::new(), Vec::new());
-    let checkup = Checkup { coordinator, signed_at, rates, abstentions, punctual, doubts };
-    world.apply(Command::Checkup(checkup)).unwrap();
+fn receive(world: &mut World, coordinator: Address, lease: &Assignment, request: Digest) {
+    give(world, coordinator, delivery(lease, request), Some(lease.offered_at));
 }
 
 /// The first `count` coordinators had the lease's valid delivery in time.
-fn name_delivery(world: &mut World, count: usize, lease: &Assignment) {
+pub(crate) fn receive_delivery(world: &mut World, count: usize, lease: &Assignment) {
     let request = world.delivery(lease, true).signed.digest;
-    COORDINATORS[..count].iter().for_each(|&by| name(world, by, lease, request));
+    COORDINATORS[..count].iter().for_each(|&by| receive(world, by, lease, request));
 }
 
-fn is_slashed(world: &World, lease: &Assignment) -> bool {
+pub(crate) fn is_slashed(world: &World, lease: &Assignment) -> bool {
     matches!(world.outcome(lease), Some(LeaseOutcome::Expired { .. }))
 }
 
 #[test]
-fn a_request_that_a_majority_names_saves_its_own_lease_and_holds_up_no_other() {
+fn a_request_that_a_majority_received_saves_its_own_lease_and_holds_up_no_other() {
     let (mut world, ada, ben) = two_expired_leases();
-    name_delivery(&mut world, 3, &ada);
+    receive_delivery(&mut world, 3, &ada);
     world.wait(world.market.rules().slash_delay);
     assert!(is_slashed(&world, &ben) && world.ended(&ada).is_none());
 
@@ -61,18 +59,18 @@ fn a_request_that_a_majority_names_saves_its_own_lease_and_holds_up_no_other() {
 }
 
 #[test]
-fn a_named_request_is_paid_though_the_coordinators_have_forgotten_when_it_came() {
+fn a_request_with_receipts_is_paid_though_the_coordinators_have_forgotten_when_it_came() {
     let (mut world, ada, _) = two_expired_leases();
-    name_delivery(&mut world, 3, &ada);
+    receive_delivery(&mut world, 3, &ada);
     world.wait(Span::seconds(120));
     assert!(matches!(world.deliver(&ada), Ok(Receipt::Delivered(LeaseOutcome::Won { .. }))));
 }
 
 #[test]
-fn neither_a_minority_s_names_nor_a_different_request_at_each_coordinator_saves_a_lease() {
+fn neither_a_minority_s_receipts_nor_a_different_request_at_each_coordinator_saves_a_lease() {
     let (mut world, ada, ben) = two_expired_leases();
-    name_delivery(&mut world, 2, &ada);
-    COORDINATORS.into_iter().for_each(|by| name(&mut world, by, &ben, Digest::of(&by.0)));
+    receive_delivery(&mut world, 2, &ada);
+    COORDINATORS.into_iter().for_each(|by| receive(&mut world, by, &ben, Digest::of(&by.0)));
     world.wait(world.market.rules().slash_delay);
     assert!(is_slashed(&world, &ada) && is_slashed(&world, &ben));
 }
@@ -83,16 +81,16 @@ fn neither_a_minority_s_names_nor_a_different_request_at_each_coordinator_saves_
 fn a_proof_that_only_a_minority_had_costs_its_bond_while_a_coordinator_is_down() {
     let (mut world, ada, ben) = two_expired_leases();
     world.workloads.insert(COORDINATORS[4], Workload::idle(ada.offered_at));
-    name_delivery(&mut world, 2, &ada);
+    receive_delivery(&mut world, 2, &ada);
     world.wait(world.market.rules().longest_slash_delay());
     assert!(is_slashed(&world, &ben));
     assert!(is_slashed(&world, &ada), "a withheld proof cost no bond");
 }
 
 #[test]
-fn a_lease_whose_named_proof_is_lost_ends_within_five_minutes() {
+fn a_lease_whose_received_proof_is_lost_ends_within_five_minutes() {
     let (mut world, ada, _) = two_expired_leases();
-    name_delivery(&mut world, 5, &ada);
+    receive_delivery(&mut world, 5, &ada);
     world.wait(Span::seconds(300));
     assert!(world.ended(&ada).is_some(), "the bond is still locked");
 }
@@ -120,7 +118,7 @@ fn a_staller_is_slashed_on_time_with_two_coordinators_down() {
     world
         .workloads
         .extend(COORDINATORS[3..].iter().map(|&it| (it, Workload::idle(ada.offered_at))));
-    name_delivery(&mut world, 1, &ada);
+    receive_delivery(&mut world, 1, &ada);
     world.wait(world.market.rules().slash_delay);
     assert!(is_slashed(&world, &ben) && world.ended(&ada).is_none());
 
@@ -151,20 +149,20 @@ fn one_early_verdict_has_no_late_proof_paid_and_one_late_verdict_has_none_refuse
 #[test]
 fn a_proof_that_no_majority_has_stored_is_not_accepted() {
     let (mut world, ada, _) = two_expired_leases();
-    name_delivery(&mut world, 5, &ada);
+    receive_delivery(&mut world, 5, &ada);
     let mut delivery = world.delivery(&ada, true);
     delivery.verdicts[0].received_at = Verdict::TOO_LATE;
     assert_eq!(refused(world.apply(Command::Deliver(delivery))), RefusalCode::TooFewVerdicts);
 }
 
 #[test]
-fn a_former_key_s_delivery_is_taken_only_if_a_majority_names_it_and_it_is_valid() {
-    for (names, is_valid, is_taken) in [(3, true, true), (2, true, false), (5, false, false)] {
+fn a_former_key_s_delivery_is_taken_only_if_a_majority_received_it_and_it_is_valid() {
+    for (holders, is_valid, is_taken) in [(3, true, true), (2, true, false), (5, false, false)] {
         let (mut world, ada, _) = two_expired_leases();
         let mut delivery = world.delivery(&ada, is_valid);
         delivery.signed.signer = STRANGER;
         let request = delivery.signed.digest;
-        COORDINATORS[..names].iter().for_each(|&by| name(&mut world, by, &ada, request));
+        COORDINATORS[..holders].iter().for_each(|&by| receive(&mut world, by, &ada, request));
 
         let answer = world.apply(Command::Deliver(delivery));
 
@@ -179,41 +177,25 @@ fn a_former_key_s_delivery_is_taken_only_if_a_majority_names_it_and_it_is_valid(
 #[test]
 fn a_lease_stays_open_while_a_coordinator_still_works_on_its_proof() {
     let (mut world, ada, _) = two_expired_leases();
-    name_delivery(&mut world, 3, &ada);
+    receive_delivery(&mut world, 3, &ada);
     for _ in 0..4 {
         world.wait(Span::seconds(140));
-        name_delivery(&mut world, 1, &ada);
+        receive_delivery(&mut world, 1, &ada);
     }
     assert!(matches!(world.deliver(&ada), Ok(Receipt::Delivered(LeaseOutcome::Won { .. }))));
 }
 
 #[test]
-fn a_name_that_is_taken_back_saves_no_lease_though_it_is_replayed() {
+fn a_receipt_that_is_withdrawn_saves_no_lease_though_it_is_replayed() {
     let (mut world, ada, _) = two_expired_leases();
-    name_delivery(&mut world, 5, &ada);
+    receive_delivery(&mut world, 5, &ada);
     let request = world.delivery(&ada, true).signed.digest;
     for &by in &COORDINATORS[..3] {
-        say(
-            &mut world,
-            by,
-            Name { lease: ada.lease, request, kind: RequestKind::Delivery, received_at: None },
-        );
+        give(&mut world, by, delivery(&ada, request), None);
     }
-    name_delivery(&mut world, 5, &ada);
+    receive_delivery(&mut world, 5, &ada);
     world.wait(world.market.rules().slash_delay);
     assert!(is_slashed(&world, &ada));
-}
-
-#[test]
-fn a_coordinator_that_has_restarted_does_not_deny_what_others_had() {
-    let (mut world, ada, ben) = two_expired_leases();
-    name_delivery(&mut world, 2, &ada);
-    let reading = world.reading(COORDINATORS[2], world.market.now());
-    world.apply(Command::Reading(Reading { boot: BootId(2), ..reading })).unwrap();
-    doubt(&mut world, COORDINATORS[2], &ada);
-    world.wait(world.market.rules().longest_slash_delay());
-    assert!(is_slashed(&world, &ben));
-    assert_eq!(world.outcome(&ada), Some(LeaseOutcome::Excused));
 }
 
 /// For a minute, a third prover proves whatever it is offered.
@@ -229,7 +211,7 @@ fn rescue(world: &mut World) {
 fn in_doubt() -> (World, Assignment) {
     let (mut world, ada, _) = two_expired_leases();
     world.workloads.insert(COORDINATORS[4], Workload::idle(ada.offered_at));
-    name_delivery(&mut world, 2, &ada);
+    receive_delivery(&mut world, 2, &ada);
     (world, ada)
 }
 
@@ -240,7 +222,7 @@ fn a_lease_in_doubt_is_paid_or_slashed_by_what_the_absent_coordinator_says_when_
         world.wait(Span::seconds(500));
         if had_it {
             let request = world.delivery(&ada, true).signed.digest;
-            name(&mut world, COORDINATORS[4], &ada, request);
+            receive(&mut world, COORDINATORS[4], &ada, request);
         }
         world.workloads.clear();
         world.wait(Span::seconds(2));
@@ -293,25 +275,19 @@ fn one_abstention_does_not_have_a_staller_excused_before_the_others_can_report()
 }
 
 /// So many coordinators say that they had a give-back so long `after` the offer.
-fn name_give_back(world: &mut World, count: usize, lease: &Assignment, after: Span) -> Command {
+fn receive_give_back(world: &mut World, count: usize, lease: &Assignment, after: Span) -> Command {
     let report = GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other };
     let report = signed(lease.prover(), report);
     let received_at = Some(lease.offered_at + after);
-    let name = Name {
-        lease: lease.lease,
-        request: report.digest,
-        kind: RequestKind::GiveBack,
-        received_at,
-    };
-    COORDINATORS[..count].iter().for_each(|&by| say(world, by, name));
+    COORDINATORS[..count].iter().for_each(|&by| give(world, by, (&report).into(), received_at));
     Command::GiveBack(report)
 }
 
 #[test]
 fn a_give_back_that_reaches_the_log_after_the_expiry_counts_from_when_a_majority_had_it() {
     let (mut world, ada, ben) = two_expired_leases();
-    let early = name_give_back(&mut world, 3, &ada, Span(1));
-    let late = name_give_back(&mut world, 3, &ben, ben.time_allowed - Span(1));
+    let early = receive_give_back(&mut world, 3, &ada, Span(1));
+    let late = receive_give_back(&mut world, 3, &ben, ben.time_allowed - Span(1));
     world.wait(Span::seconds(30));
     world.apply(early).unwrap();
     world.apply(late).unwrap();
@@ -328,7 +304,7 @@ fn a_give_back_that_a_minority_had_in_time_counts_only_if_it_cannot_be_ruled_out
         if is_one_down {
             world.workloads.insert(COORDINATORS[4], Workload::idle(ada.offered_at));
         }
-        let report = name_give_back(&mut world, 2, &ada, Span(1));
+        let report = receive_give_back(&mut world, 2, &ada, Span(1));
         assert_eq!(refused(world.apply(report.clone())), RefusalCode::LeaseExpired);
         world.wait(world.market.rules().slash_delay);
         assert_eq!(world.apply(report).is_ok(), is_one_down);
@@ -348,10 +324,10 @@ fn a_slash_waits_for_a_majority_s_word_on_the_grace_and_only_a_majority_saves_a_
         assert_eq!(world.outcome(&ada), None);
 
         let report = GiveBack { lease: ada.lease, terms: None, cause: FailureCause::OutOfTime };
-        let (kind, report) = (report.kind(), signed(ADA, report));
+        let report = signed(ADA, report);
         let received_at = Some(world.market.expiry(ada.lease).unwrap() + Span(1));
-        let name = Name { lease: ada.lease, request: report.digest, kind, received_at };
-        COORDINATORS[..holders].iter().for_each(|&by| say(&mut world, by, name));
+        let request = LeaseRequest::from(&report);
+        COORDINATORS[..holders].iter().for_each(|&by| give(&mut world, by, request, received_at));
         world.workloads.clear();
         world.wait(Span::seconds(2));
         assert!(world.deliver(&ada).is_err(), "a late proof was paid");
@@ -361,29 +337,30 @@ fn a_slash_waits_for_a_majority_s_word_on_the_grace_and_only_a_majority_saves_a_
 }
 
 #[test]
-fn a_name_needs_no_more_care_once_its_lease_has_been_given_back() {
+fn a_receipt_needs_no_more_care_once_its_lease_has_been_given_back() {
     let (mut world, ada, _) = two_expired_leases();
-    let Command::GiveBack(report) = name_give_back(&mut world, 3, &ada, ada.time_allowed - Span(1))
+    let Command::GiveBack(report) =
+        receive_give_back(&mut world, 3, &ada, ada.time_allowed - Span(1))
     else {
         unreachable!()
     };
     let request = report.digest;
     world.apply(Command::GiveBack(report)).unwrap();
     assert_eq!(world.outcome(&ada), None);
-    assert_eq!(world.market.named_at(COORDINATORS[0], ada.lease, request), None);
+    assert_eq!(world.market.received_at(COORDINATORS[0], ada.lease, request), None);
 }
 
 #[test]
 fn a_restart_after_a_coordinator_has_cleared_an_expiry_excuses_nobody() {
     let (mut world, ada, _) = two_expired_leases();
-    name_delivery(&mut world, 1, &ada);
+    receive_delivery(&mut world, 1, &ada);
     world.boots.extend(COORDINATORS.map(|it| (it, BootId(2))));
     world.wait(world.market.rules().slash_delay);
     assert!(is_slashed(&world, &ada));
 }
 
 #[test]
-fn a_late_proof_that_one_coordinator_names_costs_its_bond_though_most_have_restarted() {
+fn a_late_proof_with_one_receipt_costs_its_bond_though_most_have_restarted() {
     let mut world = World::new(Policy::Timeout, 1);
     world.join(ADA, 1);
     world.submit(kestrel(0)).unwrap();
@@ -391,69 +368,20 @@ fn a_late_proof_that_one_coordinator_names_costs_its_bond_though_most_have_resta
     world.wait(Span::seconds(2));
     world.boots.extend(COORDINATORS[2..].iter().map(|&it| (it, BootId(2))));
     world.wait(ada.time_allowed);
-    name_delivery(&mut world, 1, &ada);
+    receive_delivery(&mut world, 1, &ada);
     world.wait(world.market.rules().longest_slash_delay());
     assert!(is_slashed(&world, &ada), "a late proof cost no bond");
-}
-
-/// The third coordinator loses its disk during a lease, and asks the others what they had. The first
-/// two are down at its expiry.
-fn expired_after_a_restart_with_two_down(had_a_proof: bool) -> (World, Assignment) {
-    let mut world = World::new(Policy::Timeout, 1);
-    world.join(ADA, 1);
-    world.submit(kestrel(0)).unwrap();
-    let ada = world.take(ADA);
-    world.wait(Span::seconds(2));
-    world.boots.insert(COORDINATORS[2], BootId(2));
-    if had_a_proof {
-        doubt(&mut world, COORDINATORS[2], &ada);
-    }
-    let down = COORDINATORS[..2].iter().map(|&it| (it, Workload::idle(ada.offered_at)));
-    world.workloads.extend(down);
-    world.wait(ada.time_allowed + Span::seconds(60));
-    (world, ada)
-}
-
-#[test]
-fn a_proof_that_a_majority_had_is_not_slashed_on_the_word_of_one_that_has_forgotten_it() {
-    let (mut world, ada) = expired_after_a_restart_with_two_down(true);
-    name_delivery(&mut world, 2, &ada);
-    world.workloads.clear();
-    world.wait(world.market.rules().longest_slash_delay());
-    assert_eq!(world.outcome(&ada), Some(LeaseOutcome::Excused));
-}
-
-#[test]
-fn a_staller_is_slashed_after_a_restart_whether_or_not_the_absent_coordinators_return() {
-    for do_they_return in [true, false] {
-        let (mut world, ada) = expired_after_a_restart_with_two_down(false);
-        world.workloads.retain(|_, _| !do_they_return);
-        world.wait(if do_they_return { Span::seconds(2) } else { Name::LIFETIME });
-        assert!(is_slashed(&world, &ada));
-    }
-}
-
-#[test]
-fn a_doubt_saves_only_its_own_lease_and_only_until_a_majority_can_deny_without_it() {
-    let (mut world, ada, ben) = two_expired_leases();
-    let down = COORDINATORS[3..].iter().map(|&it| (it, Workload::idle(ada.offered_at)));
-    world.workloads.extend(down);
-    doubt(&mut world, COORDINATORS[0], &ada);
-    world.wait(Span::seconds(300));
-    assert!(is_slashed(&world, &ben) && world.ended(&ada).is_none());
-
-    world.workloads.clear();
-    world.wait(Span::seconds(2));
-    assert!(is_slashed(&world, &ada));
 }
 
 /// Ada gives her job back late, and it is proved. So many coordinators say that they had her proof.
 fn given_back_after_a_proof(holders: usize) -> (World, Assignment) {
     let (mut world, ada, _) = two_expired_leases();
-    let report = name_give_back(&mut world, 5, &ada, ada.time_allowed - Span(1));
+    let report = receive_give_back(&mut world, 5, &ada, ada.time_allowed - Span(1));
     world.apply(report).unwrap();
-    name(&mut world, COORDINATORS[4], &ada, Digest::ZERO);
-    COORDINATORS[..holders].iter().for_each(|&by| name(&mut world, by, &ada, Digest::of(b"proof")));
+    receive(&mut world, COORDINATORS[4], &ada, Digest::ZERO);
+    COORDINATORS[..holders]
+        .iter()
+        .for_each(|&by| receive(&mut world, by, &ada, Digest::of(b"proof")));
     rescue(&mut world);
     (world, ada)
 }
@@ -464,37 +392,16 @@ fn a_give_back_costs_no_bond_if_a_majority_had_a_proof_first() {
     assert!(is_slashed(&world, &ada));
 
     let (mut world, ada) = given_back_after_a_proof(3);
-    world.wait(Name::LIFETIME);
+    world.wait(RequestReceipt::LIFETIME);
     assert_eq!(world.outcome(&ada), Some(LeaseOutcome::GivenBack));
 }
 
 #[test]
 fn a_give_back_is_slashed_after_all_if_its_proof_turns_out_to_be_forged() {
     let (mut world, ada) = given_back_after_a_proof(5);
-    let (request, kind) = (Digest::of(b"proof"), RequestKind::Delivery);
     for &by in &COORDINATORS[..3] {
-        say(&mut world, by, Name { lease: ada.lease, request, kind, received_at: None });
+        give(&mut world, by, delivery(&ada, Digest::of(b"proof")), None);
     }
     world.wait(Span::seconds(2));
     assert!(is_slashed(&world, &ada));
-}
-
-#[test]
-fn a_doubt_is_lifted_once_its_witness_has_spoken_unless_that_has_lost_the_request_too() {
-    for (is_down, has_lost_it) in [(false, false), (true, false), (false, true)] {
-        let (mut world, ada, _) = two_expired_leases();
-        let witness = COORDINATORS[4];
-        world.workloads.extend(is_down.then_some((witness, Workload::idle(ada.offered_at))));
-        let doubt = Doubt {
-            lease: ada.lease,
-            kind: RequestKind::Delivery,
-            witness: Some(witness),
-            is_inherited: false,
-        };
-        for &by in &COORDINATORS[..4 + usize::from(has_lost_it)] {
-            check_up(&mut world, by, Vec::new(), vec![doubt]);
-        }
-        world.wait(world.market.rules().longest_slash_delay());
-        assert_eq!(is_slashed(&world, &ada), !is_down && !has_lost_it);
-    }
 }

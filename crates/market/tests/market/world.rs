@@ -196,14 +196,8 @@ impl World {
     pub(crate) fn report(&mut self, count: usize, rate: u32, abstentions: &[Abstention]) {
         for &coordinator in &COORDINATORS[..count] {
             let (signed_at, rates) = (self.market.lease_time(), vec![(system(), rate)]);
-            let checkup = Checkup {
-                coordinator,
-                signed_at,
-                rates,
-                abstentions: abstentions.into(),
-                punctual: Vec::new(),
-                doubts: Vec::new(),
-            };
+            let checkup =
+                Checkup { coordinator, signed_at, rates, abstentions: abstentions.into() };
             self.apply(Command::Checkup(checkup)).expect("a member may report");
         }
         self.market.assert_consistent();

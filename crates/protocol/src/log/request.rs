@@ -1,8 +1,8 @@
 //! A client's write, once its signature has been checked.
 
 use coppice_market::{
-    Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, Exhibit, GiveBack,
-    Market, Order, Preview, Refusal, RequestKind, Signed, Submission, Verdict, Vetted,
+    Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, GiveBack,
+    LeaseRequest, Market, Order, Preview, Refusal, Signed, Submission, Verdict, Vetted,
 };
 use coppice_proof::{Address, Digest, SystemName, Task};
 
@@ -111,15 +111,13 @@ impl Request {
         }
     }
 
-    /// What it shows, if it is a delivery or a give-back.
-    pub fn exhibit(&self) -> Option<Exhibit> {
-        let (lease, kind) = match self {
-            Request::Deliver(signed) => (signed.request.lease, RequestKind::Delivery),
-            Request::GiveBack(signed) => (signed.request.lease, signed.request.kind()),
-            _ => return None,
-        };
-        let (account, signer) = on_signed!(self, signed => (signed.account, signed.signer));
-        Some(Exhibit { lease, kind, account, signer })
+    /// What it says of its lease, if it is a delivery or a give-back.
+    pub fn for_lease(&self) -> Option<LeaseRequest> {
+        match self {
+            Request::Deliver(signed) => Some(signed.into()),
+            Request::GiveBack(signed) => Some(signed.into()),
+            _ => None,
+        }
     }
 
     /// What `market` would make of the request.

@@ -2,13 +2,13 @@
 
 use coppice_market::{
     Anchoring, BatchFinding, BootId, Checkup, Hint, LeaseTime, ProofFinding, Readiness, Reading,
-    Verdict,
+    ReceiptBatch, Verdict,
 };
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
 
 use super::MAX_GROUP;
-use crate::{Key, NetworkId, Purpose, Signature, codec};
+use crate::{Key, NetworkId, Purpose, Signature, SignedRequest, codec};
 
 /// Something that a coordinator says under its own name.
 pub trait Testimony: Serialize {
@@ -76,6 +76,14 @@ impl Testimony for Hint {
 
 impl Testimony for Checkup {
     const PURPOSE: Purpose = Purpose("Coppice checkup v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.coordinator
+    }
+}
+
+impl Testimony for ReceiptBatch<SignedRequest> {
+    const PURPOSE: Purpose = Purpose("Coppice receipts v1\n");
 
     fn coordinator(&self) -> Address {
         self.coordinator

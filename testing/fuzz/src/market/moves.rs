@@ -72,6 +72,7 @@ impl Clients {
         let cleared_until = LeaseTime(dice.edge());
         let workload = Workload {
             cleared_until,
+            journal_loss: None,
             synced: 0,
             checks_per_second: dice.edge() as u32,
             delay: Span(dice.edge()),
@@ -95,6 +96,8 @@ impl Clients {
         let mut reading = self.reading(coordinator, time);
         reading.monotonic = MonotonicTime(dice.or_edge(reading.monotonic.0, 4));
         reading.boot = BootId(dice.below(2) as u64);
+        let losses = [None, Some(JournalLoss::Possible), Some(JournalLoss::Certain)];
+        reading.workload.journal_loss = losses[reading.serial as usize % losses.len()];
         reading.serial = dice.or_edge(reading.serial, 8);
         self.referee.apply(Command::Reading(reading));
     }
@@ -335,7 +338,7 @@ impl Clients {
 
     fn hint(&mut self, dice: &mut Dice) {
         let offers = Vec::from_iter((0..3).filter_map(|_| self.any_offer(dice)));
-        offers.iter().take(1).for_each(|offer| self.cast_doubt(offer));
+        offers.iter().take(1).for_each(|offer| self.give_receipts(offer));
         let leases = offers.iter().map(|offer| offer.lease).collect();
         let coordinator =
             if dice.one_in(16) { account(0) } else { dice.pick(&self.coordinators()) };
@@ -350,29 +353,24 @@ impl Clients {
         let (rates, signed_at) = (vec![(dice.pick(&systems()), rate)], self.market().lease_time());
         for coordinator in self.coordinators().into_iter().skip(dice.below(3)) {
             let (rates, abstentions) = (rates.clone(), abstentions.clone());
-            let received_at = Some(signed_at);
-            let (kind, doubts) = (RequestKind::Delivery, Vec::new());
-            let name =
-                |it: &Abstention| Name { lease: it.lease, request: it.proof, kind, received_at };
-            let punctual = abstentions.iter().map(name).collect();
-            let checkup = Checkup { coordinator, signed_at, rates, abstentions, punctual, doubts };
+            let checkup = Checkup { coordinator, signed_at, rates, abstentions };
             self.referee.apply(Command::Checkup(checkup));
         }
     }
 
-    /// A request is shown, and some coordinators cannot deny it. The time chooses, so that no die is spent.
-    fn cast_doubt(&mut self, offer: &Assignment) {
+    /// Some coordinators give or withdraw receipts for a request. The time chooses, so that no die is spent.
+    fn give_receipts(&mut self, offer: &Assignment) {
         let (lease, prover, signed_at) = (offer.lease, offer.prover(), self.market().lease_time());
-        let choice = Digest::of_value("doubt", &(lease, signed_at)).as_bytes().map(usize::from);
+        let choice = Digest::of_value("receipt", &(lease, signed_at)).as_bytes().map(usize::from);
         let kind = [RequestKind::Delivery, RequestKind::GiveBack][choice[0] % 2];
         let signer = [prover, prover, account(choice[1] % ACCOUNTS)][choice[2] % 3];
-        self.referee.apply(Command::Exhibit(Exhibit { lease, kind, account: prover, signer }));
+        let digest = Digest::of_value("request", &(lease, kind, signer));
+        let request = LeaseRequest { lease, kind, digest, account: prover, signer };
+        let receipt =
+            RequestReceipt { request, received_at: (choice[4] >= 48).then_some(signed_at) };
         for coordinator in self.coordinators().into_iter().skip(choice[3] % 3) {
-            let witness = self.coordinators().get(choice[4] % 5).copied();
-            let doubts = vec![Doubt { lease, kind, witness, is_inherited: choice[5] < 128 }];
-            let (rates, abstentions, punctual) = Default::default();
-            let checkup = Checkup { coordinator, signed_at, rates, abstentions, punctual, doubts };
-            self.referee.apply(Command::Checkup(checkup));
+            let batch = ReceiptBatch { coordinator, signed_at, receipts: vec![receipt] };
+            self.referee.apply(Command::Receipts(batch));
         }
     }
 }

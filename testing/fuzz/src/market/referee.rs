@@ -61,13 +61,13 @@ impl Referee {
                 self.follow(&command, Clocks::of(&before), &events);
                 self.market.assert_consistent();
                 self.repeat(&command, Some(receipt));
-                // An old hint, checkup or exhibit may rightly act on a lease that has been claimed since, and an
+                // An old hint, checkup or receipt may rightly act on a lease that has been claimed since, and an
                 // old word of readiness count until it is stale. Readings would crowd out the rest.
                 if !matches!(
                     command,
                     Command::Hint(_)
                         | Command::Checkup(_)
-                        | Command::Exhibit(_)
+                        | Command::Receipts(_)
                         | Command::Ready(_)
                         | Command::Reading(_)
                 ) {
@@ -149,7 +149,6 @@ impl Referee {
             // History answers for what is forgotten, and no client sends what can go stale.
             (None, _) | (_, Err(Refusal::Forgotten | Refusal::StaleReading { .. })) => {}
             (_, Err(Refusal::StaleConsent)) if matches!(command, Command::Ready(_)) => {}
-            (_, Ok(Receipt::NotNeeded)) if matches!(command, Command::Exhibit(_)) => {}
             (Some(first), second) => assert_eq!(Ok(first), second, "a repeat got another answer"),
         }
     }

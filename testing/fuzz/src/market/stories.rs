@@ -8,8 +8,8 @@ use coppice_proof::{Address, BatchId, Epoch, JobId, RollupName, Sequence};
 const KINDS: [RequestKind; 3] =
     [RequestKind::Delivery, RequestKind::GiveBack, RequestKind::OutOfTime];
 
-/// Who had each, and its witness.
-type Doubts = BTreeSet<(Address, Option<Address>)>;
+/// For each kind and signer of a lease's requests, whose receipts stand and whose are withdrawn.
+type Receipts = BTreeMap<(RequestKind, Address), BTreeMap<Address, bool>>;
 
 #[derive(Default)]
 pub(super) struct Stories {
@@ -19,8 +19,9 @@ pub(super) struct Stories {
     open: BTreeMap<LeaseId, Assignment>,
     paid: BTreeSet<JobId>,
     abstained_on: BTreeSet<LeaseId>,
-    /// The doubts about each kind of a lease's requests.
-    doubts: BTreeMap<(LeaseId, RequestKind), Doubts>,
+    receipts: BTreeMap<LeaseId, Receipts>,
+    /// The coordinators that have ever reported a loss of their journal.
+    with_gaps: BTreeSet<Address>,
     /// For each lease that was given back, whether that was early enough to be free.
     given_back: BTreeMap<LeaseId, bool>,
     /// Those that were given back for lack of time, which a slow winner excuses.
@@ -49,12 +50,12 @@ impl Stories {
     pub(super) fn follow(&mut self, command: &Command, events: &[Event], market: &Market) {
         if let Command::Checkup(checkup) = command {
             self.abstained_on.extend(checkup.abstentions.iter().map(|it| it.lease));
-            for &Doubt { lease, kind, witness, .. } in &checkup.doubts {
-                self.doubts
-                    .entry((lease, kind))
-                    .or_default()
-                    .insert((checkup.coordinator, witness));
-            }
+        }
+        if let Command::Reading(reading) = command {
+            self.with_gaps.extend(reading.workload.journal_loss.map(|_| reading.coordinator));
+        }
+        if let Command::Receipts(batch) = command {
+            self.received(batch, market);
         }
         // An abandon withdraws a batch's offers before it tells the readers.
         for event in events {
@@ -150,17 +151,32 @@ impl Stories {
         self.offers.push(offer.clone());
     }
 
-    /// Whether doubts leave no majority that can rule out a request of this `kind`. A doubt lasts until
-    /// its witness has cleared the deadline, and for good if that witness has lost the request too.
+    fn received(&mut self, batch: &ReceiptBatch, market: &Market) {
+        for &RequestReceipt { request, received_at } in &batch.receipts {
+            let LeaseRequest { lease, kind, digest, signer, .. } = request;
+            let stands = market.received_at(batch.coordinator, lease, digest).is_some();
+            let all = self.receipts.entry(lease).or_default().entry((kind, signer)).or_default();
+            let was_withdrawn = all.get(&batch.coordinator) == Some(&false);
+            assert!(!stands || received_at.is_some() && !was_withdrawn, "a withdrawal was undone");
+            if stands || all.contains_key(&batch.coordinator) {
+                all.insert(batch.coordinator, stands);
+            }
+        }
+    }
+
+    /// For each request of this `kind`, the members whose receipts stand.
+    fn holders(&self, lease: LeaseId, kind: RequestKind) -> impl Iterator<Item = Vec<Address>> {
+        let requests = self.receipts.get(&lease).into_iter().flatten();
+        let requests = requests.filter(move |((it, _), _)| *it == kind);
+        requests.map(|(_, all)| all.iter().filter(|it| *it.1).map(|it| *it.0).collect())
+    }
+
+    /// Whether some request of this `kind` has a receipt, and no majority that has never restarted denies it.
     fn is_in_doubt(&self, lease: &Assignment, kind: RequestKind, market: &Market) -> bool {
-        let Some(doubts) = self.doubts.get(&(lease.lease, kind)) else { return false };
-        let has_spoken =
-            |it| has_cleared(it, lease, kind, market) && !doubts.contains(&(it, Some(it)));
-        let rules_it_out = |member| {
-            let mut witnesses = doubts.iter().filter(|it| it.0 == member).filter_map(|it| it.1);
-            has_spoken(member) && witnesses.all(has_spoken)
-        };
-        !market.membership().quorum().is_met(rules_it_out)
+        self.holders(lease.lease, kind).any(|holders| {
+            let denies = |it| !holders.contains(&it) && !self.with_gaps.contains(&it);
+            !holders.is_empty() && !is_cleared_by(denies, lease, kind, market)
+        })
     }
 
     /// Whether the `command` claims this `offer`, and others hold all the leases that the policy allows.
@@ -191,7 +207,15 @@ impl Stories {
         }
         let is_unchecked = self.abstained_on.contains(&lease.lease);
         let is_in_doubt = |kind| self.is_in_doubt(&lease, kind, market);
+        let bound = lease.expires_at.map(|at| at + market.rules().longest_slash_delay());
+        let is_sound = |it| !market.has_uncovered_gap(it);
+        let has_waited_in_vain = bound.is_some_and(|at| at <= market.lease_time())
+            && !is_cleared_by(is_sound, &lease, RequestKind::OutOfTime, market);
+        let quorum = market.membership().quorum();
+        let mut deliveries = self.holders(lease.lease, RequestKind::Delivery);
+        let is_received = deliveries.any(|holders| quorum.is_met(|it| holders.contains(&it)));
         let is_deserved = match record.outcome {
+            LeaseOutcome::Expired { .. } if is_received => false,
             outcome if self.given_back.contains_key(&lease.lease) => {
                 let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
                 let is_free = self.given_back[&lease.lease] || !is_proved || is_waived;
@@ -206,7 +230,9 @@ impl Stories {
                     }
                     // A winner in the very millisecond of its offer was not slow.
                     LeaseOutcome::GivenBack => {
-                        let may_have_come = is_unchecked || is_in_doubt(RequestKind::Delivery);
+                        let may_have_come = is_unchecked
+                            || has_waited_in_vain
+                            || is_in_doubt(RequestKind::Delivery);
                         is_free || won_after > Some(&Span::ZERO) || has_expired && may_have_come
                     }
                     _ => false,
@@ -224,12 +250,7 @@ impl Stories {
                     && settles_at.is_some_and(|at| at <= market.lease_time())
             }
             LeaseOutcome::Excused => {
-                let bound = lease.expires_at.map(|at| at + market.rules().longest_slash_delay());
-                let has_cleared = |it| has_cleared(it, &lease, RequestKind::OutOfTime, market);
-                let is_cleared = market.membership().quorum().is_met(has_cleared);
-                (is_unchecked
-                    || is_cleared && KINDS.into_iter().any(is_in_doubt)
-                    || !is_cleared && bound.is_some_and(|at| at <= market.lease_time()))
+                (is_unchecked || has_waited_in_vain || KINDS.into_iter().any(is_in_doubt))
                     && lease.expires_at < Some(market.lease_time())
             }
             LeaseOutcome::Cancelled => {
@@ -305,10 +326,20 @@ impl Stories {
     }
 }
 
-/// Whether `member` has said all that it had by the deadline for this `kind` of request.
-fn has_cleared(member: Address, lease: &Assignment, kind: RequestKind, market: &Market) -> bool {
+/// Whether a majority of every set of members there has been `counts`, and has passed the deadline for this `kind` of request.
+fn is_cleared_by(
+    counts: impl Fn(Address) -> bool,
+    lease: &Assignment,
+    kind: RequestKind,
+    market: &Market,
+) -> bool {
     let grace =
         if kind == RequestKind::OutOfTime { market.rules().slash_delay } else { Span::ZERO };
-    let cleared_until = market.coordinator(member).unwrap_or_default().workload.cleared_until;
-    Some(cleared_until) > lease.expires_at.map(|at| at + grace)
+    let has_cleared = |member| {
+        let cleared_until = market.coordinator(member).unwrap_or_default().workload.cleared_until;
+        Some(cleared_until) > lease.expires_at.map(|at| at + grace)
+    };
+    let membership = market.membership();
+    let former = Quorum::of(membership.eras.iter().map(|era| era.agreement.proposal.addresses()));
+    [former, membership.quorum()].iter().all(|all| all.is_met(|it| counts(it) && has_cleared(it)))
 }

@@ -1,4 +1,4 @@
-//! What a coordinator that may have lost its disk can deny, and for how long it is in doubt.
+//! What a coordinator that may have lost its disk can deny.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -90,12 +90,10 @@ async fn is_a_revoked_key_s_proof_slashed(reboots: bool) -> bool {
     is_slashed_soon(&stage, &held).await
 }
 
-// Known issue: no node says what it had when a key is revoked, though it can take in nothing of that key's afterwards.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a reboot put it in doubt")]
 async fn a_revoked_key_s_proof_that_one_node_has_costs_its_bond_though_another_reboots_later() {
     assert!(is_a_revoked_key_s_proof_slashed(false).await);
-    assert!(is_a_revoked_key_s_proof_slashed(true).await, "a reboot put it in doubt");
+    assert!(is_a_revoked_key_s_proof_slashed(true).await, "a reboot saved its bond");
 }
 
 /// Authorizes a hot key, which signs for a valid proof.
@@ -108,9 +106,9 @@ async fn from_a_hot_key(stage: &Stage, prover: &Key, held: &Assignment) -> Proof
     ProofUpload { request, proof }
 }
 
-/// Both followers have the proof. One loses its disk, and can log the other's exhibit only under a new leader.
+/// Both followers have the proof. One loses its disk, and the other can log its receipt only under a new leader.
 #[tokio::test(start_paused = true)]
-async fn a_proof_is_not_slashed_if_a_holder_loses_its_disk_and_the_leader_keeps_its_exhibit_out() {
+async fn a_proof_is_not_slashed_if_a_holder_loses_its_disk_and_the_leader_keeps_its_receipts_out() {
     for has_backup in [false, true] {
         let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
         let (leader, upload) = (stage.leader(), guise(&stage, &prover, &held, 0));
@@ -128,9 +126,9 @@ async fn a_proof_is_not_slashed_if_a_holder_loses_its_disk_and_the_leader_keeps_
     }
 }
 
-/// The holders' calls hang, so the log hears of the proof only from the one that has lost it.
+/// The holders' calls hang, so the proof goes no further.
 #[tokio::test(start_paused = true)]
-async fn a_revoked_key_s_proof_is_not_slashed_if_its_last_holder_only_answers_an_inquiry() {
+async fn a_revoked_key_s_proof_is_not_slashed_if_its_holders_come_back_on_old_disks_in_turn() {
     let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
     let upload = from_a_hot_key(&stage, &prover, &held).await;
     (0..3).for_each(|node| stage.behave(node, Manner::Frozen));
@@ -140,7 +138,7 @@ async fn a_revoked_key_s_proof_is_not_slashed_if_its_last_holder_only_answers_an
     (0..3).for_each(|node| stage.behave(node, Manner::MissesProofs));
     authorize(&stage, &prover, 3, None).await;
 
-    // Neither can tell that its disk is old, and each has only the other's word or doubt to go by.
+    // Neither can tell that its disk is old.
     for node in [1, 2] {
         let backup = stage.back_up(node);
         stage.swap_disks(node, Some(backup)).await;
@@ -197,9 +195,7 @@ async fn a_proof_is_not_slashed_after_two_changes_of_members_and_the_loss_of_its
     assert!(!is_slashed_soon(&stage, &leases[0]).await, "a punctual proof was slashed");
 }
 
-// Known issue: a member that leaves gives no last word, so it counts as one that is down.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a withheld proof cost no bond")]
 async fn a_proof_that_one_node_has_costs_its_bond_though_another_has_been_replaced() {
     let edit = |rules: &mut Rules| (rules.speedup, rules.slash_delay) = (10, Span::seconds(3));
     let mut stage = Stage::new(3, 0, edit).await;
@@ -254,8 +250,8 @@ async fn junk_that_a_short_disk_could_not_keep_saves_no_bond_though_all_reboot()
     assert!(is_junk_slashed(&[1, 1], true).await, "junk that awaited its check saved a bond");
 }
 
-/// Node 2 asks while a second piece of junk waits for its check. Its holder then finds it out.
-async fn is_junk_slashed_after_a_doubt(holder: Manner) -> bool {
+/// Node 2 reboots while a second piece of junk waits for its check. Its holder then finds it out.
+async fn is_junk_slashed_after_a_reboot(holder: Manner) -> bool {
     let (mut stage, prover, held) = one_lease(3, SLOW_CHECK).await;
     for fill in 0..2 {
         leave_with(&stage, &[1], &forgery(&stage, &prover, &held, fill)).await;
@@ -268,8 +264,8 @@ async fn is_junk_slashed_after_a_doubt(holder: Manner) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-async fn junk_that_its_holder_has_found_out_saves_no_bond_though_another_is_in_doubt() {
-    assert!(is_junk_slashed_after_a_doubt(Manner::Sound).await);
+async fn junk_that_its_holder_has_found_out_saves_no_bond_though_another_has_a_gap() {
+    assert!(is_junk_slashed_after_a_reboot(Manner::Sound).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -280,11 +276,9 @@ async fn junk_that_is_found_out_as_all_reboot_saves_no_bond_though_its_holder_go
     assert!(is_slashed_soon(&stage, &held).await, "junk saved a bond");
 }
 
-// Known issue: a doubt is lifted only once its witness has cleared the expiry, however soon that finds the junk out.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "junk saved a bond")]
 async fn junk_that_its_holder_has_found_out_saves_no_bond_though_that_then_goes_down() {
-    assert!(is_junk_slashed_after_a_doubt(Manner::CutOff).await, "junk saved a bond");
+    assert!(is_junk_slashed_after_a_reboot(Manner::CutOff).await, "junk saved a bond");
 }
 
 /// Node 1 has space for the open batch and nothing else, and gets so many `pieces` of junk. All lose power.
@@ -314,7 +308,7 @@ async fn junk_that_was_neither_checked_nor_stored_saves_no_bond_though_all_reboo
     );
 }
 
-/// The holder checks its second piece of junk too late to spare the others a doubt. It deletes both
+/// The holder checks its second piece of junk only after it has given a receipt. It deletes both
 /// when its verdicts have expired.
 async fn is_swept_junk_slashed(reboots_again: bool) -> bool {
     let edit = |rules: &mut Rules| {

@@ -1,0 +1,188 @@
+//! The deliveries and give-backs that this node received in time. [`crate::receipts`] tells the log of them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coppice_market::{
+    Abstention, Blob, GiveBack, LeaseOutcome, LeaseRecord, LeaseRequest, LeaseTime, Market, Rules,
+    Signed,
+};
+use coppice_proof::{Address, Digest};
+use coppice_protocol::log::Request;
+
+use super::{Holding, Holdings};
+use crate::replica::{Docket, Replica};
+
+/// A request that was here before its deadline, or seemed so when it came.
+pub(crate) struct Received {
+    pub(crate) request: LeaseRequest,
+    pub(crate) envelope: Bytes,
+    /// Nothing for a give-back.
+    pub(crate) proof: Option<Blob>,
+    /// The lease's expiry, or the end of the grace for a report of running out of time.
+    pub(crate) deadline: LeaseTime,
+    pub(crate) received_at: LeaseTime,
+    /// When it last came, from its prover or from a coordinator that relays it.
+    pub(crate) seen_at: LeaseTime,
+    pub(crate) docket: Arc<Docket>,
+    /// The blob from which the next run would learn of it, and that memo's serial.
+    pub(super) memo: Option<(Digest, u64)>,
+}
+
+/// A backend's check of a proof whose lease has been given back meanwhile.
+pub(super) struct Orphan {
+    abstention: Abstention,
+    docket: Arc<Docket>,
+    pub(super) expires_at: LeaseTime,
+}
+
+impl Received {
+    /// Whether it came in time and is not known to be a forgery.
+    pub(super) fn may_save_bond(&self) -> bool {
+        self.received_at < self.deadline && self.docket.validity() != Some(false)
+    }
+
+    /// Whether it deserves a receipt: it may save the bond, and the market still awaits it.
+    ///
+    /// A revocation voids a give-back, even if the key is authorized again. Otherwise a prover could
+    /// park an early give-back behind a revocation, stall, and then have it count.
+    pub(crate) fn counts(&self, market: &Market) -> bool {
+        let LeaseRequest { lease, kind, account, signer, .. } = self.request;
+        self.may_save_bond()
+            && market.awaits(lease, kind).is_some()
+            && (self.proof.is_some() || market.may_work_since(account, signer, self.received_at))
+    }
+}
+
+impl Holding {
+    /// Notes that its `request` is at the coordinator `own` now, with its `proof` if it has one.
+    pub(super) fn note_received(
+        &mut self,
+        own: Address,
+        (request, envelope): (LeaseRequest, &Bytes),
+        proof: Option<Blob>,
+        market: &Market,
+    ) {
+        let seen_at = market.lease_time();
+        if let Some(it) = &mut self.received {
+            (it.received_at, it.seen_at) = (self.docket.receive(seen_at), seen_at);
+            return;
+        }
+        // The log remembers what a lost disk has forgotten, and a late resend must not undo that.
+        if let Some(logged) = market.received_at(own, request.lease, request.digest) {
+            self.docket.recall(logged);
+        }
+        let received_at = self.docket.receive(seen_at);
+        let deadline = market.awaits(request.lease, request.kind).filter(|it| received_at < *it);
+        self.received = deadline.map(|deadline| Received {
+            request,
+            envelope: envelope.clone(),
+            proof,
+            deadline,
+            received_at,
+            seen_at,
+            docket: self.docket.clone(),
+            memo: None,
+        });
+    }
+
+    /// Its request, if that may save a bond.
+    pub(super) fn saves(&self) -> Option<&Received> {
+        self.received.as_ref().filter(|it| it.may_save_bond())
+    }
+}
+
+impl Replica {
+    /// Dates anew what came while this node's `market` was behind.
+    pub(crate) fn correct_dates(&self, market: &Market) {
+        let past = self.hindsight.lock().past(market);
+        let mut holdings = self.holdings.lock();
+        let all = holdings.accounts.values_mut().flat_map(|account| account.holdings.values_mut());
+        for it in all.filter_map(|held| held.received.as_mut()) {
+            it.received_at = it.docket.correct(&past).unwrap_or(it.received_at);
+        }
+    }
+}
+
+impl Holdings {
+    /// Holds a give-back of a claimed lease, and says whether it did.
+    pub(crate) fn admit_give_back(&mut self, signed: &Signed<GiveBack>, market: &Market) -> bool {
+        let (request, own) = (Request::GiveBack(signed.clone()), self.own);
+        let expiry = market.expiry(signed.request.lease);
+        let taken = expiry.and_then(|_| self.take_in(&request, Blob::of(&[]), market));
+        let held = taken.and_then(|_| self.find_mut(&request));
+        held.map(|it| it.note_received(own, (signed.into(), &signed.envelope), None, market))
+            .is_some()
+    }
+
+    pub(super) fn find_mut(&mut self, request: &Request) -> Option<&mut Holding> {
+        self.accounts.get_mut(&request.account())?.holdings.get_mut(&request.digest())
+    }
+
+    pub(crate) fn received(&self) -> impl Iterator<Item = &Received> {
+        self.all().filter_map(|held| held.received.as_ref())
+    }
+
+    /// The date of each delivery that this gateway has in its queues, and has yet to admit.
+    pub(crate) fn queued_since(&self) -> impl Iterator<Item = LeaseTime> {
+        self.all().filter(|held| held.received.is_none()).filter_map(|it| it.docket.queued_since())
+    }
+
+    /// The punctual proofs that a backend has not been able to check.
+    pub(crate) fn unchecked(&self, now: LeaseTime) -> impl Iterator<Item = Abstention> {
+        let held = self.all().filter_map(move |held| {
+            let it = held.saves()?;
+            let abstention = Abstention { lease: it.request.lease, proof: it.proof?.digest };
+            held.docket.is_unchecked(it.deadline <= now).then_some(abstention)
+        });
+        let failed = self.orphans.iter().filter(|it| it.docket.is_unchecked(false));
+        held.chain(failed.map(|it| it.abstention))
+    }
+
+    /// Goes on watching the checks of a lease that has ended by a give-back.
+    pub(crate) fn keep_orphans(&mut self, ended: &LeaseRecord) {
+        let Some(account) = self.accounts.get(&ended.prover) else { return };
+        let is_given_back = ended.outcome == LeaseOutcome::GivenBack;
+        let deliveries = account.deliveries.get(&ended.lease).filter(|_| is_given_back);
+        let requests = deliveries.into_iter().flat_map(|it| &it.all);
+        let orphan = |held: &Holding| {
+            let abstention = Abstention { lease: ended.lease, proof: held.arrived? };
+            let expires_at = ended.ended_at + Rules::ABSTENTION_WAIT;
+            let docket = held.docket.is_unchecked(true).then(|| held.docket.clone())?;
+            Some(Orphan { abstention, docket, expires_at })
+        };
+        self.orphans.extend(requests.filter_map(|it| account.holdings.get(it)).filter_map(orphan));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_check_that_fails_after_its_lease_was_given_back_is_still_an_abstention() {
+        let (prover, lease) = (Address([1; 20]), "kestrel/0/0.0/0".parse().unwrap());
+        let mut holdings = Holdings::with_limit(Address([2; 20]), 1);
+        let account = holdings.accounts.entry(prover).or_default();
+        let held = Holding { arrived: Some(Digest::ZERO), ..Holding::new(1, LeaseTime(60)) };
+        let docket = account.add(Digest::ZERO, held, 1).unwrap();
+        account.deliveries.entry(lease).or_default().all.push(Digest::ZERO);
+        docket.refer_to_backend();
+
+        let now = LeaseTime(1);
+        holdings.keep_orphans(&LeaseRecord {
+            lease,
+            prover,
+            machine: None,
+            offered_at: now,
+            term: None,
+            ended_at: now,
+            outcome: LeaseOutcome::GivenBack,
+            proof: None,
+        });
+        holdings.release_lease(prover, lease);
+        assert_eq!(holdings.unchecked(now).count(), 0, "its check may yet succeed");
+        docket.form_opinion(|| None);
+        assert!(holdings.unchecked(now).eq([Abstention { lease, proof: Digest::ZERO }]));
+    }
+}

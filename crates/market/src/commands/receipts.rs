@@ -1,0 +1,78 @@
+//! A coordinator logs which deliveries and give-backs it received in time.
+
+use coppice_proof::{Address, Digest};
+
+use crate::{
+    LeaseId, LeaseRequest, LeaseTime, Market, Receipt, ReceiptBatch, Refusal, RequestKind,
+    RequestReceipt,
+};
+
+impl Market {
+    /// The deadline for this `kind` of request, if one that came before then could still save the lease's bond.
+    pub fn awaits(&self, id: LeaseId, kind: RequestKind) -> Option<LeaseTime> {
+        Some(kind.deadline(self.rollups.find_lease(id).ok()?.1.awaits(kind)?, &self.rules))
+    }
+
+    /// Whether `coordinator`'s receipt for this `request` would be taken, and has not been.
+    pub fn lacks_receipt(&self, coordinator: Address, request: &LeaseRequest) -> bool {
+        let Ok((_, lease)) = self.rollups.find_lease(request.lease) else { return false };
+        lease.receipts.has_place_for(coordinator, request.digest) && self.takes_receipts(request)
+    }
+
+    /// The time on `coordinator`'s receipt for this `request`, if that stands and still matters.
+    pub fn received_at(
+        &self,
+        coordinator: Address,
+        id: LeaseId,
+        request: Digest,
+    ) -> Option<LeaseTime> {
+        self.rollups.find_lease(id).ok()?.1.awaited_request(request)?.received_at(coordinator)
+    }
+
+    /// When a receipt for an open lease was last given or renewed.
+    pub fn receipts_renewed_at(&self, id: LeaseId) -> Option<LeaseTime> {
+        Some(self.rollups.find_lease(id).ok()?.1.receipts.renewed_at)
+    }
+
+    /// Whether a majority received this `request` in time, and its lease is still open.
+    pub fn has_majority_of_receipts(&self, id: LeaseId, request: Digest) -> bool {
+        let Ok((_, lease)) = self.rollups.find_lease(id) else { return false };
+        lease.received_by_majority_at(request, &self.clock).is_some()
+    }
+
+    /// Whether `coordinator` may have lost a request for which the others have yet to log their receipts.
+    pub fn has_uncovered_gap(&self, coordinator: Address) -> bool {
+        self.clock.watermarks().has_uncovered_gap(coordinator)
+    }
+
+    /// Whether the log has all that `coordinator` had received when the latest change of members became joint.
+    pub fn has_handed_over(&self, coordinator: Address) -> bool {
+        self.clock.watermarks().has_handed_over(coordinator)
+    }
+
+    /// A receipt takes the vote of each member with a gap, so it counts only for a request that the prover has signed.
+    fn takes_receipts(&self, request: &LeaseRequest) -> bool {
+        let Ok((_, lease)) = self.rollups.find_lease(request.lease) else { return false };
+        lease.awaits(request.kind).is_some()
+            && request.account == lease.prover
+            && self.accounts.may_have_worked(lease.prover, request.signer, lease.offered_at)
+    }
+
+    pub(crate) fn note_receipts(&mut self, batch: ReceiptBatch) -> Result<Receipt, Refusal> {
+        let ReceiptBatch { coordinator, signed_at, receipts } = batch;
+        self.check_enrolled(coordinator)?;
+        let signed_at = signed_at.min(self.clock.lease_time());
+        // A lease may well have ended while its receipt was on the way.
+        for RequestReceipt { request, received_at } in receipts {
+            if self.takes_receipts(&request) {
+                let LeaseRequest { lease: id, digest, signer, kind, .. } = request;
+                let receipts = &mut self.rollups.lease_mut(id).receipts;
+                receipts.note(coordinator, (digest, signer, kind), received_at);
+                if receipts.find(digest).is_some_and(|it| it.received_at(coordinator).is_some()) {
+                    receipts.renewed_at = receipts.renewed_at.max(signed_at);
+                }
+            }
+        }
+        Ok(Receipt::Applied)
+    }
+}

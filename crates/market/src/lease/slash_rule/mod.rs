@@ -1,0 +1,89 @@
+//! The slash rule: when the log shows that no majority received a request in time.
+//!
+//! A lease is slashed for expiry only when:
+//!
+//! 1. a majority has [watermarks](crate::clock) past its deadline, with their gaps covered; and
+//! 2. a majority denies each request for which a receipt stands.
+//!
+//! A member denies a request by passing the deadline without a receipt, unless the request could have
+//! arrived in one of its gaps. Each set of members since the claim must agree, for its own period.
+//!
+//! `model/` checks this rule against lost disks, a liar, a censor and a change of members.
+
+#[cfg(test)]
+mod model;
+
+use coppice_proof::{Address, Digest};
+
+use super::receipts::ReceivedRequest;
+use crate::clock::{Gap, Watermarks};
+use crate::{JournalLoss, LeaseTime, Quorum};
+
+/// The rule, as it applies to one lease.
+#[derive(Clone, Copy)]
+pub(crate) struct SlashRule<'a> {
+    pub claimed_at: LeaseTime,
+    pub quorum: &'a Quorum,
+    pub watermarks: &'a Watermarks,
+    /// The members that hold a proof which they could not check. They deny nothing.
+    pub abstainers: &'a [(Address, Digest)],
+}
+
+impl<'a> SlashRule<'a> {
+    /// Each quorum since the claim. A change of members does not undo what a majority has said.
+    pub(crate) fn quorums(self) -> impl Iterator<Item = &'a Quorum> {
+        let former = self.watermarks.former_quorums(self.claimed_at);
+        former.map(|(quorum, _)| quorum).chain([self.quorum])
+    }
+
+    /// By when a majority had the `request`, going by the receipts that stand.
+    pub(crate) fn received_by_majority_at(self, request: &ReceivedRequest) -> Option<LeaseTime> {
+        let earliness = |member| request.received_at(member).map(std::cmp::Reverse);
+        self.quorums().filter_map(|quorum| quorum.reached(earliness)).map(|it| it.0).min()
+    }
+
+    /// Whether a majority of every quorum `agrees`, each about its own part of the time until `end`.
+    pub(crate) fn is_agreed(
+        self,
+        end: LeaseTime,
+        agrees: impl Fn(Address, LeaseTime) -> bool,
+    ) -> bool {
+        let mut former = self.watermarks.former_quorums(self.claimed_at);
+        self.quorum.is_met(|member| agrees(member, end))
+            && former.all(|(quorum, until)| quorum.is_met(|it| agrees(it, end.min(*until))))
+    }
+
+    /// Whether each request that `member` received by `end` has a receipt, from it or from another holder.
+    pub(crate) fn has_reported(self, member: Address, end: LeaseTime) -> bool {
+        self.watermarks.of(member) > end && self.gaps(member, end).all(|gap| gap.is_covered)
+    }
+
+    /// The first condition: any request that a majority received by the `deadline` has a receipt.
+    pub(crate) fn are_receipts_complete(self, deadline: LeaseTime) -> bool {
+        self.is_agreed(deadline, |member, end| self.can_deny(member, end))
+    }
+
+    /// The second condition: no majority received the `request`, which could arrive until `end`.
+    pub(crate) fn is_denied(self, request: &ReceivedRequest, end: LeaseTime) -> bool {
+        // A disk that is a moment old lacks only what was on its way to the others too.
+        let may_hide_it = |gap: &Gap| {
+            gap.loss == JournalLoss::Certain || request.first_received_at() <= Some(gap.until)
+        };
+        let denies = |member, end| {
+            self.can_deny(member, end)
+                && request.received_at(member).is_none()
+                && (request.is_withdrawn_by(member) || !self.gaps(member, end).any(may_hide_it))
+        };
+        self.is_agreed(end, denies) && self.received_by_majority_at(request).is_none()
+    }
+
+    fn can_deny(self, member: Address, end: LeaseTime) -> bool {
+        self.has_reported(member, end) && self.abstainers.iter().all(|&(it, _)| it != member)
+    }
+
+    /// The gaps of `member` that overlap the time from the claim until `end`.
+    fn gaps(self, member: Address, end: LeaseTime) -> impl Iterator<Item = &'a Gap> {
+        let overlaps = move |gap: &&Gap| gap.from <= end && gap.until >= self.claimed_at;
+        self.watermarks.gaps(member).filter(overlaps)
+    }
+}
