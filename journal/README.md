@@ -51,6 +51,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [An entry is only ever applied under its own rules](upgrades.md) · `a65e6da`
 - [The boot gate asks everybody twice](boot-gate.md) · `f20e3ec`
 - [A restart need not wait for everybody](watermark.md)
+- [Receipts in the log, in place of an inquiry](receipts.md)
 - [Batching, pipelining and failover in the replicated log](consensus-speed.md) · `f20e3ec`
 - [The coordinator's shell: one pulse, one lock, four lanes](coordinator-shell.md) · `03b53eb`
 - [A coordinator is layers of small parts, and no longer one `Node`](coordinator-layers.md) · `6814c67`

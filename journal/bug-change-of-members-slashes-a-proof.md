@@ -14,3 +14,5 @@ named, saves its bond and is paid only if it is sent again in time.
 
 **Test.** `a_proof_is_not_slashed_if_the_members_that_had_it_leave_before_the_expiry`,
 `a_proof_is_paid_though_the_members_that_named_it_have_left_and_a_staller_is_slashed`
+
+The inquiry and its doubts have since given way to [receipts and gaps](receipts.md).

@@ -10,3 +10,5 @@ that has finished asking is enough. But all finish at about the same moment, and
 **Cost.** A few more questions, for at most those 10 s.
 
 **Test.** `a_change_waits_only_once_for_a_dead_member_after_a_cold_start`
+
+The inquiry and its doubts have since given way to [receipts and gaps](receipts.md).

@@ -28,3 +28,5 @@ A leader that keeps an exhibit out also keeps the node that asked from counting 
 `a_staller_is_slashed_though_a_coordinator_names_a_request_that_it_has_made_up`, `an_exhibit_counts_only_for_its_own_prover_lease_and_kind`,
 `a_revoked_key_s_proof_is_not_slashed_if_its_last_holder_only_answers_an_inquiry`, `after_changes_of_its_hot_key_only_the_keys_that_worked_for_a_lease_can_show_a_request`.
 The limit is shown by `a_staller_is_slashed_though_it_signs_for_a_coordinator_that_lies_after_a_reboot`, which is expected to fail.
+
+The inquiry and its doubts have since given way to [receipts and gaps](receipts.md).

@@ -53,3 +53,5 @@ A proof that finds no majority costs two more records in the log.
 **Test.** `a_proof_is_not_slashed_if_its_first_holder_loses_its_disk_before_the_second_gets_it`, `a_proof_is_not_slashed_if_it_never_was_in_two_places_and_its_last_holder_dies`.
 These are expected to fail, and show the limits: `a_proof_that_one_node_has_costs_its_bond_though_another_has_lost_its_disk`,
 `a_proof_is_not_slashed_if_each_of_its_holders_fails_before_it_can_tell_anybody`
+
+The inquiry and its doubts have since given way to [receipts and gaps](receipts.md).

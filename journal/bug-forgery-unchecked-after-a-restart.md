@@ -25,9 +25,8 @@ only move that line, and let junk stop those batches. Take two runs. In each, A 
 Only a digest is left, which does not show validity. A majority had the proof in the first run, so the second cannot be slashed. Without the memo both would be slashed.
 A holder that has the bytes, and goes down for good before anybody has checked them, leaves the others [with as little](bug-withheld-proof-in-doubt.md).
 
-**Still open.** The others may be in doubt because the check was slow. If the holder then finds the junk out, and goes down before the expiry, their doubts stay. It could have told them.
-But a doubt does not say which request it is about, and one that is lifted wrongly costs an honest bond.
-`junk_that_its_holder_has_found_out_saves_no_bond_though_that_then_goes_down` shows it, and is expected to fail.
+**Since then.** A holder that found the junk out, and went down before the expiry, left the others' doubts standing. [Receipts](receipts.md) replaced doubts and refutations,
+and a withdrawal in the log closes that case: `junk_that_its_holder_has_found_out_saves_no_bond_though_that_then_goes_down`.
 
 **Cost.** A node that starts may take 2 s longer to vouch for a proof of an expired lease. The format of a doubt. Junk may take a short disk's unreserved space for `verdict_lifetime`,
 and a forgery that comes meanwhile may then [cost only its bond](bug-forgery-on-short-disks.md). Two refutations take 192 bytes of a job's 3 KiB for memos.

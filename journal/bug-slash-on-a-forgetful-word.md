@@ -22,3 +22,5 @@ no majority without it. A slash that needs its word waits too.
 `a_proof_is_not_slashed_if_it_never_reaches_the_holder_that_lost_it_and_the_other_dies`,
 `a_staller_is_slashed_on_time_though_one_node_has_lost_its_disk_and_another_is_down`,
 `a_doubt_saves_only_its_own_lease_and_only_until_a_majority_can_deny_without_it`
+
+The inquiry and its doubts have since given way to [receipts and gaps](receipts.md).

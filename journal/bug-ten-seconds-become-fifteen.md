@@ -12,3 +12,5 @@ What is enough has not changed. Every peer still has its 2 s, the log is read af
 **Cost.** A peer that is silent for 10 s of service now counts as failed, as the documents say. By accident it had up to 14 s.
 
 **Test.** `a_dead_member_holds_up_a_change_for_ten_seconds_of_service_and_no_longer`
+
+The inquiry and its doubts have since given way to [receipts and gaps](receipts.md).

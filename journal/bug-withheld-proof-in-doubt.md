@@ -18,18 +18,9 @@ That wait can outlast the five minutes that the simulation gives its clients, an
 **After a reboot.** A has a valid proof, and B reboots. In one run B never had it. In the other B received it just before the reboot, and is back on a copy of its disk from a moment
 earlier. No message left B in between, so nobody has a name or a receipt, and all see the same. So B cannot deny what A had by then. Any minority may be on old disks at once, and each in turn.
 
-**After a change of members.** Every member used to doubt whatever one had held. Now the market knows which doubts are only [inherited](bug-change-of-members-slashes-a-proof.md) from the old members.
-It slashes in spite of those if a majority of the old members, and one of the new, deny the proof for themselves. That changes a stored form and a rule.
-
-**Still open.** A member that has left counts as one that is down. For a leaver that *is* down, the argument above holds. A sound one could stop taking proofs, and give a last word before it goes.
-It would then be missing from the old majority while the change lasts. To hold the change until the leases expire would let a prover put off the removal of a stolen key. Neither has been built.
-`a_proof_that_one_node_has_costs_its_bond_though_another_has_been_replaced` shows it, and is expected to fail.
-
-**Still open: after a revocation.** The argument about a reboot needs B to be able to take the proof in just before it. Once the proof's hot key is revoked, B cannot. So B could say then what it has
-of that key's, and a later reboot would not matter. Today it speaks only at the expiry. So a proof that raced its key's revocation is excused if enough nodes reboot or lose a disk before then.
-The log as it is cannot settle that: it has the revocation, but not who had the proof, and a gateway's refusal never enters it. A fix needs names at the revocation, the signer in each name and a date on each doubt.
-It must also undo B's word if the key is authorized again, or an honest bond is lost. It has not been built.
-`a_revoked_key_s_proof_that_one_node_has_costs_its_bond_though_another_reboots_later` shows it, and is expected to fail.
+**After a change of members, or a revocation.** Two more cases were open until [receipts](receipts.md). A member that had left counted as one that is down: now each set of members
+answers for its own period. And a reboot after the revocation of the proof's hot key still took away a vote: now a revocation ends the time in which the proof could come.
+`a_proof_that_one_node_has_costs_its_bond_though_another_has_been_replaced`, `a_revoked_key_s_proof_that_one_node_has_costs_its_bond_though_another_reboots_later`
 
 **Cost.** The honest prover of the second run loses the same standing.
 

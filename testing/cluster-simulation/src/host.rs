@@ -118,7 +118,9 @@ pub(crate) struct Host {
     /// Asks the process to stop in good order.
     stop: CancellationToken,
     has_to_found: bool,
-    reboots: u64,
+    pub(crate) reboots: u64,
+    /// Whether the last of those has erased the watermark.
+    pub(crate) has_lost_tmpfs: bool,
     restarts_at: Duration,
 }
 
@@ -149,6 +151,7 @@ impl Host {
             stop: CancellationToken::new(),
             has_to_found: is_founder,
             reboots: 0,
+            has_lost_tmpfs: false,
             restarts_at: Duration::ZERO,
         };
         host.ail(|_| {});
@@ -258,6 +261,7 @@ impl Host {
         self.disks.storage.with(|disk| disk.cut_power());
         (self.reboots, self.has_been_led) = (self.reboots + 1, false);
         (self.tmpfs, self.has_served_since_reboot) = (SimulatedMemory::default(), false);
+        self.has_lost_tmpfs = true;
     }
 
     /// Puts in other disks. Half the time the machine stays up, with the last disk's watermark.
@@ -265,7 +269,7 @@ impl Host {
         let tmpfs = self.tmpfs.clone();
         self.cut_power();
         if self.plot.seed.draws("stays up", self.reboots).random() {
-            self.tmpfs = tmpfs;
+            (self.tmpfs, self.has_lost_tmpfs) = (tmpfs, false);
         }
         (self.disks, self.memory, self.has_old_disk) = (disks, Memory::Lost, true);
         self.ail(|_| {});
@@ -275,7 +279,7 @@ impl Host {
     pub(crate) fn move_to(&mut self, hardware: Hardware) -> Hardware {
         let left = Hardware { disks: self.disks.clone(), tmpfs: self.tmpfs.clone() };
         self.swap_disks(hardware.disks);
-        self.tmpfs = hardware.tmpfs;
+        (self.tmpfs, self.has_lost_tmpfs) = (hardware.tmpfs, false);
         left
     }
 

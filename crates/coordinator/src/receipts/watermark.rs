@@ -42,8 +42,5 @@ fn watermark(replica: &Replica, market: &Market) -> LeaseTime {
     // Every slash waits for the watermark, so no queue may hold it until a staller is excused.
     let longest_wait = market.rules().longest_slash_delay().scaled(1, 4);
     let queued = holdings.queued_since().filter(|since| now - *since < longest_wait);
-    let unlogged = holdings
-        .received()
-        .filter(|it| market.lacks_receipt(replica.own, &it.request) && it.counts(market));
-    unlogged.map(|it| it.received_at).chain(queued).fold(now, LeaseTime::min)
+    holdings.unlogged(market).map(|it| it.received_at).chain(queued).fold(now, LeaseTime::min)
 }

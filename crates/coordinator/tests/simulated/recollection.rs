@@ -206,7 +206,8 @@ async fn give_back_after(upload: impl Fn(&Stage, &Key, &Assignment) -> ProofUplo
     stage.cut_power(&[0, 1, 2]).await;
     until_recovered(&stage, 0).await;
     let rescuer = stage.hire("rescuer", 1).await;
-    let offered = async || stage.lease_offers(&rescuer).await.pop();
+    let offered =
+        async || stage.lease_offers(&rescuer).await.pop().filter(|it| it.expires_at.is_some());
     let rescue = eventually("an offer", offered).await;
     assert!(has_won(&stage.deliver(0, &rescuer, rescue.lease, proof_for(&rescue)).await));
     is_slashed_soon(&stage, &held).await

@@ -45,6 +45,11 @@ impl Market {
         self.clock.watermarks().has_uncovered_gap(coordinator)
     }
 
+    /// The end of the latest period for which `coordinator` cannot say what it received.
+    pub fn last_gap_end(&self, coordinator: Address) -> Option<LeaseTime> {
+        self.clock.watermarks().gaps(coordinator).last().map(|gap| gap.until)
+    }
+
     /// Whether the log has all that `coordinator` had received when the latest change of members became joint.
     pub fn has_handed_over(&self, coordinator: Address) -> bool {
         self.clock.watermarks().has_handed_over(coordinator)

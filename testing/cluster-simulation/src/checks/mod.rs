@@ -8,6 +8,7 @@ mod durability;
 mod forks;
 mod gate;
 mod liveness;
+mod receipts;
 mod recovery;
 mod redundancy;
 mod service;
@@ -21,6 +22,7 @@ use self::agreement::Agreement;
 use self::forks::Forks;
 use self::gate::Gates;
 use self::liveness::Liveness;
+use self::receipts::Receipts;
 pub(crate) use self::recovery::Recovery;
 use self::redundancy::Redundancy;
 use self::service::Service;
@@ -34,6 +36,7 @@ pub(crate) struct Inspector {
     forks: Forks,
     gates: Gates,
     liveness: Liveness,
+    receipts: Receipts,
     redundancy: Redundancy,
     service: Service,
     short_disks: ShortDisks,
@@ -49,6 +52,11 @@ impl Inspector {
             self.forks.inspect(world, number, &node).map_err(broke("one_history"))?;
             self.gates.inspect(&world.host(number), &node).map_err(broke("gate_holds"))?;
             durability::inspect(&world.host(number), &node).map_err(broke("whole_is_durable"))?;
+            self.receipts
+                .inspect_gaps(&world.host(number), &node)
+                .map_err(broke("gaps_are_told"))?;
+            let watermark = self.receipts.inspect_watermark(&world.host(number), &node);
+            watermark.map_err(broke("watermarks_are_true"))?;
             node.inspect(|market, applied| {
                 self.agreement.inspect(number, market, applied).map_err(broke("replicas_agree"))?;
                 self.short_disks.inspect(world, market).map_err(broke("space_is_not_withheld"))?;

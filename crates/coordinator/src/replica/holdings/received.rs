@@ -123,6 +123,12 @@ impl Holdings {
         self.all().filter_map(|held| held.received.as_ref())
     }
 
+    /// Those that deserve a receipt, which the log lacks.
+    pub(crate) fn unlogged(&self, market: &Market) -> impl Iterator<Item = &Received> {
+        self.received()
+            .filter(|it| market.lacks_receipt(self.own, &it.request) && it.counts(market))
+    }
+
     /// The date of each delivery that this gateway has in its queues, and has yet to admit.
     pub(crate) fn queued_since(&self) -> impl Iterator<Item = LeaseTime> {
         self.all().filter(|held| held.received.is_none()).filter_map(|it| it.docket.queued_since())

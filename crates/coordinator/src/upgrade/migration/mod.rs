@@ -6,6 +6,7 @@
 //! are deleted when the next release begins, as this release then runs them itself.
 
 mod difference;
+mod receipts;
 mod tree;
 
 use ciborium::Value;
@@ -19,7 +20,7 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[];
+const STEPS: &[Step] = &[receipts::step];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {

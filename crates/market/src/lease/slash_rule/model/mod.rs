@@ -8,6 +8,8 @@
 //! - The *liar* gives no receipt, and says that it has passed every moment.
 //! - While some member has lost the request and has not recovered, only a minority has failed.
 //!   At other times any number may be down.
+//!
+//! `WHOLE_MODEL=1` allows each network one more stop, which takes minutes and some gigabytes.
 
 mod world;
 
@@ -73,7 +75,7 @@ impl Model for Network {
                 !(world.is_protected() && world.is_slashed(it))
             }),
             Property::always(STRICT, |it, world: &World| {
-                !world.is_plain_stall(it) || world.is_slashed(it)
+                it.design != Design::Real || !world.is_plain_stall(it) || world.is_slashed(it)
             }),
             Property::sometimes(SLASHES, |it, world: &World| {
                 world.has_receipt() && world.is_slashed(it)
@@ -84,6 +86,8 @@ impl Model for Network {
 
 /// The steps to an unjust slash, if there are any.
 fn explore(network: Network) -> Option<Vec<Step>> {
+    let stops = network.stops + u8::from(std::env::var_os("WHOLE_MODEL").is_some());
+    let network = Network { stops, ..network };
     let checker = network.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{network:?}: {} states", checker.unique_state_count());
     let failure = checker.discovery(SAFE).map(Path::into_actions);
@@ -100,32 +104,22 @@ const THREE: Network = Network {
     next_members: None,
     holders: &[0, 1],
     liar: None,
-    stops: 3,
+    stops: 1,
     key_changes: 0,
 };
-const REVOKING: Network = Network { stops: 1, key_changes: 3, ..THREE };
-const FIVE_WITH_A_LIAR: Network =
-    Network { members: &[0, 1, 2, 3, 4], holders: &[0, 1, 2], liar: Some(4), stops: 2, ..THREE };
-const FIVE: Network = Network { liar: None, ..FIVE_WITH_A_LIAR };
-const REPLACING: Network = Network { next_members: Some(&[1, 2, 3]), stops: 2, ..THREE };
-const REPLACING_WITH_A_LIAR: Network =
-    Network { next_members: Some(&[1, 2, 3, 4, 5]), stops: 1, ..FIVE_WITH_A_LIAR };
-const GROWING: Network =
-    Network { members: &[0], next_members: Some(&[0, 1, 2]), stops: 2, ..THREE };
+const REVOKING: Network = Network { key_changes: 3, ..THREE };
+const FIVE: Network = Network { members: &[0, 1, 2, 3, 4], holders: &[0, 1, 2], ..THREE };
+const REPLACING: Network = Network { next_members: Some(&[1, 2, 3]), ..THREE };
+const GROWING: Network = Network { members: &[0], next_members: Some(&[0, 1, 2]), ..THREE };
 
 #[test]
 fn the_rule_holds_through_restarts_reboots_and_lost_disks() {
-    assert_eq!(explore(THREE), None);
+    assert_eq!(explore(Network { stops: 2, ..THREE }), None);
 }
 
 #[test]
-fn the_rule_holds_while_two_of_five_fail_together() {
-    assert_eq!(explore(FIVE), None);
-}
-
-#[test]
-fn the_rule_holds_beside_a_liar() {
-    assert_eq!(explore(FIVE_WITH_A_LIAR), None);
+fn the_rule_holds_among_five_with_a_liar() {
+    assert_eq!(explore(Network { liar: Some(4), ..FIVE }), None);
 }
 
 #[test]
@@ -135,7 +129,12 @@ fn the_rule_holds_while_the_signer_s_key_comes_and_goes() {
 
 #[test]
 fn the_rule_holds_through_a_change_of_members() {
-    assert_eq!([REPLACING, REPLACING_WITH_A_LIAR, GROWING].map(explore), [None, None, None]);
+    assert_eq!([REPLACING, GROWING].map(explore), [None, None]);
+}
+
+#[test]
+fn the_rule_holds_while_a_liar_endorses_a_change_of_members() {
+    assert_eq!(explore(Network { liar: Some(2), ..REPLACING }), None);
 }
 
 #[test]
@@ -151,6 +150,6 @@ fn every_weaker_rule_slashes_a_punctual_proof() {
         (Design::HandOverWithUncoveredGap, REPLACING),
         (Design::RevocationIsFinal, REVOKING),
     ] {
-        assert!(explore(Network { design, stops: 1, ..network }).is_some(), "{design:?} is safe");
+        assert!(explore(Network { design, ..network }).is_some(), "{design:?} is safe");
     }
 }

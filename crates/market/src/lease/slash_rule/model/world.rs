@@ -51,6 +51,8 @@ impl Step {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Node {
     is_down: bool,
+    /// Whether it has been down since before the last tick.
+    is_silent: bool,
     /// The time on its memo.
     memo: Option<LeaseTime>,
     /// What its next reading has to report.
@@ -134,13 +136,13 @@ impl World {
         self.receipts.standing().next().is_some()
     }
 
-    /// Whether nobody got the request, and a majority is up, and all that are up have passed every gap.
+    /// Whether nobody got the request, a majority is up and has passed every gap, and the rest count as failed.
     pub(super) fn is_plain_stall(&self, network: &Network) -> bool {
         let is_through = |id| {
             self.watermarks.of(address(id)) == END
                 && self.watermarks.gaps(address(id)).all(|gap| gap.until < END)
         };
-        self.nodes.iter().all(|node| !node.has_received)
+        self.nodes.iter().all(|node| !node.has_received && node.is_down == node.is_silent)
             && self.running(network).all(is_through)
             && self.quorum.is_met(|member| !self.node(member).is_down)
     }
@@ -192,7 +194,11 @@ impl World {
             }
             Step::LogReceipt(id) => is_running(id) && has_memo(id) && !self.has_logged(address(id)),
             Step::LogReading(id) => is_running(id),
-            Step::Stop(id, _) => is_running(id) && self.stops < network.stops,
+            Step::Stop(id, _) => {
+                // Any other stop comes too late to cause an unjust slash.
+                let matters = self.now < DEADLINE || self.now < END && self.was_received_by_quorum;
+                is_running(id) && self.stops < network.stops && matters
+            }
             Step::Start(id) => self.is_enrolled(id, network) && !is_running(id),
             Step::GoJoint => self.change == Change::NotBegun && network.next_members.is_some(),
             Step::EndChange => {
@@ -207,6 +213,7 @@ impl World {
         match step {
             Step::Tick => {
                 self.now = self.now + TICK;
+                self.nodes.iter_mut().for_each(|node| node.is_silent = node.is_down);
                 self.hear_everybody(network);
             }
             Step::Receive(id) => {
@@ -220,7 +227,8 @@ impl World {
             Step::LogReading(id) => self.log_reading(id, network.design),
             Step::Stop(id, how) => self.stop(id, how, network.design),
             Step::Start(id) => {
-                self.nodes[usize::from(id)].is_down = false;
+                let node = &mut self.nodes[usize::from(id)];
+                (node.is_down, node.is_silent) = (false, false);
                 self.watermarks.note_restart(address(id), self.now);
                 self.repeat_watermark(id);
             }
