@@ -1,8 +1,8 @@
 //! What coordinators sign.
 
 use coppice_market::{
-    Anchoring, BatchFinding, BootId, Checkup, Hint, LeaseTime, ProofFinding, Readiness, Reading,
-    ReceiptBatch, Verdict,
+    Anchoring, BatchFinding, BootId, Checkup, DeclarationVote, Hint, LeaseTime, ProofFinding,
+    Readiness, Reading, ReceiptBatch, Verdict,
 };
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,14 @@ impl Testimony for Checkup {
 
 impl Testimony for ReceiptBatch<SignedRequest> {
     const PURPOSE: Purpose = Purpose("Coppice receipts v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.coordinator
+    }
+}
+
+impl Testimony for DeclarationVote {
+    const PURPOSE: Purpose = Purpose("Coppice declaration v1\n");
 
     fn coordinator(&self) -> Address {
         self.coordinator
