@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::{Assignment, Blob, Claim, LeaseOutcome, Rules, Span};
+use coppice_market::{Assignment, Blob, Claim, LeaseOutcome, Market, Rules, Span};
+use coppice_proof::Digest;
 use coppice_protocol::{Key, ProofUpload, SignedRequest};
 use coppice_testbed::eventually;
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::guises::guise;
@@ -376,4 +378,34 @@ async fn a_gateway_that_waits_for_a_silent_member_gives_a_proof_to_those_that_co
         );
         drop(call);
     }
+}
+
+/// The links are narrow, so most of the proofs wait at their gateway for seconds.
+#[tokio::test(start_paused = true)]
+async fn a_watermark_waits_for_the_uploads_in_its_gateway_s_queue() {
+    let stage = &Stage::new(3, 4, |_| {}).await;
+    let (prover, leases) = &stage.lease_leaves("prover").await;
+    (0..3).for_each(|node| stage.behave(node, Manner::Narrow));
+    let (node, own) = (&stage.nodes[0], stage.nodes[0].address());
+    let deliver = async |(held, place): (&Assignment, u32)| {
+        sleep(Duration::from_millis(500) * place).await;
+        let upload = guise(stage, prover, held, 0);
+        let request = Digest::of(&upload.request.payload);
+        let sent_by = node.inspect(|market, _| market.lease_time()) + Span(500);
+        let is_true = |market: &Market, _| {
+            market.coordinator(own).unwrap().workload.cleared_until <= sent_by
+                || market.received_at(own, held.lease, request).is_some()
+                || market.expiry(held.lease).is_none()
+        };
+        let watch = async {
+            while node.inspect(is_true) {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::select! {
+            _ = node.writes.deliver(upload) => {}
+            () = watch => panic!("the watermark has passed a proof that has no receipt"),
+        }
+    };
+    join_all(leases.iter().zip(0..).map(deliver)).await;
 }

@@ -171,6 +171,11 @@ impl Stories {
         requests.map(|(_, all)| all.iter().filter(|it| *it.1).map(|it| *it.0).collect())
     }
 
+    fn is_received(&self, lease: LeaseId, market: &Market) -> bool {
+        let mut deliveries = self.holders(lease, RequestKind::Delivery);
+        deliveries.any(|holders| market.membership().quorum().is_met(|it| holders.contains(&it)))
+    }
+
     /// Whether some request of this `kind` has a receipt, and no majority that has never restarted denies it.
     fn is_in_doubt(&self, lease: &Assignment, kind: RequestKind, market: &Market) -> bool {
         self.holders(lease.lease, kind).any(|holders| {
@@ -207,15 +212,9 @@ impl Stories {
         }
         let is_unchecked = self.abstained_on.contains(&lease.lease);
         let is_in_doubt = |kind| self.is_in_doubt(&lease, kind, market);
-        let bound = lease.expires_at.map(|at| at + market.rules().longest_slash_delay());
-        let is_sound = |it| !market.has_uncovered_gap(it);
-        let has_waited_in_vain = bound.is_some_and(|at| at <= market.lease_time())
-            && !is_cleared_by(is_sound, &lease, RequestKind::OutOfTime, market);
-        let quorum = market.membership().quorum();
-        let mut deliveries = self.holders(lease.lease, RequestKind::Delivery);
-        let is_received = deliveries.any(|holders| quorum.is_met(|it| holders.contains(&it)));
+        let has_waited_in_vain = has_waited_in_vain(&lease, market);
         let is_deserved = match record.outcome {
-            LeaseOutcome::Expired { .. } if is_received => false,
+            LeaseOutcome::Expired { .. } if self.is_received(lease.lease, market) => false,
             outcome if self.given_back.contains_key(&lease.lease) => {
                 let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
                 let is_free = self.given_back[&lease.lease] || !is_proved || is_waived;
@@ -324,6 +323,14 @@ impl Stories {
             }
         }
     }
+}
+
+/// Whether the lease has waited as long as any does, and no majority has spoken.
+fn has_waited_in_vain(lease: &Assignment, market: &Market) -> bool {
+    let bound = lease.expires_at.map(|at| at + market.rules().longest_slash_delay());
+    let is_sound = |it| !market.has_uncovered_gap(it);
+    bound.is_some_and(|at| at <= market.lease_time())
+        && !is_cleared_by(is_sound, lease, RequestKind::OutOfTime, market)
 }
 
 /// Whether a majority of every set of members there has been `counts`, and has passed the deadline for this `kind` of request.

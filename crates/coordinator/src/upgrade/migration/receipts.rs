@@ -73,3 +73,36 @@ fn start_watermarks(clock: &mut Value, doubters: &BTreeSet<Address>) -> Result<(
 fn text(error: ciborium::value::Error) -> String {
     error.to_string()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::upgrade::migration::migrate;
+
+    #[test]
+    fn a_name_is_still_a_receipt_and_a_doubter_still_cannot_deny() {
+        let file = &include_bytes!("previous.handover")[size_of::<Digest>()..];
+        let mut state: Value = ciborium::from_reader(file).unwrap();
+        let members: BTreeMap<Address, Value> =
+            read(&mut state, &format!("{MARKET}.clock.coordinators")).unwrap();
+        let (holder, doubter) = (*members.keys().next().unwrap(), *members.keys().last().unwrap());
+        let (kind, at) = (RequestKind::Delivery, LeaseTime(7));
+        let name = cbor!({ "by" => holder, "request" => Digest::ZERO, "kind" => kind, "received_at" => at });
+        let doubt = cbor!({ "by" => doubter, "kind" => kind, "witness" => holder, "is_inherited" => false });
+        let words = [("names.given", name.unwrap()), ("names.doubts", doubt.unwrap())];
+        for (path, word) in words {
+            each_lease(&mut state, &mut |it| remove(it, path).and(insert(it, path, vec![&word])))
+                .unwrap();
+        }
+
+        let market = migrate(state).unwrap().snapshot.market;
+
+        let jobs = market.open_blobs().filter_map(|(batch, _)| market.tree(batch)).flatten();
+        let held = jobs.flat_map(|job| job.open).find(|it| it.term.is_some()).unwrap();
+        assert_eq!(market.received_at(holder, held.lease, Digest::ZERO), Some(at));
+        let doubted = Digest::of_value("doubt", &kind);
+        assert_eq!(market.received_at(holder, held.lease, doubted), Some(held.offered_at));
+        assert_eq!(market.last_gap_end(doubter), Some(market.lease_time()));
+        assert_eq!(market.coordinator(holder).unwrap().workload.cleared_until, LeaseTime(0));
+    }
+}
