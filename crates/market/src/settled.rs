@@ -74,13 +74,12 @@ impl BatchRecord {
         self.finality.is_none() && self.abandonment.is_none()
     }
 
-    /// The answer to another submission under this number and epoch. One that names no depth is
-    /// a repeat whatever the tree, since its transactions have been accepted.
+    /// The answer to another submission under this number and epoch. One that names no tree is
+    /// a repeat whatever its leaves, since its transactions have been accepted.
     pub fn answer(&self, submission: &Submission) -> Result<Receipt, Refusal> {
-        let Admission { start, rewind, depth, .. } = self.admission;
-        let asked_depth = submission.depth.unwrap_or(depth);
-        if (submission.data, submission.effective_rewind(), asked_depth)
-            == (self.data, rewind, depth)
+        let Admission { start, rewind, tree, .. } = self.admission;
+        let asked_tree = submission.tree.unwrap_or(tree);
+        if (submission.data, submission.effective_rewind(), asked_tree) == (self.data, rewind, tree)
             && submission.start.is_none_or(|expected| expected == start)
         {
             Ok(Receipt::Admitted(self.admission))

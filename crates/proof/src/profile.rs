@@ -4,24 +4,24 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::{Blob, Depth, Manifest, Position, StandInSettings, SystemName, text};
+use crate::{Blob, Depth, Manifest, Position, StandInSettings, SystemName, Tree, text};
 
 /// A rollup's choice of proof system and tree.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Profile {
     /// The proof system.
     pub system: SystemName,
-    /// The depth of a batch's tree. What a rollup registers is its batches' default, and their limit.
+    /// The depth of a batch's tree. A batch that chooses no tree has the full one of its rollup's depth.
     pub depth: Depth,
     /// Whatever else that proof system wants to know.
     pub settings: Settings,
 }
 
 impl Profile {
-    /// The profile of a batch whose tree has `depth`.
+    /// The profile of a batch that has this `tree`.
     #[must_use]
-    pub fn with_depth(&self, depth: Depth) -> Self {
-        Self { depth, ..self.clone() }
+    pub fn for_tree(&self, tree: Tree) -> Self {
+        Self { depth: tree.depth(), ..self.clone() }
     }
 
     /// Whether two jobs of one batch can have these profiles: see [`Profile::for_job`].

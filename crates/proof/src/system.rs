@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchId, Declaration, Digest, GuestProgram, Manifest, Position, Profile, ProofId, RollupName,
-    Sample, State, SystemName, Task, Transactions,
+    Sample, State, SystemName, Task, Transactions, Tree,
 };
 
 /// A way to prove statements and to check the proofs.
@@ -20,6 +20,11 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
 
     /// Commits to what passes a check: a hash of the verifying keys. The genesis file pins it.
     fn identity(&self) -> Digest;
+
+    /// Whether it proves [uneven](Tree::is_uneven) trees. A backend that does not is never shown one.
+    fn takes_uneven_trees(&self) -> bool {
+        false
+    }
 
     /// Whether a rollup may register `profile`.
     fn validate(&self, profile: &Profile) -> Result<(), CheckError>;
@@ -42,25 +47,28 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
 
     /// Says what each leaf has to prove and what that costs, or rejects the batch. A fixed circuit
     /// runs `transactions` from `start`. A zkVM runs nothing here: see [`Manifest::from_plan`].
+    /// The `profile` has the depth of the batch's `tree`.
     fn describe(
         &self,
         profile: &Profile,
+        tree: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError>;
 
-    /// Validates `profile`, since a batch may have a smaller depth than its rollup, and then describes
+    /// Validates `profile`, since a batch may have another depth than its rollup, and then describes
     /// the batch. A remote system holds a crash against that rollup alone.
     fn describe_for(
         &self,
         _rollup: RollupName,
         profile: &Profile,
+        tree: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
         self.validate(profile)?;
         if let Some(plan) = transactions.plan() {
-            let (planned, leaves) = (plan.leaves.len(), usize::from(profile.depth.leaves()));
+            let (planned, leaves) = (plan.leaves.len(), usize::from(tree.leaves()));
             if !self.takes_plans() {
                 return Err(CheckError::takes_no_plans());
             }
@@ -69,7 +77,7 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
                 return Err(CheckError::Rejected(reason));
             }
         }
-        self.describe(profile, start, transactions)
+        self.describe(profile, tree, start, transactions)
     }
 
     /// The key that a rollup registers with `program`: see [`Settings::own`](crate::Settings::own).
@@ -110,7 +118,7 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
 
     /// Zero for a recursive system, whose final proof is the root's proof. Otherwise the final
     /// proof is this many bytes from the start of every job's proof, in the order of
-    /// [`Depth::positions`](crate::Depth::positions).
+    /// [`Tree::positions`](crate::Tree::positions).
     ///
     /// It is a constant, so that a backend that is down never holds up a batch that is proved.
     fn seal_bytes(&self) -> u32 {
@@ -124,24 +132,23 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
     }
 
     /// What a batch's final proof needs of its accepted proofs.
-    fn parts(&self, profile: &Profile) -> Vec<Part> {
-        let depth = profile.depth;
+    fn parts(&self, tree: Tree) -> Vec<Part> {
         match self.seal_bytes() as usize {
-            0 => vec![Part { position: depth.root(), prefix: usize::MAX }],
-            prefix => depth.positions().map(|position| Part { position, prefix }).collect(),
+            0 => vec![Part { position: tree.root(), prefix: usize::MAX }],
+            prefix => tree.positions().map(|position| Part { position, prefix }).collect(),
         }
     }
 
     /// Builds a batch's final proof from the bytes of its parts, in their order. A whole proof may
     /// stand where only a prefix was asked for.
-    fn assemble(&self, profile: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError> {
+    fn assemble(&self, tree: Tree, parts: &[Bytes]) -> Result<Bytes, CheckError> {
         let length = self.seal_bytes() as usize;
         if let (0, [root]) = (length, parts) {
             return Ok(root.clone());
         }
         let seals: Option<Vec<_>> = parts.iter().map(|part| part.get(..length)).collect();
         seals
-            .filter(|seals| length > 0 && seals.len() == profile.depth.jobs())
+            .filter(|seals| length > 0 && seals.len() == tree.jobs())
             .map(|seals| seals.concat().into())
             .ok_or_else(|| CheckError::rejected("a final proof needs each of its parts"))
     }
@@ -151,6 +158,7 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
     fn check_final(
         &self,
         profile: &Profile,
+        tree: Tree,
         batch: BatchId,
         start: State,
         transactions: &Transactions,
@@ -188,6 +196,15 @@ pub struct LeafInput {
     pub budget: u64,
     /// The program that the task's settings name.
     pub program: Option<GuestProgram>,
+}
+
+impl LeafInput {
+    /// Commits to a planned leaf's inputs, given the digests of its transactions and its witness. The
+    /// hash is keyed, so no bytes can be passed off as a leaf without a plan that has this digest.
+    pub fn planned_digest(transactions: Digest, witness: Digest, budget: u64) -> Digest {
+        let rest = [&witness.0[..], &budget.to_be_bytes()].concat();
+        Digest(blake3::keyed_hash(&transactions.0, &rest).into())
+    }
 }
 
 /// The input of a leaf that has only transactions.

@@ -45,7 +45,14 @@ fn a_final_proof_still_passes_its_check() {
     let (systems, batch) = (genesis().systems(), "heron/0".parse().unwrap());
     let system = systems.get(profile.system).unwrap();
     system
-        .check_final(&profile, batch, State(Digest::ZERO), &transactions, &bytes("final-proof"))
+        .check_final(
+            &profile,
+            profile.depth.tree(),
+            batch,
+            State(Digest::ZERO),
+            &transactions,
+            &bytes("final-proof"),
+        )
         .unwrap();
 }
 

@@ -1,7 +1,7 @@
 //! Each leaf's own work. Submitting states it, and verifying states it again.
 
 use coppice_market::Span;
-use coppice_proof::{Profile, StandIn, Transactions, Work};
+use coppice_proof::{StandIn, SystemName, Transactions, Tree, Work};
 
 use super::parse_span;
 use crate::failure::{Failure, Outcome};
@@ -15,21 +15,22 @@ pub(crate) struct LeafWorkOptions {
 }
 
 impl LeafWorkOptions {
-    /// The batch that `transactions` make under the batch's own `profile`.
+    /// The batch that `transactions` make for this `system` and `tree`.
     pub(crate) fn declare(
         &self,
-        profile: &Profile,
+        system: SystemName,
+        tree: Tree,
         transactions: Transactions,
     ) -> Outcome<Transactions> {
-        let (given, leaves) = (self.work_per_leaf.len(), usize::from(profile.depth.leaves()));
+        let (given, leaves) = (self.work_per_leaf.len(), usize::from(tree.leaves()));
         let too_large = |error| Failure::bad_input("too_large", error);
         let trouble = if given == 0 {
-            return transactions.sealed_for(profile.system).map_err(too_large);
-        } else if profile.system.as_str() != StandIn::NAME {
-            format!("{} finds each leaf's work itself; leave out --work-per-leaf", profile.system)
+            return transactions.sealed_for(system).map_err(too_large);
+        } else if system.as_str() != StandIn::NAME {
+            format!("{system} finds each leaf's work itself; leave out --work-per-leaf")
         } else if given != leaves {
             format!(
-                "--work-per-leaf has {given} times, and the tree has {leaves} leaves; check --depth"
+                "--work-per-leaf has {given} times, and the tree has {leaves} leaves; check --leaves"
             )
         } else {
             let work: Vec<_> = self.work_per_leaf.iter().map(|time| Work(time.0)).collect();

@@ -11,8 +11,8 @@ use coppice_coordinator::machine::{AnchorStore, ThreadPool, WallClock};
 use coppice_coordinator::{Machine, Node, Settings};
 use coppice_market::*;
 use coppice_proof::{
-    BatchId, Depth, Digest, Sequence, StandIn, StandInConfig, StandInSettings, State, Transactions,
-    Work,
+    BatchId, Capabilities, Depth, Digest, Sequence, StandIn, StandInConfig, StandInSettings, State,
+    Transactions, Work,
 };
 use coppice_protocol::{
     Action, Anchor, ApiError, GenesisFile, Key, Member, ProofUpload, SignedRequest,
@@ -68,7 +68,7 @@ pub(crate) struct Stage {
     memories: Vec<SimulatedMemory>,
     pub(crate) anchors: Vec<Arc<dyn AnchorStore>>,
     boots: u64,
-    check_time: Duration,
+    pub(crate) check_time: Duration,
 }
 
 pub(crate) fn proof_for(assignment: &Assignment) -> Bytes {
@@ -286,8 +286,18 @@ impl Stage {
         let prover = Key::from_seed(name.as_bytes());
         self.open_account(&prover, Instruction::Stake(FUNDS)).await;
         let systems = self.nodes[0].genesis().market().systems.into_iter().collect();
-        self.send(&prover, Announcement { serial: 1, slots, systems, machine: None, instance: 0 })
-            .await;
+        self.send(
+            &prover,
+            Announcement {
+                serial: 1,
+                slots,
+                systems,
+                machine: None,
+                instance: 0,
+                capabilities: Capabilities::ALL,
+            },
+        )
+        .await;
         prover
     }
 
@@ -302,7 +312,7 @@ impl Stage {
             sealed_at: self.clocks[0].true_time(),
             rewind: None,
             start: None,
-            depth: None,
+            tree: None,
         }
     }
 
@@ -342,7 +352,8 @@ impl Stage {
     /// Submits the first batch, and has a new prover claim its every leaf.
     pub(crate) async fn lease_leaves(&self, name: &str) -> (Key, Vec<Assignment>) {
         let rollup = self.nodes[0].reads.rollup(first_batch().rollup).await.unwrap();
-        let prover = self.hire(name, rollup.registration.profile.depth.leaves().into()).await;
+        let prover =
+            self.hire(name, rollup.registration.profile.depth.tree().leaves().into()).await;
         self.submit(&self.operator, transactions().bytes().clone()).await.unwrap();
         let leases = self.lease_offers(&prover).await;
         (prover, leases)

@@ -79,7 +79,8 @@ fn admission(number: u64) -> Admission {
         start: state,
         end: state,
         rewind: None,
-        depth: coppice_proof::Depth::FULL,
+        depth: coppice_proof::Depth::DEFAULT,
+        tree: coppice_proof::Depth::DEFAULT.tree(),
     }
 }
 
@@ -146,8 +147,8 @@ fn a_merge_waits_from_its_second_child_s_first_valid_proof_until_its_first_offer
         (2.0, left, Step::Delivering { valid: false }),
         (3.0, left, Step::Delivering { valid: true }),
         (3.25, left, Step::Delivering { valid: true }),
-        (3.5, left.parent(), offered),
-        (9.0, left.parent(), offered),
+        (3.5, Position { level: 1, index: 0 }, offered),
+        (9.0, Position { level: 1, index: 0 }, offered),
     ] {
         let lease = LeaseId { job: batch(0).job(position), attempt: 0 };
         run.at(at, Fact::Lease { prover: Address::ZERO, machine: 0, lease, step });

@@ -15,5 +15,6 @@ mod orders;
 mod reading;
 mod receipts;
 mod submit;
+mod upload;
 
 pub(crate) use submit::{profile_of_batch, seal_time};

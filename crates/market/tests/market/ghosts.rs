@@ -12,7 +12,7 @@ fn announce_ghosts(fleet: &mut Fleet, slots: u32) {
         let machine = format!("m{number}").parse().ok();
         let last = fleet.world.market.machine(ADA, machine).map_or(0, |it| it.announcement_serial);
         let systems = vec![system()];
-        let said = Announcement { serial: last + 1, slots, systems, machine, instance: 0 };
+        let said = Announcement { machine, ..Announcement::new(last + 1, slots, systems) };
         _ = fleet.apply(Command::Announce(signed(ADA, said)));
     }
 }
@@ -59,8 +59,8 @@ fn names_that_were_very_fast_and_now_only_renew_keep_no_large_leaf_from_an_idle_
     let mut fleet = with_very_fast_ghosts();
     let batch = fleet.world.market.rollup("victim".parse().unwrap()).unwrap().next_batch();
     let (mut vetted, depth) = (fleet.world.submission(batch, "data"), Depth::new(2).unwrap());
-    let BatchFinding { profile, manifest } = &mut vetted.finding;
-    (vetted.signed.request.depth, profile.depth) = (Some(depth), depth);
+    let BatchFinding { profile, manifest, .. } = &mut vetted.finding;
+    (vetted.signed.request.tree, profile.depth) = (Some(depth.tree()), depth);
     manifest.leaves.truncate(4);
     for (leaf, count) in manifest.leaves.iter_mut().zip(1..) {
         (leaf.input_end, leaf.work) = (count * 15_000_000, Work(2_000));

@@ -1,7 +1,7 @@
 //! What an honest executor refuses to prove or to deliver.
 
-use coppice_proof::LeafInput;
 use coppice_proof::*;
+use coppice_proof::{LeafInput, Tree};
 
 use super::*;
 
@@ -20,7 +20,8 @@ fn merge_of(transactions: &Transactions) -> (Task, [Proof; 2]) {
     let system = StandIn::default();
     let profile = StandInSettings::new(Work(1), Work(1)).profile(Depth::new(1).unwrap());
     let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(0));
-    let manifest = system.describe(&profile, State(Digest::ZERO), transactions).unwrap();
+    let manifest =
+        system.describe(&profile, profile.depth.tree(), State(Digest::ZERO), transactions).unwrap();
     let task = |statement: Statement, children| Task {
         profile: profile.for_job(&manifest, statement.job.position),
         statement,
@@ -34,7 +35,7 @@ fn merge_of(transactions: &Transactions) -> (Task, [Proof; 2]) {
 }
 
 fn attempt_merge(task: &Task, children: [Proof; 2]) -> Result<Bytes, Setback> {
-    attempt(&StandIn::default(), task, &JobInputs::Merge(children.into()), NEVER)
+    attempt(&StandIn::default(), task, &JobInputs::Merge(children.into()), None, NEVER)
 }
 
 #[test]
@@ -70,7 +71,8 @@ fn either_child_is_checked_before_merging() {
 fn a_leafs_input_is_checked_too() {
     let (merge, [leaf, _]) = merge();
     for task in [leaf.task, merge] {
-        let outcome = attempt(&StandIn::default(), &task, &JobInputs::Leaf("three".into()), NEVER);
+        let outcome =
+            attempt(&StandIn::default(), &task, &JobInputs::Leaf("three".into()), None, NEVER);
         assert!(matches!(outcome, Err(Setback::BadInputs(_))));
     }
 }
@@ -110,10 +112,11 @@ impl ProofSystem for Faulty {
     fn describe(
         &self,
         profile: &Profile,
+        tree: Tree,
         start: State,
         data: &Transactions,
     ) -> Result<Manifest, CheckError> {
-        self.0.describe(profile, start, data)
+        self.0.describe(profile, tree, start, data)
     }
     fn prove_leaf(
         &self,
@@ -132,19 +135,25 @@ impl ProofSystem for Faulty {
     fn check_final(
         &self,
         profile: &Profile,
+        tree: Tree,
         batch: BatchId,
         start: State,
         data: &Transactions,
         proof: &[u8],
     ) -> Result<State, CheckError> {
-        self.0.check_final(profile, batch, start, data, proof)
+        self.0.check_final(profile, tree, batch, start, data, proof)
     }
 }
 
 #[test]
 fn our_own_proof_is_checked_before_it_can_be_delivered() {
     let (task, children) = merge();
-    let outcome =
-        attempt(&Faulty(StandIn::default()), &task, &JobInputs::Merge(children.into()), NEVER);
+    let outcome = attempt(
+        &Faulty(StandIn::default()),
+        &task,
+        &JobInputs::Merge(children.into()),
+        None,
+        NEVER,
+    );
     assert!(matches!(outcome, Err(Setback::BadProof(_))));
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use coppice_proof::LeafInput;
 use coppice_proof::*;
+use coppice_proof::{LeafInput, Tree};
 use coppice_prover::Config;
 
 use crate::rig::{Seen, Stage};
@@ -72,20 +72,22 @@ impl ProofSystem for Quirky {
     fn describe(
         &self,
         profile: &Profile,
+        tree: Tree,
         start: State,
         data: &Transactions,
     ) -> Result<Manifest, CheckError> {
-        self.inner.describe(profile, start, data)
+        self.inner.describe(profile, tree, start, data)
     }
     fn check_final(
         &self,
         profile: &Profile,
+        tree: Tree,
         batch: BatchId,
         start: State,
         data: &Transactions,
         proof: &[u8],
     ) -> Result<State, CheckError> {
-        self.inner.check_final(profile, batch, start, data, proof)
+        self.inner.check_final(profile, tree, batch, start, data, proof)
     }
 }
 

@@ -5,7 +5,8 @@ use std::fmt::Debug;
 use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::{
-    Address, BatchId, Digest, Leaf, Manifest, ProofId, RollupName, Sequence, State, Work,
+    Address, BatchId, Capabilities, Digest, Leaf, Manifest, ProofId, RollupName, Sequence, State,
+    Work,
 };
 
 use super::genesis::{ACCOUNTS, RESCUER, account, systems};
@@ -97,6 +98,7 @@ impl Clients {
             systems: systems().into(),
             machine: None,
             instance: 0,
+            capabilities: Capabilities::ALL,
         }
     }
 
@@ -135,7 +137,7 @@ impl Clients {
             input_end: 0,
             work: leaf_work,
         };
-        let leaves = vec![leaf; profile.depth.leaves().into()];
+        let leaves = vec![leaf; profile.depth.tree().leaves().into()];
         let manifest = Manifest {
             start: rollup.state,
             leaves,
@@ -150,11 +152,11 @@ impl Clients {
             sealed_at: self.market().now(),
             rewind: None,
             start: None,
-            depth: None,
+            tree: None,
         };
         Vetted {
             signed: signed(rollup.operator, submission),
-            finding: BatchFinding { profile, manifest },
+            finding: BatchFinding { profile, manifest, plans: Default::default() },
             verdicts: self.verdicts(),
         }
     }

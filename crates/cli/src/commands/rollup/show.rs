@@ -1,7 +1,7 @@
 //! `coppice rollup show`
 
 use coppice_client::Client;
-use coppice_market::{Amount, Registration, RollupView};
+use coppice_market::{Amount, ProgramVersion, Registration, RollupView};
 use coppice_proof::{Declaration, RollupName, StandInSettings};
 use serde::Serialize;
 
@@ -42,9 +42,12 @@ struct Rollup {
 
 pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> Outcome {
     let (view, genesis) = (client.rollup(name).await?, client.genesis().await?);
-    let Registration { profile, window, backlog_limit, thrifty, .. } = &view.registration;
+    let Registration { window, backlog_limit, thrifty, .. } = &view.registration;
+    let profile = &view.next_profile();
     let fee = StandInSettings::of(profile)
-        .map(|settings| genesis.rules.fees(profile, None, |job| settings.work(job), 0).fee)
+        .map(|settings| {
+            genesis.rules.fees(profile, profile.depth.tree(), None, |job| settings.work(job), 0).fee
+        })
         .ok();
 
     let mode = match thrifty {
@@ -55,7 +58,10 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
     table
         .field("rollup", name)
         .field("operator", view.operator)
-        .field("proofs", format!("{} {}", profile.system, ProfileOptions::flags(profile)))
+        .field(
+            "proofs",
+            format!("{} {}", profile.system, ProfileOptions::flags(profile, profile.depth.tree())),
+        )
         .field("window", length(*window))
         .field("mode", mode)
         .field("backlog limit", backlog_limit)
@@ -66,11 +72,19 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
         let size = format!("{proof_bytes} bytes a proof, and {max_proof_bytes} at most");
         table.field("declared", format!("{size}; {check_micros} µs a check"));
     }
+    for ProgramVersion { from, program, is_stored, .. } in &view.programs {
+        let state =
+            if *is_stored { "" } else { "; NOT UPLOADED: run `coppice rollup set-program`" };
+        let text = format!("{}, {} bytes, from batch {from}{state}", program.digest, program.size);
+        table.field("program", text);
+    }
     if let Some(fee) = fee {
         table.field("fee", format!("{fee} a batch of the registered tree and work; what provers do not earn is refunded"));
     }
-    let (least_handling_fee, storage_price) =
-        (genesis.rules.handling_fee(profile, view.declaration, 0), genesis.rules.storage_price);
+    let (least_handling_fee, storage_price) = (
+        genesis.rules.handling_fee(profile, profile.depth.tree(), view.declaration, 0),
+        genesis.rules.storage_price,
+    );
     let handling = format!("{least_handling_fee} a batch and {storage_price} a MiB of data, burnt");
     table.field("handling fee", handling);
     output.print(&Rollup { view, fee, least_handling_fee, storage_price }, table);

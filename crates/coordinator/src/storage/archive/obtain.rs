@@ -73,11 +73,12 @@ impl Storage {
     }
 
     /// The length of a batch's final proof, which sets the timeout for a peer to send it.
-    fn final_proof_bytes(&self, ProvedBatch { profile, proofs, .. }: &ProvedBatch) -> u64 {
+    fn final_proof_bytes(&self, proved: &ProvedBatch) -> u64 {
+        let (ProvedBatch { profile, proofs, .. }, tree) = (proved, proved.tree());
         let system = self.settings.systems.get(profile.system);
-        let parts = system.map(|system| system.parts(profile)).unwrap_or_default();
+        let parts = system.map(|system| system.parts(tree)).unwrap_or_default();
         let bytes = |part: &Part| {
-            let slot = profile.depth.slot(part.position).expect("a part is in the tree");
+            let slot = tree.slot(part.position).expect("a part is in the tree");
             proofs[slot].blob.size.min(part.prefix as u64)
         };
         parts.iter().map(bytes).sum()
@@ -108,26 +109,34 @@ impl Storage {
         proved: ProvedBatch,
         record: BatchRecord,
     ) -> Result<Bytes, Unavailable> {
+        let tree = proved.tree();
         let ProvedBatch { batch, profile, data, proofs } = proved;
         let failed = |cause: CheckError| {
             tracing::error!(%batch, %cause, "could not assemble a final proof");
             Unavailable::Assembly(batch, cause)
         };
         let system = self.settings.systems.get(profile.system).map_err(failed)?.clone();
-        let reads = stream::iter(system.parts(&profile)).map(|part| {
-            let slot = profile.depth.slot(part.position).expect("a part is in the tree");
+        let reads = stream::iter(system.parts(tree)).map(|part| {
+            let slot = tree.slot(part.position).expect("a part is in the tree");
             self.read_range(proofs[slot].blob, 0..part.prefix)
         });
         let parts: Vec<Bytes> = reads.buffered(PARTS_READ_AT_ONCE).try_collect().await?;
         if system.is_remote() {
             // A majority has checked every part, and a backend that is down must not lose the whole.
-            return system.assemble(&profile, &parts).map_err(failed);
+            return system.assemble(tree, &parts).map_err(failed);
         }
         let data = self.read(data).await?;
         let assembled = self.pool.run(move || {
-            let proof = system.assemble(&profile, &parts)?;
+            let proof = system.assemble(tree, &parts)?;
             let transactions = Transactions::decode(data).map_err(CheckError::rejected)?;
-            system.check_final(&profile, batch, record.admission.start, &transactions, &proof)?;
+            system.check_final(
+                &profile,
+                tree,
+                batch,
+                record.admission.start,
+                &transactions,
+                &proof,
+            )?;
             Ok(proof)
         });
         assembled.await.map_err(failed)
