@@ -1,4 +1,4 @@
-//! A port that anybody may connect to.
+//! A port that anybody may connect to, on a coordinator or on a worker.
 //!
 //! Keys are free, and thousands of honest provers may share an address with an attacker, so neither
 //! a signature nor an address sets the two apart. Stake does. Every connection starts as a
@@ -20,10 +20,14 @@
 
 mod bucket;
 mod charges;
+pub mod http;
 mod limits;
 mod lobby;
 mod metered;
 mod room;
+mod sockets;
+mod threads;
+mod trim_memory;
 mod visitor;
 
 use std::convert::Infallible;
@@ -32,9 +36,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -48,11 +51,12 @@ pub use self::lobby::Role;
 pub use self::metered::Metered;
 use self::room::Room;
 pub use self::room::Share;
+pub use self::sockets::{arrivals, listen, move_socket};
+pub use self::threads::{Threads, cores};
+pub use self::trim_memory::trim_when_quiet;
 pub use self::visitor::{Debt, Hold, Turn, Visitor};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
-/// How long to leave the listener alone when the process is out of files or memory.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// The bursts let all the provers of a coordinator that has died come at once, from one address.
 const HANDSHAKES: Rate = Rate { per_second: 5_000, burst: 20_000 };
 const HANDSHAKES_PER_SOURCE: Rate = Rate { per_second: 2_000, burst: 10_000 };
@@ -152,22 +156,6 @@ pub async fn keep<Socket, Visit: Future<Output = Option<()>> + Send + 'static>(
             }
         }
     }
-}
-
-/// The connections that come to `listener`, and where from.
-pub fn arrivals(listener: TcpListener) -> impl Stream<Item = (TcpStream, IpAddr)> {
-    stream::unfold(listener, |listener| async {
-        loop {
-            match listener.accept().await {
-                Ok((socket, from)) => {
-                    let _ = socket.set_nodelay(true);
-                    return Some(((socket, from.ip()), listener));
-                }
-                Err(error) => tracing::warn!(%error, "could not accept a connection"),
-            }
-            sleep(ACCEPT_PAUSE).await;
-        }
-    })
 }
 
 /// Whoever has one IPv6 address has 2^64 of them.

@@ -1,54 +1,56 @@
-//! What surrounds every call: its price, its era, and how much it may send.
+//! What surrounds every call: its era, and how much it may send.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use coppice_admission::http::{Handler, Intake, Outbox, PREFIX_BYTES, SMALL_MESSAGE_BYTES};
+use coppice_admission::{Class, Role, Visitor};
 use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::proto::coordinator_server::CoordinatorServer;
 use coppice_protocol::{ApiError, MAX_ERRAND_PROOF_BYTES, SignedRequest};
 use hyper::body::Incoming;
-use hyper::header::CONTENT_TYPE;
-use hyper::{Request, Response, Version};
+use hyper::{Request, Response};
 use prost::encoding::decode_varint;
 use tonic::Status;
 use tonic::body::Body;
 use tower::ServiceExt;
 
-use super::framing::PREFIX_BYTES;
-use super::intake::{Intake, SMALL_MESSAGE_BYTES};
-use super::outflow::Outflow;
 use super::{health, reflection};
-use crate::server::service::{Outbox, Service};
-use coppice_admission::{CALL, CALL_MEMORY, Class, Role};
+use crate::Node;
+use crate::server::service::Service;
 
 /// The most that a heartbeat needs to name a lease.
 const LEASE_BYTES: usize = 64;
 /// Protobuf's key for `ProofUpload.request`.
 const REQUEST_KEY: u64 = 0x0a;
 
-/// The call is charged before anything is awaited, so resetting it saves the caller nothing.
-pub(super) fn answer(
-    service: &Service,
-    web: &Router,
-    request: Request<Incoming>,
-) -> impl Future<Output = Result<Response<Outflow>, Infallible>> + use<> {
-    let web = (!is_grpc(&request)).then(|| web.clone());
-    service.review();
-    let outbox = if web.is_some() { Outbox::for_json() } else { Outbox::for_grpc() };
-    let service = Arc::new(Service { outbox, ..service.clone() });
-    let (debt, hold) = (service.visitor.charge(CALL), service.visitor.hold(CALL_MEMORY));
-    async move {
-        debt.await;
+/// A coordinator's public port.
+pub(super) struct Port {
+    pub(super) node: Arc<Node>,
+    pub(super) web: Router,
+}
+
+impl Handler for Port {
+    /// Makes a regular a stranger again, if the key that vouched for it has been revoked.
+    fn review(&self, visitor: &Visitor) {
+        if let Some((account, signer)) = visitor.voucher_to_review()
+            && self.node.core.replica.market().may_work(account, signer).is_err()
+        {
+            visitor.demote();
+        }
+    }
+
+    async fn grpc(&self, outbox: Arc<Outbox>, request: Request<Incoming>) -> Response<Body> {
+        let service = Service::new(self.node.clone(), outbox);
         let refuse = |error| Status::from(error).into_http();
-        let response = match web {
-            Some(web) => Box::pin(browse(web, service.clone(), request)).await,
-            None => {
-                name_era(&service, route(service.clone(), request).await.unwrap_or_else(refuse))
-            }
-        };
-        Ok(response.map(|body| Outflow::new(body, service, hold)))
+        name_era(&service, route(service.clone(), request).await.unwrap_or_else(refuse))
+    }
+
+    async fn web(&self, outbox: Arc<Outbox>, mut request: Request<Body>) -> Response<Body> {
+        request.extensions_mut().insert(Service::new(self.node.clone(), outbox));
+        let Ok(response) = self.web.clone().oneshot(request).await;
+        response.map(Body::new)
     }
 }
 
@@ -59,20 +61,6 @@ fn name_era(service: &Service, mut response: Response<Body>) -> Response<Body> {
     let value = era.try_into().expect("digests are fit for a header");
     response.headers_mut().insert(era_header::NAME, value);
     response
-}
-
-fn is_grpc(request: &Request<Incoming>) -> bool {
-    let kind = request.headers().get(CONTENT_TYPE);
-    request.version() == Version::HTTP_2
-        && kind.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
-}
-
-/// The web only reads, so a request's body is dropped unread.
-async fn browse(web: Router, service: Arc<Service>, request: Request<Incoming>) -> Response<Body> {
-    let mut request = request.map(|_| Body::empty());
-    request.extensions_mut().insert(service);
-    let Ok(response) = web.oneshot(request).await;
-    response.map(Body::new)
 }
 
 async fn route(

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use coppice_admission::http::{Intake, SMALL_MESSAGE_BYTES};
 use coppice_protocol::proto::coordinator_server::SERVICE_NAME;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -13,7 +14,6 @@ use tonic_health::pb::health_server::{Health, HealthServer};
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 use tower::ServiceExt;
 
-use super::intake::{Intake, SMALL_MESSAGE_BYTES};
 use crate::replica::Replica;
 
 pub(super) async fn answer(

@@ -2,14 +2,13 @@
 
 use std::sync::LazyLock;
 
+use coppice_admission::http::{Intake, SMALL_MESSAGE_BYTES};
 use coppice_protocol::proto;
 use hyper::{Request, Response};
 use tonic::body::Body;
 use tonic::service::Routes;
 use tonic_reflection::server::Builder;
 use tower::ServiceExt;
-
-use super::intake::{Intake, SMALL_MESSAGE_BYTES};
 
 /// Both versions, since Python's client still asks for the older.
 static VERSIONS: LazyLock<Routes> = LazyLock::new(|| {

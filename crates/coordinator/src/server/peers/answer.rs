@@ -5,8 +5,6 @@
 //! proved to be a coordinator's is moved to the threads of the log, or to those of proofs.
 
 use std::convert::Infallible;
-use std::io;
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,7 +35,7 @@ use super::{
 use crate::machine::Unreachable;
 use crate::peers::Topic;
 use crate::{Limits, Node};
-use coppice_admission::{self as admission, CALL, Role, Visitor};
+use coppice_admission::{self as admission, CALL, Role, Visitor, move_socket};
 
 const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 const PING_INTERVAL: Duration = Duration::from_secs(30);
@@ -147,13 +145,6 @@ async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
     AbortOnDropHandle::new(runtime.spawn(talk(stream, sender, visitor))).await.ok()?
 }
 
-/// A socket is watched by the runtime on which it was made, whichever runs the task that reads it.
-fn move_socket(socket: &mut TcpStream, runtime: &Handle) -> io::Result<()> {
-    let _inside = runtime.enter();
-    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-    Ok(())
-}
-
 /// Serves one connection, whose other end has proved to be `sender`.
 async fn converse(
     stream: Stream,
@@ -218,6 +209,7 @@ mod tests {
     use std::sync::mpsc;
     use std::thread;
 
+    use coppice_admission::Threads;
     use coppice_protocol::Key;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -226,7 +218,6 @@ mod tests {
 
     use super::*;
     use crate::server::listen;
-    use crate::server::threads::Threads;
 
     /// A member makes call after call, and neither reads its answers nor lets the calls end.
     #[tokio::test]

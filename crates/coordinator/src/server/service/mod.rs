@@ -10,8 +10,8 @@ use coppice_market::Receipt;
 use coppice_proof::Address;
 use coppice_protocol::{ApiError, SignedRequest};
 
-pub(super) use self::read_costs::Outbox;
 use crate::Node;
+use coppice_admission::http::Outbox;
 use coppice_admission::{CALL, Class, Role, Visitor};
 
 /// What an order or an announcement costs on top of its call, for the work of every coordinator.
@@ -26,8 +26,8 @@ pub(super) struct Service {
 }
 
 impl Service {
-    pub(super) fn new(node: Arc<Node>, visitor: Arc<Visitor>) -> Service {
-        Service { node, visitor, outbox: Outbox::for_grpc() }
+    pub(super) fn new(node: Arc<Node>, outbox: Arc<Outbox>) -> Arc<Service> {
+        Arc::new(Service { node, visitor: outbox.visitor.clone(), outbox })
     }
 
     /// Makes a stranger a regular, if the market is waiting for its `request`.
@@ -43,15 +43,6 @@ impl Service {
     pub(super) fn promote(&self, account: Address, role: Role, signer: Address) {
         self.visitor.note_voucher(account, signer);
         self.visitor.promote(account, role, || self.node.writes.farm_size(account));
-    }
-
-    /// Makes a regular a stranger again, if the key that vouched for it has been revoked.
-    pub(super) fn review(&self) {
-        if let Some((account, signer)) = self.visitor.voucher_to_review()
-            && self.node.core.replica.market().may_work(account, signer).is_err()
-        {
-            self.visitor.demote();
-        }
     }
 
     /// Does what `Send` does.

@@ -8,15 +8,15 @@ use bytes::Bytes;
 use hyper::body::{Body, Frame};
 use tonic::Status;
 
-use crate::server::service::Service;
-use coppice_admission::{CALL_MEMORY, Debt, Hold, Share};
+use super::Outbox;
+use crate::{CALL_MEMORY, Debt, Hold, Share};
 
 /// What a message costs apart from its bytes.
 const MESSAGE_COST: u64 = 1 << 10;
 
 pub(super) struct Outflow {
     body: tonic::body::Body,
-    service: Arc<Service>,
+    outbox: Arc<Outbox>,
     debt: Option<Debt>,
     call: Hold,
     /// The size of the last message, and what counts it. The encoder keeps that memory too.
@@ -27,14 +27,14 @@ pub(super) struct Outflow {
 type Account = (Option<Share>, Hold);
 
 impl Outflow {
-    pub(super) fn new(body: tonic::body::Body, service: Arc<Service>, call: Hold) -> Outflow {
-        Outflow { body, service, debt: None, call, last: None }
+    pub(super) fn new(body: tonic::body::Body, outbox: Arc<Outbox>, call: Hold) -> Outflow {
+        Outflow { body, outbox, debt: None, call, last: None }
     }
 
     fn account_for(&mut self, bytes: Bytes) -> Bytes {
-        let (Service { visitor, outbox, .. }, size) = (&*self.service, bytes.len() as u64);
+        let (visitor, size) = (&self.outbox.visitor, bytes.len() as u64);
         self.debt = Some(visitor.charge(MESSAGE_COST + size));
-        let share = outbox.take(size);
+        let share = self.outbox.take(size);
         let hold = visitor.hold(if share.is_some() { 0 } else { size });
         let account = Arc::new((share, hold));
         self.last = Some((size, account.clone()));

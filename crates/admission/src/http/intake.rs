@@ -13,15 +13,16 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use tonic::Status;
 
 use super::framing::Framing;
-use coppice_admission::{Class, Hold, Visitor};
+use crate::{Class, Hold, Visitor};
 
 /// Room for any message but a proof, a chunk of a batch or a heartbeat.
-pub(super) const SMALL_MESSAGE_BYTES: usize = 8 << 10;
+pub const SMALL_MESSAGE_BYTES: usize = 8 << 10;
 /// An upload that falls this far behind the slowest rate is given up. A quick start buys no more.
 const PATIENCE: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_SECOND: f64 = 16_000.0;
 
-pub(super) struct Intake {
+/// The body of a gRPC call, whose memory is counted against its connection.
+pub struct Intake {
     body: Option<Incoming>,
     /// What was read ahead, and is to be read again.
     peeked: Option<Bytes>,
@@ -42,7 +43,7 @@ struct Upload {
 
 impl Intake {
     /// A body whose messages are dealt with one by one, and which may be silent.
-    pub(super) fn endless(body: Incoming, visitor: Arc<Visitor>) -> Intake {
+    pub fn endless(body: Incoming, visitor: Arc<Visitor>) -> Intake {
         let (hold, framing) = (visitor.hold(0), Framing::default());
         Intake {
             body: Some(body),
@@ -55,13 +56,14 @@ impl Intake {
         }
     }
 
-    pub(super) fn timed(body: Incoming, visitor: Arc<Visitor>) -> Intake {
+    /// A body that is kept whole in memory, and so must keep coming.
+    pub fn timed(body: Incoming, visitor: Arc<Visitor>) -> Intake {
         let upload = Upload { deadline: Instant::now() + PATIENCE, alarm: None };
         Intake { upload: Some(upload), ..Intake::endless(body, visitor) }
     }
 
     /// At least the first `count` bytes, if there are so many.
-    pub(super) async fn peek(&mut self, count: usize) -> Result<Bytes, ApiError> {
+    pub async fn peek(&mut self, count: usize) -> Result<Bytes, ApiError> {
         let mut start = BytesMut::new();
         while start.len() < count
             && let Some(bytes) = poll_fn(|context| self.poll_bytes(context)).await?
@@ -72,7 +74,7 @@ impl Intake {
     }
 
     /// Makes `bytes` the whole body, and leaves the real one unread.
-    pub(super) fn replace(&mut self, bytes: Bytes) {
+    pub fn replace(&mut self, bytes: Bytes) {
         (self.peeked, self.body) = (Some(bytes), None);
     }
 

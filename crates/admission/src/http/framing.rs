@@ -1,7 +1,7 @@
 //! Where gRPC's messages begin and end, in a body that comes in pieces.
 
 /// gRPC puts a flag and a length before each message.
-pub(super) const PREFIX_BYTES: usize = 5;
+pub const PREFIX_BYTES: usize = 5;
 
 /// Follows a body's messages. A decoder keeps its buffer at the size of the longest.
 #[derive(Default)]

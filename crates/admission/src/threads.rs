@@ -1,11 +1,10 @@
-//! Threads for one kind of work, so that no amount of it delays a heartbeat of Raft.
+//! Threads for one kind of work, so that no amount of it delays a heartbeat.
 
-use std::thread;
+use std::num::NonZero;
 use std::time::Duration;
+use std::{io, thread};
 
 use tokio::runtime::{Builder, Handle, Runtime};
-
-use crate::NodeError;
 
 /// A batch's provers all ask for their inputs at once. Unbounded, that starts hundreds of threads,
 /// each with a stack and a heap of its own, and reads no faster.
@@ -14,10 +13,11 @@ const DISK_THREADS: usize = 16;
 const DISK_THREAD_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Dropping it ends its tasks, and returns once they have let go of all that they held.
-pub(super) struct Threads(Option<Runtime>);
+pub struct Threads(Option<Runtime>);
 
 impl Threads {
-    pub(super) fn new(name: &str, count: usize) -> Result<Threads, NodeError> {
+    /// Starts `count` threads that can serve sockets.
+    pub fn new(name: &str, count: usize) -> io::Result<Threads> {
         let mut builder = Builder::new_multi_thread();
         let runtime = builder
             .worker_threads(count)
@@ -26,10 +26,11 @@ impl Threads {
             .thread_name(name)
             .enable_all()
             .build();
-        Ok(Threads(Some(runtime.map_err(NodeError::Threads)?)))
+        Ok(Threads(Some(runtime?)))
     }
 
-    pub(super) fn handle(&self) -> &Handle {
+    /// Where to spawn their tasks.
+    pub fn handle(&self) -> &Handle {
         self.0.as_ref().expect("it is taken only when dropped").handle()
     }
 }
@@ -40,4 +41,9 @@ impl Drop for Threads {
         let runtime = self.0.take();
         let _ = thread::spawn(|| drop(runtime)).join();
     }
+}
+
+/// How many cores this process may use.
+pub fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
 }

@@ -16,7 +16,7 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const LINGER: Duration = Duration::from_millis(2);
 
 /// Has every thread of these runtimes empty its heap, whenever all together have used under a core.
-pub(super) async fn trim_when_quiet(runtimes: &[Handle]) -> Infallible {
+pub async fn trim_when_quiet(runtimes: &[Handle]) -> Infallible {
     loop {
         let before = time_worked(runtimes);
         sleep(INTERVAL).await;

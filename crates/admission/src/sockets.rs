@@ -1,0 +1,48 @@
+//! Listening, accepting, and moving a socket to other threads.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use futures::{Stream, stream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
+use tokio::time::sleep;
+
+/// When a server dies, thousands of its provers knock at once.
+const LISTEN_BACKLOG: u32 = 8_192;
+/// How long to leave the listener alone when the process is out of files or memory.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// A listener that is watched by `runtime`.
+pub fn listen(address: SocketAddr, runtime: &Handle) -> io::Result<TcpListener> {
+    let _inside = runtime.enter();
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// The connections that come to `listener`, and where from.
+pub fn arrivals(listener: TcpListener) -> impl Stream<Item = (TcpStream, IpAddr)> {
+    stream::unfold(listener, |listener| async {
+        loop {
+            match listener.accept().await {
+                Ok((socket, from)) => {
+                    let _ = socket.set_nodelay(true);
+                    return Some(((socket, from.ip()), listener));
+                }
+                Err(error) => tracing::warn!(%error, "could not accept a connection"),
+            }
+            sleep(ACCEPT_PAUSE).await;
+        }
+    })
+}
+
+/// A socket is watched by the runtime on which it was made, whichever runs the task that reads it.
+pub fn move_socket(socket: &mut TcpStream, runtime: &Handle) -> io::Result<()> {
+    let _inside = runtime.enter();
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
+}
