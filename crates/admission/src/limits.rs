@@ -3,8 +3,9 @@
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
-/// The files that are kept for the disk and for the peer port. A node that cannot open a blob dies.
-const RESERVED_FILES: u64 = 2_048;
+/// The files that are kept for the disk, the peer port and workers.
+/// A node that cannot open a blob dies.
+const RESERVED_FILES: u64 = 3_584;
 
 /// The bounds on a port. A *regular* is a connection that acts for a staked prover or for a rollup's
 /// operator, and a *stranger* is any other.

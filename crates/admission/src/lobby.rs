@@ -27,8 +27,10 @@ pub enum Role {
     Prover,
     /// It submits batches.
     Operator,
-    /// It is another server of the network.
+    /// It is a coordinator.
     Peer,
+    /// It is a worker of some coordinator.
+    Worker,
 }
 
 /// How many regulars one account may have. A farm gets what its stake would buy if it were divided,
@@ -51,7 +53,7 @@ pub(crate) struct Lobby {
     strangers: usize,
     regulars: BTreeMap<Address, VecDeque<Number>>,
     /// The number of regulars in each [`Role`].
-    regulars_by_role: [usize; 3],
+    regulars_by_role: [usize; 4],
     warned_at: Option<Instant>,
 }
 
@@ -94,7 +96,7 @@ impl Lobby {
             crowds: BTreeSet::new(),
             strangers: 0,
             regulars: BTreeMap::new(),
-            regulars_by_role: [0; 3],
+            regulars_by_role: [0; 4],
             warned_at: None,
         }
     }

@@ -20,12 +20,19 @@ pub struct Metered<Socket> {
     socket: Socket,
     visitor: Arc<Visitor>,
     debt: Option<Debt>,
+    is_exempt: bool,
 }
 
 impl<Socket: Unpin> Metered<Socket> {
     /// Charges the traffic of `socket` to `visitor`.
     pub fn new(socket: Socket, visitor: Arc<Visitor>) -> Self {
-        Metered { socket, visitor, debt: None }
+        Metered { socket, visitor, debt: None, is_exempt: false }
+    }
+
+    /// Charges nothing from now on, and gives the socket.
+    pub fn exempt(&mut self) -> &mut Socket {
+        (self.debt, self.is_exempt) = (None, true);
+        &mut self.socket
     }
 
     fn sent(&self, count: usize) -> usize {
@@ -44,6 +51,9 @@ impl<Socket: AsyncRead + Unpin> AsyncRead for Metered<Socket> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.is_exempt {
+            return self.socket().poll_read(context, buffer);
+        }
         if let Some(debt) = &mut self.debt {
             ready!(Pin::new(debt).poll(context));
             self.debt = None;

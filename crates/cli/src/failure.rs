@@ -8,6 +8,7 @@ use coppice_proof::SystemName;
 use coppice_protocol::keystore::KeystoreError;
 use coppice_protocol::{GenesisFileError, UnlistedBackend};
 use coppice_prover::DaemonError;
+use coppice_worker::server::WorkerError;
 use serde::Serialize;
 
 /// What a command returns.
@@ -177,6 +178,17 @@ impl From<NodeError> for Failure {
             NodeError::NotCoordinator(_) => Self::bad_input("not_coordinator", error),
             _ if error.is_bad_input() => Self::bad_input("bad_config", error),
             _ => Self::new(Exit::Failed, "node_failed", error),
+        }
+    }
+}
+
+impl From<WorkerError> for Failure {
+    fn from(error: WorkerError) -> Self {
+        match error {
+            WorkerError::Genesis(error) => error.into(),
+            WorkerError::Undrained => Self::new(Exit::Failed, "not_drained", error),
+            _ if error.is_bad_input() => Self::bad_input("bad_config", error),
+            _ => Self::new(Exit::Failed, "worker_failed", error),
         }
     }
 }

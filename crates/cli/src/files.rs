@@ -24,6 +24,11 @@ pub(crate) fn create(path: &Path, text: &str) -> Outcome {
     durable::create(path, text.as_bytes(), Readers::Usual).map_err(|error| unwritable(path, &error))
 }
 
+/// The same for a file that only its owner may read.
+pub(crate) fn create_secret(path: &Path, text: &str) -> Outcome {
+    durable::create(path, text.as_bytes(), Readers::Owner).map_err(|error| unwritable(path, &error))
+}
+
 pub(crate) fn create_folder(path: &Path) -> Outcome {
     durable::create_folder(path).map_err(|error| unwritable(path, &error))
 }

@@ -73,7 +73,6 @@ mod settled;
 mod verdict;
 mod view;
 
-pub use holders::Copies;
 pub use amount::Amount;
 pub use backpressure::{Space, Workload};
 pub use clock::{MAX_CLOCK_SKEW, MonotonicClock};
@@ -82,6 +81,7 @@ pub use coppice_proof::{InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, Span,
 pub use coppice_scheduler::{Params, Policy, Ratio};
 pub use event::*;
 pub use genesis::{Genesis, GenesisError, MAX_SLOTS};
+pub use holders::Copies;
 pub use lease::assignment::*;
 pub use lease::open::{Attempts, OpenLease, OpenPhase};
 pub use ledger::entry::{Entry, Pot, Reason};

@@ -5,9 +5,9 @@ use coppice_proof::{Address, BatchId, JobId, MachineName, RollupName, Sequence};
 use crate::lease::Phase;
 use crate::rollup::Rollup;
 use crate::{
-    Copies,     AccountView, Assignment, AtRiskPage, Attempts, BatchView, Blob, Consent, CoordinatorView,
-    FarmSize, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview, ProverView,
-    Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
+    AccountView, Assignment, AtRiskPage, Attempts, BatchView, Blob, Consent, CoordinatorView,
+    Copies, FarmSize, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview,
+    ProverView, Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
 };
 
 impl Market {

@@ -5,8 +5,8 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_market::{Blob, FarmSize, LeaseTime, Receipt, Span};
-use coppice_proof::{Address, MachineName, ProofId, Task};
-use coppice_protocol::{ApiError, BackendStatus, SignedRequest};
+use coppice_proof::{Address, JobId, MachineName, ProofId, Task};
+use coppice_protocol::{ApiError, BackendStatus, JobInputs, SignedRequest};
 use serde::{Deserialize, Serialize};
 
 use crate::blobs::{Content, Needs};
@@ -48,12 +48,28 @@ pub trait Worker: Send + Sync {
 /// A coordinator, as one of its workers sees it.
 #[async_trait]
 pub trait Coordinator: Send + Sync {
-    /// Decides whether the bytes of an upload are worth reading.
-    async fn admit(&self, request: SignedRequest) -> Result<Admission, ApiError>;
+    /// The account behind a staked prover's `hello`, and how much that account has at stake.
+    async fn recognize(&self, hello: SignedRequest) -> Option<(Address, FarmSize)>;
 
-    /// Reports that all the bytes have come and match their digest, or were not wanted. Returns
-    /// the market's decision. The coordinator dates the request: a worker's clock decides nothing.
-    async fn received(&self, request: SignedRequest) -> Result<Receipt, ApiError>;
+    /// Whether `signer` is known to have lost the right to work for `account`.
+    async fn is_revoked(&self, account: Address, signer: Address) -> bool;
+
+    /// Reports that a delivery has come with the bytes of `blob`, which the worker keeps in memory
+    /// until the market has decided. The coordinator dates the request: a worker's clock decides
+    /// nothing. `demand` is the client's [era header](coppice_protocol::era_header).
+    async fn received(
+        &self,
+        demand: Option<String>,
+        request: SignedRequest,
+        blob: Blob,
+    ) -> Result<Answer<Receipt>, ApiError>;
+
+    /// What a job is proved from.
+    async fn inputs(
+        &self,
+        demand: Option<String>,
+        job: JobId,
+    ) -> Result<Answer<LocatedInputs>, ApiError>;
 }
 
 /// Carries blobs between workers, and vouches for who is at each end. A call may take for ever.
@@ -66,8 +82,13 @@ pub trait Transport: Send + Sync {
     async fn get(&self, from: &Source, blob: Blob, lane: Lane) -> Option<Bytes>;
 
     /// Learns every worker of every member, this worker and the built-in ones included. Connections
-    /// to them stay open. Only their coordinators, and workers of those, may push and get.
+    /// to them stay open. Nobody else may push or get.
     fn set_peers(&self, _peers: &[Source]) {}
+
+    /// How many of those peers cannot be reached just now.
+    fn unreachable(&self) -> usize {
+        0
+    }
 
     /// How many unsent bytes keep one connection full. A transport drops the bytes of a push once it
     /// has sent them, and the next push then leaves its queue.
@@ -169,18 +190,22 @@ pub struct WorkerStatus {
     pub backends: Vec<BackendStatus>,
 }
 
-/// A coordinator's answer to the request at the head of an upload.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Admission {
-    /// The market has decided this request already.
-    Answered(Receipt),
-    /// The upload may go ahead.
-    Open {
-        /// The account that uploads.
-        account: Address,
-        /// How much that account has at stake.
-        farm: FarmSize,
-        /// The bytes to read, unless the coordinator has them already.
-        blob: Option<Blob>,
-    },
+/// A coordinator's confirmed answer to a client, which a worker passes on unchanged.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Answer<T> {
+    /// The answer's [era header](coppice_protocol::era_header).
+    pub era: String,
+    /// What the coordinator's own port would have answered.
+    pub outcome: Result<T, ApiError>,
+}
+
+/// A job's inputs, less the long blobs, which the worker gets by itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LocatedInputs {
+    /// The first of its [blobs](JobInputs::blobs_mut) are empty, one for each of `blobs`.
+    pub inputs: JobInputs,
+    /// Each blob that was left out, and the workers that have it.
+    pub blobs: Vec<(Blob, Vec<Source>)>,
+    /// The length of the whole inputs, in bytes.
+    pub size: u64,
 }

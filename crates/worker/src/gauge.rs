@@ -103,7 +103,8 @@ impl State {
         let least = (SMALL_MARGINS_OF_BALLAST * step).min(free.saturating_sub(margin));
         let most = least + free.saturating_sub(margin * Watermark::NewWork as u64);
         // In whole steps, so that it seldom changes.
-        let steps = self.own_part(self.duty?.reserved).saturating_add(step / 2) / step + SMALL_MARGINS_OF_BALLAST;
+        let steps = self.own_part(self.duty?.reserved).saturating_add(step / 2) / step
+            + SMALL_MARGINS_OF_BALLAST;
         Some(steps.saturating_mul(step).min(most.max(ballast)))
     }
 
@@ -133,7 +134,10 @@ impl Gauge {
     /// Measures `disk` for the first time.
     pub async fn new(disk: Arc<dyn Segments>) -> Result<Gauge, DiskFailure> {
         let measured = disk.capacity().await.map_err(DiskFailure::during("measure the disk"))?;
-        Ok(Gauge { disk, state: Mutex::new(State { measured, claimed: 0, duty: None, elsewhere: 0 }) })
+        Ok(Gauge {
+            disk,
+            state: Mutex::new(State { measured, claimed: 0, duty: None, elsewhere: 0 }),
+        })
     }
 
     /// Measures the disk, and trims the ballast, for ever.
@@ -242,7 +246,12 @@ mod tests {
     /// A disk of 1 TiB, of which open batches have reserved 160 MiB.
     fn disk(free: u64, ballast: u64, is_majority_short: bool) -> State {
         let measured = Capacity { size: 1 << 40, free: free * MIB, ballast: ballast * MIB };
-        State { measured, claimed: 0, elsewhere: 0, duty: Some(Duty { reserved: 160 * MIB, is_majority_short }) }
+        State {
+            measured,
+            claimed: 0,
+            elsewhere: 0,
+            duty: Some(Duty { reserved: 160 * MIB, is_majority_short }),
+        }
     }
 
     #[test]

@@ -4,7 +4,8 @@
 //! free space, and [`Checkers`]. It reaches the world only through a [`disk`] and a [`ThreadPool`],
 //! so it also runs in a seeded simulation. One worker is built into every coordinator.
 //!
-//! The [`link`] carries the calls of [`Worker`] and [`Coordinator`] between two processes.
+//! Any other worker is a [`Process`], which [`server`] runs on a real machine. Its [`link`] carries the
+//! calls of [`Worker`] and [`Coordinator`], and its [`Port`] serves provers.
 
 mod api;
 pub mod blobs;
@@ -13,16 +14,22 @@ pub mod disk;
 mod gauge;
 pub mod link;
 mod local;
+mod port;
+mod process;
+pub mod server;
 mod staging;
 mod thread_pool;
 mod transfers;
 
 pub use self::api::{
-    Abstention, Admission, Checked, Coordinator, Lane, Origin, Source, Sweep, Transport, Worker, WorkerStatus,
+    Abstention, Answer, Checked, Coordinator, Lane, LocatedInputs, Origin, Source, Sweep,
+    Transport, Worker, WorkerStatus,
 };
 pub use self::check::{Backends, CheckLoad, Checker, Checkers};
 pub use self::gauge::{Claim, Duty, Gauge, Watermark};
 pub use self::local::{LocalWorker, Parts};
+pub use self::port::Port;
+pub use self::process::Process;
 pub use self::staging::Staged;
 pub use self::thread_pool::ThreadPool;
 pub use self::transfers::until_sent;

@@ -112,6 +112,16 @@ impl LocalWorker {
         Ok((worker, upkeep.boxed()))
     }
 
+    /// Hashes `bytes`, ahead of any check that waits.
+    pub(crate) async fn hash(&self, bytes: Bytes) -> Content {
+        self.transfers.hash(bytes).await
+    }
+
+    /// See [`Transport::unreachable`].
+    pub(crate) fn unreachable_peers(&self) -> usize {
+        self.transfers.transport.unreachable()
+    }
+
     /// Keeps an upload in memory, where this worker's calls and other workers' pulls find it.
     pub fn stage(&self, content: Content) -> Staged {
         self.staging.lock().stage(content)

@@ -108,7 +108,8 @@ mod tests {
             staging.park(Some(sender), Content::with_digest(digest(number), bytes.clone()));
             tokio::time::advance(Duration::from_millis(1)).await;
         }
-        let staged = |it: &Staging| Vec::from_iter((0..7).filter(|n| it.get(&digest(*n)).is_some()));
+        let staged =
+            |it: &Staging| Vec::from_iter((0..7).filter(|n| it.get(&digest(*n)).is_some()));
         assert_eq!(staged(&staging), [0, 3, 4, 5, 6]);
 
         let _in_use = staging.slot(digest(4));

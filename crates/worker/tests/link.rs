@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_market::{Blob, LeaseTime, Receipt, Span};
-use coppice_proof::{Digest, MachineName, Task};
+use coppice_market::{Blob, FarmSize, LeaseTime, Receipt, Span};
+use coppice_proof::{Address, Digest, JobId, MachineName, Task};
 use coppice_protocol::{ApiError, NetworkId, Signature, SignedRequest};
 use coppice_worker::blobs::{Content, Needs, clamp};
 use coppice_worker::link::{self, Uplink};
-use coppice_worker::{Abstention, Admission, Checked, Coordinator, Lane, Origin, Source, Sweep, Worker, WorkerStatus};
+use coppice_worker::{
+    Abstention, Answer, Checked, Coordinator, Lane, LocatedInputs, Origin, Source, Sweep, Worker,
+    WorkerStatus,
+};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::io::{DuplexStream, copy_bidirectional, duplex};
@@ -88,11 +91,24 @@ struct Refuser;
 
 #[async_trait]
 impl Coordinator for Refuser {
-    async fn admit(&self, _: SignedRequest) -> Result<Admission, ApiError> {
-        Err(ApiError::misdirected())
+    async fn recognize(&self, _: SignedRequest) -> Option<(Address, FarmSize)> {
+        None
     }
 
-    async fn received(&self, _: SignedRequest) -> Result<Receipt, ApiError> {
+    async fn is_revoked(&self, _: Address, _: Address) -> bool {
+        true
+    }
+
+    async fn received(
+        &self,
+        demand: Option<String>,
+        _: SignedRequest,
+        _: Blob,
+    ) -> Result<Answer<Receipt>, ApiError> {
+        Ok(Answer { era: demand.unwrap_or_default(), outcome: Err(ApiError::misdirected()) })
+    }
+
+    async fn inputs(&self, _: Option<String>, _: JobId) -> Result<Answer<LocatedInputs>, ApiError> {
         Err(ApiError::unavailable("no leader"))
     }
 }
@@ -174,8 +190,11 @@ async fn a_coordinators_refusal_reaches_its_worker_unchanged() {
         signer: coppice_protocol::Key::random().address(),
         signature: Signature([0; 65]),
     };
-    assert_eq!(scene.uplink.admit(request()).await, Refuser.admit(request()).await);
-    assert_eq!(scene.uplink.received(request()).await, Refuser.received(request()).await);
+    let deliver = async |to: &dyn Coordinator| {
+        to.received(Some("era".into()), request(), Blob::of(b"")).await
+    };
+    assert_eq!(deliver(&scene.uplink).await, deliver(&Refuser).await);
+    assert!(scene.uplink.is_revoked(request().signer, request().signer).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,13 +20,14 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 use tonic::body::Body;
 
 pub use self::framing::PREFIX_BYTES;
 pub use self::intake::{Intake, SMALL_MESSAGE_BYTES};
 pub use self::outbox::{Made, Outbox};
 use self::outflow::Outflow;
-use crate::{CALL, CALL_MEMORY, Limits, Metered, Visitor, arrivals, keep};
+use crate::{CALL, CALL_MEMORY, Limits, Metered, ReadAhead, Visitor, arrivals, keep};
 
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -44,10 +45,13 @@ const TLS_HANDSHAKE: u8 = 0x16;
 /// How a client begins to speak HTTP/2.
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
+/// A connection that has shaken hands.
+pub type Secured = TlsStream<ReadAhead<Metered<TcpStream>>>;
+
 /// Answers the calls of one port. Each call's [`Outbox`] names the connection that pays for it.
 pub trait Handler: Send + Sync + 'static {
     /// Looks at a connection before each of its calls is charged.
-    fn review(&self, _: &Visitor) {}
+    fn review(&self, _: &Arc<Visitor>) {}
 
     /// Answers a gRPC call. Its body must be read through an [`Intake`].
     fn grpc(
@@ -64,16 +68,17 @@ pub trait Handler: Send + Sync + 'static {
     ) -> impl Future<Output = Response<Body>> + Send;
 }
 
-/// Serves a public port until it is dropped.
-pub async fn serve(
+/// Serves a public port until it is dropped. A client that has shown a certificate goes to `for_peers`.
+pub async fn serve<Visit: Future<Output = Option<()>> + Send + 'static>(
     handler: impl Handler,
     listener: TcpListener,
     tls: TlsAcceptor,
     limits: Limits,
+    for_peers: impl FnOnce(Arc<Visitor>, Secured) -> Visit + Clone + Send + 'static,
 ) -> Infallible {
     let handler = Arc::new(handler);
     keep(arrivals(listener), limits, |visitor, socket| {
-        attend(handler.clone(), visitor, tls.clone(), socket)
+        attend(handler.clone(), visitor, tls.clone(), socket, for_peers.clone())
     })
     .await
 }
@@ -95,11 +100,12 @@ pub async fn serve_connections(
 
 /// Anybody may read in cleartext, as probes and browsers do. But gRPC carries what a prover stakes
 /// on, so it needs TLS unless it comes from this machine: from a proxy, or a tool in a shell.
-async fn attend(
+async fn attend<Visit: Future<Output = Option<()>>>(
     handler: Arc<impl Handler>,
     visitor: Arc<Visitor>,
     tls: TlsAcceptor,
     socket: TcpStream,
+    for_peers: impl FnOnce(Arc<Visitor>, Secured) -> Visit,
 ) -> Option<()> {
     let mut first = [0];
     socket.peek(&mut first).await.ok().filter(|count| *count > 0)?;
@@ -111,11 +117,13 @@ async fn attend(
     }
     let is_local = socket.peer_addr().ok()?.ip().to_canonical().is_loopback();
     let socket = Metered::new(socket, visitor.clone());
-    match first {
-        [TLS_HANDSHAKE] => {
-            converse(Some(http2()), tls.accept(socket).await.ok()?, handler, visitor).await
-        }
-        _ => converse(is_local.then(http2), socket, handler, visitor).await,
+    if first != [TLS_HANDSHAKE] {
+        return converse(is_local.then(http2), socket, handler, visitor).await;
+    }
+    let stream = tls.accept(ReadAhead::new(socket)).await.ok()?;
+    match stream.get_ref().1.peer_certificates() {
+        Some(_) => Box::pin(for_peers(visitor, stream)).await,
+        None => converse(Some(http2()), stream, handler, visitor).await,
     }
 }
 

@@ -19,6 +19,7 @@ mod stake;
 mod status;
 mod trial_handover;
 mod wallet;
+mod worker;
 
 use clap::Subcommand;
 use tracing::Level;
@@ -62,6 +63,9 @@ pub(crate) enum Command {
     /// List, add, remove and replace coordinators
     #[command(subcommand)]
     Coordinator(coordinator::Command),
+    /// Add a machine that stores and checks proofs for your coordinator
+    #[command(subcommand)]
+    Worker(worker::Command),
     /// Show the coordinators, the provers' spare capacity and the money supply
     Status(status::Arguments),
     /// Play a scenario in virtual time, over the real market
@@ -101,6 +105,7 @@ impl Command {
             Self::Genesis(command) => block_on(command.run(output)),
             Self::Node(arguments) => block_on_threads(node::THREADS, node::run(arguments, output)),
             Self::Coordinator(command) => block_on(command.run(output)),
+            Self::Worker(command) => command.run(output),
             Self::Status(arguments) => block_on(status::run(arguments, output)),
             Self::Completions(arguments) => completions::run(&arguments, output),
         }
@@ -112,6 +117,7 @@ impl Command {
             self,
             Self::Node(_)
                 | Self::Prover(prover::Command::Run(_))
+                | Self::Worker(worker::Command::Run(_))
                 | Self::Dev(_)
                 | Self::Drill(_)
                 | Self::Bench(_)
@@ -122,7 +128,7 @@ impl Command {
     /// Whatever runs for long tells what it does; other commands speak only of trouble.
     pub(crate) fn log_level(&self) -> Level {
         match self {
-            Self::Node(_) | Self::Prover(_) | Self::Coordinator(_) => Level::INFO,
+            Self::Node(_) | Self::Prover(_) | Self::Coordinator(_) | Self::Worker(_) => Level::INFO,
             _ => Level::WARN,
         }
     }

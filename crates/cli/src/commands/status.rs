@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coppice_client::Client;
 use coppice_market::{Headroom, Membership, Supply};
-use coppice_protocol::{ApiError, BackendStatus, MarketStatus, NodeStatus};
+use coppice_protocol::{ApiError, BackendStatus, LinkedWorker, MarketStatus, NodeStatus};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -90,7 +90,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     }
     let summary = market.as_ref().map(summary).unwrap_or_default();
     let data = json!({ "coordinators": coordinators, "market": market.as_ref().ok() });
-    let notes = [forks(&nodes), abstentions(&nodes), shortages(&nodes)].concat();
+    let notes = [workers(&nodes), forks(&nodes), abstentions(&nodes), shortages(&nodes)].concat();
     output.print(&data, format!("{table}\n{notes}{summary}"));
     if let Some(split) = split {
         let advice = "a coordinator may have been restored from a backup. Stop the side that lacks \
@@ -180,6 +180,21 @@ fn condition(status: &Result<NodeStatus, ApiError>) -> &'static str {
         Ok(node) if node.leader == Some(node.coordinator) => "leader",
         Ok(_) => "follower",
     }
+}
+
+/// A table of the worker processes, if there are any.
+fn workers(nodes: &Statuses) -> String {
+    let answers = nodes.iter().filter_map(|(url, status)| Some((url, status.as_ref().ok()?)));
+    let workers = answers.flat_map(|(url, node)| node.workers.iter().map(move |it| (url, it)));
+    let header = ["coordinator", "worker", "address", "condition", "check backlog", "free disk"];
+    let mut table = Table::with_header(&header);
+    for (url, LinkedWorker { name, address, trouble, free_bytes, check_backlog }) in workers.clone()
+    {
+        let backlog = format!("{:.1}s", Duration::from(*check_backlog).as_secs_f64());
+        let (condition, free) = (trouble.as_deref(), format!("{} MiB", free_bytes >> 20));
+        table.row(&[url, name, address, &condition.unwrap_or("serving"), &backlog, &free]);
+    }
+    if workers.count() == 0 { String::new() } else { format!("{table}\n") }
 }
 
 /// A line for each coordinator that has refused a fork.

@@ -39,7 +39,9 @@ impl Announcer {
             if has_had_workers {
                 let (peers, colleagues) = (peers.clone(), replica.colleagues());
                 let message = peers.message(Topic::Workers, &listings);
-                tasks.spawn(async move { _ = peers.ask_each::<()>(colleagues, message, PATIENCE).await });
+                tasks.spawn(async move {
+                    _ = peers.ask_each::<()>(colleagues, message, PATIENCE).await
+                });
             }
             // A market that replays the log may still list a key that has been removed.
             let mut all = workers.directory.all();
@@ -54,7 +56,11 @@ impl Announcer {
 }
 
 /// Takes in another member's announcement.
-pub(crate) fn answer_announcement(workers: &Workers, member: Address, body: &[u8]) -> Option<Bytes> {
+pub(crate) fn answer_announcement(
+    workers: &Workers,
+    member: Address,
+    body: &[u8],
+) -> Option<Bytes> {
     workers.directory.hear(member, codec::decode(body)?);
     Some(Bytes::new())
 }

@@ -8,7 +8,6 @@ use coppice_consensus::Fatal;
 use coppice_market::VERSION;
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFileError, UnlistedBackend};
-use nix::errno::Errno;
 use tokio::sync::mpsc::Receiver;
 
 use crate::chores::Divergence;
@@ -111,22 +110,6 @@ impl NodeError {
             }
             _ => fatal.into(),
         }
-    }
-
-    /// A failed write of history stops the state machine too, which may be the first to say so.
-    pub(crate) fn may_be_disk_failure(&self) -> bool {
-        matches!(
-            self,
-            Self::Storage(_)
-                | Self::DataDirectory(_)
-                | Self::Consensus(Fatal::Disk(_) | Fatal::StateMachine(_))
-        )
-    }
-
-    /// It goes by the text, since that is all that Raft and the table pass on.
-    pub(crate) fn says_disk_is_full(&self) -> bool {
-        let says = |cause| self.to_string().contains(&io::Error::from(cause).to_string());
-        says(Errno::ENOSPC) || says(Errno::EDQUOT)
     }
 
     /// Whether the config, the key or the genesis file is at fault, rather than the machine.

@@ -62,8 +62,7 @@ impl Forgeries {
         let surcharge = if self.bytes + bytes <= spare {
             Amount::ZERO
         } else {
-            let unneeded =
-                gauge.free_above(Watermark::Blobs).saturating_sub(reserved);
+            let unneeded = gauge.free_above(Watermark::Blobs).saturating_sub(reserved);
             (self.bytes + bytes <= unneeded).then_some(())?;
             market.surcharge_for_forgery(lease, bytes, self.owed_by(prover, market))?
         };

@@ -119,7 +119,7 @@ pub fn saved_anchor(config: &Config) -> Result<Anchor, NodeError> {
     read(&path, &genesis)?.ok_or(NodeError::NoAnchor(path))
 }
 
-fn locate(config: &Config) -> Result<PathBuf, NodeError> {
+pub(super) fn locate(config: &Config) -> Result<PathBuf, NodeError> {
     let absolute = |path: &Path| std::path::absolute(path).map_err(|error| unusable(path, error));
     let data_dir: PathBuf = absolute(&config.data_dir)?.components().collect();
     let path = match &config.anchor {

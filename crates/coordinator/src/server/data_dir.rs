@@ -7,9 +7,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use coppice_consensus::{Headroom, WatermarkPlace};
-use coppice_proof::{Address, Digest};
+use coppice_proof::Address;
 use coppice_protocol::tls::Certificate;
 use coppice_protocol::{NetworkId, durable};
+use coppice_worker::disk::{claim_directory, with_checksum};
 
 use crate::layout::LAYOUT;
 use crate::machine::Disk;
@@ -27,7 +28,7 @@ pub(super) async fn open_log(
     let owner = owner(coordinator, network);
     let (data_dir, directory) = (&config.data_dir, config.watermark_dir.clone());
     let place = WatermarkPlace { directory, owner: owner.clone(), is_enabled: config.watermark };
-    let claim_as = |layout| claim(data_dir, &format!("{owner}\n{layout}"));
+    let claim_as = |layout| claim_directory(data_dir, &format!("{owner}\n{layout}"));
     let layouts = [LAYOUT, PREVIOUS.layout].map(|number| format!("layout {number}"));
     // The second claim only mends a damaged note of the previous release.
     let note = claim_as(&layouts[0]).and_then(|_| claim_as(&layouts[1]));
@@ -62,10 +63,6 @@ pub(super) fn relabel(data_dir: &Path, node: &Node, layout: u32) -> io::Result<(
     }
 }
 
-fn with_checksum(text: &str) -> String {
-    format!("{text}\nchecksum {}\n", Digest::of(text.as_bytes()))
-}
-
 pub(super) async fn open_storage(
     data_dir: &Path,
     ballast: Arc<Ballast>,
@@ -90,40 +87,10 @@ pub(super) fn publish(data_dir: &Path, certificate: &Certificate) -> Result<(), 
     }
 }
 
-/// Reads the directory's note, which says `ours` from now on if there was none, or if it was ours
-/// before it was damaged. Then its text or its checksum is still right, or it is only cut short.
-///
-/// Under an edited genesis file, the old log would replay into a different market.
-fn claim(data_dir: &Path, ours: &str) -> io::Result<String> {
-    let note = data_dir.join("owner");
-    let (text, checksum) = (format!("{ours}\n"), format!("{}\n", Digest::of(ours.as_bytes())));
-    let sound = with_checksum(ours);
-    let found = match fs::read(&note) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-        found => String::from_utf8_lossy(&found?).into_owned(),
-    };
-    let is_blank = found.bytes().all(|byte| byte == 0);
-    // An older layout's whole note can look like the start of ours: one line, or a shorter number.
-    let could_be_older = match found.trim_end().split_once('\n') {
-        None => Some(found.trim_end()) == ours.lines().next(),
-        Some((_, layout)) => layout.ends_with(|it: char| it.is_ascii_digit()),
-    };
-    let is_cut_short = sound.starts_with(&found) && !could_be_older;
-    let is_ours = found.starts_with(&text) || found.ends_with(&checksum);
-    if found == sound || !(is_blank || is_cut_short || is_ours) {
-        return Ok(found.trim().to_owned());
-    }
-    fs::create_dir_all(data_dir)?;
-    let draft = note.with_extension("new");
-    let mut file = fs::File::create(&draft)?;
-    file.write_all(sound.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(draft, note)?;
-    Ok(ours.to_owned())
-}
-
 #[cfg(test)]
 mod tests {
+    use coppice_proof::Digest;
+
     use super::*;
 
     #[tokio::test]
@@ -186,7 +153,7 @@ mod tests {
         );
         for layout in [PREVIOUS.layout - 1, LAYOUT + 1, LAYOUT * 10] {
             let folder = tempfile::tempdir().unwrap();
-            claim(folder.path(), &format!("{owner}\nlayout {layout}")).unwrap();
+            claim_directory(folder.path(), &format!("{owner}\nlayout {layout}")).unwrap();
             let theirs = fs::read(folder.path().join("owner")).unwrap();
 
             let refusal = open_as(folder.path(), 1).await.unwrap_err().to_string();

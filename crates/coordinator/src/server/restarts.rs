@@ -1,72 +1,30 @@
-//! Keeps a node up on a full disk.
+//! When a node [starts again](coppice_worker::disk::outlast_full_disks) within its process.
 //!
-//! Another program can take the last byte just after a writer has found room. Nobody knows what a
-//! failed write has left, so the node starts again. With no space at all, it waits for some.
-//!
-//! A node whose machine was restored with its memory starts again too, to pass the boot gate.
-
-use std::pin::pin;
-use std::time::Duration;
+//! Besides after a full disk, it does so if its machine was restored with its memory, to pass the
+//! boot gate.
 
 use coppice_consensus::Fatal;
-use tokio::time::{Instant, sleep};
-use tokio_util::sync::CancellationToken;
+use coppice_worker::disk::RunError;
 
 use crate::NodeError;
-use crate::machine::disk::Ballast;
 
-/// Time for a run's last threads to let go of its files.
-const PAUSE: Duration = Duration::from_secs(1);
-/// After so many short runs in a row, the start itself must need space, and is given some.
-const PATIENCE: u32 = 3;
-const SHORT_RUN: Duration = Duration::from_secs(10);
-
-/// Does one `run` after another, until one ends for another reason than a full disk. Each is told
-/// whether it is the first, and when to stop.
-pub(super) async fn outlast_full_disks<Run: Future<Output = Result<(), NodeError>>>(
-    ballast: &Ballast,
-    shutdown: impl Future<Output = ()>,
-    mut run: impl FnMut(bool, CancellationToken) -> Run,
-) -> Result<(), NodeError> {
-    let stop = CancellationToken::new();
-    let mut runs = pin!(async {
-        let (mut is_first, mut short_runs) = (true, 0);
-        loop {
-            let began = Instant::now();
-            let Err(error) = run(is_first, stop.clone()).await else { return Ok(()) };
-            let is_full = error.may_be_disk_failure()
-                && (ballast.has_been_short() | error.says_disk_is_full());
-            let is_early = !is_first && matches!(error, NodeError::Consensus(Fatal::InUse(_)));
-            let is_restored = matches!(error, NodeError::Consensus(Fatal::Restored));
-            if stop.is_cancelled() || !(is_full || is_early || is_restored) {
-                return Err(error);
-            }
-            if is_full {
-                tracing::error!(%error, "the disk is full; starting again as soon as there is any space");
-            } else {
-                tracing::warn!(%error, "starting again");
-            }
-            let wait = async {
-                sleep(PAUSE).await;
-                while !ballast.has_any_space() {
-                    sleep(PAUSE).await;
-                }
-            };
-            short_runs = if began.elapsed() < SHORT_RUN { short_runs + 1 } else { 0 };
-            if stop.run_until_cancelled(wait).await.is_none() {
-                return Ok(());
-            }
-            if is_full && short_runs >= PATIENCE {
-                ballast.give_up_one();
-            }
-            is_first = false;
-        }
-    });
-    tokio::select! {
-        outcome = &mut runs => return outcome,
-        () = shutdown => stop.cancel(),
+impl RunError for NodeError {
+    /// A failed write of history stops the state machine too, which may be the first to say so.
+    fn may_be_disk_failure(&self) -> bool {
+        matches!(
+            self,
+            Self::Storage(_)
+                | Self::DataDirectory(_)
+                | Self::Consensus(Fatal::Disk(_) | Fatal::StateMachine(_))
+        )
     }
-    runs.await
+
+    fn calls_for_restart(&self, is_first_run: bool) -> bool {
+        match self {
+            NodeError::Consensus(Fatal::InUse(_)) => !is_first_run,
+            _ => matches!(self, NodeError::Consensus(Fatal::Restored)),
+        }
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -74,10 +32,13 @@ mod tests {
     use std::cell::Cell;
     use std::future::{pending, ready};
     use std::io;
+    use std::pin::pin;
     use std::sync::atomic::Ordering::Relaxed;
+    use std::time::Duration;
 
+    use coppice_worker::disk::{Ballast, outlast_full_disks};
     use nix::errno::Errno;
-    use tokio::time::timeout;
+    use tokio::time::{sleep, timeout};
 
     use super::*;
 
@@ -119,6 +80,6 @@ mod tests {
         let ballast = Ballast::of(folder.path(), true);
         ballast.most_unused.store(0, Relaxed);
         let run = |_, _| ready(failure(Errno::ENOSPC));
-        assert!(outlast_full_disks(&ballast, sleep(10 * PAUSE), run).await.is_ok());
+        assert!(outlast_full_disks(&ballast, sleep(Duration::from_secs(10)), run).await.is_ok());
     }
 }

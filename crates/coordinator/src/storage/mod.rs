@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::history::missing_from_history;
-pub(crate) use self::{repair::is_long, workers::Body};
+pub(crate) use self::workers::Referral;
 use self::{
     archive::Pin,
     history::{History, first_page},
@@ -50,10 +50,11 @@ pub use self::{
     repair::{Health, Needs, Upkeep},
     workers::{Attachment, WorkerHandle, Workers},
 };
+pub(crate) use self::{repair::is_long, workers::Body};
 use crate::machine::disk::{Disk, DiskFailure};
-use coppice_worker::{Abstention, Backends, Checkers, LocalWorker, Parts, ThreadPool, Worker};
 use coppice_worker::blobs::{self, Blobs, WHOLE};
 pub use coppice_worker::blobs::{Content, Stopped};
+use coppice_worker::{Abstention, Backends, Checkers, LocalWorker, Parts, ThreadPool, Worker};
 pub(crate) use coppice_worker::{Duty, Gauge, Watermark};
 
 const READS_AT_ONCE: usize = 16;
@@ -161,10 +162,7 @@ impl Storage {
             repair: Mutex::default(),
             surveyed: Notify::new(),
         });
-        let writers = vec![
-            blob_writer.map(Err).boxed(),
-            history_writer.run().boxed(),
-        ];
+        let writers = vec![blob_writer.map(Err).boxed(), history_writer.run().boxed()];
         Ok((storage.clone(), Upkeep { storage, writers }))
     }
 

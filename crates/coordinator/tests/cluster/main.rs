@@ -11,4 +11,5 @@ mod membership;
 mod repair;
 mod restarts;
 mod sizes;
+mod workers;
 mod world;

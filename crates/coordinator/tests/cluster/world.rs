@@ -32,10 +32,17 @@ pub(crate) struct World {
 impl World {
     /// Registers a rollup whose trees have this `depth`.
     pub(crate) async fn new(cluster: &Cluster, depth: u8) -> World {
+        World::with_proofs_of(cluster, depth, 0).await
+    }
+
+    /// The same, with each proof padded to so many bytes.
+    pub(crate) async fn with_proofs_of(cluster: &Cluster, depth: u8, padding_bytes: u32) -> World {
+        let settings =
+            StandInSettings { padding_bytes, ..StandInSettings::new(Work(10), Work(10)) };
         let depth = Depth::new(depth).unwrap();
         let registration = Registration {
             name: "kestrel".parse().unwrap(),
-            profile: StandInSettings::new(Work(10), Work(10)).profile(depth),
+            profile: settings.profile(depth),
             start: START,
             window: Span::seconds(600),
             backlog_limit: 100,

@@ -24,20 +24,42 @@ const LIMITS: Limits =
 async fn withstand(attack: Attack, attackers: usize) -> (Flood, Cluster) {
     let mut cluster = Cluster::builder(NODES).config(|config| config.limits = LIMITS).start().await;
     let mut world = World::new(&cluster, 3).await;
-    world.hire(&cluster, 2).await;
+    let flood = prove_under(attack, attackers, &mut cluster, &mut world).await;
+    (flood, cluster)
+}
+
+/// The same with long proofs, and a worker beside each node that is under attack too.
+async fn workers_withstand(attack: Attack, attackers: usize) {
+    assert!(attack.strikes_workers());
+    let mut cluster = Cluster::builder(NODES).config(|config| config.limits = LIMITS).start().await;
+    for node in 0..NODES {
+        cluster.add_worker(node).await;
+    }
+    let mut world = World::with_proofs_of(&cluster, 3, 100_000).await;
+    let _flood = prove_under(attack, attackers, &mut cluster, &mut world).await;
+    assert!((0..NODES).all(|worker| !holds_junk(&cluster.worker_config(worker).data_dir)));
+}
+
+async fn prove_under(
+    attack: Attack,
+    attackers: usize,
+    cluster: &mut Cluster,
+    world: &mut World,
+) -> Flood {
+    world.hire(cluster, 2).await;
     world.prove().await;
 
-    let flood = Flood::start(&cluster, attack, attackers).await;
+    let flood = Flood::start(cluster, attack, attackers).await;
     let rages = async || (flood.blows() >= (NODES * attackers) as u64).then_some(());
     world.keeps_proving(eventually("the flood to rise", rages)).await;
     world.prove().await;
     world.dismiss().await;
-    world.hire(&cluster, 1).await;
+    world.hire(cluster, 1).await;
     world.prove().await;
     world.audit(&cluster.client()).await;
 
     assert!((0..NODES).all(|node| !holds_junk(&cluster.config(node).data_dir)));
-    (flood, cluster)
+    flood
 }
 
 async fn withstand_and_cut_off(attack: Attack, attackers: usize) {
@@ -147,4 +169,49 @@ async fn batches_that_cannot_be_paid_for() {
 #[tokio::test]
 async fn long_messages_left_unended_on_work_streams() {
     withstand_and_cut_off(Attack::Bloat, 1).await;
+}
+
+#[tokio::test]
+async fn on_workers_too_squatters() {
+    workers_withstand(Attack::Squat, LIMITS.connections + 10).await;
+}
+
+#[tokio::test]
+async fn on_workers_too_handshakes() {
+    workers_withstand(Attack::Churn, 8).await;
+}
+
+#[tokio::test]
+async fn on_workers_too_pings() {
+    workers_withstand(Attack::Pings, 4).await;
+}
+
+#[tokio::test]
+async fn on_workers_too_resets() {
+    workers_withstand(Attack::Resets, 4).await;
+}
+
+#[tokio::test]
+async fn on_workers_too_slow_calls() {
+    workers_withstand(Attack::Slowloris, 16).await;
+}
+
+#[tokio::test]
+async fn on_workers_too_slow_headers() {
+    workers_withstand(Attack::SlowHeaders, 16).await;
+}
+
+#[tokio::test]
+async fn on_workers_too_scraping() {
+    workers_withstand(Attack::Scrape, 4).await;
+}
+
+#[tokio::test]
+async fn on_workers_too_huge_messages() {
+    workers_withstand(Attack::HugeMessages, 4).await;
+}
+
+#[tokio::test]
+async fn on_workers_too_junk_from_one_stake() {
+    workers_withstand(Attack::StakedJunk, 2).await;
 }

@@ -86,7 +86,10 @@ async fn a_node_whose_history_waits_in_memory_does_not_say_that_it_has_everythin
     world.until_whole(0).await;
     world.disks[0].with(|disk| disk.postpones_rows = true);
     commit_payments(&mut world, 0..20);
-    assert!(!world.node(0).gather_all(&[], &[]).await, "a power cut would lose what it vouches for");
+    assert!(
+        !world.node(0).gather_all(&[], &[]).await,
+        "a power cut would lose what it vouches for"
+    );
 
     world.disks[0].with(|disk| disk.postpones_rows = false);
     assert!(world.node(0).gather_all(&[], &[]).await);

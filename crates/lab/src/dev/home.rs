@@ -62,7 +62,8 @@ pub(super) async fn found_or_open(
 
     let mut genesis = stage.genesis("dev", Rules::default());
     genesis.faucet = Some(FAUCET);
-    let cluster = Cluster::found(directory, genesis, size, Some(port)).await?;
+    let cluster =
+        Cluster::found(directory, genesis, size, stage.scenario.workers, Some(port)).await?;
     fs::write(directory.join(SCENARIO), text)?;
     Ok((stage, cluster))
 }

@@ -143,9 +143,9 @@ async fn keep_alive(
         sleep(CHECK_INTERVAL).await;
         if let Err(end) = node.check().await {
             tell(News::Restarting { coordinator: number, reason: end.to_string() });
-            node.kill().await;
+            node.process.kill().await;
             sleep(RESTART_DELAY).await;
-            node.revive(program).await?;
+            node.process.revive(program).await?;
         }
     }
 }

@@ -8,14 +8,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{Drill, Load};
 use crate::history::Fact;
-use crate::live::cluster::Node;
+use crate::live::cluster::{Node, Supervised, Worker};
 use crate::scenario::cut::{Cut, Cuts, Party};
 use crate::scenario::{Fault, FaultKind, Role, Target};
 
@@ -33,6 +33,12 @@ pub(super) struct Faults<'a> {
     cuts: Mutex<Cuts>,
     /// For each fault, a signal that it has been undone.
     undone: Vec<CancellationToken>,
+}
+
+/// Whom one fault strikes.
+struct Victims<'a> {
+    nodes: Vec<usize>,
+    worker: Option<&'a Worker>,
 }
 
 impl<'a> Faults<'a> {
@@ -75,10 +81,11 @@ impl<'a> Faults<'a> {
         if fault.kind == FaultKind::Skew {
             _ = timeout(ANSWER_TIMEOUT, clients.wait_for_first_answers(fault.at)).await;
         }
-        let targets = self.targets(fault).await;
+        let victims =
+            Victims { nodes: self.targets(fault).await, worker: self.worker(fault).await };
         let end = clock.now() + fault.duration;
-        recorder.record(Fact::FaultStarted { fault: index, nodes: targets.clone() });
-        self.start(index, fault, &targets).await?;
+        recorder.record(Fact::FaultStarted { fault: index, nodes: victims.nodes.clone() });
+        self.start(index, fault, &victims).await?;
         if fault.kind == FaultKind::Skew {
             // A node answers only once the market's time has followed its clock, or outvoted it.
             _ = timeout(ANSWER_TIMEOUT, clients.readers[0].market()).await;
@@ -86,7 +93,7 @@ impl<'a> Faults<'a> {
 
         clock.sleep_until(end).await;
         recorder.record(Fact::FaultEnded { fault: index });
-        self.end(index, fault, &targets).await?;
+        self.end(index, fault, &victims).await?;
         self.undone[index].cancel();
 
         let over = clock.now() + Fault::AFTERMATH;
@@ -97,21 +104,22 @@ impl<'a> Faults<'a> {
         Ok(())
     }
 
-    async fn start(&self, index: usize, fault: &Fault, targets: &[usize]) -> Result<()> {
-        let each = self.nodes(targets).map(async |node| {
-            match fault.kind {
-                FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => node.kill().await,
-                FaultKind::Pause => node.pause().await,
-                FaultKind::Skew => node.skew(offset(fault)).await?,
-                FaultKind::Isolate | FaultKind::Partition | FaultKind::CutProvers => {}
-            }
-            anyhow::Ok(())
+    async fn start(&self, index: usize, fault: &Fault, victims: &Victims<'a>) -> Result<()> {
+        let targets = &victims.nodes;
+        let each = self.processes(victims).map(async |process| match fault.kind {
+            FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => process.kill().await,
+            FaultKind::Pause => process.pause().await,
+            _ => {}
         });
-        try_join_all(each).await?;
+        join_all(each).await;
+        if let Some(worker) = victims.worker.filter(|_| fault.kind == FaultKind::Wipe) {
+            worker.wipe().await?;
+        }
         for node in self.nodes(targets) {
             match fault.kind {
                 FaultKind::Wipe => node.replace_disk(None).await?,
                 FaultKind::Rollback => node.replace_disk(Some(&backup_name(index))).await?,
+                FaultKind::Skew => node.skew(offset(fault)).await?,
                 _ => {}
             }
         }
@@ -119,16 +127,18 @@ impl<'a> Faults<'a> {
         self.set_cut(index, Cut::of(fault.kind, targets, &provers)).await
     }
 
-    async fn end(&self, index: usize, fault: &Fault, targets: &[usize]) -> Result<()> {
-        for node in self.nodes(targets) {
+    async fn end(&self, index: usize, fault: &Fault, victims: &Victims<'a>) -> Result<()> {
+        for process in Vec::from_iter(self.processes(victims)) {
             match fault.kind {
                 FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => {
-                    node.revive(self.program).await?;
+                    process.revive(self.program).await?;
                 }
-                FaultKind::Pause => node.resume().await,
-                FaultKind::Skew => node.skew(-offset(fault)).await?,
-                FaultKind::Isolate | FaultKind::Partition | FaultKind::CutProvers => {}
+                FaultKind::Pause => process.resume().await,
+                _ => {}
             }
+        }
+        if fault.kind == FaultKind::Skew {
+            try_join_all(self.nodes(&victims.nodes).map(|node| node.skew(-offset(fault)))).await?;
         }
         self.set_cut(index, None).await
     }
@@ -166,6 +176,21 @@ impl<'a> Faults<'a> {
         fault.nodes(leader, cluster.nodes().len())
     }
 
+    /// The first running worker of a running coordinator, if the fault strikes a worker.
+    async fn worker(&self, fault: &Fault) -> Option<&'a Worker> {
+        for worker in Vec::from_iter(self.drill.cluster.workers()) {
+            if fault.strikes_a_worker() && worker.process.running().await.is_some() {
+                return Some(worker);
+            }
+        }
+        None
+    }
+
+    fn processes(&self, victims: &Victims<'a>) -> impl Iterator<Item = &'a Supervised> {
+        let of_nodes = self.nodes(&victims.nodes).flat_map(Node::processes);
+        of_nodes.chain(victims.worker.map(|worker| &worker.process))
+    }
+
     /// The nodes that the fault may strike, whoever leads.
     fn candidates(&self, fault: &Fault) -> Vec<usize> {
         let size = self.drill.cluster.nodes().len();
@@ -179,7 +204,7 @@ impl<'a> Faults<'a> {
 }
 
 fn depends_on_leader(fault: &Fault) -> bool {
-    matches!(fault.target, Some(Target::Role(role)) if role != Role::All)
+    matches!(fault.target, Some(Target::Role(role)) if !matches!(role, Role::All | Role::Worker))
 }
 
 fn offset(fault: &Fault) -> i64 {

@@ -129,7 +129,6 @@ impl Scenario {
         };
         let work = Section::named("work");
         let is_modelled = "must be 0 on real processes; only `coppice sim` models it";
-        Section(String::new()).require(self.workers == 0, "workers", is_modelled)?;
         work.require(self.work.witness_bytes == 0, "witness_bytes", is_modelled)?;
         at_most(work, "proof_bytes", self.work.proof_bytes, GenesisFile::MOST_PROOF_BYTES)?;
         self.rollups.iter().enumerate().try_for_each(|(index, group)| {

@@ -1,7 +1,7 @@
 //! The coordinators' condition, as each sees itself and the others.
 
-use coppice_market::{Member, Timestamp};
-use coppice_proof::{Address, SystemName};
+use coppice_market::{Member, Span, Timestamp};
+use coppice_proof::{Address, MachineName, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::NetworkId;
@@ -35,6 +35,23 @@ pub struct NodeStatus {
     pub anchor: u64,
     /// Whose forks of the committed history it has refused in the last ten minutes, if any.
     pub fork: Option<String>,
+    /// The worker processes that have a link to it.
+    pub workers: Vec<LinkedWorker>,
+}
+
+/// One worker process, as its coordinator last heard from it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkedWorker {
+    /// The name in its credential.
+    pub name: MachineName,
+    /// Its public port, as `host:port`.
+    pub address: String,
+    /// Why it is given no new blobs, or cannot check some proofs.
+    pub trouble: Option<String>,
+    /// The disk space that it has left for blobs.
+    pub free_bytes: u64,
+    /// How long its oldest check has waited.
+    pub check_backlog: Span,
 }
 
 /// How one coordinator's checker for one proof system stands.

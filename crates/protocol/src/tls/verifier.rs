@@ -17,6 +17,7 @@ use super::{holder, provider, worker};
 pub struct Verifier {
     judge: Box<Judge>,
     algorithms: WebPkiSupportedAlgorithms,
+    is_mandatory: bool,
 }
 
 /// Says what is wrong with a certificate, if anything.
@@ -47,8 +48,16 @@ impl Verifier {
         }))
     }
 
+    /// Accepts a client with any certificate whose key it holds, or with none. The server must then
+    /// read the certificate with [`holder`] or [`worker`].
+    pub fn for_anybody() -> Arc<dyn ClientCertVerifier> {
+        let algorithms = provider().signature_verification_algorithms;
+        Arc::new(Verifier { judge: Box::new(|_| Ok(())), algorithms, is_mandatory: false })
+    }
+
     fn with(judge: Box<Judge>) -> Arc<Verifier> {
-        Arc::new(Verifier { judge, algorithms: provider().signature_verification_algorithms })
+        let algorithms = provider().signature_verification_algorithms;
+        Arc::new(Verifier { judge, algorithms, is_mandatory: true })
     }
 
     fn verify(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
@@ -105,6 +114,10 @@ impl ServerCertVerifier for Verifier {
 }
 
 impl ClientCertVerifier for Verifier {
+    fn client_auth_mandatory(&self) -> bool {
+        self.is_mandatory
+    }
+
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
     }

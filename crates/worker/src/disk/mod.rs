@@ -6,6 +6,8 @@
 mod ballast;
 mod files;
 mod neighbours;
+mod owner;
+mod restarts;
 
 use std::{io, ops::Range};
 
@@ -15,6 +17,8 @@ use coppice_disk::Trouble;
 
 pub use self::ballast::{Ballast, SPARE_BYTES};
 pub use self::files::SegmentFiles;
+pub use self::owner::{claim_directory, with_checksum};
+pub use self::restarts::{RunError, outlast_full_disks};
 
 /// A new segment takes so many bytes of blobs even on a full disk, while there is ballast. It is the
 /// longest proof under the usual rules, and the longest entry of the log.

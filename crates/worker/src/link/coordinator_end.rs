@@ -9,16 +9,20 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Span};
 use coppice_proof::{MachineName, Task};
-use coppice_protocol::{NetworkId, codec};
+use coppice_protocol::{NetworkId, Wire, codec, proto};
 use parking_lot::Mutex;
+use prost::Message;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
 use super::WORKER_TIMEOUT;
 use super::rpc::{Caller, End, Server};
-use super::{CoordinatorCall, Greeting, Refused, Whence, WorkerCall, hear, say};
-use crate::{Abstention, Checked, Coordinator, Lane, Origin, Source, Sweep, Worker, WorkerStatus};
+use super::{CoordinatorCall, Greeting, Relayed, Whence, WorkerCall, hear, say};
+use crate::{
+    Abstention, Checked, Coordinator, Lane, LocatedInputs, Origin, Source, Sweep, Worker,
+    WorkerStatus,
+};
 
 /// Serves the link of the worker that has proved to be called `name`, until it ends, and says why.
 ///
@@ -120,15 +124,25 @@ impl Server for CoordinatorServer {
     type Call = CoordinatorCall;
 
     async fn answer(&self, call: CoordinatorCall, _: Bytes) -> (Bytes, Bytes) {
+        let (coordinator, mut attachment) = (&self.coordinator, Bytes::new());
         let reply = match call {
-            CoordinatorCall::Admit(request) => {
-                codec::encode(&self.coordinator.admit(request).await.map_err(Refused::from))
+            CoordinatorCall::Recognize(hello) => codec::encode(&coordinator.recognize(hello).await),
+            CoordinatorCall::IsRevoked { account, signer } => {
+                codec::encode(&coordinator.is_revoked(account, signer).await)
             }
-            CoordinatorCall::Received(request) => {
-                codec::encode(&self.coordinator.received(request).await.map_err(Refused::from))
+            CoordinatorCall::Received(demand, request, blob) => {
+                let answer = coordinator.received(demand, request, blob).await;
+                codec::encode(&Relayed::new(answer, |receipt| receipt))
+            }
+            CoordinatorCall::Inputs(demand, job) => {
+                let pack = |LocatedInputs { inputs, blobs, size }| {
+                    attachment = Wire::<proto::JobInputs>::to_wire(inputs).encode_to_vec().into();
+                    (blobs, size)
+                };
+                codec::encode(&Relayed::new(coordinator.inputs(demand, job).await, pack))
             }
         };
-        (reply, Bytes::new())
+        (reply, attachment)
     }
 
     /// The name stays that of the certificate.

@@ -18,8 +18,8 @@ use coppice_proof::MAX_WITNESS_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-/// A piece takes about half a millisecond at 1 Gbit/s.
-const PIECE_BYTES: usize = 64 << 10;
+/// A piece takes about half a millisecond at 1 Gbit/s. With its prefix, it fits rustls's buffer.
+const PIECE_BYTES: usize = 63 << 10;
 /// The longest message of each lane: calls, proofs and lists of digests, and witnesses.
 const LANES: [usize; 3] = [16 << 10, 4 << 20, MAX_WITNESS_BYTES as usize + (64 << 10)];
 /// The bytes that may wait in each lane. Senders of more wait their turn, and can still give up.
@@ -122,13 +122,14 @@ async fn write_piece(
     lane: usize,
     mut queued: Queued,
 ) -> io::Result<Option<Queued>> {
-    stream.write_u8(lane as u8).await?;
     let Message { head, attachment } = &mut queued.message;
-    if !queued.is_started {
-        stream.write_u32_le(head.len() as u32).await?;
-        stream.write_u32_le(attachment.len() as u32).await?;
-    }
-    stream.write_all_buf(&mut Buf::chain(head, attachment).take(PIECE_BYTES)).await?;
+    let mut prefix = [lane as u8; 9];
+    prefix[1..5].copy_from_slice(&(head.len() as u32).to_le_bytes());
+    prefix[5..].copy_from_slice(&(attachment.len() as u32).to_le_bytes());
+    // Written apart, the prefix would take a TLS record and a system call of its own.
+    let prefix = &prefix[..if queued.is_started { 1 } else { 9 }];
+    let piece = Buf::chain(head, attachment).take(PIECE_BYTES);
+    stream.write_all_buf(&mut Buf::chain(prefix, piece)).await?;
     queued.is_started = true;
     Ok((queued.message.length() > 0).then_some(queued))
 }

@@ -3,9 +3,12 @@
 //! The worker sends a [`Greeting`], and the coordinator accepts or refuses it. From then on each
 //! serves its trait to the other ([`rpc`]), in messages that are interleaved by length ([`framing`]).
 //! A link has no memory: when it ends, every call on it fails, and the next starts afresh.
+//!
+//! Workers call each other in the same way: see [`Peers`].
 
 mod coordinator_end;
 mod framing;
+mod peers;
 mod rpc;
 mod worker_end;
 
@@ -15,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime};
-use coppice_proof::Task;
+use coppice_proof::{Address, JobId, Task};
 use coppice_protocol::{ApiError, NetworkId, SignedRequest, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,9 +26,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tonic::Status;
 
 pub use self::coordinator_end::accept;
+pub use self::peers::{Dial, MAX_WORKERS, PeerName, Peers};
 pub use self::worker_end::Uplink;
 use crate::blobs::Content;
-use crate::{Lane, Origin, Source, Sweep, WorkerStatus};
+use crate::{Answer, Lane, Origin, Source, Sweep, WorkerStatus};
 
 /// The version of the link. Raise it when any type that crosses the link changes.
 const VERSION: u32 = 1;
@@ -97,8 +101,35 @@ impl Whence {
 /// The calls of [`crate::Coordinator`].
 #[derive(Serialize, Deserialize)]
 enum CoordinatorCall {
-    Admit(SignedRequest),
-    Received(SignedRequest),
+    Recognize(SignedRequest),
+    IsRevoked {
+        account: Address,
+        signer: Address,
+    },
+    Received(Option<String>, SignedRequest, Blob),
+    /// The reply has the blobs and the size. Its attachment is the inputs, as protobuf.
+    Inputs(Option<String>, JobId),
+}
+
+/// An [`Answer`], or why there is none.
+#[derive(Serialize, Deserialize)]
+struct Relayed<T>(Result<(String, Result<T, Refused>), Refused>);
+
+impl<T> Relayed<T> {
+    fn new<U>(answer: Result<Answer<U>, ApiError>, pack: impl FnOnce(U) -> T) -> Relayed<T> {
+        let pack = |it: Answer<U>| (it.era, it.outcome.map(pack).map_err(Refused::from));
+        Relayed(answer.map(pack).map_err(Refused::from))
+    }
+
+    fn open<U>(self, unpack: impl FnOnce(T) -> Option<U>) -> Result<Answer<U>, ApiError> {
+        let garbled = || ApiError::unavailable("the coordinator's answer made no sense");
+        let (era, outcome) = self.0?;
+        let outcome = match outcome {
+            Ok(packed) => Ok(unpack(packed).ok_or_else(garbled)?),
+            Err(refusal) => Err(refusal.into()),
+        };
+        Ok(Answer { era, outcome })
+    }
 }
 
 /// An [`ApiError`] as gRPC carries it: a code, a message and details.

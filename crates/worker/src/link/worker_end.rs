@@ -7,17 +7,19 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_market::Receipt;
-use coppice_protocol::{ApiError, NetworkId, SignedRequest, codec};
+use coppice_market::{Blob, FarmSize, Receipt};
+use coppice_proof::{Address, JobId};
+use coppice_protocol::{ApiError, NetworkId, SignedRequest, Wire, codec, proto};
 use parking_lot::Mutex;
+use prost::Message;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{sleep, timeout};
 
 use super::rpc::{Caller, End, Server};
 use super::{CONNECT_TIMEOUT, COORDINATOR_TIMEOUT, REDIAL_INTERVAL};
-use super::{CoordinatorCall, Greeting, Refused, WorkerCall, hear, say};
-use crate::{Admission, Coordinator, Worker, WorkerStatus};
+use super::{CoordinatorCall, Greeting, Relayed, WorkerCall, hear, say};
+use crate::{Answer, Coordinator, LocatedInputs, Worker, WorkerStatus};
 
 /// The link that is up, or why there is none.
 pub struct Uplink(Mutex<Result<Arc<Caller>, String>>);
@@ -63,10 +65,13 @@ impl Uplink {
         }
     }
 
-    async fn call<T: DeserializeOwned>(&self, call: CoordinatorCall) -> Result<T, ApiError> {
+    async fn call<T: DeserializeOwned>(
+        &self,
+        call: CoordinatorCall,
+    ) -> Result<(T, Bytes), ApiError> {
         let down = || ApiError::unavailable("this worker has no link to its coordinator");
         let caller = self.0.lock().as_ref().ok().cloned().ok_or_else(down)?;
-        Ok(caller.call(&call, Bytes::new()).await.ok_or_else(down)?.0)
+        caller.call(&call, Bytes::new()).await.ok_or_else(down)
     }
 }
 
@@ -89,12 +94,34 @@ async fn dial<Stream: AsyncRead + AsyncWrite + Unpin>(
 
 #[async_trait]
 impl Coordinator for Uplink {
-    async fn admit(&self, request: SignedRequest) -> Result<Admission, ApiError> {
-        Ok(self.call::<Result<_, Refused>>(CoordinatorCall::Admit(request)).await??)
+    async fn recognize(&self, hello: SignedRequest) -> Option<(Address, FarmSize)> {
+        self.call(CoordinatorCall::Recognize(hello)).await.ok()?.0
     }
 
-    async fn received(&self, request: SignedRequest) -> Result<Receipt, ApiError> {
-        Ok(self.call::<Result<_, Refused>>(CoordinatorCall::Received(request)).await??)
+    async fn is_revoked(&self, account: Address, signer: Address) -> bool {
+        matches!(self.call(CoordinatorCall::IsRevoked { account, signer }).await, Ok((true, _)))
+    }
+
+    async fn received(
+        &self,
+        demand: Option<String>,
+        request: SignedRequest,
+        blob: Blob,
+    ) -> Result<Answer<Receipt>, ApiError> {
+        let call = CoordinatorCall::Received(demand, request, blob);
+        self.call::<Relayed<_>>(call).await?.0.open(Some)
+    }
+
+    async fn inputs(
+        &self,
+        demand: Option<String>,
+        job: JobId,
+    ) -> Result<Answer<LocatedInputs>, ApiError> {
+        let (reply, inputs) = self.call::<Relayed<_>>(CoordinatorCall::Inputs(demand, job)).await?;
+        reply.open(|(blobs, size)| {
+            let inputs = Wire::from_wire(proto::JobInputs::decode(inputs).ok()?).ok()?;
+            Some(LocatedInputs { inputs, blobs, size })
+        })
     }
 }
 

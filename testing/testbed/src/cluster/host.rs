@@ -1,10 +1,10 @@
-//! One coordinator, on a runtime of its own so that it can be made to vanish.
+//! One coordinator or worker, on a runtime of its own so that it can be made to vanish.
 
+use std::fmt::Display;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::thread::{self, JoinHandle};
 
-use coppice_coordinator::{Config, NodeError};
-use coppice_protocol::Key;
+use coppice_coordinator::NodeError;
 use tokio::net::TcpSocket;
 use tokio::sync::oneshot;
 
@@ -25,19 +25,22 @@ impl Port {
     }
 }
 
-pub(crate) struct Host {
+pub(crate) struct Host<E = NodeError> {
     stop: oneshot::Sender<()>,
     kill: oneshot::Sender<()>,
-    thread: JoinHandle<Result<(), NodeError>>,
+    thread: JoinHandle<Result<(), E>>,
 }
 
-impl Host {
-    pub(crate) fn start(config: Config, key: Key) -> Host {
+impl<E: Display + Send + 'static> Host<E> {
+    /// `run` is given the signal to stop.
+    pub(crate) fn start<Run: Future<Output = Result<(), E>>>(
+        run: impl FnOnce(oneshot::Receiver<()>) -> Run + Send + 'static,
+    ) -> Self {
         let ((stop, stopped), (kill, killed)) = (oneshot::channel(), oneshot::channel());
         let thread = thread::spawn(move || {
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             let runtime = builder.worker_threads(2).enable_all().build().expect("a runtime");
-            let node = coppice_coordinator::run(config, key, async { _ = stopped.await });
+            let node = run(stopped);
             let result = runtime.block_on(async {
                 tokio::select! {
                     biased;
@@ -45,7 +48,7 @@ impl Host {
                     result = node => result,
                 }
             });
-            result.inspect_err(|error| tracing::error!(%error, "a coordinator failed"))
+            result.inspect_err(|error| tracing::error!(%error, "a server failed"))
         });
         Host { stop, kill, thread }
     }
@@ -55,14 +58,14 @@ impl Host {
     }
 
     /// Drops the node's every task and socket wherever it happens to be.
-    pub(crate) fn kill(self) -> Result<(), NodeError> {
+    pub(crate) fn kill(self) -> Result<(), E> {
         drop(self.kill);
-        self.thread.join().expect("a coordinator never panics")
+        self.thread.join().expect("a server never panics")
     }
 
     /// Lets the node leave in good order.
-    pub(crate) fn stop(self) -> Result<(), NodeError> {
+    pub(crate) fn stop(self) -> Result<(), E> {
         drop(self.stop);
-        self.thread.join().expect("a coordinator never panics")
+        self.thread.join().expect("a server never panics")
     }
 }

@@ -5,6 +5,7 @@
 mod host;
 mod membership;
 mod web;
+mod workers;
 
 use std::fs;
 use std::path::Path;
@@ -18,6 +19,7 @@ use tempfile::TempDir;
 use tracing_subscriber::EnvFilter;
 
 use self::host::{Host, Port};
+use self::workers::WorkerSeat;
 use crate::{PATIENCE, eventually};
 
 /// What the faucet gives, unless the test says otherwise.
@@ -27,6 +29,7 @@ pub const FUNDS: Amount = Amount(1_000_000_000);
 pub struct Cluster {
     genesis: GenesisFile,
     seats: Vec<Seat>,
+    workers: Vec<WorkerSeat>,
     folder: TempDir,
     /// How its own clients connect.
     pub(crate) dialer: Arc<dyn Dial>,
@@ -105,7 +108,7 @@ impl Cluster {
         let seats: Vec<_> = (0..size).map(|node| Seat::new(folder.path(), node)).collect();
         let mut genesis = GenesisFile::new("testbed", seats.iter().map(Seat::member).collect());
         genesis.faucet = Some(FUNDS);
-        Builder(Cluster { genesis, seats, folder, dialer: Arc::new(Tcp) })
+        Builder(Cluster { genesis, seats, workers: Vec::new(), folder, dialer: Arc::new(Tcp) })
     }
 
     /// The network's genesis file.
@@ -212,7 +215,10 @@ impl Cluster {
     pub fn restart(&mut self, node: usize) {
         let Seat { key, config, host, .. } = &mut self.seats[node];
         assert!(host.is_none(), "node {node} is running already");
-        *host = Some(Host::start(config.clone(), key.clone()));
+        let (config, key) = (config.clone(), key.clone());
+        *host = Some(Host::start(|stop| {
+            coppice_coordinator::run(config, key, async { _ = stop.await })
+        }));
     }
 
     fn take_host(&mut self, node: usize) -> Host {
@@ -222,6 +228,10 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        for host in self.workers.iter_mut().filter_map(|seat| seat.host.take()) {
+            let result = host.kill();
+            assert!(result.is_ok() || std::thread::panicking(), "a worker failed: {result:?}");
+        }
         for host in self.seats.iter_mut().filter_map(|seat| seat.host.take()) {
             let result = host.kill();
             assert!(result.is_ok() || std::thread::panicking(), "a node failed: {result:?}");

@@ -132,6 +132,16 @@ pub(super) async fn send_huge_messages(plot: &Plot, victim: &Member) -> Result<(
     hammer(plot, &line, "Deliver", |blow| messages[blow as usize % 3].clone()).await
 }
 
+pub(super) async fn send_junk_with_stake(plot: &Plot, victim: &Member) -> Result<()> {
+    let line = Line::open(victim, WINDOW).await?;
+    let _work = line.call("Work", hello(plot, &plot.insider)).await?;
+    let hello: proto::SignedRequest = sign(plot, &plot.insider, Hello::default()).to_wire();
+    let _attendance = line.call("Attend", frame(&hello)).await?;
+    let upload: proto::ProofUpload = junk_upload(plot, &plot.insider, PROOF_BYTES).to_wire();
+    let upload = frame(&upload);
+    hammer(plot, &line, "Deliver", |_| upload.clone()).await
+}
+
 pub(super) async fn rewind(plot: &Plot, victim: &Member) -> Result<()> {
     let line = Line::open(victim, WINDOW).await?;
     let query = frame(&Wire::<proto::LedgerQuery>::to_wire(LedgerQuery::default()));

@@ -47,7 +47,7 @@ pub(super) fn frame(message: &impl prost::Message) -> Bytes {
 }
 
 #[derive(Clone)]
-pub(super) struct Line(SendRequest<Bytes>);
+pub(super) struct Line(SendRequest<Bytes>, &'static str);
 
 impl Line {
     /// The node may send `window` bytes of each answer before it is read.
@@ -56,7 +56,7 @@ impl Line {
         let mut builder = h2::client::Builder::new();
         let (sender, connection) = builder.initial_window_size(window).handshake(stream).await?;
         tokio::spawn(connection);
-        Ok(Line(sender))
+        Ok(Line(sender, if victim.peer.is_empty() { "Worker" } else { "Coordinator" }))
     }
 
     /// Starts a call with `bytes`, and leaves it open.
@@ -65,8 +65,7 @@ impl Line {
         method: &str,
         bytes: Bytes,
     ) -> Result<(ResponseFuture, SendStream<Bytes>)> {
-        let request =
-            http::Request::post(format!("https://victim/coppice.v1.Coordinator/{method}"));
+        let request = http::Request::post(format!("https://victim/coppice.v1.{}/{method}", self.1));
         let request = request.header("content-type", "application/grpc").body(())?;
         let (response, mut body) = self.0.clone().ready().await?.send_request(request, false)?;
         body.send_data(bytes, false)?;

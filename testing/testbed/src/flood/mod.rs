@@ -1,4 +1,4 @@
-//! Attacks on the open ports of every node of a [`Cluster`], from the honest clients' own address.
+//! Attacks on the open ports of every node and worker of a [`Cluster`], from the honest clients' own address.
 
 mod calls;
 mod frames;
@@ -64,12 +64,21 @@ pub enum Attack {
     Unpaid,
     /// Stakes once, opens work streams under free keys, and leaves a long message unended on each.
     Bloat,
+    /// Stakes once, and delivers megabytes of proof that nobody asked for.
+    StakedJunk,
 }
 
 impl Attack {
     /// Every attack.
     pub fn all() -> impl Iterator<Item = Attack> {
         <Attack as strum::IntoEnumIterator>::iter()
+    }
+
+    /// Whether the attack needs nothing but what a worker's port has too.
+    pub fn strikes_workers(self) -> bool {
+        use Attack::{Churn, HugeMessages, Pings, Resets, Scrape, SlowHeaders};
+        matches!(self, Churn | HugeMessages | Pings | Resets | Scrape | SlowHeaders)
+            || matches!(self, Attack::Squat | Attack::Slowloris | Attack::StakedJunk)
     }
 
     async fn strike(self, plot: &Plot, victim: &Member) -> anyhow::Result<()> {
@@ -92,6 +101,7 @@ impl Attack {
             Attack::Rewind => calls::rewind(plot, victim).await,
             Attack::Unpaid => calls::submit_unpaid(plot, victim).await,
             Attack::Bloat => calls::bloat(plot, victim).await,
+            Attack::StakedJunk => calls::send_junk_with_stake(plot, victim).await,
             Attack::StakedSpam => calls::announce_with_stake(plot, victim).await,
         }
     }
@@ -143,14 +153,16 @@ pub struct Flood {
 }
 
 impl Flood {
-    /// Sets so many `attackers` on each node. One that loses its connection makes another.
+    /// Sets so many `attackers` on each node and each worker. One that loses its connection makes another.
     pub async fn start(cluster: &Cluster, attack: Attack, attackers: usize) -> Flood {
         let plot = Arc::new(Plot::hatch(cluster).await);
         let threads =
             std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
         let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build();
         let runtime = runtime.expect("a runtime");
-        for victim in (0..attackers).flat_map(|_| &cluster.genesis().coordinators) {
+        let workers = cluster.worker_ports().filter(|_| attack.strikes_workers());
+        let victims = Vec::from_iter(cluster.genesis().coordinators.iter().cloned().chain(workers));
+        for victim in (0..attackers).flat_map(|_| &victims) {
             let (plot, victim) = (plot.clone(), victim.clone());
             runtime.spawn(async move {
                 loop {

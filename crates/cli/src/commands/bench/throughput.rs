@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use coppice_lab::bench::throughput::{self, DiskFigures, Figures, Options};
+use coppice_worker::link::MAX_WORKERS;
 
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -17,6 +18,15 @@ pub(super) struct Arguments {
     /// Pad each proof to this size, and also measure what the disk alone allows
     #[arg(long, value_name = "B", default_value_t = 0, value_parser = proof_bytes())]
     proof_bytes: u32,
+    /// Pad each check to this much CPU time
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
+    check: Duration,
+    /// Give each coordinator so many worker processes
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=MAX_WORKERS as i64))]
+    workers: Option<u32>,
+    /// Pin each worker to so many cores of its own, and all else to the other cores. Needs `taskset`
+    #[arg(long, value_name = "N", requires = "workers", value_parser = clap::value_parser!(u16).range(1..))]
+    worker_cores: Option<u16>,
 }
 
 fn proof_bytes() -> impl clap::builder::TypedValueParser<Value = u32> {
@@ -29,6 +39,9 @@ pub(super) async fn run(arguments: Arguments, output: Output) -> Outcome {
         program: this_program()?,
         duration: Duration::from_secs(arguments.seconds.into()),
         proof_bytes: arguments.proof_bytes,
+        check: arguments.check,
+        workers: arguments.workers.unwrap_or(0),
+        worker_cores: arguments.worker_cores,
     };
     let figures = unless_stopped(throughput::run(&options)).await??;
     output.print(&figures, describe(&figures));
@@ -42,12 +55,14 @@ fn describe(figures: &Figures) -> String {
         "throughput      {jobs_per_s} jobs/s over {seconds} s\n\
          acknowledgement {} ms at the median, {} ms at p99\n\
          coordinators    {} us of CPU a job together, {} MiB resident in the largest\n\
+         workers         {} us of CPU a job together\n\
          load generator  {} us of CPU a job\n\
          final proofs    {proofs_checked}, all valid{}",
         ack_ms.p50,
         ack_ms.p99,
         figures.coordinator_cpu_us_per_job,
         figures.coordinator_rss_mb,
+        figures.worker_cpu_us_per_job,
         figures.load_cpu_us_per_job,
         disk.unwrap_or_default(),
     )

@@ -89,6 +89,9 @@ impl Node {
         scrape.gauge("coppice_backends_out", "Proof systems on which it abstains", out as f64);
         let help = "How far its wall clock is ahead of the market's time";
         scrape.gauge("coppice_clock_skew_seconds", help, status.clock_skew_ms as f64 / 1000.0);
+        let troubled = status.workers.iter().filter(|it| it.trouble.is_some()).count() as f64;
+        scrape.gauge("coppice_workers", "Its linked worker processes", status.workers.len() as f64);
+        scrape.gauge("coppice_workers_in_trouble", "Those that cannot do all their work", troubled);
         scrape.gauge("coppice_term", "Rises with every election", status.term as f64);
         scrape.gauge("coppice_applied_index", "The last log entry applied", status.applied as f64);
     }

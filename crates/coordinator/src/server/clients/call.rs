@@ -6,7 +6,7 @@ use axum::Router;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use coppice_admission::http::{Handler, Intake, Outbox, PREFIX_BYTES, SMALL_MESSAGE_BYTES};
 use coppice_admission::{Class, Role, Visitor};
-use coppice_protocol::era_header::{self, PresentEra};
+use coppice_protocol::era_header;
 use coppice_protocol::proto::coordinator_server::CoordinatorServer;
 use coppice_protocol::{ApiError, MAX_ERRAND_PROOF_BYTES, SignedRequest};
 use hyper::body::Incoming;
@@ -33,7 +33,7 @@ pub(super) struct Port {
 
 impl Handler for Port {
     /// Makes a regular a stranger again, if the key that vouched for it has been revoked.
-    fn review(&self, visitor: &Visitor) {
+    fn review(&self, visitor: &Arc<Visitor>) {
         if let Some((account, signer)) = visitor.voucher_to_review()
             && self.node.core.replica.market().may_work(account, signer).is_err()
         {
@@ -54,10 +54,8 @@ impl Handler for Port {
     }
 }
 
-/// The era is read after the answer is made, so it is no earlier than any that the answer shows.
 fn name_era(service: &Service, mut response: Response<Body>) -> Response<Body> {
-    let proposal = service.node.core.replica.market().membership().present().digest();
-    let era = PresentEra { network: service.node.core.identity.network, proposal }.to_string();
+    let era = service.node.present_era().to_string();
     let value = era.try_into().expect("digests are fit for a header");
     response.headers_mut().insert(era_header::NAME, value);
     response
@@ -68,10 +66,8 @@ async fn route(
     request: Request<Incoming>,
 ) -> Result<Response<Body>, ApiError> {
     let (head, body) = request.into_parts();
-    if let Some(demand) = head.headers.get(era_header::NAME) {
-        let market = service.node.core.replica.market();
-        era_header::check(demand.to_str().unwrap_or_default(), market.membership())?;
-    }
+    let demand = head.headers.get(era_header::NAME);
+    service.node.check_era(demand.map(|it| it.to_str().unwrap_or_default()))?;
     let (genesis, visitor) = (service.node.genesis(), service.visitor.clone());
     let (limit, intake) = match head.uri.path().rsplit('/').next() {
         Some("Check" | "Watch") => {

@@ -28,7 +28,8 @@ pub(super) async fn serve(
     limits: Limits,
     probes: Router,
 ) -> Infallible {
-    http::serve(Port { node, web: web::router().merge(probes) }, listener, tls, limits).await
+    let port = Port { node, web: web::router().merge(probes) };
+    http::serve(port, listener, tls, limits, |_, _| async { None }).await
 }
 
 /// Serves clients without TLS on `connections` that are not sockets, as a simulation's are.

@@ -1,4 +1,4 @@
-//! Answering the other coordinators. A stranger gets no further than the handshake, unless it
+//! Answering the other coordinators, and workers. A stranger gets no further than the handshake, unless it
 //! brings an [`introduction`].
 //!
 //! Anybody can ask for a handshake, so the door has a thread of its own. Only a connection that has
@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::tls::{self, Certificate, Verifier};
+use coppice_worker::server::{LINK_NAME, PEER_NAME, peer_name, seat};
 use http_body_util::Full;
 use hyper::body::{Body, Incoming};
 use hyper::header::CONTENT_LENGTH;
@@ -34,6 +35,7 @@ use super::{
 };
 use crate::machine::Unreachable;
 use crate::peers::Topic;
+use crate::server::workers::{Purpose, WorkerDoor};
 use crate::{Limits, Node};
 use coppice_admission::{self as admission, CALL, Role, Visitor, move_socket};
 
@@ -42,9 +44,9 @@ const PING_INTERVAL: Duration = Duration::from_secs(30);
 /// One that has been removed, or has yet to join, has only short questions, and few of them.
 const MAX_QUESTION_BYTES: usize = 1 << 10;
 const QUESTION_COST: u64 = 8 * CALL;
-/// Strangers need few seats, and memory only for introductions.
+/// Strangers need few seats, and memory only for introductions. A worker takes one or two.
 const LIMITS: Limits = Limits {
-    connections: 768,
+    connections: 1_280,
     strangers: 512,
     stranger_memory: 32 << 20,
     regular_memory: u64::MAX,
@@ -63,14 +65,15 @@ pub(in crate::server) struct Runtimes {
 
 /// Serves the peer port until it is dropped.
 pub(in crate::server) async fn serve(
-    node: Arc<Node>,
+    workers: WorkerDoor,
     listener: TcpListener,
     own: Certificate,
     runtimes: Runtimes,
 ) -> Infallible {
-    let host: Arc<dyn Host> = node.clone();
+    let node = workers.node.clone();
+    let host: Arc<dyn Host> = Arc::new(workers);
     // Any key may bring an introduction, so `attend` is where strangers are turned away.
-    let verifier = Verifier::new(|_| true);
+    let verifier = Verifier::for_anybody();
     let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
     let rooms = Arc::new(Rooms::default());
     let talk = move |stream, sender, visitor| {
@@ -83,16 +86,23 @@ pub(in crate::server) async fn serve(
 trait Host: Send + Sync {
     fn knows(&self, holder: Address) -> bool;
     fn hear_introduction(&self, sender: Address, message: &Bytes);
+    fn workers(self: Arc<Self>) -> Option<Arc<WorkerDoor>> {
+        None
+    }
 }
 
-impl Host for Node {
+impl Host for WorkerDoor {
+    fn workers(self: Arc<Self>) -> Option<Arc<WorkerDoor>> {
+        Some(self)
+    }
+
     fn knows(&self, holder: Address) -> bool {
-        self.core.peers.may_connect(holder)
+        self.node.core.peers.may_connect(holder)
     }
 
     fn hear_introduction(&self, sender: Address, message: &Bytes) {
-        if let Some((Topic::Introduction, body)) = self.core.peers.open(message) {
-            self.steward.hear_introduction(sender, &body);
+        if let Some((Topic::Introduction, body)) = self.node.core.peers.open(message) {
+            self.node.steward.hear_introduction(sender, &body);
         }
     }
 }
@@ -126,6 +136,10 @@ async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
     socket.peek(&mut [0]).await.ok().filter(|count| *count > 0)?;
     visitor.turn_to_shake_hands().await;
     let mut stream = tls.accept(buffered(socket)).await.ok()?;
+    if let Some(name @ (LINK_NAME | PEER_NAME)) = stream.get_ref().1.server_name() {
+        let purpose = if name == LINK_NAME { Purpose::Link } else { Purpose::Transfers };
+        return attend_worker(host.workers()?, purpose, heavy, visitor, stream).await;
+    }
     let sender = tls::holder(stream.get_ref().1.peer_certificates()?.first()?)?;
     if stream.get_ref().1.server_name() == Some(introduction::NAME) {
         let message = introduction::read(&mut stream, &visitor).await?;
@@ -143,6 +157,21 @@ async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
     let runtime = if is_heavy { heavy } else { urgent };
     move_socket(stream.get_mut().0.get_mut(), &runtime).ok()?;
     AbortOnDropHandle::new(runtime.spawn(talk(stream, sender, visitor))).await.ok()?
+}
+
+async fn attend_worker(
+    door: Arc<WorkerDoor>,
+    purpose: Purpose,
+    heavy: Handle,
+    visitor: Arc<Visitor>,
+    mut stream: Stream,
+) -> Option<()> {
+    let caller = peer_name(stream.get_ref().1.peer_certificates())?;
+    door.admits(caller, purpose, &mut stream).await.then_some(())?;
+    let _seat = seat(&visitor, caller);
+    move_socket(stream.get_mut().0.get_mut(), &heavy).ok()?;
+    let service = heavy.spawn(async move { door.serve(caller, purpose, stream).await });
+    AbortOnDropHandle::new(service).await.ok()
 }
 
 /// Serves one connection, whose other end has proved to be `sender`.

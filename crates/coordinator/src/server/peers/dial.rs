@@ -9,6 +9,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::tls::{self, Certificate, SERVER_NAME, Verifier};
+use coppice_worker::Transport;
+use coppice_worker::link::Peers;
+use coppice_worker::server::Dialler as WorkerDialler;
 use futures::TryFutureExt;
 use http_body_util::Full;
 use hyper::Request;
@@ -46,6 +49,8 @@ pub(in crate::server) struct Dialler {
     routes: Mutex<BTreeMap<Address, Route>>,
     urgent: Handle,
     heavy: Handle,
+    /// The built-in worker's connections to remote workers.
+    pub(in crate::server) workers: Arc<Peers<WorkerDialler>>,
 }
 
 struct Route {
@@ -55,6 +60,7 @@ struct Route {
 
 impl Dialler {
     pub(in crate::server) fn new(
+        own: Address,
         certificate: Certificate,
         overrides: BTreeMap<Address, String>,
         heavy: Handle,
@@ -64,7 +70,9 @@ impl Dialler {
                 return Err(NodeError::BadPeerAddress { peer, place: place.clone() });
             }
         }
+        let dialler = WorkerDialler { certificate: certificate.clone(), routes: BTreeMap::new() };
         Ok(Dialler {
+            workers: Peers::new((own, None), dialler, heavy.clone()),
             certificate,
             overrides,
             routes: Mutex::default(),
@@ -153,6 +161,10 @@ impl Network for Dialler {
 
     fn unsent_limit(&self) -> Option<u32> {
         Some(UNSENT_BYTES)
+    }
+
+    fn transport(&self) -> Option<Arc<dyn Transport>> {
+        Some(self.workers.clone())
     }
 
     fn introductions(&self) -> BTreeMap<Address, String> {

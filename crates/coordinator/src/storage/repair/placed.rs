@@ -103,9 +103,10 @@ impl Storage {
                 true => vec![Vec::new(); blobs.len()],
                 false => self.locate(&blobs).await,
             };
-            let pulls = stream::iter(blobs.into_iter().zip(sources)).map(|(blob, sources)| async move {
-                is_wanted(blob) && !self.restore_one(blob, sources).await && is_wanted(blob)
-            });
+            let pulls =
+                stream::iter(blobs.into_iter().zip(sources)).map(|(blob, sources)| async move {
+                    is_wanted(blob) && !self.restore_one(blob, sources).await && is_wanted(blob)
+                });
             let has_failed = pulls.buffer_unordered(MENDED_AT_ONCE).collect::<Vec<_>>().await;
             failures += has_failed.into_iter().filter(|it| *it).count();
         }
@@ -117,7 +118,8 @@ impl Storage {
         if !at.is_remote() {
             return self.mend(blob).await.is_ok();
         }
-        let _budget = self.restores.acquire_many(blob.size.min(RESTORING_BUDGET.into()) as u32).await;
+        let _budget =
+            self.restores.acquire_many(blob.size.min(RESTORING_BUDGET.into()) as u32).await;
         let until = self.repair.lock().surveyed_at + SETTLING;
         self.workers.store_at(&at, blob, Origin::Pulled(sources, Lane::Bulk), until).await.is_ok()
     }

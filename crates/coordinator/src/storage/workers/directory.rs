@@ -115,7 +115,8 @@ impl Workers {
     /// The workers that have yet to be told that `peers` are all the workers. Each is given only once.
     pub(crate) fn not_introduced_to(&self, peers: &[Source]) -> Vec<WorkerHandle> {
         let state = &mut *self.state.lock();
-        let (known, last) = mem::replace(&mut state.introduced, (peers.to_vec(), state.last_number));
+        let (known, last) =
+            mem::replace(&mut state.introduced, (peers.to_vec(), state.last_number));
         let all = state.handles().into_iter().chain([self.built_in_handle()]);
         all.filter(|at| known != peers || at.number > Some(last)).collect()
     }

@@ -6,6 +6,7 @@
 
 mod capacity;
 mod directory;
+mod status;
 mod sweep;
 mod transport;
 
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Span};
 use coppice_proof::{Digest, MachineName, Task};
 use coppice_worker::blobs::{Content, WHOLE};
+use coppice_worker::link::MAX_WORKERS;
 use coppice_worker::{Abstention, Checked, LocalWorker, Origin, Source, Worker, WorkerStatus};
 use futures::future::ready;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -28,11 +30,10 @@ use tokio::time::timeout;
 
 use self::capacity::Shares;
 pub(crate) use self::directory::Directory;
+pub(crate) use self::status::Referral;
 pub(super) use self::sweep::Memory;
 pub(super) use self::transport::BuiltInTransport;
 
-/// The most remote workers of one coordinator.
-const MAX_WORKERS: usize = 256;
 /// A worker with less free space than the longest placed blob is given no new blobs.
 const LEAST_FREE_BYTES: u64 = 64 << 20;
 /// A worker whose write has waited this long for the disk counts as lost, until the write ends.
@@ -80,6 +81,8 @@ struct State {
     last_number: u64,
     /// Counts the blobs that were placed, so that the workers take turns.
     turn: usize,
+    /// Counts the work streams, for the same reason.
+    streams: usize,
     places: BTreeMap<Digest, Place>,
     /// The blobs of workers that are gone, until each is stored again or is not needed.
     lost: BTreeSet<Blob>,
@@ -143,7 +146,10 @@ impl Body {
 
 impl State {
     fn handle(&self, number: u64) -> Option<WorkerHandle> {
-        Some(WorkerHandle { number: Some(number), worker: self.remote.get(&number)?.worker.clone() })
+        Some(WorkerHandle {
+            number: Some(number),
+            worker: self.remote.get(&number)?.worker.clone(),
+        })
     }
 
     fn handles(&self) -> Vec<WorkerHandle> {
@@ -160,7 +166,8 @@ impl State {
         if let Some(number) = at.number {
             self.remote.contains_key(&number).then_some(()).ok_or(Abstention::Unreachable)?;
             if is_synced || !self.places.get(&blob.digest).is_some_and(|it| it.is_synced) {
-                self.places.insert(blob.digest, Place { number, size: blob.size, is_synced, age: 0 });
+                self.places
+                    .insert(blob.digest, Place { number, size: blob.size, is_synced, age: 0 });
             }
         }
         if is_synced {
@@ -180,7 +187,9 @@ impl Workers {
     pub fn attach(self: &Arc<Self>, worker: Arc<dyn Worker>) -> Result<Attachment, String> {
         let (name, state) = (worker.status().name, &mut *self.state.lock());
         if state.remote.values().any(|other| other.name == name) {
-            return Err(format!("another worker called {name} is attached; give each its own name"));
+            return Err(format!(
+                "another worker called {name} is attached; give each its own name"
+            ));
         }
         if state.remote.len() >= MAX_WORKERS {
             return Err(format!("a coordinator takes at most {MAX_WORKERS} workers"));

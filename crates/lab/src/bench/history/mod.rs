@@ -97,7 +97,7 @@ async fn age(
 ) -> Result<ReadBack> {
     let (program, size) = (&options.program, stage.scenario.coordinators);
     let genesis = stage.genesis("history", Rules::default());
-    let cluster = Cluster::found(directory, genesis, size, None).await?;
+    let cluster = Cluster::found(directory, genesis, size, 0, None).await?;
     cluster.start(program).await?;
     let client = |number: usize| cluster.client().seed(number as u64).build();
     let operators = Operator::open_all(stage, client).await?;

@@ -59,7 +59,7 @@ impl Returns {
             sleep(PAUSE).await;
             let leader = cluster.leader().await;
             let follower = followers.find(|&it| Some(it) != leader).expect("there are several");
-            nodes[follower].kill().await;
+            nodes[follower].process.kill().await;
             let (started, client) = bring_back(cluster, follower, program).await?;
             restarts.push(started.elapsed());
             client.ledger(LedgerQuery::default()).await?;
@@ -70,7 +70,7 @@ impl Returns {
         }
         let mut last = None;
         for _ in 0..TRIES {
-            nodes[Self::WIPED].kill().await;
+            nodes[Self::WIPED].process.kill().await;
             nodes[Self::WIPED].replace_disk(None).await?;
             sleep(PAUSE).await;
             let (started, _) = last.insert(bring_back(cluster, Self::WIPED, program).await?);
@@ -98,7 +98,7 @@ impl Timing {
 /// Kills every node, and says how long they all took to come back.
 pub(super) async fn restart_all(cluster: &Cluster, program: &Path) -> Result<Duration> {
     let nodes = cluster.nodes();
-    join_all(nodes.iter().map(|node| node.kill())).await;
+    join_all(nodes.iter().map(|node| node.process.kill())).await;
     let started = Instant::now();
     try_join_all((0..nodes.len()).map(|node| bring_back(cluster, node, program))).await?;
     Ok(started.elapsed())
@@ -107,7 +107,7 @@ pub(super) async fn restart_all(cluster: &Cluster, program: &Path) -> Result<Dur
 /// Starts a killed node and waits until it is in service. Gives its start, and a client of it.
 async fn bring_back(cluster: &Cluster, node: usize, program: &Path) -> Result<(Instant, Client)> {
     let started = Instant::now();
-    cluster.nodes()[node].revive(program).await?;
+    cluster.nodes()[node].process.revive(program).await?;
     // A client that found the port closed would back off, and that would be timed too.
     while TcpStream::connect(cluster.nodes()[node].address()).await.is_err() {
         cluster.check().await?;

@@ -15,17 +15,19 @@ const SAMPLING_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Usage {
     pub(super) coordinator_cpu: Duration,
+    pub(super) worker_cpu: Duration,
     /// The provers' processes and this one.
     pub(super) load_cpu: Duration,
     /// Of the largest coordinator.
     pub(super) coordinator_rss_bytes: u64,
-    /// By all the coordinators.
+    /// By all the coordinators and workers.
     pub(super) written_bytes: u64,
 }
 
 pub(super) struct Meter {
     system: System,
     coordinators: Vec<Pid>,
+    workers: Vec<Pid>,
     load: Vec<Pid>,
 }
 
@@ -33,10 +35,14 @@ impl Meter {
     pub(super) async fn new(cluster: &Cluster, fleet: &Fleet) -> Self {
         let mut coordinators = Vec::new();
         for node in cluster.nodes() {
-            coordinators.extend(node.running().await.map(Pid::from_u32));
+            coordinators.extend(node.process.running().await.map(Pid::from_u32));
+        }
+        let mut workers = Vec::new();
+        for worker in Vec::from_iter(cluster.workers()) {
+            workers.extend(worker.process.running().await.map(Pid::from_u32));
         }
         let load = fleet.process_ids().chain([std::process::id()]).map(Pid::from_u32).collect();
-        Self { system: System::new(), coordinators, load }
+        Self { system: System::new(), coordinators, workers, load }
     }
 
     /// The CPU time spent within `measured`, and the most memory held.
@@ -55,6 +61,7 @@ impl Meter {
         }
         Ok(Usage {
             coordinator_cpu: last.coordinator_cpu - first.coordinator_cpu,
+            worker_cpu: last.worker_cpu - first.worker_cpu,
             load_cpu: last.load_cpu - first.load_cpu,
             coordinator_rss_bytes: peak,
             written_bytes: last.written_bytes - first.written_bytes,
@@ -63,7 +70,8 @@ impl Meter {
 
     /// The usage since each process started.
     fn sample(&mut self) -> Result<Usage> {
-        let all = [&self.coordinators[..], &self.load].concat();
+        let servers = [&self.coordinators[..], &self.workers].concat();
+        let all = [&servers[..], &self.load].concat();
         let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu();
         let wanted = wanted.with_memory().with_disk_usage();
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&all), true, wanted);
@@ -75,10 +83,11 @@ impl Meter {
             let milliseconds = read(ids, Process::accumulated_cpu_time)?;
             anyhow::Ok(Duration::from_millis(milliseconds.iter().sum()))
         };
-        let written = read(&self.coordinators, |it| it.disk_usage().total_written_bytes)?;
+        let written = read(&servers, |it| it.disk_usage().total_written_bytes)?;
         let memory = read(&self.coordinators, Process::memory)?;
         Ok(Usage {
             coordinator_cpu: cpu(&self.coordinators)?,
+            worker_cpu: cpu(&self.workers)?,
             load_cpu: cpu(&self.load)?,
             coordinator_rss_bytes: memory.into_iter().max().unwrap_or(0),
             written_bytes: written.iter().sum(),

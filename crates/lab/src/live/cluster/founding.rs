@@ -8,8 +8,11 @@ use std::str::FromStr;
 use anyhow::Result;
 use coppice_coordinator::Config;
 use coppice_protocol::{GenesisFile, Key, Member, keystore};
+use coppice_worker::link::MAX_WORKERS;
 
-use super::{DEFAULT_PORT, GENESIS, Node, PASSWORD, home};
+use super::{DEFAULT_PORT, GENESIS, Node, PASSWORD, Worker, home};
+
+const FIRST_WORKER_PORT: u16 = 7410;
 
 /// Where one coordinator is reached. It is written `host` or `host:port`, and peers then use the
 /// port after the clients'.
@@ -18,9 +21,18 @@ pub struct Site {
     pub(super) host: String,
     pub(super) rpc_port: u16,
     pub(super) peer_port: u16,
+    /// The host and port of each of its workers.
+    pub(super) workers: Vec<(String, u16)>,
 }
 
 impl Site {
+    /// Adds a worker on `host`, or else beside the coordinator. The port follows from the
+    /// coordinator's `number` and the worker's, so any workers may share a host.
+    pub fn add_worker(&mut self, number: usize, host: Option<String>) {
+        let port = FIRST_WORKER_PORT + (number * MAX_WORKERS + self.workers.len()) as u16;
+        self.workers.push((host.unwrap_or_else(|| self.host.clone()), port));
+    }
+
     fn member(&self, key: &Key) -> Member {
         let Self { host, rpc_port, peer_port } = self;
         let (rpc_url, peer) = (format!("https://{host}:{rpc_port}"), format!("{host}:{peer_port}"));
@@ -29,16 +41,19 @@ impl Site {
 
     /// Paths are relative to the config file, so that the directory can be moved or copied.
     fn config(&self) -> Config {
-        let loopback = self.host.parse().ok().filter(Ipv4Addr::is_loopback);
-        let listen = |port| SocketAddr::from((loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), port));
-        let (rpc, peer) = (listen(self.rpc_port), listen(self.peer_port));
+        let [rpc, peer] = [self.rpc_port, self.peer_port].map(|port| listen(&self.host, port));
         let genesis = Path::new("..").join(GENESIS);
         let mut config = Config::new("data".into(), "key.json".into(), genesis, rpc, peer);
         config.clock_offset_file = Some("clock-offset".into());
         // Local nodes share one disk.
-        config.ballast = loopback.is_none();
+        config.ballast = !rpc.ip().is_loopback();
         config
     }
+}
+
+fn listen(host: &str, port: u16) -> SocketAddr {
+    let loopback = host.parse().ok().filter(Ipv4Addr::is_loopback);
+    (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), port).into()
 }
 
 impl FromStr for Site {
@@ -50,7 +65,7 @@ impl FromStr for Site {
             None => (text, Some(DEFAULT_PORT)),
         };
         let rpc_port = port.filter(|&port| port < u16::MAX).ok_or("give HOST or HOST:PORT")?;
-        Ok(Self { host: host.to_owned(), rpc_port, peer_port: rpc_port + 1 })
+        Ok(Self { host: host.to_owned(), rpc_port, peer_port: rpc_port + 1, workers: Vec::new() })
     }
 }
 
@@ -71,6 +86,10 @@ pub(crate) async fn found_at(
         keystore::save(&home.join(&config.key), key, PASSWORD)?;
         Node::new(home.clone(), config).save_config()?;
         coppice_coordinator::found(&Config::load(&home.join(Node::CONFIG))?, key).await?;
+        for (number, (host, port)) in site.workers.iter().enumerate() {
+            let place = (listen(host, *port), format!("{host}:{port}"));
+            Worker::found(&home, number, key, &site.member(key).peer, place)?;
+        }
     }
     Ok(())
 }

@@ -2,15 +2,19 @@
 //!
 //! ```text
 //! genesis.toml
-//! node-0/   node.toml, key.json, node.log, data/
+//! node-0/   node.toml, key.json, node.log, data/, worker-0/, ...
 //! node-1/   ...
 //! ```
 
+mod cores;
 mod disk;
 mod founding;
 mod node;
 mod ports;
+mod supervised;
+mod worker;
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -27,6 +31,8 @@ pub use founding::Site;
 pub(crate) use founding::found_at;
 pub(crate) use node::Node;
 pub use ports::PortBlock;
+pub(crate) use supervised::Supervised;
+pub(crate) use worker::Worker;
 
 use crate::live::Backends;
 use crate::live::network::Mesh;
@@ -55,11 +61,13 @@ impl Cluster {
     /// Creates a cluster of `size` in `directory`, filling in the coordinators of `genesis`.
     ///
     /// Clients reach the nodes on consecutive ports from `first_port`, and peers on the ports after
-    /// those. Without a `first_port`, free ones are found.
+    /// those. Without a `first_port`, free ones are found. Each node gets so many `workers`, which
+    /// listen on its port for clients at other loopback addresses.
     pub(crate) async fn found(
         directory: &Path,
         genesis: GenesisFile,
         size: usize,
+        workers: u32,
         first_port: Option<u16>,
     ) -> Result<Self> {
         let (first_port, block) = match first_port {
@@ -72,6 +80,7 @@ impl Cluster {
             host: Ipv4Addr::LOCALHOST.to_string(),
             rpc_port: port(number),
             peer_port: port(size + number),
+            workers: (1..=workers).map(|last| (format!("127.0.1.{last}"), port(number))).collect(),
         };
         let directory = std::path::absolute(directory)?;
         found_at(&directory, genesis, &(0..size).map(site).collect::<Vec<_>>()).await?;
@@ -84,7 +93,9 @@ impl Cluster {
         let (mut nodes, mut consoles) = (Vec::new(), Vec::new());
         for (number, member) in genesis.coordinators.iter().enumerate() {
             let home = home(directory, number);
-            nodes.push(Node::new(home.clone(), Config::load(&home.join(Node::CONFIG))?));
+            let mut node = Node::new(home.clone(), Config::load(&home.join(Node::CONFIG))?);
+            node.workers = Worker::open_all(&home)?;
+            nodes.push(node);
             consoles.push(Client::new([&member.rpc_url])?);
         }
         Ok(Self { genesis, nodes, consoles, _ports: None })
@@ -98,13 +109,15 @@ impl Cluster {
         })
     }
 
-    /// Starts every node as a subcommand of `program`, and waits until all are ready.
+    /// Starts every node and worker as a subcommand of `program`, and waits until all are ready.
     pub(crate) async fn start(&self, program: &Path) -> Result<()> {
         process::raise_open_file_limit()?;
-        try_join_all(self.nodes.iter().map(|node| node.start(program))).await?;
+        try_join_all(self.processes().map(|process| process.start(program))).await?;
         let deadline = Instant::now() + START_TIMEOUT;
-        while !self.statuses().await.iter().all(|status| status.as_ref().is_some_and(|it| it.ready))
-        {
+        let is_ready = |(node, status): (&Node, Option<NodeStatus>)| {
+            status.is_some_and(|it| it.ready && it.workers.len() == node.workers.len())
+        };
+        while !self.nodes.iter().zip(self.statuses().await).all(is_ready) {
             self.check().await?;
             ensure!(Instant::now() < deadline, "the coordinators never became ready");
             sleep(STATUS_INTERVAL).await;
@@ -112,9 +125,17 @@ impl Cluster {
         Ok(())
     }
 
-    /// Fails if a coordinator has ended by itself.
+    /// Fails if a coordinator or a worker has ended by itself.
     pub(crate) async fn check(&self) -> Result<()> {
-        try_join_all(self.nodes.iter().map(Node::check)).await.map(drop)
+        try_join_all(self.processes().map(Supervised::check)).await.map(drop)
+    }
+
+    fn processes(&self) -> impl Iterator<Item = &Supervised> {
+        self.nodes.iter().flat_map(Node::processes)
+    }
+
+    pub(crate) fn workers(&self) -> impl Iterator<Item = &Worker> {
+        self.nodes.iter().flat_map(|node| &node.workers)
     }
 
     /// The network's founding document.
@@ -145,20 +166,38 @@ impl Cluster {
         self.nodes.iter().map(|node| node.config.peer_listen).collect()
     }
 
-    /// Makes the nodes dial each other through `mesh` once they start.
-    pub(crate) fn route_through(&mut self, mesh: &Mesh) -> Result<()> {
+    /// Makes the nodes dial each other through `mesh` once they start, and their workers dial every
+    /// other node and its workers so.
+    pub(crate) async fn route_through(&mut self, mesh: &mut Mesh) -> Result<()> {
+        let mut ports = Vec::from_iter(self.peer_addresses().into_iter().enumerate());
+        for (to, node) in self.nodes.iter().enumerate() {
+            ports.extend(node.workers.iter().map(|worker| (to, worker.config.listen)));
+        }
         for (from, node) in self.nodes.iter_mut().enumerate() {
             let others = self.genesis.coordinators.iter().enumerate().filter(|(to, _)| *to != from);
             node.config.peers = others
                 .map(|(to, peer)| (peer.address, mesh.address(from, to).to_string()))
                 .collect();
             node.save_config()?;
+            if node.workers.is_empty() {
+                continue;
+            }
+            let mut routes = BTreeMap::new();
+            for &(to, port) in ports.iter().filter(|(to, _)| *to != from) {
+                routes.insert(port.to_string(), mesh.extend(from, to, port).await?.to_string());
+            }
+            for worker in &mut node.workers {
+                worker.configure(|config| config.routes.clone_from(&routes))?;
+            }
         }
         Ok(())
     }
 
     /// Has every node check proofs with `backends`, from its next start.
     pub(crate) fn check_with(&mut self, backends: &Backends) -> Result<()> {
+        for worker in self.nodes.iter_mut().flat_map(|node| &mut node.workers) {
+            worker.configure(|config| config.backends = backends.programs())?;
+        }
         self.nodes.iter_mut().try_for_each(|node| node.check_with(backends.programs()))
     }
 
@@ -173,7 +212,7 @@ impl Cluster {
     /// Each node's resident memory, in MiB.
     pub(crate) async fn memory_mb(&self) -> Result<Vec<u64>> {
         let system = System::new_all();
-        let ids = join_all(self.nodes.iter().map(Node::running)).await;
+        let ids = join_all(self.nodes.iter().map(|node| node.process.running())).await;
         let memory =
             ids.into_iter().map(|id| Some(system.process(Pid::from_u32(id?))?.memory() >> 20));
         memory.collect::<Option<_>>().context("a coordinator is not running")
@@ -181,7 +220,7 @@ impl Cluster {
 
     async fn statuses(&self) -> Vec<Option<NodeStatus>> {
         join_all(self.nodes.iter().zip(&self.consoles).map(async |(node, console)| {
-            node.running().await?;
+            node.process.running().await?;
             timeout(STATUS_TIMEOUT, console.node_statuses()).await.ok()?.pop()?.1.ok()
         }))
         .await
@@ -190,7 +229,7 @@ impl Cluster {
     /// Kills the nodes and deletes their data, leaving their logs.
     pub(crate) async fn discard_data(&self) -> Result<()> {
         for node in &self.nodes {
-            node.kill().await;
+            join_all(node.processes().map(Supervised::kill)).await;
             node.replace_disk(None).await.context("cannot delete a node's data")?;
         }
         Ok(())

@@ -18,7 +18,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 #[derive(Debug)]
 pub struct Mesh {
     proxies: BTreeMap<(usize, usize), (SocketAddr, Link)>,
-    _tasks: JoinSet<()>,
+    tasks: JoinSet<()>,
 }
 
 impl Mesh {
@@ -42,7 +42,20 @@ impl Mesh {
                 tasks.spawn(proxy(listener, link, nodes[to]));
             }
         }
-        Ok(Self { proxies, _tasks: tasks })
+        Ok(Self { proxies, tasks })
+    }
+
+    /// Starts one more proxy on the link from one coordinator to another, and says where it listens.
+    pub(crate) async fn extend(
+        &mut self,
+        from: usize,
+        to: usize,
+        target: SocketAddr,
+    ) -> io::Result<SocketAddr> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let address = listener.local_addr()?;
+        self.tasks.spawn(proxy(listener, self.proxies[&(from, to)].1.clone(), target));
+        Ok(address)
     }
 
     /// What coordinator `from` dials to reach `to`.

@@ -55,8 +55,10 @@ impl Uplink {
 #[async_trait]
 impl Dial for Uplink {
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        let known = self.links.iter().find(|(url, _)| url.ends_with(address));
-        let link = known.ok_or(io::ErrorKind::HostUnreachable)?.1.clone();
+        // A local worker has its coordinator's port. Between machines no link is ever cut.
+        let ending = |end: &str| self.links.iter().find(|(url, _)| url.ends_with(end));
+        let known = ending(address).or_else(|| ending(&address[address.rfind(':')?..]));
+        let link = known.unwrap_or(&self.links[0]).1.clone();
         let silences = self.silences.clone();
         let mut silenced = silences.subscribe();
         link.handshake().await;

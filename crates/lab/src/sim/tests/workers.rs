@@ -41,7 +41,7 @@ fn a_batch_waits_for_its_witnesses() {
 #[test]
 fn what_cannot_be_played_is_refused_by_its_key() {
     let mut scenario = heavy_checks(5, 1, LOSE_A_WORKER);
-    assert!(scenario.require_real_sizes().unwrap_err().to_string().contains("`workers`"));
+    scenario.require_real_sizes().unwrap();
     scenario.faults[0].kind = crate::scenario::FaultKind::Isolate;
     assert!(scenario.validate().unwrap_err().to_string().contains("only for `kill`"));
     scenario.workers = 0;

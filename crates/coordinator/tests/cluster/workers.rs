@@ -1,0 +1,154 @@
+//! Workers as processes: they come, go and fail while batches are proved.
+
+use std::fs;
+
+use bytes::Bytes;
+use coppice_market::Blob;
+use coppice_protocol::Key;
+use coppice_protocol::tls::Certificate;
+use coppice_testbed::{Cluster, eventually};
+use coppice_worker::link::Peers;
+use coppice_worker::server::{Dialler, WorkerError};
+use coppice_worker::{Lane, Source, Transport};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+
+use crate::world::World;
+
+const PROOF_BYTES: u32 = 100_000;
+
+async fn page(cluster: &mut Cluster, worker: usize, path: &str) -> String {
+    let (address, mut text) = (cluster.worker_config(worker).listen, String::new());
+    if let Ok(mut socket) = TcpStream::connect(address).await {
+        _ = socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await;
+        _ = socket.read_to_string(&mut text).await;
+    }
+    text
+}
+
+async fn until_unready(cluster: &mut Cluster, worker: usize, reason: &str) {
+    let probe = async || page(cluster, worker, "/readyz").await.contains(reason).then_some(());
+    eventually(reason, probe).await;
+}
+
+/// Whether provers have both delivered to one of `workers`, and read inputs from one.
+async fn have_served_provers(cluster: &mut Cluster, workers: &[usize]) -> bool {
+    let mut metrics = String::new();
+    for &worker in workers {
+        metrics += &page(cluster, worker, "/metrics").await;
+    }
+    ["coppice_worker_deliveries_total ", "coppice_worker_input_reads_total "].iter().all(|name| {
+        let mut values = metrics.lines().filter_map(|line| line.strip_prefix(name));
+        values.any(|value| value.parse::<f64>().unwrap() > 0.0)
+    })
+}
+
+#[tokio::test]
+async fn workers_are_added_drained_and_lost_while_batches_are_proved() {
+    let mut cluster = Cluster::start(3).await;
+    let mut world = World::with_proofs_of(&cluster, 3, PROOF_BYTES).await;
+    world.hire(&cluster, 3).await;
+    let events = async {
+        let mut workers = Vec::new();
+        for node in [0, 0, 1, 2] {
+            workers.push(cluster.add_worker(node).await);
+        }
+        let probe = async || have_served_provers(&mut cluster, &workers).await.then_some(());
+        eventually("provers to use the workers", probe).await;
+
+        cluster.drain_worker(0).await;
+        cluster.wipe_worker(2);
+        cluster.restart_worker(2);
+        cluster.listed(2).await;
+        cluster.whole(1).await;
+        cluster.kill(2);
+        cluster.restart(2);
+        cluster.listed(3).await;
+        cluster.whole(2).await;
+        cluster.kill_worker(1);
+    };
+    world.keeps_proving(events).await;
+    for node in 0..3 {
+        world.audit(&cluster.client_of(node)).await;
+    }
+}
+
+/// With one coordinator there is no other copy, so only the drain can save a blob.
+#[tokio::test]
+async fn a_worker_that_has_drained_leaves_nothing_on_its_disk_that_is_needed() {
+    let mut cluster = Cluster::start(1).await;
+    let worker = cluster.add_worker(0).await;
+    let mut world = World::with_proofs_of(&cluster, 6, PROOF_BYTES).await;
+    world.hire(&cluster, 1).await;
+    let events = async {
+        let probe = async || have_served_provers(&mut cluster, &[worker]).await.then_some(());
+        eventually("a prover to use the worker", probe).await;
+        cluster.drain_worker(worker).await;
+    };
+    world.keeps_proving(events).await;
+    world.audit(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn provers_that_cannot_reach_a_worker_use_its_coordinator() {
+    let mut cluster = Cluster::start(1).await;
+    let [worker, absent] = [0, 0].map(|node| cluster.issue_worker(node));
+    cluster.worker_config(worker).advertise = cluster.worker_config(absent).advertise.clone();
+    cluster.restart_worker(worker);
+    cluster.listed(worker).await;
+    let mut world = World::with_proofs_of(&cluster, 3, PROOF_BYTES).await;
+    world.hire(&cluster, 2).await;
+    world.prove().await;
+    world.audit(&cluster.client()).await;
+    assert!(!have_served_provers(&mut cluster, &[worker]).await);
+}
+
+#[tokio::test]
+async fn only_a_listed_worker_may_push_and_get_and_a_revoked_one_is_not_listed() {
+    let mut cluster = Cluster::start(1).await;
+    let (host, guest) = (cluster.add_worker(0).await, cluster.add_worker(0).await);
+    let (host, name) = (cluster.listed(host).await, cluster.listed(guest).await.name);
+    let (key, bytes) = (cluster.key(0).clone(), Bytes::from(vec![7; 300_000]));
+    let peer_port = cluster.config(0).peer_listen.to_string();
+    let hosts = [(Some(host.name), host.address), (None, peer_port)]
+        .map(|(worker, address)| Source { coordinator: key.address(), worker, address });
+    let is_served = async |key: &Key, host: &Source| {
+        let dialler =
+            Dialler { certificate: Certificate::for_worker(key, name), routes: [].into() };
+        let peers = Peers::new((key.address(), Some(name)), dialler, Handle::current());
+        let is_taken = peers.push(host, bytes.clone(), Lane::Proofs).await;
+        (is_taken, peers.get(host, Blob::of(&bytes), Lane::Bulk).await == Some(bytes.clone()))
+    };
+    for host in &hosts {
+        let probe = async || (is_served(&key, host).await == (true, true)).then_some(());
+        eventually("a listed worker to be served", probe).await;
+        assert_eq!(is_served(&Key::random(), host).await, (false, false));
+    }
+
+    cluster.revoke_worker(guest);
+    until_unready(&mut cluster, guest, "has been revoked").await;
+    assert_eq!(cluster.worker_status(guest).await, None);
+    for host in &hosts {
+        let probe = async || (is_served(&key, host).await == (false, false)).then_some(());
+        eventually("a revoked worker to be refused", probe).await;
+    }
+}
+
+#[tokio::test]
+async fn two_workers_share_neither_a_name_nor_a_directory() {
+    let mut cluster = Cluster::start(1).await;
+    let (first, second) = (cluster.add_worker(0).await, cluster.issue_worker(0));
+    let (theirs, own) =
+        (cluster.worker_config(first).clone(), cluster.worker_config(second).clone());
+
+    for taken in [theirs.data_dir, cluster.config(0).data_dir.clone()] {
+        cluster.worker_config(second).data_dir = taken;
+        cluster.restart_worker(second);
+        assert!(matches!(cluster.stop_worker(second).await, Err(WorkerError::ForeignData(_))));
+    }
+    fs::copy(theirs.credential, &own.credential).unwrap();
+    *cluster.worker_config(second) = own;
+    cluster.restart_worker(second);
+    until_unready(&mut cluster, second, "already").await;
+}

@@ -1,0 +1,51 @@
+//! Why a worker could not start, or had to stop.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use coppice_protocol::{GenesisFileError, UnlistedBackend};
+
+use crate::disk::{DiskFailure, RunError};
+
+/// The end of a worker. Each message says what to do.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum WorkerError {
+    #[error(transparent)]
+    Genesis(#[from] GenesisFileError),
+    #[error(transparent)]
+    Backend(#[from] UnlistedBackend),
+    #[error("cannot use the credential {}: {reason}; make one with `coppice worker init`", path.display())]
+    Credential { path: PathBuf, reason: String },
+    #[error("cannot use the config file {}: {reason}", path.display())]
+    Config { path: PathBuf, reason: String },
+    #[error("the data directory belongs to {0}; give this worker a directory of its own")]
+    ForeignData(String),
+    #[error("cannot use the data directory: {0}; check its path, owner and free space")]
+    DataDirectory(io::Error),
+    #[error("cannot listen on {address}: {cause}; free the port, or choose another")]
+    Listen { address: SocketAddr, cause: io::Error },
+    #[error("cannot start threads: {0}; raise the limits on processes and files")]
+    Threads(io::Error),
+    #[error(
+        "the worker stopped before it had drained; keep its disk until `coppice status --wait` ends"
+    )]
+    Undrained,
+    #[error(transparent)]
+    Storage(#[from] DiskFailure),
+}
+
+impl WorkerError {
+    /// Whether the settings or the files that they name are at fault, rather than the machine.
+    pub fn is_bad_input(&self) -> bool {
+        use WorkerError::{Backend, Config, Credential, ForeignData, Genesis};
+        matches!(self, Genesis(_) | Backend(_) | Credential { .. } | Config { .. } | ForeignData(_))
+    }
+}
+
+impl RunError for WorkerError {
+    fn may_be_disk_failure(&self) -> bool {
+        matches!(self, WorkerError::Storage(_) | WorkerError::DataDirectory(_))
+    }
+}

@@ -1,0 +1,158 @@
+//! A [`Process`] on a real machine: files, sockets and threads.
+//!
+//! The runtime that calls [`run`] is left to the link and the disk's writers. Clients, transfers and
+//! checks have threads of their own, so no load makes the worker look dead to its coordinator.
+
+mod config;
+mod dial;
+mod error;
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::Arc;
+
+use coppice_admission::http::{self, Secured};
+use coppice_admission::{Threads, Visitor, cores, listen, move_socket, trim_when_quiet};
+use coppice_backend::{Purpose, checking_threads};
+use coppice_proof::{Address, MachineName};
+use coppice_protocol::GenesisFile;
+use coppice_protocol::tls::{self, Certificate, Verifier};
+use rustls::sign::SingleCertAndKey;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+pub use self::config::Config;
+pub use self::dial::{Dialler, LINK_NAME, PEER_NAME, peer_name, seat};
+pub use self::error::WorkerError;
+use crate::disk::{Ballast, DiskFailure, SegmentFiles, claim_directory, outlast_full_disks};
+use crate::link::Peers;
+use crate::{Backends, Checkers, LocalWorker, Parts, Process, Source, ThreadPool};
+
+/// The version of what is in a worker's data directory.
+const LAYOUT: u32 = 1;
+/// For clients, for transfers and for hashing. More threads than these only wake each other.
+const MAX_THREADS: usize = 4;
+
+/// Runs a worker until it fails, or until `shutdown` has completed and the worker has drained.
+pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(), WorkerError> {
+    let ballast = Arc::new(Ballast::of(&config.data_dir, config.ballast));
+    outlast_full_disks(&ballast, shutdown, |_, stop| run_once(&config, ballast.clone(), stop)).await
+}
+
+async fn run_once(
+    config: &Config,
+    ballast: Arc<Ballast>,
+    stop: CancellationToken,
+) -> Result<(), WorkerError> {
+    let genesis = GenesisFile::load(&config.genesis)?;
+    let (certificate, coordinator, name) = load_credential(&config.credential)?;
+    let owner = format!("worker {name} of {coordinator} of network {}", genesis.id());
+    let _lock = lock_data_dir(&config.data_dir, &owner)?;
+    let count = cores().div_ceil(2).min(MAX_THREADS);
+    let [public, heavy] = ["clients", "transfers"].map(|name| Threads::new(name, count));
+    let (public, heavy) =
+        (public.map_err(WorkerError::Threads)?, heavy.map_err(WorkerError::Threads)?);
+    let listener = listen(config.listen, public.handle())
+        .map_err(|cause| WorkerError::Listen { address: config.listen, cause })?;
+
+    let dialler = Dialler { certificate: certificate.clone(), routes: config.routes.clone() };
+    let peers = Peers::new((coordinator, Some(name)), dialler.clone(), heavy.handle().clone());
+    let (worker, upkeep) = LocalWorker::open(Parts {
+        name,
+        address: Some(config.advertise.clone()),
+        disk: Arc::new(open_blobs(&config.data_dir, ballast)?),
+        checkers: Arc::new(start_checkers(config, &genesis)?),
+        hash_pool: ThreadPool::pool("hash", count).map_err(WorkerError::Threads)?,
+        transport: peers.clone(),
+    })
+    .await?;
+    let process = Process::new(worker.clone(), genesis);
+
+    let transfers = heavy.handle().clone();
+    let for_peers = move |visitor, stream| {
+        serve_peer(peers.clone(), worker.clone(), transfers.clone(), visitor, stream)
+    };
+    let (tls, limits) = (acceptor(&certificate), config.limits.fit_open_files());
+    public.handle().spawn(http::serve(process.port(), listener, tls, limits, for_peers));
+    tracing::info!(%name, listen = %config.listen, %coordinator, "listening");
+
+    let home = Source { coordinator, worker: None, address: config.coordinator.clone() };
+    let runtimes = [Handle::current(), public.handle().clone(), heavy.handle().clone()];
+    let leave = async {
+        stop.cancelled().await;
+        tracing::info!(timeout = ?config.drain_timeout, "draining");
+        let drained = timeout(config.drain_timeout, process.drain()).await;
+        (drained == Ok(true)).then_some(()).ok_or(WorkerError::Undrained)
+    };
+    tokio::select! {
+        left = leave => left,
+        failure = upkeep => Err(failure.into()),
+        never = process.link(|| dialler.connect(&home, LINK_NAME)) => match never {},
+        never = trim_when_quiet(&runtimes) => match never {},
+    }
+}
+
+fn load_credential(path: &Path) -> Result<(Certificate, Address, MachineName), WorkerError> {
+    let unusable = |reason: String| WorkerError::Credential { path: path.into(), reason };
+    let text = fs::read_to_string(path).map_err(|error| unusable(error.to_string()))?;
+    let read = Certificate::from_secret_pem(&text).and_then(|certificate| {
+        let (coordinator, name) = tls::worker(certificate.key().cert.first()?)?;
+        Some((certificate, coordinator, name))
+    });
+    read.ok_or_else(|| unusable("it is not a worker's certificate and key".into()))
+}
+
+/// A worker deletes every blob that it is not told to keep, so it must never open another's.
+fn lock_data_dir(data_dir: &Path, owner: &str) -> Result<File, WorkerError> {
+    let ours = format!("{owner}\nlayout {LAYOUT}");
+    let note = claim_directory(data_dir, &ours).map_err(WorkerError::DataDirectory)?;
+    let found = Vec::from_iter(note.lines().take(2));
+    if found.join("\n") != ours {
+        return Err(WorkerError::ForeignData(found.join(", with ")));
+    }
+    let lock = File::open(data_dir.join("owner")).map_err(WorkerError::DataDirectory)?;
+    lock.try_lock().map_err(|_| WorkerError::ForeignData("a worker that is running".into()))?;
+    Ok(lock)
+}
+
+fn open_blobs(data_dir: &Path, ballast: Arc<Ballast>) -> Result<SegmentFiles, DiskFailure> {
+    let segments = SegmentFiles::open(data_dir.join("blobs"), ballast)
+        .map_err(DiskFailure::during("open the blob store"))?;
+    coppice_disk::sync_directory(data_dir)
+        .map_err(DiskFailure::during("sync the data directory"))?;
+    Ok(segments)
+}
+
+fn start_checkers(config: &Config, genesis: &GenesisFile) -> Result<Checkers, WorkerError> {
+    let systems = genesis.start_systems(&config.backends, Purpose::Check)?;
+    let backends = Backends::new(systems.clone(), &config.backends, checking_threads());
+    let pool = ThreadPool::yielding_pool("check", cores()).map_err(WorkerError::Threads)?;
+    Ok(Checkers::new(systems, pool, &backends.map_err(WorkerError::Threads)?))
+}
+
+/// Provers show no certificate, and other workers show theirs.
+fn acceptor(own: &Certificate) -> TlsAcceptor {
+    let own = Arc::new(SingleCertAndKey::from(own.key()));
+    let mut config = tls::server(Verifier::for_anybody(), own);
+    config.alpn_protocols.push(b"http/1.1".into());
+    Arc::new(config).into()
+}
+
+/// A member's worker pays nothing for its bytes, and is served on the threads for `transfers`.
+async fn serve_peer(
+    peers: Arc<Peers<Dialler>>,
+    worker: Arc<LocalWorker>,
+    transfers: Handle,
+    visitor: Arc<Visitor>,
+    mut stream: Secured,
+) -> Option<()> {
+    let caller = peer_name(stream.get_ref().1.peer_certificates())?;
+    peers.admits(caller).await.then_some(())?;
+    let _seat = seat(&visitor, caller);
+    move_socket(stream.get_mut().0.socket.exempt(), &transfers).ok()?;
+    let service = transfers.spawn(async move { peers.serve(worker, caller, stream).await });
+    AbortOnDropHandle::new(service).await.ok()
+}
