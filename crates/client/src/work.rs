@@ -138,7 +138,7 @@ impl Feed for Line {
         let mut attendance = JoinSet::new();
         let hear = move |mut update: proto::WorkUpdate| {
             if let Some(Ok(place)) = update.worker.take().map(decode) {
-drop(std::mem::take(&mut attendance));
+                drop(std::mem::take(&mut attendance));
                 attendance.spawn(gateway.clone().attend(place));
             }
             (update, Arc::clone(&errands))

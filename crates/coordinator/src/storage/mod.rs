@@ -48,7 +48,7 @@ pub use self::{
     history::{Chapter, Link, SlashRecord},
     peers::Peers,
     repair::{Health, Needs, Upkeep},
-    workers::{Attachment, WorkerHandle, Workers},
+    workers::{Attachment, Directory, WorkerHandle, Workers},
 };
 pub(crate) use self::{repair::is_long, workers::Body};
 use crate::machine::disk::{Disk, DiskFailure};

@@ -46,7 +46,7 @@ const MAX_QUESTION_BYTES: usize = 1 << 10;
 const QUESTION_COST: u64 = 8 * CALL;
 /// Strangers need few seats, and memory only for introductions. A worker takes one or two.
 const LIMITS: Limits = Limits {
-    connections: 1_280,
+    connections: 768,
     strangers: 512,
     stranger_memory: 32 << 20,
     regular_memory: u64::MAX,

@@ -29,7 +29,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use self::capacity::Shares;
-pub(crate) use self::directory::Directory;
+pub use self::directory::Directory;
 pub(crate) use self::status::Referral;
 pub(super) use self::sweep::Memory;
 pub(super) use self::transport::BuiltInTransport;
@@ -68,7 +68,8 @@ pub(crate) enum Body {
 pub struct Workers {
     /// The worker inside this process, on the coordinator's own disk.
     pub built_in: Arc<LocalWorker>,
-    pub(crate) directory: Directory,
+    /// The workers of every member.
+    pub directory: Directory,
     /// Fires when a worker has come or gone.
     pub(crate) changed: Notify,
     state: Mutex<State>,
@@ -221,7 +222,7 @@ impl Workers {
     }
 
     /// The remote worker with this name, or without a name the built-in worker.
-    pub(crate) fn named(&self, name: Option<MachineName>) -> Option<WorkerHandle> {
+    pub fn named(&self, name: Option<MachineName>) -> Option<WorkerHandle> {
         let Some(name) = name else { return Some(self.built_in_handle()) };
         let state = self.state.lock();
         state.handle(*state.remote.iter().find(|(_, remote)| remote.name == name)?.0)
