@@ -10,6 +10,9 @@ tests:
     input_series:
       - { series: 'up{job="coppice-coordinator"}', values: 1x90 }
       - { series: coppice_ready, values: 1x90 }
+      - { series: coppice_worker_linked, values: 1x90 }
+      - { series: coppice_workers_in_trouble, values: 0x89 1 }
+      - { series: coppice_worker_unreachable_peers, values: 0x87 1x2 }
       - { series: coppice_clock_skew_seconds, values: 0.05x90 }
       - { series: coppice_market_time_seconds, values: 0+60x90 }
       - { series: coppice_repairing, values: 1x5 0x85 }
@@ -41,6 +44,9 @@ tests:
     input_series:
       - { series: coppice_repairing, values: 1x90 }
       - { series: coppice_backends_out, values: 1x90 }
+      - { series: coppice_worker_linked, values: 0x90 }
+      - { series: coppice_workers_in_trouble, values: 1x90 }
+      - { series: coppice_worker_unreachable_peers, values: 1x90 }
       - { series: coppice_clock_skew_seconds, values: -3x90 }
       - { series: coppice_market_time_seconds, values: 3600+60x90 }
       - { series: 'coppice_member_readings{member="north"}', values: 0+240x90 }
@@ -62,6 +68,9 @@ tests:
         eval_time: 90m
         exp_samples:
           - { labels: '{alertname="CoppiceRepairStuck"}', value: 1 }
+          - { labels: '{alertname="CoppiceWorkerDown"}', value: 1 }
+          - { labels: '{alertname="CoppiceWorkerInTrouble"}', value: 1 }
+          - { labels: '{alertname="CoppiceWorkerCutOff"}', value: 1 }
           - { labels: '{alertname="CoppiceFork"}', value: 1 }
           - { labels: '{alertname="CoppiceAnchorStale"}', value: 1 }
           - { labels: '{alertname="CoppiceBackendOut"}', value: 1 }

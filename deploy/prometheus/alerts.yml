@@ -154,6 +154,29 @@ groups:
         annotations:
           summary: There were more than three elections in ten minutes.
 
+  - name: coppice-worker
+    rules:
+      - alert: CoppiceWorkerDown
+        expr: up{job="coppice-worker"} == 0 or coppice_worker_linked == 0
+        for: 1m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} is down, or has no link to its coordinator.'
+
+      - alert: CoppiceWorkerInTrouble
+        expr: coppice_workers_in_trouble > 0
+        for: 2m
+        labels: { severity: warn }
+        annotations:
+          summary: 'A worker of {{ $labels.instance }} cannot do all its work. `coppice status` says why.'
+
+      - alert: CoppiceWorkerCutOff
+        expr: coppice_worker_unreachable_peers > 0
+        for: 5m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} cannot reach {{ $value }} other workers or coordinators.'
+
   - name: coppice-prover
     rules:
       - alert: CoppiceProverNotReady

@@ -1,4 +1,4 @@
-# Scrapes a network's coordinators and your own provers. Put your own hosts in the two lists.
+# Scrapes a network's coordinators and your own workers and provers. Put your own hosts in the lists.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -11,6 +11,11 @@ scrape_configs:
   - job_name: coppice-coordinator
     static_configs:
       - targets: ["north:7400", "east:7400", "south:7400"]
+
+  # Such as "oak:7410".
+  - job_name: coppice-worker
+    static_configs:
+      - targets: []
 
   # What `coppice prover run --metrics-listen` was given.
   - job_name: coppice-prover

@@ -2,7 +2,7 @@
 
 import { every, read } from '../lib/api.js';
 import { h } from '../lib/dom.js';
-import { ago, count, moment, plural, sentence, variant } from '../lib/format.js';
+import { ago, count, length, moment, plural, sentence, size, variant } from '../lib/format.js';
 import { explorerOf } from '../lib/links.js';
 import { card, figures, heading, link, muted, table } from '../parts/layout.js';
 import { badge, state } from '../parts/marks.js';
@@ -34,7 +34,8 @@ export async function clusterPage(_, { signal, draw }) {
         ['Serving', `${serving} of ${voters.length}`, `a majority is ${majority}`],
         ['Log', count(highest('applied')), 'entries applied'],
         ['Members', transition ? 'Changing' : 'Settled', transition ? STAGES[variant(transition.stage, 'STAGE')] : eras.length > 1 ? `since ${moment(eras.at(-1).corrected_since ?? eras.at(-1).since)}` : 'as at the founding']),
-      card('Coordinators', 'As this one hears from them', list(members, seen_by, role)));
+      card('Coordinators', 'As this one hears from them', list(members, seen_by, role)),
+      statuses.some(status => status.workers.length) && card('Workers', 'They store and check long proofs', workers(members)));
   });
 }
 
@@ -83,5 +84,16 @@ function list(members, own, role) {
     ['Last in the log', ({ last_reading }) => muted(last_reading === '0' ? 'never' : ago(last_reading, present)), 'number wide'],
     ['Clock skew', ({ status }) => muted(status ? `${(Number(status.clock_skew_ms) / 1000).toFixed(1)} s` : '–'), 'number wide'],
     ['Release', release, 'number wide'],
+  ]);
+}
+
+function workers(members) {
+  const rows = members.flatMap(({ member, status }) => (status?.workers ?? []).map(worker => ({ ...worker, member })));
+  return table(rows, [
+    ['Worker', ({ name, address }) => [h('b', {}, name), h('small', {}, address)]],
+    ['Coordinator', ({ member }) => explorerOf(member).host, 'wide'],
+    ['Condition', ({ trouble }) => state(trouble ? [sentence(trouble), 'stalled'] : ['Serving', 'proved']), 'wraps'],
+    ['Check backlog', ({ check_backlog }) => muted(length(Number(check_backlog))), 'number wide'],
+    ['Free disk', ({ free_bytes }) => size(Number(free_bytes)), 'number'],
   ]);
 }

@@ -9,7 +9,8 @@ use crate::network::Network;
 use crate::user::User;
 
 /// The ports that the guides use. Tests run side by side, so each gets its own.
-const PORTS: [&str; 9] = ["7411", "7412", "7413", "7414", "7511", "7512", "7513", "7514", "7600"];
+const PORTS: [&str; 10] =
+    ["7411", "7412", "7413", "7414", "7421", "7511", "7512", "7513", "7514", "7600"];
 
 /// Stops at the first failure, and leaves nothing running.
 const PREAMBLE: &str = "set -ex; trap 'jobs -p | xargs -r kill -KILL 2> /dev/null || true' EXIT\n";
@@ -55,4 +56,9 @@ fn the_prover_s_guide() {
 #[test]
 fn the_coordinator_s_guide_and_then_the_runbook() {
     follow(&User::new(), &["docs/guides/coordinator.md", "docs/runbook.md"]);
+}
+
+#[test]
+fn the_coordinator_s_guide_and_then_the_worker_s() {
+    follow(&User::new(), &["docs/guides/coordinator.md", "docs/guides/worker.md"]);
 }

@@ -141,7 +141,7 @@ async fn keep_alive(
 ) -> Result<Infallible> {
     loop {
         sleep(CHECK_INTERVAL).await;
-        if let Err(end) = node.check().await {
+        if let Err(end) = node.process.check().await {
             tell(News::Restarting { coordinator: number, reason: end.to_string() });
             node.process.kill().await;
             sleep(RESTART_DELAY).await;

@@ -29,12 +29,12 @@ pub trait RunError: Display {
     fn calls_for_restart(&self, _is_first_run: bool) -> bool {
         false
     }
-}
 
-/// It goes by the text, since that is all that Raft and the table pass on.
-fn says_disk_is_full(error: &impl Display) -> bool {
-    let says = |cause| error.to_string().contains(&io::Error::from(cause).to_string());
-    says(Errno::ENOSPC) || says(Errno::EDQUOT)
+    /// It goes by the text, since that is all that Raft and the table pass on.
+    fn says_disk_is_full(&self) -> bool {
+        let says = |cause| self.to_string().contains(&io::Error::from(cause).to_string());
+        says(Errno::ENOSPC) || says(Errno::EDQUOT)
+    }
 }
 
 /// Does one `run` after another, until one ends for another reason than a full disk. Each is told
@@ -51,7 +51,7 @@ pub async fn outlast_full_disks<E: RunError, Run: Future<Output = Result<(), E>>
             let began = Instant::now();
             let Err(error) = run(is_first, stop.clone()).await else { return Ok(()) };
             let is_full = error.may_be_disk_failure()
-                && (ballast.has_been_short() | says_disk_is_full(&error));
+                && (ballast.has_been_short() | error.says_disk_is_full());
             if stop.is_cancelled() || !(is_full || error.calls_for_restart(is_first)) {
                 return Err(error);
             }

@@ -14,10 +14,10 @@ const ROWS_PER_SCAN: usize = 256;
 /// The bytes in the first node's rows, and in the files that hold them. It is stopped meanwhile.
 pub(super) async fn weigh(cluster: &Cluster, program: &Path) -> Result<(u64, u64)> {
     let node = &cluster.nodes()[0];
-    node.kill().await;
+    node.process.kill().await;
     let stored = blocks(&node.data_dir().join("history/keyspaces"))?;
     let rows = rows(Disk::open(node.data_dir())?).await?;
-    node.revive(program).await?;
+    node.process.revive(program).await?;
     Ok((rows, stored))
 }
 

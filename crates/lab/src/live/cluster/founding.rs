@@ -34,7 +34,7 @@ impl Site {
     }
 
     fn member(&self, key: &Key) -> Member {
-        let Self { host, rpc_port, peer_port } = self;
+        let Self { host, rpc_port, peer_port, .. } = self;
         let (rpc_url, peer) = (format!("https://{host}:{rpc_port}"), format!("{host}:{peer_port}"));
         Member { address: key.address(), rpc_url, peer }
     }
