@@ -150,5 +150,5 @@ async fn two_workers_share_neither_a_name_nor_a_directory() {
     fs::copy(theirs.credential, &own.credential).unwrap();
     *cluster.worker_config(second) = own;
     cluster.restart_worker(second);
-    until_unready(&mut cluster, second, "already").await;
+    until_unready(&mut cluster, second, "another worker called").await;
 }
