@@ -62,6 +62,7 @@ mod ledger;
 mod market;
 mod membership;
 mod panel;
+mod proof_costs;
 mod provers;
 mod quote;
 mod read;

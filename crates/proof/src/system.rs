@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Digest, GuestProgram, Manifest, Position, Profile, ProofId, RollupName, Sample, State,
-    SystemName, Task, Transactions,
+    BatchId, Declaration, Digest, GuestProgram, Manifest, Position, Profile, ProofId, RollupName,
+    Sample, State, SystemName, Task, Transactions,
 };
 
 /// A way to prove statements and to check the proofs.
@@ -27,6 +27,12 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
     /// Whether it may also register this `start`. A system that takes any state can leave this out.
     fn validate_start(&self, profile: &Profile, _start: State) -> Result<(), CheckError> {
         self.validate(profile)
+    }
+
+    /// The size and check cost of the proofs under a valid `profile`. If the system declares
+    /// nothing, each job reserves space for the longest proof that the network allows.
+    fn declare(&self, _profile: &Profile) -> Result<Option<Declaration>, CheckError> {
+        Ok(None)
     }
 
     /// Whether [`describe`](Self::describe) may be given a batch that has a [plan](crate::Plan).

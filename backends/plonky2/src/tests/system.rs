@@ -86,7 +86,8 @@ fn damaged_bytes_are_rejected() {
 fn a_proof_has_one_encoding() {
     // Only a word under 2³² has a second spelling. A proof ends in its proof of work, which is such
     // a word if one thread counted up to it.
-    let (task, input) = (&TREE[0].task, &transactions().bytes().slice(manifest().input_range(0)).into());
+    let (task, input) =
+        (&TREE[0].task, &transactions().bytes().slice(manifest().input_range(0)).into());
     let bytes = Plonky2::new(NonZeroUsize::MIN).prove_leaf(task, input, &|| false).unwrap();
     let (rest, word) = bytes.split_last_chunk().unwrap();
     let alias = u64::from_le_bytes(*word).checked_add(Element::ORDER).unwrap();
