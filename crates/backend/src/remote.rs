@@ -4,7 +4,7 @@ use bytes::Bytes;
 use coppice_proof::{
     BatchId, Cancelled, CheckError, Declaration, Digest, GuestProgram, LeafInput, Manifest,
     Profile, Proof, ProofId, ProofSystem, ProveError, RollupName, Sample, State, SystemName, Task,
-    Transactions,
+    Transactions, Tree,
 };
 
 use crate::backend::ForRollup;
@@ -90,13 +90,14 @@ macro_rules! proof_system {
             fn describe(
                 &self,
                 profile: &Profile,
+                tree: Tree,
                 start: State,
                 transactions: &Transactions,
             ) -> Result<Manifest, CheckError> {
-                let call = call::Kind::Describe(batch(profile, start, transactions));
+                let call = call::Kind::Describe(batch(profile, tree, start, transactions));
                 let manifest = Manifest::try_from(expect!(Manifest, self.enquire(call)?));
                 let manifest = manifest.map_err(nonsense)?;
-                check_shape(&manifest, profile, start, transactions)?;
+                check_shape(&manifest, tree, start, transactions)?;
                 Ok(manifest.with_input_digests(transactions))
             }
 
@@ -163,13 +164,14 @@ macro_rules! proof_system {
             fn check_final(
                 &self,
                 profile: &Profile,
+                tree: Tree,
                 id: BatchId,
                 start: State,
                 transactions: &Transactions,
                 proof: &[u8],
             ) -> Result<State, CheckError> {
                 let call = call::Kind::CheckFinal(wire::CheckFinal {
-                    batch: Some(batch(profile, start, &transactions.without_plan())),
+                    batch: Some(batch(profile, tree, start, &transactions.without_plan())),
                     rollup: id.rollup.to_string(),
                     sequence: id.sequence.0,
                     epoch: id.epoch.0,
@@ -185,6 +187,10 @@ macro_rules! proof_system {
 }
 
 proof_system!(Process {
+    fn takes_uneven_trees(&self) -> bool {
+        self.greeting().takes_uneven_trees
+    }
+
     fn outage(&self) -> Option<String> {
         self.death()
     }
@@ -197,10 +203,11 @@ proof_system!(Backend {
         &self,
         rollup: RollupName,
         profile: &Profile,
+        tree: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
-        ForRollup(self, rollup).describe_for(rollup, profile, start, transactions)
+        ForRollup(self, rollup).describe_for(rollup, profile, tree, start, transactions)
     }
 
     fn outage(&self) -> Option<String> {
@@ -217,14 +224,20 @@ proof_system!(Backend {
     }
 });
 
-fn batch(profile: &Profile, start: State, transactions: &Transactions) -> wire::Describe {
-    wire::Describe::new(profile.into(), start, transactions)
+fn batch(
+    profile: &Profile,
+    tree: Tree,
+    start: State,
+    transactions: &Transactions,
+) -> wire::Describe {
+    let leaves = if tree.is_uneven() { tree.leaves().into() } else { 0 };
+    wire::Describe { leaves, ..wire::Describe::new(profile.into(), start, transactions) }
 }
 
 /// Coordinators index the batch by its manifest, so one that does not fit must go no further.
 fn check_shape(
     manifest: &Manifest,
-    profile: &Profile,
+    tree: Tree,
     start: State,
     transactions: &Transactions,
 ) -> Result<(), CheckError> {
@@ -233,7 +246,7 @@ fn check_shape(
     let end = transactions.without_plan().bytes().len();
     let requirements = [
         (manifest.start == start, "start where the batch does"),
-        (manifest.fits(profile.depth), "have the tree's number of leaves and merges"),
+        (manifest.fits(tree), "have the tree's number of leaves and merges"),
         (manifest.transaction_count == transactions.count(), "count the batch's transactions"),
         (ends().is_sorted(), "have its leaves in order"),
         (ends().next_back() == Some(end), "end where the batch does"),

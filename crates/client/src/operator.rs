@@ -8,7 +8,7 @@ use coppice_market::{
     RefusalCode, Registration, Rewind, Span, Timestamp,
 };
 use coppice_proof::{
-    BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Systems, Transactions,
+    BatchId, BatchQuery, Epoch, RollupName, Sequence, State, Systems, Transactions, Tree,
 };
 use coppice_protocol::ApiError;
 
@@ -34,8 +34,9 @@ pub struct BatchOptions {
     /// [`RefusalCode::WrongStart`]. A network of release 0.1.0 cannot check that, and refuses the
     /// batch as malformed.
     pub start: Option<State>,
-    /// A smaller tree than the rollup's. The batch pays for that tree alone.
-    pub depth: Option<Depth>,
+    /// Its tree, of any number of leaves from 1 to 1,024. The batch pays for that tree alone. If absent
+    /// it is the full tree of the rollup's depth.
+    pub tree: Option<Tree>,
 }
 
 /// A final proof that covers exactly the caller's transactions.
@@ -138,12 +139,12 @@ impl Operator {
     /// Does as [`Operator::quote`], with these options.
     pub async fn quote_with(
         &self,
-        options @ BatchOptions { rewind, depth, .. }: BatchOptions,
+        options @ BatchOptions { rewind, tree, .. }: BatchOptions,
         transactions: &Transactions,
     ) -> Result<Quote, Error> {
         let transactions = &sealed(transactions, &self.registration.profile)?;
         let (client, bytes) = (self.signer.client(), transactions.bytes().len() as u64);
-        let query = QuoteQuery { depth, ..QuoteQuery::new(self.registration.name, bytes) };
+        let query = QuoteQuery { tree, ..QuoteQuery::new(self.registration.name, bytes) };
         let (systems, start) = (client.genesis().await?.systems(), rewind.map(|it| it.state));
         let quote = client.quote_transactions(query, systems, start, transactions).await?;
         let refusal = client.start_refusal(quote.batch, options).await?.or(quote.refusal);
@@ -193,22 +194,22 @@ impl Operator {
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
-        let depth = self.registration.profile.depth;
-        self.verified_proof_at_depth(systems, depth, sequence, start, transactions).await
+        let tree = self.registration.profile.depth.tree();
+        self.verified_proof_of_tree(systems, tree, sequence, start, transactions).await
     }
 
     /// Does as [`Operator::verified_proof_with`] for a batch that was given its own
-    /// [depth](BatchOptions::depth). Like `start`, take `depth` from your own records.
-    pub async fn verified_proof_at_depth(
+    /// [tree](BatchOptions::tree). Like `start`, take `tree` from your own records.
+    pub async fn verified_proof_of_tree(
         &self,
         systems: Systems,
-        depth: Depth,
+        tree: Tree,
         sequence: Sequence,
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
         let (client, query) = (self.signer.client(), self.batch(sequence));
-        let profile = self.registration.profile.with_depth(depth);
+        let profile = self.registration.profile.for_tree(tree);
         let transactions = &sealed(transactions, &profile)?;
         let check = async |batch: BatchId, bytes: Bytes| {
             let (systems, profile) = (systems.clone(), profile.clone());
@@ -216,7 +217,8 @@ impl Operator {
             let check = tokio::task::spawn_blocking(move || {
                 let system = systems.get(profile.system)?;
                 system.wait_until_started();
-                let end = system.check_final(&profile, batch, start, &transactions, &bytes)?;
+                let end =
+                    system.check_final(&profile, tree, batch, start, &transactions, &bytes)?;
                 Ok(VerifiedProof { bytes, end })
             });
             let checked = check.await.expect("a proof system never panics");

@@ -96,13 +96,7 @@ impl World {
         world.tick();
         for prover in addresses {
             world.order(prover, Instruction::Stake(Amount(1 << 30)));
-            let announcement = Announcement {
-                serial: 1,
-                slots: 1,
-                systems: vec![system()],
-                machine: None,
-                instance: 0,
-            };
+            let announcement = Announcement::new(1, 1, vec![system()]);
             world.apply(Command::Announce(signed(prover, announcement)));
         }
         for number in 0..provers / PROVERS_PER_ROLLUP {
@@ -172,7 +166,7 @@ impl World {
             sealed_at: self.market.now(),
             rewind: None,
             start: None,
-            depth: None,
+            tree: None,
         };
         self.apply(Command::Submit(self.vetted(
             OPERATOR,
@@ -244,7 +238,7 @@ fn system() -> SystemName {
 }
 
 fn profile() -> Profile {
-    Profile { system: system(), depth: Depth::FULL, settings: Settings::default() }
+    Profile { system: system(), depth: Depth::DEFAULT, settings: Settings::default() }
 }
 
 /// Bytes that look random and depend only on `value`.

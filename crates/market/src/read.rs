@@ -177,10 +177,10 @@ impl Market {
         Some(self.rollups.find_batch(job.batch)?.attempts(job.position, self.lease_time()))
     }
 
-    /// The same for each job of a batch, in the order of [`coppice_proof::Depth::positions`].
+    /// The same for each job of a batch, in the order of [`coppice_proof::Tree::positions`].
     pub fn tree(&self, id: BatchId) -> Option<Vec<Attempts>> {
         let batch = self.rollups.find_batch(id)?;
-        Some(batch.depth().positions().map(|job| batch.attempts(job, self.lease_time())).collect())
+        Some(batch.tree().positions().map(|job| batch.attempts(job, self.lease_time())).collect())
     }
 
     /// Where the inputs of a job are stored, once it is ready and for as long as they are needed.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Digest, JobId, Profile, ProofId, State};
+use crate::{Address, Digest, JobId, Position, Profile, ProofId, State};
 
 /// "The transactions under this job take the rollup from `before` to `after`."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -35,13 +35,11 @@ impl Statement {
     /// The statement that follows from those of a merge's two children, with a BLAKE3 commitment.
     /// [`Manifest::merge_statement`](crate::Manifest::merge_statement) serves every proof system.
     pub fn merge(left: &Self, right: &Self) -> Result<Self, Mismatch> {
-        let parent = left.job.position.parent();
         if left.job.batch != right.job.batch {
             return Err(Mismatch::Batch);
         }
-        if parent.children() != Some([left.job.position, right.job.position]) {
-            return Err(Mismatch::Position);
-        }
+        let parent =
+            Position::merge(left.job.position, right.job.position).ok_or(Mismatch::Position)?;
         if left.after != right.before {
             return Err(Mismatch::State);
         }

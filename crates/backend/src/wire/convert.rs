@@ -196,7 +196,7 @@ impl wire::Describe {
         };
         let plan = batch.plan().into_iter().flat_map(|plan| &plan.leaves).map(leaf).collect();
         let transactions = batch.without_plan().bytes().clone();
-        Self { profile: Some(profile), start: start.0.into(), transactions, plan }
+        Self { leaves: 0, profile: Some(profile), start: start.0.into(), transactions, plan }
     }
 
     /// The start, and the transactions under their plan.

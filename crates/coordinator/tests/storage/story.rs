@@ -60,17 +60,22 @@ impl Batch {
             StandInSettings { proof_bytes: 20_000, ..StandInSettings::new(Work(1), Work(1)) };
         let (system, profile) =
             (StandIn::default(), settings.profile(Depth::new(2).expect("a depth")));
-        let manifest = system.describe(&profile, START, &transactions).expect("it is sound");
+        let manifest = system
+            .describe(&profile, profile.depth.tree(), START, &transactions)
+            .expect("it is sound");
         let mut proofs: Vec<(Task, AcceptedProof, Bytes)> = Vec::new();
-        for position in profile.depth.positions() {
-            let child = |child| &proofs[profile.depth.slot(child).expect("it is in the tree")];
-            let (statement, children) = match position.children().map(|pair| pair.map(child)) {
-                None => (manifest.leaf_statement(id, position.index), None),
-                Some([left, right]) => (
-                    Statement::merge(&left.0.statement, &right.0.statement).expect("they chain"),
-                    Some([left.1.id, right.1.id]),
-                ),
-            };
+        for position in profile.depth.tree().positions() {
+            let child =
+                |child| &proofs[profile.depth.tree().slot(child).expect("it is in the tree")];
+            let (statement, children) =
+                match profile.depth.tree().children(position).map(|pair| pair.map(child)) {
+                    None => (manifest.leaf_statement(id, position.index), None),
+                    Some([left, right]) => (
+                        Statement::merge(&left.0.statement, &right.0.statement)
+                            .expect("they chain"),
+                        Some([left.1.id, right.1.id]),
+                    ),
+                };
             let task = Task { profile: profile.clone(), statement, children, prover: address(9) };
             let bytes = system.solve(&task, &|| false).expect("nobody cancels it");
             let id = system.check(&task, &bytes).expect("it is honest");
@@ -103,7 +108,8 @@ impl Batch {
             failing: None,
             admission: Admission {
                 rewind: None,
-                depth: coppice_proof::Depth::FULL,
+                depth: coppice_proof::Depth::DEFAULT,
+                tree: coppice_proof::Depth::DEFAULT.tree(),
                 batch,
                 admitted_at: time,
                 deadline: time,
@@ -147,8 +153,14 @@ impl Batch {
     pub(crate) async fn check_on(&self, world: &World, node: usize) {
         let proof = world.node(node).final_proof(self.id).await.expect("the node can tell");
         let (proof, profile) = (proof.expect("the batch is final"), &self.proofs[0].0.profile);
-        let checked =
-            StandIn::default().check_final(profile, self.id, START, &self.transactions, &proof);
+        let checked = StandIn::default().check_final(
+            profile,
+            profile.depth.tree(),
+            self.id,
+            START,
+            &self.transactions,
+            &proof,
+        );
         checked.expect("the proof is valid");
     }
 }

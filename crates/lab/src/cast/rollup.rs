@@ -5,7 +5,7 @@ use std::time::Duration;
 use coppice_market::{Amount, BatchFees, QuoteQuery, Registration, Rules, Timestamp};
 use coppice_proof::{
     Digest, Position, Profile, RollupName, Sequence, Settings, StandIn, StandInSettings, State,
-    Transactions, Work,
+    Transactions, Tree, Work,
 };
 use rand::{Rng, RngCore};
 use rand_distr::LogNormal;
@@ -78,9 +78,25 @@ impl Rollup {
         })
     }
 
+    /// The tree of one batch. It is drawn as the transactions are.
+    pub fn tree(&self, sequence: Sequence) -> Tree {
+        let [smallest, largest] = self.group.trees();
+        if smallest == largest {
+            return largest;
+        }
+        let mut draws = self.seed.draws(&format!("leaves of {}", self.name), sequence.0);
+        Tree::new(draws.random_range(smallest.leaves()..=largest.leaves()))
+            .expect("it lies between two trees")
+    }
+
+    /// That tree, unless the batch would get it without asking.
+    pub(crate) fn chosen_tree(&self, sequence: Sequence) -> Option<Tree> {
+        Some(self.tree(sequence)).filter(|&it| it != self.group.largest_tree().depth().tree())
+    }
+
     /// The work of each leaf of one batch, from the left. It is drawn as the transactions are.
     pub(crate) fn leaf_work(&self, sequence: Sequence) -> Vec<Work> {
-        let (mean, leaves) = (self.settings().leaf_work, self.group.depth.leaves().into());
+        let (mean, leaves) = (self.settings().leaf_work, self.tree(sequence).leaves().into());
         if let Some(huge) = self.group.huge_leaves {
             let huge = usize::from(huge).clamp(1, leaves);
             let mut work = vec![Work(1); leaves];
@@ -112,7 +128,8 @@ impl Rollup {
             0 => leaves[usize::from(job.index)].max(settings.leaf_work),
             _ => settings.merge_work,
         };
-        let BatchFees { fee, handling_fee } = rules.fees(profile, None, work, data_bytes);
+        let BatchFees { fee, handling_fee } =
+            rules.fees(profile, self.tree(sequence), None, work, data_bytes);
         fee + handling_fee
     }
 
@@ -153,7 +170,8 @@ impl Rollup {
     ) -> QuoteQuery {
         let is_stand_in = self.group.system.as_str() == StandIn::NAME;
         let leaves = if is_stand_in { self.leaf_work(sequence) } else { Vec::new() };
-        QuoteQuery { leaves, sealed_at: Some(sealed_at), ..QuoteQuery::new(self.name, bytes) }
+        let tree = self.chosen_tree(sequence);
+        QuoteQuery { tree, leaves, sealed_at: Some(sealed_at), ..QuoteQuery::new(self.name, bytes) }
     }
 
     /// Its jobs' work, in scenario time, and its proofs' size.
@@ -166,7 +184,7 @@ impl Rollup {
     /// The terms on which it registers. Its window is in real time, and its work in the
     /// scenario's, which the market's rules convert.
     pub(crate) fn registration(&self, speedup: u32, check_hashes: u64) -> Registration {
-        let RollupGroup { system, depth, .. } = self.group;
+        let (system, depth) = (self.group.system, self.group.largest_tree().depth());
         let padded = StandInSettings { check_hashes, ..self.settings() }.profile(depth);
         let plain = Profile { system, depth, settings: Settings::default() };
         Registration {
@@ -180,13 +198,22 @@ impl Rollup {
     }
 
     /// One leaf and a merge for each level, in a row at speed 1, against which stretch is measured.
-    pub(crate) fn critical_path(&self) -> Duration {
-        self.leaf + u32::from(self.group.depth.get()) * self.merge
+    pub(crate) fn critical_path(&self, sequence: Sequence) -> Duration {
+        self.leaf + u32::from(self.tree(sequence).depth().get()) * self.merge
     }
 
     /// One attempt at every job of a batch, at speed 1.
+    pub(crate) fn work_of_batch(&self, sequence: Sequence) -> Duration {
+        self.work_of(self.tree(sequence))
+    }
+
+    /// The mean of that over its batches.
     pub(crate) fn work_per_batch(&self) -> Duration {
-        let leaves = u32::from(self.group.depth.leaves());
+        self.group.trees().map(|tree| self.work_of(tree)).iter().sum::<Duration>() / 2
+    }
+
+    fn work_of(&self, tree: Tree) -> Duration {
+        let leaves = u32::from(tree.leaves());
         leaves * self.leaf + (leaves - 1) * self.merge
     }
 }

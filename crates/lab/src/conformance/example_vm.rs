@@ -15,7 +15,7 @@ use bytes::Bytes;
 use coppice_proof::{
     BatchId, Blob, Cancelled, CheckError, Digest, GuestProgram, LeafInput, Manifest, Plan,
     PlannedLeaf, Profile, Proof, ProofId, ProofSystem, ProveError, Sample, Settings, State,
-    Statement, SystemName, Task, Transactions, Work,
+    Statement, SystemName, Task, Transactions, Tree, Work,
 };
 use coppice_protocol::codec;
 use serde::{Deserialize, Serialize};
@@ -140,6 +140,10 @@ impl ProofSystem for ExampleVm {
         Digest::of(b"example-vm")
     }
 
+    fn takes_uneven_trees(&self) -> bool {
+        true
+    }
+
     fn takes_plans(&self) -> bool {
         true
     }
@@ -152,6 +156,7 @@ impl ProofSystem for ExampleVm {
     fn describe(
         &self,
         _: &Profile,
+        _: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
@@ -218,6 +223,7 @@ impl ProofSystem for ExampleVm {
     fn check_final(
         &self,
         profile: &Profile,
+        tree: Tree,
         batch: BatchId,
         start: State,
         transactions: &Transactions,
@@ -225,8 +231,11 @@ impl ProofSystem for ExampleVm {
     ) -> Result<State, CheckError> {
         let Body { task, leaves } = Body::open(proof)?;
         let Statement { job, before, after, .. } = task.statement;
-        require(task.profile == *profile, "the proof is for another program or tree")?;
-        require(job == batch.job(profile.depth.root()), "the proof is for another job")?;
+        require(
+            task.profile == *profile && leaves.len() == usize::from(tree.leaves()),
+            "the proof is for another program or tree",
+        )?;
+        require(job == batch.job(tree.root()), "the proof is for another job")?;
         require(before == start, "the proof starts in another state")?;
         let mut rest = transactions.without_plan().bytes().clone();
         let is_next = |leaf: &Blob| {

@@ -51,6 +51,8 @@ pub(super) enum Flaw {
     IgnoresChildren,
     /// No two of its manifests are alike.
     Fickle,
+    /// It knows only the trees of release 0.1.0. That is allowed.
+    FullTreesOnly,
     /// It declares proofs of 1 MiB, and checks of 62.5 ms.
     DeclaresLongProofs,
     /// It declares proofs of one byte.

@@ -75,7 +75,7 @@ pub(super) fn inputs(rig: &Rig, specimen: &Specimen) -> Result<()> {
         let wrong = LeafInput { transactions, ..input.clone() };
         must_refuse(rig.prover.prove_leaf(&left.task, &wrong, NEVER), what)?;
     }
-    let merge = &specimen.job(Position::leaf(0).parent()).proof.task;
+    let merge = &specimen.job(Position { level: 1, index: 0 }).proof.task;
     must_refuse(rig.prover.merge(merge, &[right, left], NEVER), "children the wrong way round")
 }
 

@@ -5,21 +5,21 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coppice_proof::{
-    Address, BatchId, Cancelled, CheckError, Depth, LeafInput, Manifest, Position, Profile, Proof,
-    ProofId, ProofSystem, ProveError, Sample, Sequence, State, Task, Transactions,
+    Address, BatchId, Cancelled, CheckError, LeafInput, Manifest, Position, Profile, Proof,
+    ProofId, ProofSystem, ProveError, Sample, Sequence, State, Task, Transactions, Tree,
 };
 
 use super::{NEVER, Rig};
 
-/// The least that has a merge of merges.
-const DEPTH: Depth = Depth::new(2).expect("two levels are allowed");
+/// The least full tree that has a merge of merges.
+const TREE: Tree = Tree::new(4).expect("four leaves are allowed");
 
 pub(super) struct Specimen {
     pub(super) profile: Profile,
     pub(super) batch: BatchId,
     pub(super) sample: Sample,
     pub(super) manifest: Manifest,
-    /// In the order of [`Depth::positions`]. Each is the work of another prover.
+    /// In the order of [`Tree::positions`]. Each is the work of another prover.
     pub(super) jobs: Vec<Job>,
 }
 
@@ -32,14 +32,14 @@ impl Specimen {
     /// The backend's own sample, or else the kit's batch. Nothing is proved yet.
     pub(super) fn of_four_leaves(rig: &Rig) -> Result<Self> {
         let sample = rig.prover.sample(4)?.unwrap_or_else(|| rig.options.fallback.clone());
-        Self::describe(rig, DEPTH, sample)
+        Self::describe(rig, TREE, sample)
     }
 
-    pub(super) fn describe(rig: &Rig, depth: Depth, sample: Sample) -> Result<Self> {
+    pub(super) fn describe(rig: &Rig, tree: Tree, sample: Sample) -> Result<Self> {
         let settings = sample.settings.clone();
-        let profile = Profile { system: rig.checker.name(), depth, settings };
+        let profile = Profile { system: rig.checker.name(), depth: tree.depth(), settings };
         rig.checker.validate(&profile).context("its profile is refused; try other --settings")?;
-        let manifest = rig.checker.describe(&profile, sample.start, &sample.transactions);
+        let manifest = rig.checker.describe(&profile, tree, sample.start, &sample.transactions);
         let manifest =
             manifest.context("the batch cannot be described; try other --transactions")?;
         let batch = BatchId::new("conformance".parse()?, Sequence(7));
@@ -48,9 +48,9 @@ impl Specimen {
 
     /// Proves the jobs of each level all at once.
     pub(super) fn prove(self, rig: &Rig) -> Result<Self> {
-        let (depth, mut specimen) = (self.profile.depth, self);
-        for level in 0..=depth.get() {
-            let positions = depth.positions().filter(|position| position.level == level);
+        let (tree, mut specimen) = (self.manifest.tree(), self);
+        for level in 0..=tree.depth().get() {
+            let positions = tree.positions().filter(|position| position.level == level);
             let jobs: Result<Vec<_>> = thread::scope(|scope| {
                 let specimen = &specimen;
                 let begin = |at| scope.spawn(move || specimen.work(rig, specimen.task(at)));
@@ -86,7 +86,7 @@ impl Specimen {
         position: Position,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
-        let Some(children) = position.children() else {
+        let Some(children) = self.manifest.tree().children(position) else {
             return rig.prover.prove_leaf(task, &self.input(position), cancelled);
         };
         let child = |side: usize| {
@@ -111,15 +111,22 @@ impl Specimen {
     }
 
     pub(super) fn final_proof(&self, rig: &Rig) -> Result<Bytes, CheckError> {
-        let parts = rig.checker.parts(&self.profile).into_iter();
+        let parts = rig.checker.parts(self.manifest.tree()).into_iter();
         let parts: Vec<_> = parts.map(|part| self.job(part.position).proof.bytes.clone()).collect();
-        rig.checker.assemble(&self.profile, &parts)
+        rig.checker.assemble(self.manifest.tree(), &parts)
     }
 
     /// Checks `proof` as this batch's final one.
     pub(super) fn check_final(&self, rig: &Rig, proof: &[u8]) -> Result<State, CheckError> {
         let Self { profile, batch, sample: Sample { transactions, .. }, manifest, .. } = self;
-        rig.checker.check_final(profile, *batch, manifest.start, transactions, proof)
+        rig.checker.check_final(
+            profile,
+            manifest.tree(),
+            *batch,
+            manifest.start,
+            transactions,
+            proof,
+        )
     }
 
     /// The same transactions with two that differ changed over, which is still well formed.
@@ -135,7 +142,8 @@ impl Specimen {
     }
 
     pub(super) fn task(&self, position: Position) -> Task {
-        let children = position.children().map(|pair| pair.map(|child| self.job(child)));
+        let children =
+            self.manifest.tree().children(position).map(|pair| pair.map(|child| self.job(child)));
         let statement = match children.map(|pair| pair.map(|job| &job.proof.task.statement)) {
             None => self.manifest.leaf_statement(self.batch, position.index),
             Some([left, right]) => {
@@ -149,6 +157,6 @@ impl Specimen {
     }
 
     fn slot(&self, position: Position) -> usize {
-        self.profile.depth.slot(position).expect("the kit asks only for jobs of its own tree")
+        self.manifest.tree().slot(position).expect("the kit asks only for jobs of its own tree")
     }
 }

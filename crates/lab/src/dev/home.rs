@@ -153,6 +153,7 @@ mod tests {
             version: String::new(),
             pin,
             revision: 0,
+            takes_uneven_trees: false,
             takes_plans: false,
         };
         backends.add("program".parse().unwrap(), &greeting);

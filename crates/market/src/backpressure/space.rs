@@ -48,7 +48,9 @@ impl Market {
     pub fn space_for_batch(&self, submission: &Submission, profile: &Profile) -> u64 {
         let rollup = self.rollups.find(submission.batch.rollup).ok();
         let costs = self.rules.proof_costs(profile, rollup.and_then(|it| it.declaration));
-        costs.space_for(profile.depth.jobs() as u64).saturating_add(submission.data.size)
+        costs
+            .space_for(submission.tree.unwrap_or(profile.depth.tree()).jobs() as u64)
+            .saturating_add(submission.data.size)
     }
 }
 
@@ -66,7 +68,7 @@ impl Rollup {
     pub(crate) fn space_taken(&self, rules: &Rules) -> u64 {
         let open = self.batches.range(self.next_final..);
         let open = open.flat_map(|(_, it)| {
-            [it.proof_costs(rules).space_for(it.depth().jobs() as u64), it.record.data.size]
+            [it.proof_costs(rules).space_for(it.tree().jobs() as u64), it.record.data.size]
         });
         let kept = self.abandoned.values().flat_map(|batch| batch.needed_blobs());
         open.chain(kept.map(|(blob, _)| blob.size)).fold(0, u64::saturating_add)

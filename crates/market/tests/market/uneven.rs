@@ -1,15 +1,16 @@
-//! Batches whose leaves differ in work, and batches with a smaller tree than their rollup's.
+//! Batches whose leaves differ in work, and batches with another tree than their rollup's.
 
 use coppice_market::*;
-use coppice_proof::{Depth, Position, Work};
+use coppice_proof::{Position, Tree, Work};
 
 use crate::world::*;
 
-fn at_depth(world: &World, levels: u8) -> Command {
-    let (mut vetted, depth) = (world.submission(kestrel(0), "data"), Depth::new(levels).unwrap());
-    vetted.signed = signed(OPERATOR, Submission { depth: Some(depth), ..vetted.signed.request });
-    vetted.finding.profile.depth = depth;
-    vetted.finding.manifest.leaves.truncate(depth.leaves().into());
+fn with_leaves(world: &World, leaves: u16) -> Command {
+    let (mut vetted, tree) = (world.submission(kestrel(0), "data"), Tree::new(leaves).unwrap());
+    vetted.signed = signed(OPERATOR, Submission { tree: Some(tree), ..vetted.signed.request });
+    let BatchFinding { profile, manifest } = &mut vetted.finding;
+    profile.depth = tree.depth();
+    manifest.leaves.resize(leaves.into(), manifest.leaves[0]);
     Command::Submit(vetted)
 }
 
@@ -39,9 +40,9 @@ fn fee_reward_bond_and_time_follow_each_leafs_work() {
 }
 
 #[test]
-fn a_smaller_tree_pays_and_reserves_what_a_rollup_of_that_depth_would() {
+fn a_smaller_tree_pays_and_reserves_what_a_rollup_of_thwith_leaves_would() {
     let (mut deep, mut shallow) = (World::new(Policy::Timeout, 8), World::new(Policy::Timeout, 1));
-    assert_eq!(deep.apply(at_depth(&deep, 1)), shallow.apply(at_depth(&shallow, 1)));
+    assert_eq!(deep.apply(with_leaves(&deep, 2)), shallow.apply(with_leaves(&shallow, 2)));
     assert_eq!(deep.market.account(OPERATOR), shallow.market.account(OPERATOR));
     assert_eq!(deep.market.space_reserved(), shallow.market.space_reserved());
     assert_eq!(deep.market.space_taken_by(OPERATOR), shallow.market.space_taken_by(OPERATOR));
@@ -53,16 +54,59 @@ fn a_smaller_tree_pays_and_reserves_what_a_rollup_of_that_depth_would() {
 }
 
 #[test]
-fn the_depth_is_signed_for_and_is_at_most_the_rollups() {
+fn the_tree_is_signed_for() {
     let mut world = World::new(Policy::Timeout, 2);
-    assert_eq!(refused(world.apply(at_depth(&world, 3))), RefusalCode::OutOfRange);
-    let Command::Submit(mut unasked) = at_depth(&world, 1) else { unreachable!() };
-    unasked.signed.request.depth = None;
+    let Command::Submit(mut unasked) = with_leaves(&world, 3) else { unreachable!() };
+    unasked.signed.request.tree = None;
     let unasked = Command::Submit(unasked);
     assert_eq!(refused(world.apply(unasked.clone())), RefusalCode::VerdictMismatch);
 
-    let answer = world.apply(at_depth(&world, 1));
-    assert_eq!(world.apply(at_depth(&world, 1)), answer);
-    assert_eq!(world.apply(unasked), answer, "a repeat need not name the depth");
-    assert_eq!(refused(world.apply(at_depth(&world, 2))), RefusalCode::BatchConflict);
+    let answer = world.apply(with_leaves(&world, 3));
+    assert_eq!(world.apply(with_leaves(&world, 3)), answer);
+    assert_eq!(world.apply(unasked), answer, "a repeat need not name the tree");
+    assert_eq!(refused(world.apply(with_leaves(&world, 4))), RefusalCode::BatchConflict);
+}
+
+#[test]
+fn a_batch_of_any_number_of_leaves_pays_for_one_merge_less_whatever_its_rollups_depth() {
+    for leaves in [1, 3, 5, 6, 11, 33] {
+        let mut world = World::new(Policy::Timeout, 2);
+        world.join(ADA, 2);
+        let Ok(Receipt::Admitted(admission)) = world.apply(with_leaves(&world, leaves)) else {
+            panic!()
+        };
+        let leaves = u64::from(leaves);
+        assert_eq!(admission.fee, Amount((leaves * LEAF.0 + (leaves - 1) * MERGE.0) * 3 / 2));
+        world.prove_everything(ADA);
+        assert_eq!(world.market.prover(ADA).unwrap().tally.won, 2 * leaves - 1);
+        assert_eq!(world.market.rollup(kestrel(0).rollup).unwrap().next_final.0, 1);
+    }
+}
+
+#[test]
+fn the_working_stake_covers_the_bond_of_the_largest_trees_root() {
+    let world = World::new(Policy::Race, 2);
+    let Command::Submit(mut vetted) = with_leaves(&world, 1_024) else { unreachable!() };
+    vetted.finding.manifest.merge_work = Work(86_400_000);
+    let rules = world.market.rules();
+    assert_eq!(rules.bond(&vetted.finding.manifest, Tree::MAX.root()), rules.working_stake());
+}
+
+#[test]
+fn a_prover_of_the_first_release_is_offered_no_job_of_an_uneven_tree_and_is_told_why() {
+    for (leaves, offers) in [(4, 2), (3, 0), (512, 0)] {
+        let mut world = World::new(Policy::Timeout, 2);
+        world.order(ADA, Instruction::Stake(STAKE)).unwrap();
+        world
+            .apply(Command::Announce(signed(ADA, Announcement::new(1, 2, vec![system()]))))
+            .unwrap();
+        world.apply(with_leaves(&world, leaves)).unwrap();
+        assert_eq!(world.assignments(ADA).len(), offers);
+        assert_eq!(
+            world.market.prover_report(ADA).explanation.contains("uneven_trees"),
+            offers == 0
+        );
+        world.announce(ADA, 2).unwrap();
+        assert_eq!(world.assignments(ADA).len(), 2);
+    }
 }

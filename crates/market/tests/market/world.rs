@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::{
-    Address, BatchId, Declaration, Depth, Digest, Leaf, Manifest, Profile, ProofId, RollupName,
-    Sequence, Settings, State, SystemName, Work,
+    Address, BatchId, Capabilities, Declaration, Depth, Digest, Leaf, Manifest, Profile, ProofId,
+    RollupName, Sequence, Settings, State, SystemName, Work,
 };
 
 pub(crate) const OPERATOR: Address = address(1);
@@ -183,8 +183,14 @@ impl World {
         systems: &[SystemName],
     ) -> Answer {
         let serial = self.market.prover(prover).map_or(1, |view| view.announcement_serial + 1);
-        let announcement =
-            Announcement { serial, slots, systems: systems.into(), machine: None, instance: 0 };
+        let announcement = Announcement {
+            serial,
+            slots,
+            systems: systems.into(),
+            machine: None,
+            instance: 0,
+            capabilities: Capabilities::ALL,
+        };
         self.apply(Command::Announce(signed(prover, announcement)))
     }
 
@@ -243,7 +249,7 @@ impl World {
         };
         let manifest = Manifest {
             start: rollup.state,
-            leaves: (0..profile.depth.leaves()).map(leaf).collect(),
+            leaves: (0..profile.depth.tree().leaves()).map(leaf).collect(),
             merges: Vec::new(),
             inputs: Vec::new(),
             transaction_count: 1,
@@ -259,7 +265,7 @@ impl World {
                     sealed_at: self.market.now(),
                     rewind: None,
                     start: None,
-                    depth: None,
+                    tree: None,
                 },
             ),
             finding: BatchFinding { profile, manifest },

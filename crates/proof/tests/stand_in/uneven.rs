@@ -16,7 +16,7 @@ fn profile() -> Profile {
 
 #[test]
 fn each_leaf_is_proved_and_checked_at_its_declared_work() {
-    let tree = Tree::prove_encoded(profile(), batch("tern", 0), declaring(&WORK));
+    let tree = ProvedTree::prove_encoded(profile(), batch("tern", 0), declaring(&WORK));
     assert_eq!([0, 1, 2, 3].map(|index| tree.manifest.work(at(0, index))), WORK);
     assert_eq!(tree.manifest.work(at(2, 0)), settings().merge_work);
     assert_eq!(tree.check_final(&tree.final_proof(&[])), Ok(tree.manifest.end()));
@@ -34,14 +34,21 @@ fn a_declaration_that_does_not_fit_the_tree_or_the_limits_is_rejected() {
     let unfit = [&WORK[..3], &[Work(1); 5], &[], &[Work(0); 4], &[Work(u64::MAX); 4]];
     let damaged = damaged.map(|first| Transactions::new([first]).unwrap());
     for transactions in unfit.map(declaring).into_iter().chain(damaged) {
-        assert_rejected(StandIn::default().describe(&profile(), START, &transactions));
+        assert_rejected(StandIn::default().describe(
+            &profile(),
+            profile().depth.tree(),
+            START,
+            &transactions,
+        ));
     }
 }
 
 #[test]
 fn only_the_first_transaction_can_be_a_declaration() {
     let later = Transactions::new([&b"payment"[..]].into_iter().chain(declaring(&WORK).iter()));
-    let manifest = StandIn::default().describe(&profile(), START, &later.unwrap()).unwrap();
+    let manifest = StandIn::default()
+        .describe(&profile(), profile().depth.tree(), START, &later.unwrap())
+        .unwrap();
     assert_eq!(manifest.work(at(0, 1)), settings().leaf_work);
 }
 
@@ -54,7 +61,7 @@ fn the_jobs_of_a_batch_differ_in_their_leaf_work_alone() {
     assert!(
         !profile().shares_batch_with(&with(StandInSettings { check_hashes: 77, ..settings() }))
     );
-    assert!(!profile().shares_batch_with(&profile().with_depth(Depth::FULL)));
+    assert!(!profile().shares_batch_with(&profile().for_tree(Depth::DEFAULT.tree())));
 }
 
 #[test]

@@ -2,12 +2,13 @@
 //!
 //! A coordinator ignores a field that it does not know, and refuses an action that it does not know.
 //! So a new condition on a request is a new action, and never a new field: a submission that expects
-//! a start travels as `submit_with_start`. Any other submission has the bytes that it always had.
+//! a start, or has an uneven tree, travels as `submit_extended`. Any other submission has the bytes that
+//! it always had.
 
 use coppice_market::Submission;
-use coppice_proof::State;
 
 use super::macros::{convert, required};
+use super::tree::{choice_from_wire, choice_to_wire};
 use super::{Malformed, Wire, field, present};
 use crate::proto::action::Kind;
 use crate::{Action, proto};
@@ -33,11 +34,11 @@ impl Wire<proto::Action> for Action {
             Kind::Order(order) => field("order", order).map(Action::Order),
             Kind::Announce(announcement) => field("announce", announcement).map(Action::Announce),
             Kind::Claim(claim) => field("claim", claim).map(Action::Claim),
-            Kind::Submit(submission) => {
-                submission_from_wire(submission, None).map_err(|error| error.within("submit"))
-            }
-            Kind::SubmitWithStart(wire) => {
-                with_start_from_wire(wire).map_err(|error| error.within("submit_with_start"))
+            Kind::Submit(submission) => submission_from_wire(submission, None)
+                .map(Action::Submit)
+                .map_err(|error| error.within("submit")),
+            Kind::SubmitExtended(wire) => {
+                extended_from_wire(wire).map_err(|error| error.within("submit_extended"))
             }
             Kind::Deliver(delivery) => field("deliver", delivery).map(Action::Deliver),
             Kind::Hello(hello) => field("hello", hello).map(Action::Hello),
@@ -50,40 +51,43 @@ impl Wire<proto::Action> for Action {
 required!(Action as proto::Action);
 
 fn submission_to_wire(submission: Submission) -> Kind {
-    let Submission { batch, data, sealed_at, rewind, start, depth } = submission;
+    let Submission { batch, data, sealed_at, rewind, start, tree } = submission;
+    let (depth, leaves) = choice_to_wire(tree);
     let submission = proto::Submission {
         batch: batch.to_wire(),
         data: data.to_wire(),
         sealed_at: sealed_at.to_wire(),
         rewind: rewind.to_wire(),
-        depth: depth.to_wire(),
+        depth,
     };
-    match start {
-        None => Kind::Submit(submission),
-        Some(start) => Kind::SubmitWithStart(proto::SubmissionWithStart {
+    match (start, leaves) {
+        (None, None) => Kind::Submit(submission),
+        _ => Kind::SubmitExtended(proto::ExtendedSubmission {
             submission: Some(submission),
             start: start.to_wire(),
+            leaves,
         }),
     }
 }
 
-fn with_start_from_wire(wire: proto::SubmissionWithStart) -> Result<Action, Malformed> {
-    let start = Some(field("start", wire.start)?);
-    let action = present(wire.submission).and_then(|wire| submission_from_wire(wire, start));
-    action.map_err(|error| error.within("submission"))
+fn extended_from_wire(wire: proto::ExtendedSubmission) -> Result<Action, Malformed> {
+    let proto::ExtendedSubmission { submission, start, leaves } = wire;
+    let plain = present(submission).and_then(|wire| submission_from_wire(wire, leaves));
+    let plain = plain.map_err(|error| error.within("submission"))?;
+    Ok(Action::Submit(Submission { start: field("start", start)?, ..plain }))
 }
 
 fn submission_from_wire(
     wire: proto::Submission,
-    start: Option<State>,
-) -> Result<Action, Malformed> {
+    leaves: Option<u32>,
+) -> Result<Submission, Malformed> {
     let proto::Submission { batch, data, sealed_at, rewind, depth } = wire;
-    Ok(Action::Submit(Submission {
+    Ok(Submission {
         batch: field("batch", batch)?,
         data: field("data", data)?,
         sealed_at: field("sealed_at", sealed_at)?,
         rewind: field("rewind", rewind)?,
-        start,
-        depth: field("depth", depth)?,
-    }))
+        start: None,
+        tree: choice_from_wire(depth, leaves)?,
+    })
 }

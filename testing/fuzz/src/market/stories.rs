@@ -81,7 +81,7 @@ impl Stories {
                 Event::Entry(entry) => self.moved(entry),
                 Event::Rollup(event) => self.told(event, command, market),
                 Event::Proved(proved) => {
-                    let mut jobs = proved.profile.depth.positions().map(|at| proved.batch.job(at));
+                    let mut jobs = proved.tree().positions().map(|at| proved.batch.job(at));
                     assert!(jobs.all(|job| self.paid.contains(&job)), "final before it was proved");
                 }
                 Event::Closed(batch) => {

@@ -5,7 +5,7 @@ use std::path::Path;
 use coppice_client::Client;
 use coppice_proof::{
     BatchId, BatchQuery, CheckError, Digest, Profile, ProofSystem, Sequence, StandIn,
-    StandInConfig, State, Transactions,
+    StandInConfig, State, Transactions, Tree,
 };
 use coppice_protocol::GenesisFile;
 
@@ -17,6 +17,7 @@ use crate::shell;
 pub(super) struct Terms {
     pub(super) batch: BatchId,
     pub(super) profile: Profile,
+    pub(super) tree: Tree,
     pub(super) start: State,
     /// The state after the batch before, if this one may have rewound to an earlier state.
     pub(super) previous: Option<State>,
@@ -43,12 +44,8 @@ impl Terms {
     /// The terms on which the network says that it accepted `batch`.
     pub(super) async fn ask(client: &Client, batch: BatchId) -> Outcome<Self> {
         let admission = client.agreed_batch(batch).await?.admission;
-        let profile = client
-            .agreed_rollup(batch.rollup)
-            .await?
-            .registration
-            .profile
-            .with_depth(admission.depth);
+        let profile =
+            client.agreed_rollup(batch.rollup).await?.registration.profile.for_tree(admission.tree);
         let standard = Standard::of(&*client.genesis().await?, &profile);
         let previous = match admission.rewind.and(batch.sequence.0.checked_sub(1)) {
             Some(number) => {
@@ -57,7 +54,14 @@ impl Terms {
             }
             None => None,
         };
-        Ok(Self { batch, profile, start: admission.start, previous, standard })
+        Ok(Self {
+            batch,
+            profile,
+            tree: admission.tree,
+            start: admission.start,
+            previous,
+            standard,
+        })
     }
 
     /// Checks `proof`, and returns the state after the batch.
@@ -67,9 +71,9 @@ impl Terms {
         transactions: &Transactions,
         proof: &[u8],
     ) -> Outcome<State> {
-        let Self { batch, profile, start, .. } = self;
+        let Self { batch, profile, tree, start, .. } = self;
         let checked =
-            self.system(backends)?.check_final(profile, *batch, *start, transactions, proof);
+            self.system(backends)?.check_final(profile, *tree, *batch, *start, transactions, proof);
         checked.map_err(|error| match error {
             CheckError::Unavailable(reason) => Failure::bad_backend(profile.system, reason),
             CheckError::Rejected(reason) => {
@@ -78,8 +82,8 @@ impl Terms {
                      If they are the right ones, check --start and --work-per-leaf, and that the \
                      batch was proved with {}.\n\
                      After an abandon, name the batch as ROLLUP/NUMBER@EPOCH. `coppice batch \
-                     status` shows that name, the depth, and whether the batch rewound.",
-                    ProfileOptions::flags(profile)
+                     status` shows that name, the leaves, and whether the batch rewound.",
+                    ProfileOptions::flags(profile, *tree)
                 );
                 Failure::new(Exit::Failed, "bad_proof", message)
             }
@@ -120,7 +124,7 @@ impl Terms {
         transactions: &Path,
         format: Format,
     ) -> String {
-        let Self { batch, profile, start, previous, standard } = self;
+        let Self { batch, profile, tree, start, previous, standard } = self;
         let previous = previous.map(|state| format!(" --previous {state}")).unwrap_or_default();
         let (proof, transactions) =
             (shell::quote(proof.display()), shell::quote(transactions.display()));
@@ -138,7 +142,7 @@ impl Terms {
              --start {start}{previous} {standard} {}",
             shell::program(),
             shell::quote(batch),
-            ProfileOptions::flags(profile),
+            ProfileOptions::flags(profile, *tree),
         )
     }
 }

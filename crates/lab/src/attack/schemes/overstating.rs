@@ -32,7 +32,7 @@ impl Scheme for Overstating {
                 rollup.backlog_limit = 10_000;
             }
             Self::UnderManyNames => {
-                rollup.depth = Depth::try_from(4).expect("a full tree is deeper");
+                (rollup.depth, rollup.leaves) = (Depth::new(4), None);
                 (rollup.count, rollup.stagger) = (NAMES, true);
                 rollup.every = arena.start();
                 rollup.stop = Some(rollup.start + rollup.every);
