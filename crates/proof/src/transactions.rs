@@ -87,6 +87,11 @@ impl Transactions {
         self.plan.as_ref().map(|(plan, _)| &**plan)
     }
 
+    /// The tree that has a leaf for each of the plan's, if the batch has a plan.
+    pub fn planned_tree(&self) -> Option<Tree> {
+        Tree::new(self.plan()?.leaves.len() as u16)
+    }
+
     /// Each leaf of the plan, with its range of the encoding. Empty if there is no plan.
     pub(crate) fn planned_leaves(&self) -> impl Iterator<Item = (&PlannedLeaf, Range<usize>)> {
         let leaves = self.plan().map_or(&[][..], |plan| &plan.leaves);

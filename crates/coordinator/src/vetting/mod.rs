@@ -31,6 +31,7 @@ mod room;
 mod tally;
 mod vote;
 
+use coppice_market::UploadTarget;
 use coppice_proof::Address;
 use coppice_protocol::SignedRequest;
 use coppice_protocol::log::{Attestation, Request, Sealed};
@@ -53,7 +54,11 @@ pub(crate) struct Case {
 /// Whether a request's blob is *placed*: kept by a majority only, and there by any worker. It must agree
 /// with the market's [`coppice_market::Copies`].
 pub(crate) fn has_majority_copies(request: &Request) -> bool {
-    matches!(request, Request::Deliver(_)) && request.blob().is_some_and(is_long)
+    let is_placed = match request {
+        Request::Upload(signed) => matches!(signed.request.target, UploadTarget::Witness(_)),
+        request => matches!(request, Request::Deliver(_)),
+    };
+    is_placed && request.blob().is_some_and(is_long)
 }
 
 /// A group on its way to the other coordinators, who borrow each case's `Data` from the message.

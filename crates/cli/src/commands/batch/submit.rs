@@ -13,9 +13,9 @@ use serde::Serialize;
 
 use super::quote::{DryRun, warn_if_at_risk};
 use super::terms::Terms;
-use super::{progress, proof};
+use super::{progress, proof, witnesses};
 use crate::failure::{Failure, Outcome};
-use crate::options::{BackendOptions, Format, LeafWorkOptions, SignerOptions};
+use crate::options::{BackendOptions, Format, LeafWorkOptions, PlanFile, SignerOptions};
 use crate::output::Output;
 use crate::runtime::unless_stopped;
 use crate::shell;
@@ -33,6 +33,7 @@ Examples:
   coppice batch submit --wait transactions.txt
   coppice batch submit --rollup demo --sequence 7 --format hex signed.txt --json
   coppice batch submit --leaves 3 --work-per-leaf 1s,9s,500ms --wait transactions.txt
+  coppice batch submit --plan plan.json --wait transactions.txt
   coppice batch submit --rewind-to 4 after-the-reorganisation.txt";
 
 #[derive(clap::Args)]
@@ -68,6 +69,10 @@ pub(crate) struct Arguments {
     /// Give this batch 2^N leaves
     #[arg(long, value_name = "N", conflicts_with = "leaves")]
     depth: Option<Depth>,
+    /// For a zkVM: a JSON file with each leaf's count of transactions, end state, budget and witness.
+    /// Witnesses are public. With --sequence, only those that are missing are uploaded
+    #[arg(long, value_name = "FILE")]
+    plan: Option<PathBuf>,
     #[command(flatten)]
     leaf_work: LeafWorkOptions,
     /// When the window started, in UTC, such as 2030-01-31T12:00:00Z. A time in the future counts
@@ -111,6 +116,7 @@ struct Proved {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let plan = arguments.plan.as_deref().map(PlanFile::read).transpose()?;
     let limit =
         async { Ok(arguments.signing.network.client()?.genesis().await?.rules.max_batch_bytes) };
     let transactions = arguments.format.read_within(&arguments.file, limit).await?;
@@ -120,12 +126,17 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         None => only_rollup(&signer).await?,
     };
     let registered = signer.client().agreed_rollup(rollup).await?.registration.profile;
-    let tree = arguments.leaves.or(arguments.depth.map(Depth::tree));
+    let tree = arguments
+        .leaves
+        .or(arguments.depth.map(Depth::tree))
+        .or(plan.as_ref().and_then(PlanFile::tree));
     let transactions = arguments.leaf_work.declare(
         registered.system,
         tree.unwrap_or(registered.depth.tree()),
         transactions,
     )?;
+    let transactions =
+        plan.as_ref().map_or(Ok(transactions.clone()), |it| it.apply(&transactions))?;
     let rewind = match arguments.rewind_to {
         Some(target) => Some(rewind(signer.client(), rollup, target).await?),
         None => None,
@@ -140,6 +151,9 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let admission =
         submit(&arguments, options, &signer, rollup, &transactions).await.map_err(advise)?;
     let output = output.once_applied();
+    if let Some(plan) = &plan {
+        witnesses::upload(&signer, admission.batch, &transactions, plan, output).await?;
+    }
     warn_if_at_risk(signer.client(), admission).await;
 
     let Admission { batch, fee, handling_fee, deadline, .. } = admission;

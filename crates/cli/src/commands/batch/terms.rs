@@ -46,6 +46,8 @@ impl Terms {
         let admission = client.agreed_batch(batch).await?.admission;
         let profile =
             client.agreed_rollup(batch.rollup).await?.registration.profile.for_tree(admission.tree);
+        let settings = client.settings_of_batch(batch, &profile.settings).await?;
+        let profile = Profile { settings, ..profile };
         let standard = Standard::of(&*client.genesis().await?, &profile);
         let previous = match admission.rewind.and(batch.sequence.0.checked_sub(1)) {
             Some(number) => {

@@ -131,7 +131,7 @@ impl Stored<Admission> for AdmissionV1 {
 }
 
 impl Stored<BatchView> for BatchViewV1 {
-    fn store(BatchView { record, levels, estimate }: BatchView) -> Self {
+    fn store(BatchView { record, levels, estimate, awaiting_witness: _ }: BatchView) -> Self {
         Self { record: Stored::store(record), levels: Stored::store(levels), estimate }
     }
 
@@ -139,7 +139,12 @@ impl Stored<BatchView> for BatchViewV1 {
         let mut record: BatchRecord = self.record.load();
         let tree = self.levels.first().and_then(|leaves| Tree::new(leaves.jobs));
         record.admission.tree = tree.unwrap_or(record.admission.tree);
-        BatchView { record, levels: self.levels.load(), estimate: self.estimate }
+        BatchView {
+            record,
+            levels: self.levels.load(),
+            estimate: self.estimate,
+            awaiting_witness: Vec::new(),
+        }
     }
 }
 
