@@ -109,6 +109,11 @@ impl LocalWorker {
         Ok((worker, upkeep.boxed()))
     }
 
+    /// See [`Transport::unreachable`].
+    pub(crate) fn unreachable_peers(&self) -> usize {
+        self.transfers.transport.unreachable()
+    }
+
     /// Keeps an upload in memory, where this worker's calls and other workers' pulls find it.
     pub fn stage(&self, content: Content) -> Staged {
         self.staging.lock().stage(content)
