@@ -150,6 +150,15 @@ pub enum JobInputs {
 }
 
 impl JobInputs {
+    /// The parts that are whole blobs, in order.
+    pub fn blobs_mut(&mut self) -> Vec<&mut Bytes> {
+        match self {
+            JobInputs::Leaf(_) => Vec::new(),
+            JobInputs::PlannedLeaf { witness, .. } => vec![witness],
+            JobInputs::Merge(children) => children.iter_mut().map(|it| &mut it.bytes).collect(),
+        }
+    }
+
     /// How many bytes they have.
     pub fn size(&self) -> u64 {
         (match self {
