@@ -21,7 +21,7 @@ fn failures(flaw: &str, flags: &str, program: &str) -> String {
 #[test]
 fn the_example_passes_every_test() {
     let report = User::new().run("coppice backend test coppice backend example");
-    assert!(report.ends_with("All 31 tests passed."), "{report}");
+    assert!(report.ends_with("All 32 tests passed."), "{report}");
     assert_eq!(report.matches("rejects the forgery").count(), 14);
 }
 
@@ -29,7 +29,7 @@ fn the_example_passes_every_test() {
 #[test]
 fn a_zkvm_is_tested_with_its_own_program_and_plan() {
     let report = User::new().run("coppice backend test coppice backend example --vm");
-    assert!(report.ends_with("All 33 tests passed."), "{report}");
+    assert!(report.ends_with("All 34 tests passed."), "{report}");
 }
 
 #[test]
