@@ -93,12 +93,18 @@ impl Line {
         let urls = (0..NODES).map(|node| member(node).rpc_url);
         Client::builder(urls).dialer(Arc::new(self)).seed(0).build().unwrap()
     }
+
+    /// The same, with its notes of confirmed eras in `folder`.
+    pub(crate) fn client_with_notes(self, folder: &std::path::Path) -> Client {
+        let builder = Client::builder([member(0).rpc_url]).anchors(folder.into());
+        builder.dialer(Arc::new(self)).seed(0).build().unwrap()
+    }
 }
 
 #[async_trait]
 impl Dial for Line {
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        let node = (0..NODES).find(|&node| member(node).rpc_url.ends_with(address)).unwrap();
+        let node = (0..self.doors.len()).find(|&node| member(node).rpc_url.ends_with(address)).unwrap();
         let (answers, to_node) = split(self.doors[node].knock()?);
         let (near, far) = duplex(PACKET_BYTES);
         let (calls, to_client) = split(far);

@@ -14,19 +14,19 @@ use tokio::time::sleep;
 use crate::network::Manner::{self, CutOff, Sound};
 use crate::stage::{Stage, key};
 
-type Backups = Vec<(usize, SimulatedDisk)>;
+pub(crate) type Backups = Vec<(usize, SimulatedDisk)>;
 
 impl Stage {
-    fn back_up_each(&self, nodes: &[usize]) -> Backups {
+    pub(crate) fn back_up_each(&self, nodes: &[usize]) -> Backups {
         nodes.iter().map(|node| (*node, self.back_up(*node))).collect()
     }
 
-    fn all_behave(&self, nodes: &[usize], manner: Manner) {
+    pub(crate) fn all_behave(&self, nodes: &[usize], manner: Manner) {
         nodes.iter().for_each(|node| self.behave(*node, manner));
     }
 
     /// The founders get back their `backups`, and the founders' anchor.
-    async fn restore_machines(&mut self, backups: Backups) {
+    pub(crate) async fn restore_machines(&mut self, backups: Backups) {
         backups.iter().for_each(|(founder, _)| self.behave(*founder, CutOff));
         for (founder, backup) in backups {
             let anchor = Anchor::of_founders(self.nodes[0].genesis());
@@ -35,7 +35,7 @@ impl Stage {
         }
     }
 
-    async fn pay_through(&self, node: usize, payee: &str) -> Address {
+    pub(crate) async fn pay_through(&self, node: usize, payee: &str) -> Address {
         let payee = Key::from_seed(payee.as_bytes());
         let order =
             self.sign(&payee, Order { nonce: 0, id: None, instruction: Instruction::Faucet });
@@ -45,14 +45,14 @@ impl Stage {
     }
 
     /// Also fails if the first answer of any of the `nodes` lacks the payment.
-    async fn assert_paid(&self, nodes: &[usize], payee: Address) {
+    pub(crate) async fn assert_paid(&self, nodes: &[usize], payee: Address) {
         for &node in nodes {
             let read = async || self.nodes[node].reads.account(payee).await.ok();
             assert_eq!(eventually("the node to serve", read).await.balance, FUNDS);
         }
     }
 
-    async fn assert_stopped(&self, nodes: &[usize]) {
+    pub(crate) async fn assert_stopped(&self, nodes: &[usize]) {
         for _ in 0..100 {
             for &node in nodes {
                 assert!(self.nodes[node].reads.market().await.is_err(), "node {node} serves");
@@ -62,12 +62,12 @@ impl Stage {
     }
 
     /// What a client that has asked `node` can show of the change after `serial`.
-    fn promotion_after(&self, node: usize, serial: u64) -> Promotion {
+    pub(crate) fn promotion_after(&self, node: usize, serial: u64) -> Promotion {
         Promotion::after(&self.nodes[node].reads.local_membership(), serial).unwrap()
     }
 
     /// Two founders sign, and all three install the rollback and restart. Gives its next serial.
-    async fn roll_back(&mut self) -> u64 {
+    pub(crate) async fn roll_back(&mut self) -> u64 {
         let now = self.clocks[0].true_time().0 / 1_000;
         let mut rollback = Rollback::new(&self.anchors[0].saved(), now);
         (0..2).for_each(|signer| rollback.sign(&key(signer)));
@@ -372,9 +372,8 @@ async fn a_removed_key_that_is_half_of_a_restored_anchor_does_not_hold_the_node(
     stage.assert_paid(&[1], payee).await;
 }
 
-// Known issue: a node holds proof of one change only, so a key that a later change removed confirms its era.
+/// The first change keeps the thief's key, so the proof of that change does not shut it out.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node to serve")]
 async fn a_key_that_a_second_change_removed_does_not_hold_a_restored_node() {
     let mut stage = Stage::new(2, 0, |_| {}).await;
     let backups = stage.back_up_each(&[1]);

@@ -12,6 +12,7 @@ mod doubts;
 mod endless_job;
 mod expiry;
 mod false_witness;
+mod forgotten_members;
 mod grace;
 mod guises;
 mod interruptions;

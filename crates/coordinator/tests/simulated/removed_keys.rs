@@ -137,7 +137,7 @@ async fn a_watermark_is_no_way_past_the_trust_anchor() {
 }
 
 /// Loses every leader's entries and heartbeats, and passes the messages of the boot gate.
-struct LosesAppends;
+pub(crate) struct LosesAppends;
 
 impl Tamper for LosesAppends {
     fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {

@@ -65,7 +65,7 @@ pub(crate) struct Stage {
     genesis: GenesisFile,
     pub(crate) log_disks: Vec<SimulatedDisk>,
     /// They hold the watermarks.
-    memories: Vec<SimulatedMemory>,
+    pub(crate) memories: Vec<SimulatedMemory>,
     pub(crate) anchors: Vec<Arc<dyn AnchorStore>>,
     boots: u64,
     check_time: Duration,

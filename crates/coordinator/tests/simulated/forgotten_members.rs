@@ -1,0 +1,240 @@
+//! A restored machine passes its boot gate only under the latest members of which it has proof.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_consensus::SimulatedDisk;
+use coppice_coordinator::machine::MemoryAnchors;
+use coppice_protocol::Anchor;
+use coppice_testbed::{THIEF_TERM, eventually};
+use tokio::time::sleep;
+
+use crate::daemon::Line;
+use crate::network::Manner::{CutOff, Sound};
+use crate::removed_keys::LosesAppends;
+use crate::stage::Stage;
+
+/// Longer than a node listens for forgotten members, even if a peer proves that its disk is old.
+const LONG_SILENCE: Duration = Duration::from_secs(40);
+
+impl Stage {
+    /// Starts the newcomers among `members`, and waits until every member has saved the change.
+    async fn change_to(&mut self, signers: &[usize], members: &[usize]) {
+        for &node in members {
+            if node == self.nodes.len() {
+                self.start(node).await;
+            }
+        }
+        let serial = self.nodes[signers[0]].reads.local_membership().latest().serial + 1;
+        self.agree_by(signers, members).await;
+        self.until_anchored_at(serial, members).await;
+        self.until_these_serve(members).await;
+    }
+
+    async fn restore_machine(&mut self, node: usize, (disk, anchor): (SimulatedDisk, Anchor)) {
+        self.anchors[node] = Arc::new(MemoryAnchors::new(anchor));
+        self.swap_disks(node, Some(disk)).await;
+    }
+
+    fn back_up_machine(&self, node: usize) -> (SimulatedDisk, Anchor) {
+        (self.back_up(node), self.anchors[node].saved())
+    }
+
+    fn founders(&self) -> Anchor {
+        Anchor::of_founders(self.nodes[0].genesis())
+    }
+
+    /// Has a client confirm the present era, and keep its notes in the folder that is returned.
+    async fn take_notes(&self) -> tempfile::TempDir {
+        let notes = tempfile::tempdir().unwrap();
+        let client = Line::to(self, Duration::ZERO).client_with_notes(notes.path());
+        client.agreed_membership().await.unwrap();
+        notes
+    }
+
+    /// Runs `check` while a client with these `notes` keeps reading from the nodes.
+    async fn with_a_reader(&self, notes: &tempfile::TempDir, check: impl Future<Output = ()>) {
+        let client = Line::to(self, Duration::ZERO).client_with_notes(notes.path());
+        let reading = async {
+            loop {
+                _ = client.market().await;
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = check => {}
+            () = reading => {}
+        }
+    }
+}
+
+/// Only node 3 still has the payment. The thief's floor is below every entry of the true history.
+#[tokio::test(start_paused = true)]
+async fn a_floor_from_a_removed_key_is_given_up_when_a_later_era_is_shown() {
+    let mut stage = Stage::new(2, 0, |_| {}).await;
+    let backup = stage.back_up_machine(1);
+    stage.change_to(&[0, 1], &[1]).await;
+    stage.nodes[0].stop().await;
+    while stage.nodes[1].status().term <= THIEF_TERM {
+        stage.restart_processes(&[1]).await;
+        stage.until_these_serve(&[1]).await;
+    }
+    stage.change_to(&[1], &[1, 2, 3]).await;
+    stage.behave(2, CutOff);
+    let payee = stage.pay_through(1, "payee").await;
+    stage.behave(3, CutOff);
+    stage.steal(0, &[1], stage.founders().membership()).await;
+    stage.restore_machine(1, backup).await;
+    sleep(Duration::from_secs(5)).await;
+
+    // Every member answers the boot gate, but no entry gets through.
+    [1, 2].into_iter().for_each(|node| stage.tamper(node, Arc::new(LosesAppends)));
+    stage.all_behave(&[2, 3], Sound);
+    eventually("Raft to start", async || (stage.nodes[1].status().term > 0).then_some(())).await;
+    stage.behave(3, CutOff);
+    stage.network.tampers.lock().clear();
+    stage.assert_stopped(&[1, 2]).await;
+    stage.behave(3, Sound);
+    stage.assert_paid(&[1, 2, 3], payee).await;
+}
+
+/// The first change adds nobody, so its proof leaves the boot gate nobody new to wait for.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_shown_one_change_learns_a_new_floor_for_the_next() {
+    let mut stage = Stage::new(2, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[0, 1]);
+    stage.change_to(&[0, 1], &[0, 1]).await;
+    stage.change_to(&[0, 1], &[1, 2, 3]).await;
+    stage.behave(2, CutOff);
+    let payee = stage.pay_through(1, "payee").await;
+    stage.behave(3, CutOff);
+    stage.restore_machines(backups).await;
+    for founder in &stage.nodes[..2] {
+        founder.show_promotion(stage.promotion_after(3, 0)).await;
+    }
+    sleep(LONG_SILENCE).await;
+
+    stage.behave(2, Sound);
+    stage.assert_stopped(&[1, 2]).await;
+    stage.behave(3, Sound);
+    stage.assert_paid(&[1, 2, 3], payee).await;
+}
+
+/// The node has applied nothing yet, so its answers name an earlier era than its anchor's.
+#[tokio::test(start_paused = true)]
+async fn a_client_stops_a_node_whose_market_is_behind_its_restored_anchor() {
+    let mut stage = Stage::new(1, 0, |_| {}).await;
+    stage.change_to(&[0], &[0]).await;
+    let backup = stage.back_up_machine(0);
+    stage.change_to(&[0], &[0, 1, 2]).await;
+    let (payee, notes) = (stage.pay_through(0, "payee").await, stage.take_notes().await);
+    stage.all_behave(&[1, 2], CutOff);
+    stage.restore_machine(0, backup).await;
+    assert_eq!(stage.nodes[0].reads.local_membership().present().serial, 0);
+
+    stage.with_a_reader(&notes, stage.assert_stopped(&[0])).await;
+    assert!(stage.nodes[0].status().leader.is_none());
+    stage.all_behave(&[1, 2], Sound);
+    stage.assert_paid(&[0, 1, 2], payee).await;
+}
+
+/// The founders are a majority of the five, so they could complete the change by themselves.
+#[tokio::test(start_paused = true)]
+async fn founders_that_are_restored_to_the_joint_stage_wait_for_the_newcomers() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.behave(0, CutOff);
+    stage.until_these_serve(&[1, 2]).await;
+    stage.start(3).await;
+    stage.start(4).await;
+    stage.agree_by(&[1, 2], &[0, 1, 2, 3, 4]).await;
+    while stage.anchors[1..3].iter().any(|it| it.saved().incoming().is_none()) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    let backups = [1, 2].map(|node| (node, stage.back_up_machine(node)));
+    stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
+    let payee = stage.pay_through(1, "payee").await;
+
+    stage.all_behave(&[1, 2, 3, 4], CutOff);
+    for (node, backup) in backups {
+        stage.restore_machine(node, backup).await;
+    }
+    stage.behave(0, Sound);
+    stage.assert_stopped(&[0, 1, 2]).await;
+    stage.all_behave(&[3, 4], Sound);
+    stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
+}
+
+/// Node 3 joins. The founders are restored, and add node 4 while node 3 is out of reach. Gives the
+/// notes of a client that saw the lost change.
+async fn complete_a_rival_change() -> (Stage, tempfile::TempDir) {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[0, 1, 2]);
+    stage.change_to(&[0, 1], &[0, 1, 2, 3]).await;
+    let notes = stage.take_notes().await;
+    stage.behave(3, CutOff);
+    stage.restore_machines(backups).await;
+    stage.until_these_serve(&[0, 1, 2]).await;
+    stage.change_to(&[0, 1], &[0, 1, 2, 4]).await;
+    (stage, notes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newcomer_of_a_lost_change_stops_the_members_of_a_rival_until_they_roll_back() {
+    let (mut stage, _) = complete_a_rival_change().await;
+    let payee = stage.pay_through(0, "payee").await;
+    stage.behave(3, Sound);
+    sleep(Duration::from_secs(3)).await;
+    stage.assert_stopped(&[0, 1, 2, 4]).await;
+    assert!(stage.nodes[..3].iter().all(|founder| founder.status().fork.is_some()));
+
+    let skip = stage.roll_back().await;
+    stage.until_anchored_at(skip, &[0, 1, 2, 4]).await;
+    // Node 4 has no rollback, so only its anchor can void the lost change.
+    stage.nodes[4].show_promotion(stage.promotion_after(3, 0)).await;
+    stage.assert_paid(&[0, 1, 2, 4], payee).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_saw_a_lost_change_stops_a_member_of_a_rival() {
+    let (stage, notes) = complete_a_rival_change().await;
+    let has_forked = async || stage.nodes[0].status().fork.map(drop);
+    stage.with_a_reader(&notes, eventually("the report of a fork", has_forked)).await;
+    stage.assert_stopped(&[0]).await;
+}
+
+/// To nodes 3 and 4 the proof is one member's word. The founder knows its own signature.
+#[tokio::test(start_paused = true)]
+async fn a_lost_change_that_a_minority_of_a_rival_endorsed_stops_only_its_signers() {
+    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let backup = stage.back_up_machine(0);
+    stage.change_to(&[0], &[0, 1, 2]).await;
+    stage.all_behave(&[1, 2], CutOff);
+    stage.restore_machine(0, backup).await;
+    stage.until_these_serve(&[0]).await;
+    stage.change_to(&[0], &[0, 3, 4]).await;
+    for node in [0, 3, 4] {
+        stage.nodes[node].show_promotion(stage.promotion_after(1, 0)).await;
+    }
+    stage.assert_stopped(&[0]).await;
+    assert!(stage.nodes[0].status().fork.is_some());
+    stage.until_these_serve(&[3, 4]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_founder_that_starts_with_a_restored_watermark_listens_for_its_newcomers() {
+    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let (disk, memory) = (stage.back_up(0), stage.memories[0].backup());
+    stage.change_to(&[0], &[0, 1, 2]).await;
+    let payee = stage.pay_through(0, "payee").await;
+
+    stage.all_behave(&[1, 2], CutOff);
+    stage.nodes[0].stop().await;
+    stage.memories[0] = memory;
+    stage.anchors[0] = Arc::new(MemoryAnchors::new(stage.founders()));
+    stage.restart_on(0, Some(disk)).await;
+    sleep(Duration::from_secs(1)).await;
+    stage.all_behave(&[1, 2], Sound);
+    stage.assert_paid(&[0, 1, 2], payee).await;
+    assert!(stage.nodes.iter().all(|node| node.status().fork.is_none()));
+}
