@@ -133,12 +133,20 @@ impl Chains {
             || self.confirmed.iter().any(|it| it.present().digest() == proposal)
     }
 
-    /// The proof that the era of this `proposal` is over, if a confirmed chain has one.
-    pub(crate) fn promotion_after(&self, proposal: Digest) -> Option<Promotion> {
-        self.confirmed.iter().filter(|it| it.present().digest() != proposal).find_map(|chain| {
-            let era = proposals(chain).into_iter().find(|it| it.digest() == proposal)?;
-            Promotion::after(chain, era.serial)
-        })
+    /// The proofs of all confirmed changes since the era of this `proposal`. The first is not enough:
+    /// a coordinator judges them by its trust anchor, which may be further on than its market.
+    pub(crate) fn promotions_after(&self, proposal: Digest) -> Vec<Promotion> {
+        let earlier = self.confirmed.iter().filter(|it| it.present().digest() != proposal);
+        let proofs = earlier.filter_map(|chain| {
+            let era = proposals(chain).iter().position(|it| it.digest() == proposal)?;
+            Some(Promotion::all_in(chain).skip(era))
+        });
+        proofs.flatten().collect()
+    }
+
+    /// The proofs of all confirmed changes.
+    pub(crate) fn promotions(&self) -> Vec<Promotion> {
+        self.confirmed.iter().flat_map(Promotion::all_in).collect()
     }
 }
 

@@ -41,9 +41,8 @@ pub(crate) async fn run(node: Arc<Node>, machine: Machine) {
 
 async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
     let mut partial = PartialSurvey::default();
-    let floor = gate::learn_floor(node, &mut partial).await?;
+    gate::enter(node, &mut partial).await?;
     let voting = node.voting.lock().await;
-    gate::adopt(node, floor).await?;
     let started = raft::start(node, machine).await?;
     let raft = node.raft.get_or_init(|| started);
     drop(voting);

@@ -34,14 +34,12 @@ impl Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Boot(pub(crate) u64);
 
-/// The completed changes of members, as the application knows them apart from this node's disk.
+/// The changes of members that cannot be given up, as the application knows them apart from this node's disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Eras {
-    /// The members after the last of them.
+    /// The members after the last of them, which may not be complete yet.
     pub present: Members,
-    /// The members to come, if a change is so far on that they may be the only voters.
-    pub incoming: Members,
-    /// The members before each completed change.
+    /// The members before each change.
     pub earlier: Vec<BTreeSet<NodeId>>,
     /// Those whom a committed membership has dropped, and who never come back.
     pub removed: BTreeSet<NodeId>,

@@ -18,7 +18,7 @@ use crate::propose::Numbering;
 use crate::raft::ballot::Truce;
 use crate::raft::transfer::Incoming;
 use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots};
-use crate::{Config, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
+use crate::{Config, Eras, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
 
 pub(crate) struct Node {
     pub(crate) config: Config,
@@ -34,6 +34,9 @@ pub(crate) struct Node {
     pub(crate) raft: OnceLock<Raft>,
     /// While catching up, the least log that a candidate needs for this node's vote.
     pub(crate) log_floor: Mutex<Option<LogId>>,
+    /// While catching up, the eras under which that floor was learnt.
+    pub(crate) floor_eras: Mutex<Option<Eras>>,
+    pub(crate) started: Instant,
     pub(crate) numbering: Numbering,
     pub(crate) suspects: Suspects,
     pub(crate) complaints: Complaints,

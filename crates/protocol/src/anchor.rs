@@ -129,6 +129,19 @@ impl Anchor {
         theirs.map(proposal).eq(self.eras.iter().map(proposal))
     }
 
+    /// Whether `change` is neither one that this anchor proves, nor from before a rollback that it shows.
+    pub fn lacks(&self, change: &Proposal) -> bool {
+        let promoted =
+            self.promoted.iter().flat_map(|it| it.given_up.iter().chain([&it.agreement]));
+        let agreed = self.eras.iter().flat_map(Era::agreements).chain(promoted);
+        let serials: Vec<_> = agreed.map(|it| it.proposal.serial).collect();
+        let skips_it =
+            |step: &[u64]| step[1].saturating_sub(step[0]) > 1 && change.serial < step[1];
+        self.incoming() != Some(change)
+            && self.eras.iter().all(|era| era.agreement.proposal != *change)
+            && !serials.windows(2).any(skips_it)
+    }
+
     pub(crate) fn network(&self) -> NetworkId {
         self.network
     }

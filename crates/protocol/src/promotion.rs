@@ -4,9 +4,10 @@
 //! changes of members for it. Consents prove nothing here, since a cancelled change has them too.
 
 use coppice_market::{Endorsement, Membership, Proposal, Stage};
-use coppice_proof::Digest;
+use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
 
+use crate::log::endorsement::is_genuine;
 use crate::membership::is_endorsed;
 use crate::{Anchor, Malformed};
 
@@ -33,23 +34,33 @@ struct PromotionFile {
 }
 
 impl Promotion {
-    /// That of the first promoted change in `chain` after the change `serial`. Nothing is checked.
-    pub fn after(chain: &Membership, serial: u64) -> Option<Promotion> {
-        chain.eras.first()?;
-        let complete = chain.eras.iter().map(|it| (&it.agreement.proposal, &it.endorsements));
-        let promoted = chain.transition.iter().filter(|_| chain.is_promoted());
+    /// Those of the promoted changes in `chain`, oldest first. Nothing is checked.
+    pub fn all_in(chain: &Membership) -> impl Iterator<Item = Promotion> {
+        let complete =
+            chain.eras.iter().skip(1).map(|it| (&it.agreement.proposal, &it.endorsements));
+        let promoted =
+            chain.transition.iter().filter(|_| !chain.eras.is_empty() && chain.is_promoted());
         let promoted = promoted.map(|it| (&it.agreement.proposal, &it.endorsements));
-        let (proposal, words) = complete.chain(promoted).find(|(it, _)| it.serial > serial)?;
-        let endorsements = words.iter().filter(|it| it.stage == Stage::Learning).cloned().collect();
-        Some(Promotion { proposal: proposal.clone(), endorsements })
+        complete.chain(promoted).map(|(proposal, words)| {
+            let endorsements =
+                words.iter().filter(|it| it.stage == Stage::Learning).cloned().collect();
+            Promotion { proposal: proposal.clone(), endorsements }
+        })
     }
 
-    /// Whether a majority of the latest members in `anchor` has signed for this later change.
-    /// It checks at most one signature for each of those members.
-    pub fn outdates(&self, anchor: &Anchor) -> bool {
-        let (before, after) = (anchor.latest(), &self.proposal);
-        after.serial > before.serial
-            && is_endorsed(before, after, Stage::Learning, &self.endorsements, anchor.network())
+    /// The first of those after the change `serial`.
+    pub fn after(chain: &Membership, serial: u64) -> Option<Promotion> {
+        Self::all_in(chain).find(|it| it.proposal.serial > serial)
+    }
+
+    /// Whether `anchor` lacks this change, and a majority of its latest members has signed for it. The
+    /// anchor's `holder` also believes its own signature. At most one signature is checked for each.
+    pub fn outdates(&self, anchor: &Anchor, holder: Address) -> bool {
+        let (words, network) = (&self.endorsements, anchor.network());
+        let own = words.iter().find(|it| (it.coordinator, it.stage) == (holder, Stage::Learning));
+        anchor.lacks(&self.proposal)
+            && (own.is_some_and(|word| is_genuine(word, network, self.proposal.digest()))
+                || is_endorsed(anchor.latest(), &self.proposal, Stage::Learning, words, network))
     }
 
     /// Whether the change is so far in `membership` that no decision does without its members.

@@ -1,7 +1,7 @@
 //! A connection that takes no answer from before the era that its client has confirmed.
 //!
 //! Each call names that era, as [`era_header`] describes. A coordinator that answers from an earlier
-//! one is sent the proof of the next change. The proof stops a coordinator that was restored from a
+//! or a rival one is sent the proofs of the changes. A proof stops a coordinator that was restored from a
 //! backup, for the sake of clients that never saw the change, and does nothing to one that lags.
 
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use tower::Service;
 use super::decode;
 use crate::electorate::Chains;
 
-/// The least time between two proofs on one connection.
+/// The least time between two rounds of proofs on one connection.
 const PROOF_INTERVAL: Duration = Duration::from_millis(500);
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 /// These calls ask about the coordinator itself, so its answer counts in any era.
@@ -58,20 +58,24 @@ impl Channel {
     }
 
     /// Takes in the `era` of an answer, and says whether a confirmed chain has left it behind.
-    fn is_outdated(&self, era: PresentEra) -> bool {
-        let proof = {
+    fn is_outdated(&self, era: PresentEra, is_refusal: bool) -> bool {
+        let proofs = {
             let mut chains = self.chains.lock();
             chains.recall_once(era.network);
-            chains.promotion_after(era.proposal)
+            let later = chains.promotions_after(era.proposal);
+            // An unknown era is a rival if its coordinator lacks the confirmed one.
+            if later.is_empty() && is_refusal { chains.promotions() } else { later }
         };
         let mut heard = self.heard.lock();
         if heard.era.replace(era).is_some_and(|last| last != era) {
             self.new_era.notify_one();
         }
-        let Some(proof) = proof else { return false };
+        if proofs.is_empty() {
+            return false;
+        }
         if heard.proof_sent_at.is_none_or(|it| it.elapsed() >= PROOF_INTERVAL) {
             heard.proof_sent_at = Some(Instant::now());
-            tokio::spawn(show(self.inner.clone(), proof));
+            tokio::spawn(show(self.inner.clone(), proofs));
         }
         true
     }
@@ -88,10 +92,15 @@ impl Channel {
     }
 }
 
-async fn show(channel: transport::Channel, proof: Promotion) {
+async fn show(channel: transport::Channel, proofs: Vec<Promotion>) {
     tracing::debug!("showing a coordinator a change of members that it lacks");
     let mut stub = CoordinatorClient::new(channel);
-    _ = timeout(PROOF_TIMEOUT, stub.show_promotion(tonic::Request::new(proof.to_wire()))).await;
+    let show_each = async {
+        for proof in proofs {
+            _ = stub.show_promotion(tonic::Request::new(proof.to_wire())).await;
+        }
+    };
+    _ = timeout(PROOF_TIMEOUT, show_each).await;
 }
 
 impl Service<Request<Body>> for Channel {
@@ -124,7 +133,9 @@ impl Service<Request<Body>> for Channel {
                 }
                 return Ok(response);
             };
-            let refusal = if channel.is_outdated(era) {
+            let is_refusal = Status::from_header_map(response.headers())
+                .is_some_and(|it| it.message() == Status::from(era_header::refusal()).message());
+            let refusal = if channel.is_outdated(era, is_refusal) {
                 Some(era_header::refusal())
             } else {
                 // The answer may have been the first to say which network's notes apply.

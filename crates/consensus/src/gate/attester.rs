@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 
+use super::forgotten::{has_a_peer_listened, is_floor_outdated};
 use super::incarnation::{Incarnations, Run, dismiss_superseded, is_announced, is_vouched_for};
 use super::survey::{Report, Round, newest_roster, steady};
 use super::{
@@ -30,13 +31,19 @@ pub(super) async fn is_latest(node: &Node) -> Result<bool, Fatal> {
         if let Some(awaited) = unconfirmed(node) {
             node.set_gate(Gate::WaitingFor(awaited));
         } else {
+            let (has_listened, eras) =
+                (node.peers.transport.has_listened(), node.peers.transport.eras());
+            let contacts;
             let comparing = sightings::compare(node, contacts_in(node, &round));
-            ((round, _), ()) = join(probe(node, &round), comparing).await;
+            ((round, contacts), ()) = join(probe(node, &round), comparing).await;
             if is_superseded(node) || node.log.watermark().is_restored() {
                 *node.freshness.lock() = Freshness::Old;
                 return node.log.watermark().give_up(node.boot()).await.map(|()| Ok(false))?;
             }
-            if is_vouched_for(&round) {
+            if is_vouched_for(&round)
+                && (has_listened || has_a_peer_listened(node, &round, &contacts).await)
+                && eras == node.peers.transport.eras()
+            {
                 return Ok(true);
             }
             node.set_gate(Gate::WaitingFor(voters_without(&round, |it| it.is_attester)));
@@ -115,7 +122,8 @@ fn take_word_for_voters(node: &Node, round: &Round) {
 /// Tells every member of this run, and stops the node if it hears of a later one.
 pub(crate) async fn keep_telling(node: &Node) -> Fatal {
     let mut told = BTreeSet::from([node.config.id]);
-    while !is_superseded(node) {
+    // With an outdated floor the node has no incarnation, and is about to take a higher one.
+    while !is_superseded(node) || is_floor_outdated(node) {
         let status = node.status.borrow().clone();
         // A later run is one reason for which nobody would lead this one.
         let is_due = |id: &NodeId| status.leader.is_none() || !told.contains(id);

@@ -9,7 +9,7 @@ use crate::disk::Change;
 use crate::node::Node;
 use crate::peers::wire::{Answer, Refusal, Request};
 use crate::raft::{LeaderId, LogId, Vote};
-use crate::{Member, Members};
+use crate::{Fatal, Member, Members};
 
 /// The answers from before the fence. Each new fence interrupts any election, so one is used again
 /// for as long as enough of those nodes still answer, and no other shows a newer roster.
@@ -58,21 +58,26 @@ impl PartialSurvey {
 /// Saves the fence, and reports the vote that is on disk. Raft refuses while its leader is well.
 pub(crate) async fn answer(node: &Node, fence: LeaderId) -> Answer<Report> {
     node.config.old_disks.ok_or(Refusal::Malformed)?;
+    let vote = raise_vote(node, fence).await.or(Err(Refusal::Stopped))?;
+    Ok(Report { vote, ..node.report().await? })
+}
+
+/// Saves a vote that elects nobody, unless a higher one is saved. Gives the vote that is on disk.
+pub(super) async fn raise_vote(node: &Node, to: LeaderId) -> Result<Option<LeaderId>, Fatal> {
     let _voting = node.voting.lock().await;
     // Raft would take a repeat for a reason to put off its next election.
-    if node.saved_vote() < Some(fence) {
-        let vote = Vote { leader_id: fence, committed: false };
-        let request = VoteRequest::new(vote, Some(LogId::new(fence, u64::MAX)));
+    if node.saved_vote() < Some(to) {
+        // Uncommitted, or a node could take itself for a leader on hearsay.
+        let vote = Vote { leader_id: to, committed: false };
+        let request = VoteRequest::new(vote, Some(LogId::new(to, u64::MAX)));
         match node.raft.get() {
-            Some(raft) => _ = raft.vote(request).await.or(Err(Refusal::Stopped))?,
-            None => {
-                node.log.write_and_sync([Change::Vote(vote)]).await.or(Err(Refusal::Stopped))?
-            }
+            Some(raft) => _ = raft.vote(request).await.map_err(|it| Fatal::Raft(it.to_string()))?,
+            None => node.log.write_and_sync([Change::Vote(vote)]).await?,
         }
     }
     let vote = node.saved_vote();
-    node.log.write_and_sync([]).await.or(Err(Refusal::Stopped))?;
-    Ok(Report { vote, ..node.report().await? })
+    node.log.write_and_sync([]).await?;
+    Ok(vote)
 }
 
 #[cfg(test)]

@@ -17,12 +17,15 @@
 //!    not campaign, and votes only for candidates whose logs reach the floor.
 //! 3. When its own log reaches the floor, on disk, the gate is open.
 //!
+//! A restored machine may also have [`forgotten`] who the members are.
+//!
 //! This is safe while the nodes that have lost data and not yet passed the gate are a minority,
 //! and no more than [`Config::old_disks`](crate::Config::old_disks) if that is set.
 
 pub(crate) mod attester;
 mod barrier;
 pub(crate) mod fence;
+pub(crate) mod forgotten;
 mod incarnation;
 #[cfg(test)]
 mod model;
@@ -41,6 +44,9 @@ use tokio::time::{Instant, sleep};
 
 use self::barrier::Barriers;
 use self::fence::PartialSurvey;
+use self::forgotten::{
+    is_floor_outdated, listens_on, others_are_a_majority, under_steady_eras, until,
+};
 use self::incarnation::most_others;
 pub(crate) use self::incarnation::{Incarnation, Incarnations, Run, Stamp};
 pub(crate) use self::roster::Roster;
@@ -48,33 +54,46 @@ pub(crate) use self::survey::{Floor, Report};
 use self::survey::{Round, conclude};
 pub use self::watermark::Footnote;
 pub(crate) use self::watermark::{Freshness, Mark, Watermark};
-use crate::disk::Change;
 use crate::node::Node;
 use crate::peers::wire::Request;
-use crate::raft::{LogId, Raft, Vote};
+use crate::raft::{LogId, Raft};
 use crate::{Fatal, Gate, LogIndex, Member, Members, NodeId};
 
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 
-/// Asks the others, for as long as it takes, what this node may have forgotten.
-pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Result<Floor, Fatal> {
+/// Asks the others, for as long as it takes, what this node may have forgotten, and binds the node
+/// to that. Raft must not start before this returns.
+pub(crate) async fn enter(node: &Node, partial: &mut PartialSurvey) -> Result<(), Fatal> {
     let id = node.config.id;
     match node.freshness() {
         Freshness::Current => {
             if attester::is_latest(node).await? {
                 tracing::info!(node = %id, "the disk is as the last process left it");
-                return Ok(Floor::default());
+                return Ok(());
             }
             tracing::warn!(node = %id, "the disk is old: its key has run since its watermark");
         }
         Freshness::Old => tracing::warn!(node = %id, "the disk is behind its watermark"),
         Freshness::Unknown => {}
     }
-    let (floor, round) = ask_the_others(node, partial).await;
-    set_log_floor(node, floor.log);
-    attester::announce(node, &round).await?;
-    Ok(floor)
+    learn_floor(node, partial).await
+}
+
+async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Result<(), Fatal> {
+    loop {
+        let attempt = async {
+            // The members of another era may know of another run with the same incarnation.
+            node.log.watermark().note_incarnation(0)?;
+            let (floor, round) = ask_the_others(node, partial).await;
+            set_log_floor(node, floor.log);
+            attester::announce(node, &round).await?;
+            adopt_vote(node, floor).await
+        };
+        if let Some((adopted, eras)) = under_steady_eras(node, attempt).await {
+            return adopted.map(|()| *node.floor_eras.lock() = Some(eras));
+        }
+    }
 }
 
 /// Also gives the last round of answers, which are enough to show every member's incarnation.
@@ -87,7 +106,7 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         );
     }
     let mut earlier = Round::from([(config.id, node.found_on_disk.clone())]);
-    let (mut barriers, began) = (Barriers::default(), Instant::now());
+    let mut barriers = Barriers::default();
     loop {
         if let Some(awaited) = unconfirmed(node) {
             node.set_gate(Gate::WaitingFor(awaited));
@@ -98,13 +117,14 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         let has_listened = node.peers.transport.has_listened();
         let comparing = sightings::compare(node, contacts_in(node, &earlier));
         let ((latest, contacts), ()) = join(probe(node, &earlier), comparing).await;
-        let has_listened = has_listened && !listens_on(node, began);
+        let has_listened = has_listened && !listens_on(node);
         let waiting = match conclude(&earlier, &latest, config.trust_disk) {
             Ok(floor) if has_listened => return (floor, latest),
             Ok(_) => Gate::WaitingFor(BTreeSet::new()),
             Err(waiting) => waiting,
         };
         if most_others(&latest, (config.id, counts_itself(node)), |report| report.is_attester)
+            && (node.peers.transport.has_listened() || others_are_a_majority(node, &latest))
             && let Some(floor) = barriers.attempt(node, &latest, &contacts).await
         {
             return (floor, latest);
@@ -123,15 +143,6 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
     }
 }
 
-/// A node that a peer has proved to be on a backup may have forgotten members too, so it gives those
-/// longer to call. That costs nothing while a majority is not restored: they elect a leader without it.
-fn listens_on(node: &Node, began: Instant) -> bool {
-    let is_backup = node.found_on_disk.roster.is_some() && node.log.watermark().is_proven_old();
-    is_backup
-        && !node.config.trust_disk
-        && began.elapsed() < node.peers.transport.listening_after_a_restore()
-}
-
 /// Whose word the transport still needs before it knows who the members are.
 pub(crate) fn unconfirmed(node: &Node) -> Option<BTreeSet<NodeId>> {
     node.peers.transport.unconfirmed(counts_itself(node))
@@ -146,13 +157,12 @@ fn counts_itself(node: &Node) -> bool {
         || node.config.old_disks == Some(0) && has_data
 }
 
-/// Binds this node to the floor. Raft must not start before this returns.
-pub(crate) async fn adopt(node: &Node, floor: Floor) -> Result<(), Fatal> {
-    if let Some(leader_id) = floor.vote.filter(|_| floor.vote > node.saved_vote()) {
-        // Uncommitted, or a node could take itself for a leader on hearsay.
-        node.log.write_and_sync([Change::Vote(Vote { leader_id, committed: false })]).await?;
+/// If Raft is running, it refuses the vote until its last leader has been silent for a while.
+async fn adopt_vote(node: &Node, floor: Floor) -> Result<(), Fatal> {
+    let Some(vote) = floor.vote else { return Ok(()) };
+    while fence::raise_vote(node, vote).await? < floor.vote {
+        sleep(ROUND_PAUSE).await;
     }
-    set_log_floor(node, floor.log);
     Ok(())
 }
 
@@ -164,12 +174,28 @@ pub(crate) async fn catch_up(
 ) -> Result<(), Fatal> {
     loop {
         let floor = *node.log_floor.lock();
-        tokio::select! {
+        let caught_up = async {
+            node.log.synced_through(floor).await;
+            until(|| node.freshness() == Freshness::Current || node.peers.transport.may_lead())
+                .await;
+        };
+        let has_caught_up = tokio::select! {
             biased;
-            () = node.log.synced_through(floor) => break,
-            floor = survey_again(node, &mut partial) => set_log_floor(node, floor.log),
+            () = until(|| is_floor_outdated(node)) => false,
+            () = caught_up => true,
+            floor = survey_again(node, &mut partial) => {
+                set_log_floor(node, floor.log);
+                false
+            }
+        };
+        if is_floor_outdated(node) {
+            tracing::info!(node = %node.config.id, "the members have changed, so the floor is learnt again");
+            learn_floor(node, &mut partial).await?;
+        } else if has_caught_up {
+            break;
         }
     }
+    *node.floor_eras.lock() = None;
     node.log.watermark().activate()?;
     node.terms.take_word_for(Members::new());
     *node.log_floor.lock() = None;
@@ -208,8 +234,7 @@ fn contacts_in(node: &Node, round: &Round) -> Members {
     let mut rosters: Vec<_> = round.values().filter_map(|report| report.roster.as_ref()).collect();
     rosters.sort_by_key(|roster| roster.entry);
     let mut contacts = node.config.peers.clone();
-    let eras = node.peers.transport.eras();
-    contacts.extend(eras.present.into_iter().chain(eras.incoming));
+    contacts.extend(node.peers.transport.eras().present);
     let named = rosters.into_iter().flat_map(|roster| [&roster.former, &roster.members]);
     contacts.extend(named.flat_map(Members::clone));
     contacts.entry(node.config.id).or_default();

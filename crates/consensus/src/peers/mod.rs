@@ -51,7 +51,7 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
-    /// The changes of members that the transport knows to be complete. The boot gate does not go
+    /// The changes of members that the transport knows to be final. The boot gate does not go
     /// by a disk from before the last of them, and does not wait for those whom they removed.
     fn eras(&self) -> Eras {
         Eras::default()
@@ -76,7 +76,7 @@ pub trait Transport: Send + Sync + 'static {
     }
 
     /// False while the transport has proof of a change of members that this node's log lacks.
-    /// The node then votes and takes entries, but does not campaign.
+    /// The node then votes and takes entries, but does not campaign, and its boot gate does not open.
     fn may_lead(&self) -> bool {
         true
     }

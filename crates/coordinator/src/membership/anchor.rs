@@ -10,6 +10,8 @@
 //! Once newcomers are promoted, a majority of the members to come will do as well. The old ones may
 //! be needed no longer, and no removal is complete until a majority of the new have saved it.
 //!
+//! With proof of a later change, only the members of that change can confirm.
+//!
 //! A later anchor carries its own proof, so the node trusts it at once. It names the newcomers. One
 //! of them may be the leader, and only the leader can bring this node up to date.
 
@@ -121,7 +123,7 @@ impl Steward {
                 () = self.replica.until_ready_is(true) => {}
                 () = ask => {}
             }
-            self.is_stranded.store(false, Ordering::Relaxed);
+            self.has_asked_members.store(false, Ordering::Relaxed);
             self.peers.expect(&[], BTreeSet::new());
             self.peers.set_confirmation(Confirmation::ByOthers);
         }
@@ -129,12 +131,8 @@ impl Steward {
 
     /// Says whether the others have confirmed the trusted anchor.
     async fn confirm_once(&self) -> bool {
-        let (anchor, mut standings) = self.survey_members().await;
-        // A key that a proven change removes cannot vouch that the era before that change goes on.
-        let proven = self.promotion.lock().as_ref().map(|it| it.proposal.clone());
-        if let Some(next) = proven.filter(|it| it.serial > anchor.latest().serial) {
-            standings.retain(|peer, _| next.includes(*peer));
-        }
+        let (anchor, standings) = self.survey_members().await;
+        self.has_asked_members.store(true, Ordering::Relaxed);
         // The others' markets may be further on than any anchor.
         let (mut enrolled, mut voters) = (Vec::new(), BTreeSet::new());
         for Standing { latest, .. } in standings.values().flatten() {
@@ -144,15 +142,13 @@ impl Steward {
             }
         }
         self.peers.expect(&enrolled, voters);
-        let tally = |members| tally(&anchor, members, self.replica.own, &standings);
+        let tally = |members: &Proposal| tally(&anchor, members, self.replica.own, &standings);
         let confirmation = match (tally(anchor.present()), anchor.incoming().map(tally)) {
             (Confirmation::Lacks(_), Some(incoming))
             | (_, Some(incoming @ Confirmation::ByOthers)) => incoming,
             (present, _) => present,
         };
-        let is_alone = standings.values().all(Option::is_none);
-        let is_stranded = is_alone || confirmation != Confirmation::ByOthers;
-        self.is_stranded.store(is_stranded, Ordering::Relaxed);
+        let confirmation = self.change_after(&anchor).as_ref().map_or(confirmation, tally);
         let is_confirmed = confirmation == Confirmation::ByOthers || self.replica.is_in_service();
         self.peers.set_confirmation(if is_confirmed {
             Confirmation::ByOthers
@@ -168,6 +164,13 @@ impl Steward {
         loop {
             let (anchor, mut peers) = (self.peers.trusted(), self.peers.acquaintances());
             peers.retain(|peer| !standings.contains_key(peer));
+            // The members of a proved change may have been removed since, so they are asked last.
+            if peers.is_empty()
+                && let Some(change) = self.change_after(&anchor)
+            {
+                peers = change.addresses();
+                peers.retain(|peer| *peer != self.replica.own && !standings.contains_key(peer));
+            }
             if peers.is_empty() {
                 return (anchor, standings);
             }

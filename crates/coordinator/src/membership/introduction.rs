@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use coppice_market::Membership;
 use coppice_proof::Address;
 use coppice_protocol::codec;
 use futures::{StreamExt, stream};
@@ -49,17 +50,20 @@ impl Steward {
     async fn introduce_to(&self, member: Address) {
         let standing = self.ask_standing_of(member).await;
         let anchor = self.peers.trusted();
-        if standing.is_none_or(|it| it.anchored.latest().serial < anchor.latest().serial) {
+        let lacks_it =
+            |chain: &Membership| chain.agreements().all(|it| it.proposal != *anchor.latest());
+        if standing.is_none_or(|it| lacks_it(&it.anchored)) {
             let _ = timeout(PATIENCE, self.peers.show(member, &anchor)).await;
         }
     }
 
     /// `sender` may be anybody, and its chain may be one that removed keys have signed. So beyond
-    /// its first change the members that this node knows have the last word, if enough of them answer.
+    /// its first change the members that this node knows have the first word. If one of them knows the
+    /// true chain, no forged one continues the trusted anchor after that. To know of none proves nothing.
     pub(crate) fn hear_introduction(&self, sender: Address, message: &[u8]) {
         let Some(shown) = codec::decode(message).filter(|it| !self.is_lost(it)) else { return };
         self.hear_chain(&shown);
-        if self.is_stranded.load(Ordering::Relaxed) {
+        if self.has_asked_members.load(Ordering::Relaxed) {
             self.peers.learn(sender, &shown);
         }
     }

@@ -8,22 +8,23 @@
 //!
 //! A promotion counts only while it outdates the *saved* anchor, and is judged again whenever that
 //! is renewed. So removed keys cannot stop a node unless they are a majority of that anchor.
+//! Its serial does not matter, since the restored members may have made a rival change meanwhile.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coppice_consensus::Status;
-use coppice_market::Membership;
-use coppice_protocol::Promotion;
+use coppice_consensus::{Gate, Status};
+use coppice_market::{Membership, Proposal};
 use coppice_protocol::log::Record;
-use tokio::time::sleep;
+use coppice_protocol::{Anchor, Promotion};
+use tokio::time::{sleep, timeout};
 
 use super::anchor::ASKING_INTERVAL;
 use super::{GLANCE, Steward};
 
-/// How long a node whose disk may be old waits before it helps to elect a leader. A member notices its
+/// How long a node that starts waits before it helps to elect a leader. A member notices its
 /// silence within a second, asks it for a second, and then needs a new connection for the introduction.
 const LISTENING: Duration = Duration::from_secs(3);
 
@@ -38,19 +39,27 @@ pub(crate) fn explain_lack(serial: u64) -> String {
 }
 
 impl Steward {
-    /// Gives the others time to show a later era, unless the watermark vouches for the disk.
+    /// Gives the others time to show a later era, unless a leader lets this node through its gate sooner.
     pub(super) async fn listen_for_later_era(self: Arc<Self>) {
-        if !self.log.consensus.is_disk_current() {
-            sleep(LISTENING).await;
-        }
-        self.peers.has_listened.set(()).expect("a node starts once");
+        let mut status = self.log.status();
+        _ = timeout(LISTENING, status.wait_for(|it| it.gate == Gate::Open)).await.is_ok();
+        _ = self.peers.has_listened.set(());
     }
 
-    /// Takes from anybody's `chain` only the first change after the saved anchor.
+    /// Takes from anybody's `chain` only the first change that the saved anchor lacks. If that is a
+    /// rival to one of the anchor's, it also takes the first with a higher serial.
     pub(super) fn hear_chain(&self, chain: &Membership) {
-        if let Some(promotion) = Promotion::after(chain, self.anchor.saved().latest().serial) {
-            self.hear_promotion(promotion);
-        }
+        let saved = self.anchor.saved();
+        let first = Promotion::all_in(chain).find(|it| saved.lacks(&it.proposal));
+        let later =
+            Promotion::after(chain, saved.latest().serial).filter(|it| Some(it) != first.as_ref());
+        first.into_iter().chain(later).for_each(|promotion| self.hear_promotion(promotion));
+    }
+
+    /// The proved change, if it comes after all that `anchor` has.
+    pub(super) fn change_after(&self, anchor: &Anchor) -> Option<Proposal> {
+        let proved = self.promotion.lock().as_ref().map(|it| it.proposal.clone());
+        proved.filter(|it| it.serial > anchor.latest().serial)
     }
 
     /// Keeps anybody's `promotion` if it counts, and none that counts is kept already.
@@ -64,8 +73,8 @@ impl Steward {
     fn counts(&self, promotion: &Promotion) -> bool {
         let saved = self.anchor.saved();
         saved.has_vote(self.replica.own)
-            && self.anchor.rollback().is_none_or(|it| !it.voids(promotion.proposal.serial))
-            && promotion.outdates(&saved)
+            && self.anchor.rollback().is_none_or(|it| promotion.proposal.serial >= it.next_serial())
+            && promotion.outdates(&saved, self.replica.own)
     }
 
     /// Stops the node or lets it go on, by the kept promotion, or else by the `offered` one.
@@ -99,10 +108,11 @@ impl Steward {
             let Some(promotion) = kept.filter(|it| self.lacks(it)) else { continue };
             let Status { leader, term, .. } = *self.log.status().borrow();
             let search = (promotion.proposal.serial, term, self.log.consensus.synced_in_this_run());
+            if searched.as_ref() != Some(&search) && !self.peers.may_lead.load(Ordering::Relaxed) {
+                searched = self.search_log(&promotion).await.ok().map(|()| search);
+            }
             if leader.is_some() {
                 self.detect_fork(&promotion).await;
-            } else if searched.as_ref() != Some(&search) {
-                searched = self.search_log(&promotion).await.ok().map(|()| search);
             }
         }
     }

@@ -48,8 +48,8 @@ pub(crate) struct Steward {
     pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
     pub(crate) storage: Arc<Storage>,
-    /// It is not ready, and too few of the members that it knows gave it their anchors when last asked.
-    pub(crate) is_stranded: AtomicBool,
+    /// It is not ready, and has since asked the members that it knows for their anchors.
+    pub(crate) has_asked_members: AtomicBool,
     /// The proof of a change that the saved anchor lacks.
     pub(crate) promotion: Mutex<Option<Promotion>>,
 }

@@ -15,7 +15,7 @@ use coppice_proof::Address;
 use coppice_protocol::Anchor;
 use tokio::sync::watch;
 
-use super::{Peers, contacts, node_id};
+use super::{Confirmation, Peers, contacts, node_id};
 
 /// Far more than the members of two eras. It bounds what a voter that lies can add.
 const MOST_REPORTED: usize = 256;
@@ -63,11 +63,11 @@ impl Roster {
 
     pub(super) fn eras(&self) -> Eras {
         let removed = self.removed.iter().copied().map(node_id).collect();
-        let (present, incoming) = (self.anchored.clone(), self.incoming.clone());
-        let mut eras = Eras { present, incoming, earlier: self.earlier.clone(), removed };
-        // This node may have forgotten promises to the successors, so the boot gate must hear them.
-        if !self.successors.is_empty() {
-            let outdated = std::mem::replace(&mut eras.present, self.successors.clone());
+        let mut eras =
+            Eras { present: self.anchored.clone(), earlier: self.earlier.clone(), removed };
+        // This node may have forgotten promises to whoever was promoted, so the boot gate must hear them.
+        for later in [&self.incoming, &self.successors].into_iter().filter(|it| !it.is_empty()) {
+            let outdated = std::mem::replace(&mut eras.present, later.clone());
             eras.earlier.push(outdated.into_keys().collect());
         }
         eras
@@ -87,8 +87,8 @@ impl Roster {
         member.is_some_and(|(_, address)| is_proved || counts(address))
     }
 
-    /// The admitted nodes that are asked who the members are. Successors are not, since they may
-    /// have been removed again, and could show a chain that they have made up.
+    /// The admitted nodes that are asked first who the members are. Successors are not, since they
+    /// may have been removed again, and could show a chain that they have made up.
     pub(super) fn informants(&self) -> impl Iterator<Item = Address> {
         let lists = [&self.anchored, &self.incoming, &self.logged, &self.expected, &self.reported];
         let known = self.admitted().filter(move |it| lists.iter().any(|of| of.contains_key(&it.0)));
@@ -186,6 +186,9 @@ impl Peers {
         if self.roster.read().successors != successors {
             let is_new = |member: &&Member| self.id_of(member.address).is_none();
             members().filter(is_new).for_each(|member| self.introduce(member));
+            if !successors.is_empty() {
+                self.set_confirmation(Confirmation::Lacks(successors.keys().copied().collect()));
+            }
             self.roster.write().update(|roster| roster.successors = successors);
         }
     }

@@ -76,6 +76,12 @@ impl Line {
         Line { upward_byte_time: Arc::new(Mutex::new(byte_time)), ..self }
     }
 
+    /// These `nodes` refuse every connection.
+    pub(crate) fn without(mut self, nodes: &[usize]) -> Line {
+        nodes.iter().for_each(|node| self.doors[*node] = Door(mpsc::unbounded().0));
+        self
+    }
+
     /// Puts a liar in front of node 0.
     pub(crate) fn with_a_liar(mut self, lie: Lie, road: Road) -> Line {
         self.doors[0] = self.doors[0].clone().behind(lie, road);
@@ -104,7 +110,8 @@ impl Line {
 #[async_trait]
 impl Dial for Line {
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        let node = (0..self.doors.len()).find(|&node| member(node).rpc_url.ends_with(address)).unwrap();
+        let node =
+            (0..self.doors.len()).find(|&node| member(node).rpc_url.ends_with(address)).unwrap();
         let (answers, to_node) = split(self.doors[node].knock()?);
         let (near, far) = duplex(PACKET_BYTES);
         let (calls, to_client) = split(far);

@@ -185,7 +185,8 @@ async fn the_newcomer_of_a_lost_change_stops_the_members_of_a_rival_until_they_r
     let payee = stage.pay_through(0, "payee").await;
     stage.behave(3, Sound);
     sleep(Duration::from_secs(3)).await;
-    stage.assert_stopped(&[0, 1, 2, 4]).await;
+    stage.assert_stopped(&[0, 1, 2]).await;
+    assert!(stage.nodes[4].reads.market().await.is_err(), "a majority confirms node 4");
     assert!(stage.nodes[..3].iter().all(|founder| founder.status().fork.is_some()));
 
     let skip = stage.roll_back().await;
@@ -237,4 +238,25 @@ async fn a_sole_founder_that_starts_with_a_restored_watermark_listens_for_its_ne
     stage.all_behave(&[1, 2], Sound);
     stage.assert_paid(&[0, 1, 2], payee).await;
     assert!(stage.nodes.iter().all(|node| node.status().fork.is_none()));
+}
+
+/// Node 0 is the only member of the lost era that is left, so that era could confirm no answer.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_restored_from_an_era_which_was_rolled_back_keeps_no_client_waiting() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[0, 1, 2]);
+    stage.change_to(&[0, 1], &[0, 3, 4]).await;
+    // Time for a snapshot that has the change.
+    sleep(LONG_SILENCE).await;
+    let lost = stage.back_up_machine(0);
+    stage.all_behave(&[3, 4], CutOff);
+    stage.restore_machines(backups).await;
+    let skip = stage.roll_back().await;
+    stage.until_anchored_at(skip, &[0, 1, 2]).await;
+
+    stage.restore_machine(0, lost).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(stage.nodes[0].reads.local_membership().present().serial, 1);
+    let client = Line::to(&stage, Duration::ZERO).without(&[3, 4]).client();
+    assert_eq!(client.agreed_membership().await.unwrap().present().serial, skip);
 }
