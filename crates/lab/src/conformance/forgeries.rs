@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use coppice_proof::{
-    Address, BatchId, CheckError, Position, Proof, ProofSystem, ProveError, State, Task,
+    Address, BatchId, CheckError, Position, Proof, ProofSystem, ProveError, Sample, State, Task,
 };
 
 use super::specimen::Job;
@@ -64,7 +64,7 @@ pub(super) fn other_jobs(rig: &Rig, specimen: &Specimen) -> Result<()> {
 }
 
 pub(super) fn other_batches(rig: &Rig, specimen: &Specimen) -> Result<()> {
-    let Specimen { profile, batch, transactions, manifest, .. } = specimen;
+    let Specimen { profile, batch, sample: Sample { transactions, .. }, manifest, .. } = specimen;
     let proof = specimen.final_proof(rig)?;
     let check = |batch, start: State, transactions| {
         rig.checker.check_final(profile, batch, start, transactions, &proof)
