@@ -139,6 +139,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A machine that was restored with its memory voted on its old disk](bug-restored-memory.md)
 - [A client that had seen a change of members believed founders that had forgotten it](bug-client-believes-restored-founders.md)
 - [A removed key that was half of a restored anchor held the node at its gate](bug-thief-confirms-restored-anchor.md)
+- [A restored node passed its boot gate under members that it knew to be outdated](bug-floor-of-an-old-era.md)
 - [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
 - [A backup from the time of one member became a network of its own](bug-old-roster.md)
 - [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)

@@ -23,7 +23,7 @@ that was the thief alone. The node took the proof of the first change, and serve
 
 The seeds do not resume a *process* from a snapshot, restore a removed member's machine, or sign a rollback.
 
-## Still open: a key that a later change removed
+## A key that a later change removed
 
 Of the 300 seeds from 30,001,000, three failed before the fix above: 30,001,060, 30,001,097 and 30,001,273. In each, a node was restored to an anchor of two members,
 and the other member's key was stolen. The node took its floor from the thieves' forged log, and then waited until the end for "more members to note this start".
@@ -34,4 +34,4 @@ So the thief of key 0 still confirms the founders' era, and node 1 takes no memb
 waited at its gate for node 1, and the cluster stopped.
 
 To node 1 that thief looks like an honest founder that was restored too. To ignore its word is the first option above, which lets a made-up chain capture the node.
-The stop needs a stolen key and a restore together, so nothing is built. `a_key_that_a_second_change_removed_does_not_hold_a_restored_node` is expected to fail. Without its thief, the node catches up.
+So at first nothing was built. That reasoning [was wrong, and the stop is now fixed](bug-floor-of-an-old-era.md).

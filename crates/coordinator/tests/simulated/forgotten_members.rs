@@ -7,7 +7,7 @@ use coppice_consensus::SimulatedDisk;
 use coppice_coordinator::machine::MemoryAnchors;
 use coppice_protocol::Anchor;
 use coppice_testbed::{THIEF_TERM, eventually};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::daemon::Line;
 use crate::network::Manner::{CutOff, Sound};
@@ -186,7 +186,9 @@ async fn the_newcomer_of_a_lost_change_stops_the_members_of_a_rival_until_they_r
     stage.behave(3, Sound);
     sleep(Duration::from_secs(3)).await;
     stage.assert_stopped(&[0, 1, 2]).await;
-    assert!(stage.nodes[4].reads.market().await.is_err(), "a majority confirms node 4");
+    // Node 4 is never told, but neither its time nor its answers have a majority.
+    let read = timeout(LONG_SILENCE, stage.nodes[4].reads.market()).await;
+    assert!(!read.is_ok_and(|it| it.is_ok()), "node 4 serves");
     assert!(stage.nodes[..3].iter().all(|founder| founder.status().fork.is_some()));
 
     let skip = stage.roll_back().await;

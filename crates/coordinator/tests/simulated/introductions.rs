@@ -1,4 +1,4 @@
-//! Anybody may show an anchor to a node that is stranded, and some of them mean no good.
+//! Anybody may show an anchor to a node that is not ready, and some of them mean no good.
 
 use std::time::Duration;
 
