@@ -66,11 +66,12 @@ impl Stage {
         Promotion::after(&self.nodes[node].reads.local_membership(), serial).unwrap()
     }
 
-    /// Two founders sign, and all three install the rollback and restart. Gives its next serial.
+    /// A bare majority signs, and the three founders install the rollback and restart. Gives its next serial.
     pub(crate) async fn roll_back(&mut self) -> u64 {
         let now = self.clocks[0].true_time().0 / 1_000;
         let mut rollback = Rollback::new(&self.anchors[0].saved(), now);
-        (0..2).for_each(|signer| rollback.sign(&key(signer)));
+        let majority = rollback.kept().members.len() / 2 + 1;
+        (0..majority).for_each(|signer| rollback.sign(&key(signer)));
         for store in &mut self.anchors[..3] {
             let proof = store.promotion();
             *store = Arc::new(MemoryAnchors::new(store.saved()).with_rollback(rollback.clone()));
