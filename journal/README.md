@@ -383,6 +383,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A large leaf went round a fleet of very slow lines](bug-leaf-goes-round-slow-lines.md)
 - [An outage of the coordinators made offers lapse](bug-outage-lapses-offers.md)
 - [After one renewal, each lease of a large job was three times as long as the last](bug-renewal-lengthens-leases.md)
+- [The market inferred the time for a second download, so a gateway could hide it and a staller feign it](bug-inferred-download-time.md)
 
 ## Tests and tools
 
@@ -395,3 +396,4 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A test of a lying coordinator failed now and then, because its own observer was lied to](bug-onlooker-heard-the-liar.md)
 - [A flipped bit in cached history gave a wrong page](bug-cached-history.md)
 - [Formats that never change again](frozen-formats.md)
+- [Programs, plans and witnesses](programs-and-witnesses.md)

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use coppice_proof::{
     BatchId, Cancelled, CheckError, Declaration, Digest, LeafInput, Manifest, Profile, Proof,
-    ProofId, ProofSystem, ProveError, State, SystemName, Task, Transactions,
+    ProofId, ProofSystem, ProveError, State, SystemName, Task, Transactions, Tree,
 };
 
 use crate::batch::{self, Share};
@@ -57,7 +57,7 @@ impl Plonky2 {
     fn admit(&self, task: &Task) -> Result<u8, CheckError> {
         self.validate(&task.profile)?;
         let position = task.statement.job.position;
-        let slot = task.profile.depth.slot(position);
+        let slot = task.profile.depth.tree().slot(position);
         slot.map(|_| position.level).ok_or(CheckError::rejected("the tree has no such job"))
     }
 
@@ -77,6 +77,9 @@ impl ProofSystem for Plonky2 {
     }
 
     fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
+        if profile.depth.tree().is_uneven() {
+            return Err(only_full_trees());
+        }
         if profile.system != self.name() {
             return Err(CheckError::rejected("this is not a profile for plonky2"));
         }
@@ -98,10 +101,14 @@ impl ProofSystem for Plonky2 {
     fn describe(
         &self,
         profile: &Profile,
+        tree: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
         self.validate(profile)?;
+        if tree.is_uneven() {
+            return Err(only_full_trees());
+        }
         batch::describe(profile.depth, start, transactions)
     }
 
@@ -134,7 +141,7 @@ impl ProofSystem for Plonky2 {
         // The circuit would refuse any others, but they might not even have the shape of its wires.
         let [left, right] = children;
         let positions = [left, right].map(|child| child.task.statement.job.position);
-        if task.statement.job.position.children() != Some(positions) {
+        if task.profile.depth.tree().children(task.statement.job.position) != Some(positions) {
             return Err(CheckError::rejected("these are not this job's children").into());
         }
         let children = [self.open(&left.task, &left.bytes)?, self.open(&right.task, &right.bytes)?];
@@ -155,6 +162,7 @@ impl ProofSystem for Plonky2 {
     fn check_final(
         &self,
         profile: &Profile,
+        tree: Tree,
         batch: BatchId,
         start: State,
         transactions: &Transactions,
@@ -162,7 +170,7 @@ impl ProofSystem for Plonky2 {
     ) -> Result<State, CheckError> {
         let header = envelope::header(proof);
         let (prover, children) = header.ok_or(CheckError::rejected("the proof is too short"))?;
-        let manifest = self.describe(profile, start, transactions)?;
+        let manifest = self.describe(profile, tree, start, transactions)?;
         let statement = batch::root_statement(batch, profile.depth, &manifest);
         let children = (!statement.job.position.is_leaf()).then_some(children);
         self.open(&Task { profile: profile.clone(), statement, children, prover }, proof)?;
@@ -178,4 +186,9 @@ fn ensure_pinned(circuit: &Circuit, level: u8) -> Result<(), CheckError> {
     Err(CheckError::Unavailable(format!(
         "the circuit for level {level} is not the one in keys.bin"
     )))
+}
+
+/// A merge's circuit checks two proofs of the level below, and keys are pinned for nine levels.
+fn only_full_trees() -> CheckError {
+    CheckError::rejected("plonky2 proves only trees of 1, 2, 4, ... 256 leaves")
 }

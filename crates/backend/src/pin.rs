@@ -1,9 +1,9 @@
 //! Who a backend says that it is, and who a network needs it to be.
 
-use coppice_proof::{Digest, SystemName};
+use coppice_proof::{CheckError, Depth, Digest, SystemName};
 use serde::{Deserialize, Serialize};
 
-use crate::wire;
+use crate::wire::{self, call};
 
 /// What the genesis file says of a proof system whose backend is a program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct Greeting {
     /// What a genesis file would say of it.
     #[serde(flatten)]
     pub pin: Pin,
+    /// See [`ProofSystem::takes_uneven_trees`](coppice_proof::ProofSystem::takes_uneven_trees).
+    pub takes_uneven_trees: bool,
     /// The revision of the protocol that it knows.
     pub revision: u32,
     /// See [`ProofSystem::takes_plans`](coppice_proof::ProofSystem::takes_plans).
@@ -33,6 +35,26 @@ pub struct Greeting {
 }
 
 impl Greeting {
+    /// Rejects a call about a tree that the program does not know. It would take the tree for another.
+    pub(crate) fn check_tree(&self, call: &call::Kind) -> Result<(), CheckError> {
+        let is_uneven = match call {
+            call::Kind::Validate(profile) => {
+                profile.depth > Depth::DEFAULT.get().into()
+                    && profile.depth <= Depth::MAX.get().into()
+            }
+            call::Kind::Describe(batch)
+            | call::Kind::CheckFinal(wire::CheckFinal { batch: Some(batch), .. }) => {
+                batch.leaves != 0
+            }
+            _ => false,
+        };
+        if is_uneven && !self.takes_uneven_trees {
+            let reason = format!("{} proves only trees of 1, 2, 4, ... 256 leaves", self.name);
+            return Err(CheckError::Rejected(reason));
+        }
+        Ok(())
+    }
+
     /// Says how this differs from the system that is wanted, if it does.
     pub(crate) fn mismatch(&self, name: SystemName, pin: Pin) -> Option<String> {
         if self.name != name {
@@ -52,8 +74,16 @@ impl TryFrom<wire::Greeting> for Greeting {
     type Error = String;
 
     fn try_from(greeting: wire::Greeting) -> Result<Self, String> {
-        let wire::Greeting { protocol, name, version, identity, seal_bytes, revision, takes_plans } =
-            greeting;
+        let wire::Greeting {
+            protocol,
+            name,
+            version,
+            identity,
+            seal_bytes,
+            revision,
+            takes_plans,
+            takes_uneven_trees,
+        } = greeting;
         if protocol != wire::VERSION {
             return Err(format!("it speaks protocol {protocol}, not {}", wire::VERSION));
         }
@@ -61,6 +91,7 @@ impl TryFrom<wire::Greeting> for Greeting {
         Ok(Self {
             name: wire::name("name", &name)?,
             version: wire::printable(&version),
+            takes_uneven_trees,
             pin,
             revision,
             takes_plans,

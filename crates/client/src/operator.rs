@@ -8,7 +8,8 @@ use coppice_market::{
     RefusalCode, Registration, Rewind, Span, Timestamp,
 };
 use coppice_proof::{
-    BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Systems, Transactions,
+    BatchId, BatchQuery, Blob, Epoch, Profile, RollupName, Sequence, Settings, State, Systems,
+    Transactions, Tree,
 };
 use coppice_protocol::ApiError;
 
@@ -34,8 +35,9 @@ pub struct BatchOptions {
     /// [`RefusalCode::WrongStart`]. A network of release 0.1.0 cannot check that, and refuses the
     /// batch as malformed.
     pub start: Option<State>,
-    /// A smaller tree than the rollup's. The batch pays for that tree alone.
-    pub depth: Option<Depth>,
+    /// Its tree, of any number of leaves from 1 to 1,024. The batch pays for that tree alone. If absent
+    /// it is the full tree of the rollup's depth.
+    pub tree: Option<Tree>,
 }
 
 /// A final proof that covers exactly the caller's transactions.
@@ -45,6 +47,9 @@ pub struct VerifiedProof {
     pub bytes: Bytes,
     /// The state after the batch, which is the next batch's start.
     pub end: State,
+    /// The settings under which it was checked. If the rollup has a program, a majority has said
+    /// which one this batch had. To trust no coordinator, compare them with your own records.
+    pub settings: Settings,
 }
 
 impl Operator {
@@ -122,8 +127,32 @@ impl Operator {
         options: BatchOptions,
         transactions: &Transactions,
     ) -> Result<Admission, Error> {
+        self.submit_with_witnesses(options, transactions, &[]).await
+    }
+
+    /// Does as [`Operator::submit_with`] for transactions [with a plan](Transactions::with_plan), and
+    /// uploads the `witnesses`: one for each leaf, and empty for a leaf that has none.
+    ///
+    /// The number moves on only once they are all stored, so after any error make the same call
+    /// again. A new process resumes an accepted batch with [`Signer::upload_witnesses`].
+    pub async fn submit_with_witnesses(
+        &mut self,
+        options: BatchOptions,
+        transactions: &Transactions,
+        witnesses: &[Bytes],
+    ) -> Result<Admission, Error> {
+        let witness = |leaf: u16| witnesses.get(usize::from(leaf)).cloned().unwrap_or_default();
+        let planned = transactions.plan().map_or(&[][..], |plan| &plan.leaves);
+        for (index, leaf) in (0..).zip(planned) {
+            if let Some(named) = leaf.witness.filter(|&it| it != Blob::of(&witness(index))) {
+                return Err(ApiError::digest_mismatch(named).into());
+            }
+        }
         let now = Timestamp(0) + Span::from(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         let admission = self.signer.submit_with(options, self.next, transactions, now).await?;
+        if planned.iter().any(|leaf| leaf.witness.is_some()) {
+            self.signer.upload_witnesses(admission.batch, transactions, witness, |_| {}).await?;
+        }
         self.next.sequence = self.next.sequence.next();
         Ok(admission)
     }
@@ -138,12 +167,12 @@ impl Operator {
     /// Does as [`Operator::quote`], with these options.
     pub async fn quote_with(
         &self,
-        options @ BatchOptions { rewind, depth, .. }: BatchOptions,
+        options @ BatchOptions { rewind, tree, .. }: BatchOptions,
         transactions: &Transactions,
     ) -> Result<Quote, Error> {
         let transactions = &sealed(transactions, &self.registration.profile)?;
         let (client, bytes) = (self.signer.client(), transactions.bytes().len() as u64);
-        let query = QuoteQuery { depth, ..QuoteQuery::new(self.registration.name, bytes) };
+        let query = QuoteQuery { tree, ..QuoteQuery::new(self.registration.name, bytes) };
         let (systems, start) = (client.genesis().await?.systems(), rewind.map(|it| it.state));
         let quote = client.quote_transactions(query, systems, start, transactions).await?;
         let refusal = client.start_refusal(quote.batch, options).await?.or(quote.refusal);
@@ -193,22 +222,24 @@ impl Operator {
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
-        let depth = self.registration.profile.depth;
-        self.verified_proof_at_depth(systems, depth, sequence, start, transactions).await
+        let tree = transactions.planned_tree().unwrap_or(self.registration.profile.depth.tree());
+        self.verified_proof_of_tree(systems, tree, sequence, start, transactions).await
     }
 
     /// Does as [`Operator::verified_proof_with`] for a batch that was given its own
-    /// [depth](BatchOptions::depth). Like `start`, take `depth` from your own records.
-    pub async fn verified_proof_at_depth(
+    /// [tree](BatchOptions::tree). Like `start`, take `tree` from your own records.
+    pub async fn verified_proof_of_tree(
         &self,
         systems: Systems,
-        depth: Depth,
+        tree: Tree,
         sequence: Sequence,
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
         let (client, query) = (self.signer.client(), self.batch(sequence));
-        let profile = self.registration.profile.with_depth(depth);
+        let profile = self.registration.profile.for_tree(tree);
+        let settings = client.settings_of_batch(query, &profile.settings).await?;
+        let profile = Profile { settings, ..profile };
         let transactions = &sealed(transactions, &profile)?;
         let check = async |batch: BatchId, bytes: Bytes| {
             let (systems, profile) = (systems.clone(), profile.clone());
@@ -216,8 +247,9 @@ impl Operator {
             let check = tokio::task::spawn_blocking(move || {
                 let system = systems.get(profile.system)?;
                 system.wait_until_started();
-                let end = system.check_final(&profile, batch, start, &transactions, &bytes)?;
-                Ok(VerifiedProof { bytes, end })
+                let end =
+                    system.check_final(&profile, tree, batch, start, &transactions, &bytes)?;
+                Ok(VerifiedProof { bytes, end, settings: profile.settings })
             });
             let checked = check.await.expect("a proof system never panics");
             checked.map_err(|error| Error::of_check(batch, error))

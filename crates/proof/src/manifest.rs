@@ -5,8 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, CheckError, Depth, Digest, Mismatch, PlannedLeaf, Position, State, Statement,
-    Transactions, Work,
+    BatchId, CheckError, Digest, Mismatch, PlannedLeaf, Position, State, Statement, Transactions,
+    Tree, Work,
 };
 
 /// A batch as its proof system describes it on admission.
@@ -16,7 +16,7 @@ pub struct Manifest {
     pub start: State,
     /// Every leaf, from the left. In a small batch some have no transactions.
     pub leaves: Vec<Leaf>,
-    /// The commitment to each merge's transactions, in the order of [`Depth::positions`], for a
+    /// The commitment to each merge's transactions, in the order of [`Tree::positions`], for a
     /// system whose circuits have a hash of their own. Empty if [`Statement::merge`]'s will do.
     pub merges: Vec<Digest>,
     /// The plain digest of each leaf's bytes. Empty if the leaves' commitments are just that.
@@ -96,9 +96,15 @@ impl Manifest {
         Ok(Statement { transactions, ..merged })
     }
 
-    /// Whether it describes a tree of `depth`.
-    pub fn fits(&self, depth: Depth) -> bool {
-        let leaves = usize::from(depth.leaves());
+    /// Its tree. Panics unless the manifest [fits](Manifest::fits) some tree.
+    pub fn tree(&self) -> Tree {
+        let tree = self.leaves.len().try_into().ok().and_then(Tree::new);
+        tree.expect("the manifest fits a tree")
+    }
+
+    /// Whether it describes this `tree`.
+    pub fn fits(&self, tree: Tree) -> bool {
+        let leaves = usize::from(tree.leaves());
         self.leaves.len() == leaves && (self.merges.is_empty() || self.merges.len() == leaves - 1)
     }
 
@@ -143,8 +149,8 @@ impl Manifest {
     }
 
     fn commitment(&self, merge: Position) -> Option<Digest> {
-        let depth = Depth::new(self.leaves.len().checked_ilog2()?.try_into().ok()?)?;
-        self.merges.get(depth.slot(merge)?.checked_sub(self.leaves.len())?).copied()
+        let tree = Tree::new(self.leaves.len().try_into().ok()?)?;
+        self.merges.get(tree.slot(merge)?.checked_sub(self.leaves.len())?).copied()
     }
 
     fn left_of(&self, index: u16) -> Option<&Leaf> {
@@ -197,9 +203,9 @@ mod tests {
         assert_eq!(manifest.merges, [left, right, root].map(|merge| merge.transactions));
         assert_eq!(manifest.merge_statement(&b, &c), Err(Mismatch::Position));
 
-        let depth = Depth::new(2).unwrap();
-        assert!(manifest.fits(depth));
+        let tree = Tree::new(4).unwrap();
+        assert!(manifest.fits(tree));
         manifest.merges.pop();
-        assert!(!manifest.fits(depth));
+        assert!(!manifest.fits(tree));
     }
 }

@@ -67,7 +67,7 @@ fn every_forgery_fails_the_check_that_an_honest_proof_passes() {
         let batch = BatchId::new("tern".parse().unwrap(), Sequence(3));
         let (job, state) = (batch.job(Position { level, index: 0 }), State(Digest::ZERO));
         let task = Task {
-            profile: StandInSettings::new(Work(1), Work(1)).profile(Depth::FULL),
+            profile: StandInSettings::new(Work(1), Work(1)).profile(Depth::DEFAULT),
             statement: Statement { job, transactions: Digest::ZERO, before: state, after: state },
             children,
             prover: Address([7; 20]),

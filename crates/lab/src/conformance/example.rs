@@ -8,7 +8,7 @@ use bytes::Bytes;
 use coppice_proof::{
     Address, BatchId, Cancelled, CheckError, Declaration, Digest, LeafInput, Manifest, Profile,
     Proof, ProofId, ProofSystem, ProveError, StandIn, StandInSettings, State, SystemName, Task,
-    Transactions, Work,
+    Transactions, Tree, Work,
 };
 
 use super::flaw::{DEADLY_TRANSACTION, Flaw, POISON};
@@ -109,6 +109,10 @@ impl ProofSystem for Example {
         )
     }
 
+    fn takes_uneven_trees(&self) -> bool {
+        self.flaw() != Some(Flaw::FullTreesOnly)
+    }
+
     fn seal_bytes(&self) -> u32 {
         self.stand_in.seal_bytes()
     }
@@ -136,6 +140,7 @@ impl ProofSystem for Example {
     fn describe(
         &self,
         profile: &Profile,
+        tree: Tree,
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
@@ -144,8 +149,9 @@ impl ProofSystem for Example {
             crash();
         }
         check_state(start)?;
-        let mut manifest = self.stand_in.describe(&self.inner(profile)?, start, transactions)?;
-        for index in 0..profile.depth.leaves() {
+        let mut manifest =
+            self.stand_in.describe(&self.inner(profile)?, tree, start, transactions)?;
+        for index in 0..tree.leaves() {
             manifest.leaves[usize::from(index)].work = work(manifest.input_range(index).len());
         }
         if self.flaw() == Some(Flaw::Fickle) {
@@ -208,13 +214,14 @@ impl ProofSystem for Example {
     fn check_final(
         &self,
         profile: &Profile,
+        tree: Tree,
         batch: BatchId,
         start: State,
         transactions: &Transactions,
         proof: &[u8],
     ) -> Result<State, CheckError> {
         let profile = self.inner(profile)?;
-        let mut manifest = self.stand_in.describe(&profile, start, transactions)?;
+        let mut manifest = self.stand_in.describe(&profile, tree, start, transactions)?;
         // Its time is spent waiting, so every seal has one difficulty, whatever the batch declares.
         manifest.leaves.iter_mut().for_each(|leaf| leaf.work = JOB_TIME);
         self.stand_in.check_seals(&profile, batch, &manifest, proof)?;

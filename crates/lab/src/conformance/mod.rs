@@ -58,6 +58,7 @@ const TESTS: &[(&str, Test)] = &[
     ("checks a proof alike every time, many at once", honest::checks_alike),
     ("accepts the final proof", honest::accepts_the_final_proof),
     ("proves a tree of one leaf, or refuses its profile", honest::proves_or_refuses_one_leaf),
+    ("proves a tree of three leaves, if it takes uneven trees", honest::proves_an_uneven_tree),
     ("rejects each job's proof for every other job", forgeries::other_jobs),
     ("rejects the final proof for any other batch", forgeries::other_batches),
     ("rejects a final proof that is not whole", forgeries::partial_finals),

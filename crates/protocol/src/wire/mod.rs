@@ -8,6 +8,7 @@ mod action;
 mod macros;
 mod messages;
 mod scalars;
+mod tree;
 
 /// A type that travels as `W`: a generated message, or a field of one.
 pub trait Wire<W>: Sized {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_client::{Error, Signer, WorkStream};
 use coppice_market::{
-    Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Tally,
+    Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Span, Tally,
 };
 use coppice_protocol::{Notice, Welcome};
 use tokio::task::{AbortHandle, JoinSet};
@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::inputs::Kept;
 use crate::book::{Action, Book};
+use crate::programs::Programs;
 use crate::promises::{Finding, Promises};
 use crate::prudence::{Audit, Prudence, Statement};
 use crate::retry::until_answered;
@@ -70,6 +71,7 @@ pub(crate) struct Session<'a> {
     /// Oldest first.
     kept: Vec<Kept>,
     shelf: Option<Arc<Shelf>>,
+    programs: Arc<Programs>,
     /// The machine's totals at the latest welcome.
     tally: Option<Tally>,
     is_welcomed: bool,
@@ -102,6 +104,7 @@ impl<'a> Session<'a> {
             tasks: JoinSet::new(),
             proving: BTreeMap::new(),
             unclaimed: BTreeSet::new(),
+            programs: Arc::default(),
             kept: Vec::new(),
             shelf,
             tally: None,
@@ -368,11 +371,12 @@ impl<'a> Session<'a> {
         self.proving.insert(lease, (task, kept));
     }
 
-    fn claim(&mut self, lease: LeaseId) {
+    fn claim(&mut self, lease: LeaseId, extra_time: Span) {
         self.report(lease, Step::Claiming);
         let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
+        let claim = Claim { extra_time: Some(extra_time), ..terms };
         self.tasks.spawn(async move {
-            (lease, Done::Claim(until_answered(|| signer.claim(terms)).await))
+            (lease, Done::Claim(until_answered(|| signer.claim(claim)).await))
         });
     }
 

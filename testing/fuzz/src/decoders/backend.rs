@@ -28,8 +28,14 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let (story, system) = (&RECORDING.story, RECORDING.stand_in());
     let root = story.proofs.last().expect("the root");
     let transactions = Transactions::decode(story.data.clone()).expect("a batch");
-    let manifest = system.describe(&root.task.profile, root.task.statement.before, &transactions);
+    let manifest = system.describe(
+        &root.task.profile,
+        root.task.profile.depth.tree(),
+        root.task.statement.before,
+        &transactions,
+    );
     let greeting = wire::Greeting {
+        takes_uneven_trees: true,
         protocol: wire::VERSION,
         name: system.name().to_string(),
         version: "1.0".into(),

@@ -72,7 +72,9 @@ fn leaf(prover: Address) -> (Task, LeafInput) {
     let depth = Depth::new(0).unwrap();
     let profile = Profile { system: example().name(), depth, settings: Settings::default() };
     let transactions = Transactions::new(["pay"]).unwrap();
-    let manifest = example().describe(&profile, State(Digest::ZERO), &transactions).unwrap();
+    let manifest = example()
+        .describe(&profile, profile.depth.tree(), State(Digest::ZERO), &transactions)
+        .unwrap();
     let statement = manifest.leaf_statement("demo/0".parse().unwrap(), 0);
     (Task { profile, statement, children: None, prover }, transactions.bytes().clone().into())
 }
@@ -199,7 +201,9 @@ fn the_kernel_kills_a_backend_before_its_host_when_memory_runs_out() {
 fn a_job_that_failed_is_not_the_test_of_its_backend() {
     let (bench, (mut task, _)) = (Bench::new("out-of-memory"), leaf(ADA));
     let (backend, poison) = (bench.backend(Purpose::Prove), Transactions::new(["poison"]).unwrap());
-    let manifest = example().describe(&task.profile, State(Digest::ZERO), &poison).unwrap();
+    let manifest = example()
+        .describe(&task.profile, task.profile.depth.tree(), State(Digest::ZERO), &poison)
+        .unwrap();
     task.statement = manifest.leaf_statement(task.statement.job.batch, 0);
     let failure = ProveError::Unable("out of memory".into());
     assert_eq!(backend.prove_leaf(&task, &poison.bytes().clone().into(), NEVER), Err(failure));
@@ -213,7 +217,9 @@ fn a_job_whose_proof_was_bad_is_not_the_test_of_its_backend() {
     let (bench, (mut task, _)) = (Bench::new("garbles-poison"), leaf(ADA));
     let (backend, poison) =
         (bench.patient_backend(Purpose::Prove), Transactions::new(["poison"]).unwrap());
-    let manifest = example().describe(&task.profile, State(Digest::ZERO), &poison).unwrap();
+    let manifest = example()
+        .describe(&task.profile, task.profile.depth.tree(), State(Digest::ZERO), &poison)
+        .unwrap();
     task.statement = manifest.leaf_statement(task.statement.job.batch, 0);
     let proof = backend.prove_leaf(&task, &poison.bytes().clone().into(), NEVER).unwrap();
     assert!(matches!(backend.check(&task, &proof), Err(CheckError::Rejected(_))));
@@ -326,7 +332,13 @@ fn a_batch_that_kills_a_checker_holds_up_no_rollup_with_the_same_profile_and_sta
     let (backend, profile) = (bench.patient_backend(Purpose::Check), leaf(ADA).0.profile);
     let describe = |rollup: &str, transaction| {
         let batch = Transactions::new([transaction]).unwrap();
-        backend.describe_for(rollup.parse().unwrap(), &profile, State(Digest::ZERO), &batch)
+        backend.describe_for(
+            rollup.parse().unwrap(),
+            &profile,
+            profile.depth.tree(),
+            State(Digest::ZERO),
+            &batch,
+        )
     };
     for _ in 0..3 {
         assert!(is_unavailable(describe("copycat", "kill the checker")));
@@ -346,7 +358,13 @@ fn a_made_up_profile_that_hangs_a_checker_holds_up_no_rollup_s_first_batch() {
         let hung = scope.spawn(|| backend.validate(&made_up));
         std::thread::sleep(Duration::from_millis(200));
         let rollup = "honest".parse().unwrap();
-        let answer = backend.describe_for(rollup, &profile, State(Digest::ZERO), &batch);
+        let answer = backend.describe_for(
+            rollup,
+            &profile,
+            profile.depth.tree(),
+            State(Digest::ZERO),
+            &batch,
+        );
 
         bench.set("");
         bench.starts().into_iter().for_each(|it| _ = kill(it, nix::sys::signal::SIGKILL));

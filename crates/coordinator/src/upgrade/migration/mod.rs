@@ -5,8 +5,12 @@
 //! A step must be a pure function, since every coordinator must come to the same state. The steps
 //! are deleted when the next release begins, as this release then runs them itself.
 
+mod capabilities;
 mod declarations;
 mod difference;
+mod extra_time;
+mod leaves;
+mod programs;
 mod tree;
 
 use ciborium::Value;
@@ -20,7 +24,8 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[declarations::step];
+const STEPS: &[Step] =
+    &[declarations::step, capabilities::step, leaves::step, programs::step, extra_time::step];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {

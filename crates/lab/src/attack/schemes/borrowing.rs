@@ -29,13 +29,13 @@ impl Scheme for Borrowing {
         match self {
             Self::Flood => {}
             Self::LongJobs | Self::OverlongJobs => {
-                let all = work.leaf.mul_f64(flood.weight) * flood.depth.leaves().into();
+                let all = work.leaf.mul_f64(flood.weight) * flood.largest_tree().leaves().into();
                 let each = shortest.mul_f64(if matches!(self, Self::LongJobs) { 0.3 } else { 1.5 });
                 flood.huge_leaves = Some(all.div_duration_f64(each).ceil() as u16);
             }
             Self::TinyJobs => (flood.weight, flood.transactions) = (flood.weight * 0.1, 1),
             Self::Overload => {
-                let path = work.leaf + u32::from(flood.depth.get()) * work.merge;
+                let path = work.leaf + u32::from(flood.largest_tree().depth().get()) * work.merge;
                 flood.window = flood.window.min(path.mul_f64(flood.weight));
             }
         }

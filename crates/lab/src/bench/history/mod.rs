@@ -81,8 +81,8 @@ pub struct ReadBack {
 /// Passes each milestone to `tell` as it is reached.
 pub async fn run(options: &Options, tell: impl Fn(&Milestone)) -> Result<ReadBack> {
     let mut scenario = Scenario::parse(LOAD, Overrides::default())?;
-    scenario.rollups[0].transactions = options.depth.leaves().into();
-    scenario.rollups[0].depth = options.depth;
+    scenario.rollups[0].transactions = options.depth.tree().leaves().into();
+    scenario.rollups[0].depth = Some(options.depth);
     let stage = Stage::new(scenario, Pace::REAL);
     let directory = RunDirectory::new("history")?;
     let outcome = age(&stage, options, directory.path(), tell).await;
