@@ -6,6 +6,7 @@
 
 mod capacity;
 mod directory;
+mod status;
 mod sweep;
 mod transport;
 
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Span};
 use coppice_proof::{Digest, MachineName, Task};
 use coppice_worker::blobs::{Content, WHOLE};
+use coppice_worker::link::MAX_WORKERS;
 use coppice_worker::{Abstention, Checked, LocalWorker, Origin, Source, Worker, WorkerStatus};
 use futures::future::ready;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -31,8 +33,6 @@ pub use self::directory::Directory;
 pub(super) use self::sweep::Memory;
 pub(super) use self::transport::BuiltInTransport;
 
-/// The most remote workers of one coordinator.
-const MAX_WORKERS: usize = 256;
 /// A worker with less free space than the longest placed blob is given no new blobs.
 const LEAST_FREE_BYTES: u64 = 64 << 20;
 /// A worker whose write has waited this long for the disk counts as lost, until the write ends.
