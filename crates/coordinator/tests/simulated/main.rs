@@ -11,6 +11,7 @@ mod divergence;
 mod endless_job;
 mod expiry;
 mod false_receipts;
+mod forgotten_members;
 mod gaps;
 mod grace;
 mod guises;
