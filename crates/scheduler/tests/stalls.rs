@@ -1,0 +1,92 @@
+//! How soon a job gets a second machine, once the first has stalled or vanished.
+
+use coppice_proof::{BatchId, Capabilities, LeaseId, Sequence, Span, SystemName, Timestamp};
+use coppice_scheduler::*;
+
+const TICK: Span = Span(100);
+
+/// Two machines, whose claims take one tick, and batches of one leaf.
+struct World {
+    scheduler: Scheduler,
+    now: Now,
+    next: BatchId,
+    work: Span,
+}
+
+impl World {
+    /// The machines have proved enough jobs of this `work` to be measured.
+    fn new(work: Span) -> World {
+        let system: SystemName = "stand-in".parse().expect("a name");
+        let network = Network { policy: Policy::Race, tick: TICK, lease_allowance: Span(10_000) };
+        let mut scheduler = Scheduler::new(Params::DEFAULT, network, [system]);
+        for id in [0, 1].map(|prover| MachineId { prover, index: 0 }) {
+            scheduler.add_machine(system, id);
+            scheduler.set_slots(system, id, Slots { busy: 0, free: 9 }, Capabilities::ALL);
+        }
+        let next = BatchId::new("tern".parse().expect("a name"), Sequence(0));
+        let terms = RollupTerms { system, window: Span(600_000), hurry: true, backlog_limit: 3 };
+        scheduler.add_rollup(next.rollup, terms);
+        let mut world = World { scheduler, now: Now::default(), next, work };
+        for _ in 0..60 {
+            let lease = world.offer();
+            world.answer_after(TICK, lease, LeaseEvent::Claimed);
+            world.answer_after(work + TICK, lease, LeaseEvent::Ended(Ending::Proved));
+            world.scheduler.remove_batch(lease.job.batch);
+        }
+        world
+    }
+
+    fn offer(&mut self) -> LeaseId {
+        let work =
+            BatchWork { leaves: vec![self.work], merge: self.work, needs: Capabilities::NONE };
+        self.scheduler.add_batch(self.next, work, self.now.time + Span(600_000));
+        self.next.sequence = self.next.sequence.next();
+        let offer = self.scheduler.next_offer(|_| true).expect("a machine is idle");
+        self.scheduler.lease_started(&offer, 0, self.now.lease);
+        LeaseId { job: offer.job, attempt: 0 }
+    }
+
+    fn tick(&mut self) {
+        let lease = self.now.lease + TICK;
+        self.now = Now { lease, time: Timestamp(lease.0), ..self.now };
+        self.scheduler.tick(self.now);
+    }
+
+    fn answer_after(&mut self, wait: Span, lease: LeaseId, event: LeaseEvent) {
+        (0..wait.0 / TICK.0).for_each(|_| self.tick());
+        self.scheduler.lease_changed(lease, event);
+    }
+
+    /// From an offer, to which nothing comes but this `answer`, until the job's next offer.
+    fn time_to_race(&mut self, answer: Option<LeaseEvent>) -> Span {
+        let (lease, offered_at) = (self.offer(), self.now.lease);
+        answer.into_iter().for_each(|event| self.answer_after(TICK, lease, event));
+        while self.scheduler.next_offer(|_| true).is_none() {
+            self.tick();
+        }
+        self.scheduler.assert_consistent();
+        self.now.lease - offered_at
+    }
+}
+
+#[test]
+fn a_stalled_job_of_200_ms_is_raced_within_a_second() {
+    let wait = World::new(Span(200)).time_to_race(Some(LeaseEvent::Claimed));
+    assert!((Span(400)..=Span(1_000)).contains(&wait), "{wait:?}");
+}
+
+#[test]
+fn so_is_a_job_of_any_length_whose_machine_has_vanished() {
+    for work in [200, 5_000, 60_000].map(Span) {
+        let wait = World::new(work).time_to_race(None);
+        assert!(wait <= Span(1_000), "{wait:?} for {work:?}");
+    }
+}
+
+#[test]
+fn an_offer_that_is_renewed_or_waits_in_a_jam_is_not_raced_for_that() {
+    assert!(World::new(Span(5_000)).time_to_race(Some(LeaseEvent::Renewed)) > Span(5_000));
+    let mut jammed = World::new(Span(5_000));
+    jammed.now.queue_delay = Span(1_000);
+    assert!(jammed.time_to_race(None) > Span(2_000));
+}
