@@ -1,0 +1,47 @@
+# Racing a first batch, and an offer that has no answer
+
+All numbers are from `coppice sim`. The cost of a stall is the seal-to-final time with the staller, less that with an honest prover in its place.
+
+## A network's first batch
+
+**The problem.** An earlier run with real proofs spent over a third of its first batch waiting for one stalled leaf, and blamed the lack of
+measurements. The aim was a cost of at most 1.5 job times.
+
+**A wrong guess.** One staller among honest provers was not the trouble. It cost 1.25 to 1.3 job times from 2 to 64 leaves, also when the
+work was declared five times too high, since the others' first proofs set the due time. That run's wait was not reproduced.
+
+The long waits came when no proof arrived at all. The time to due was then multiplied by 1 + log2 of the leaves that were out, on the
+ground that many late leaves mean a slow fleet. But one prover's leases stall together. Now a job's first lease gets no such factor while at most three
+provers hold the batch. Its later leases keep the factor, so a slow fleet gets one early copy of each leaf at most.
+
+| the stallers hold every leaf | before | after | after, the worst of 10 seeds with a spread of 0.15 |
+|---|--:|--:|--:|
+| 2 leaves, one machine | 2.37 | 1.23 | 1.41 |
+| 4 leaves, two provers | 3.72 | 1.24 | 1.44 |
+| 8 leaves, one machine | 3.50 | 1.23 | 1.56 |
+| 8 leaves, a farm of eight | 3.50 | 1.24 | 1.44 |
+| 64 leaves, one machine | 5.10 | 1.23 | 1.54 |
+
+**What it costs.** If one honest prover holds all eight leaves, and the fleet is 3.3 times slower than declared, the first batch's extra work
+rises from 0.21 to 0.56.
+
+**What remains.** With no proof at all, a job's time can only be its declared work. Four or more provers that hold every leaf, and all stall, get
+the old factor. With a spread in proving times, single seeds reached 1.8 job times, before and after.
+
+## Short jobs, and machines that have vanished
+
+A stalled job of 200 ms was already raced when it fell due. That costs about 0.45 s at round trips of 30 ms, 0.6 s at 60 ms, and 1.0 to 1.3 s at
+150 ms. There honest jobs are already raced for 5% of extra work, so the due time was left alone. It follows the measured delays, and falls when a job takes fewer round trips.
+
+An offer to a machine that had vanished held a longer job until the offer lapsed, after 2 s. Now an offer counts as silent once it has had no claim or
+renewal for 0.9 s, or for longer where claims are slow. If its machine delivers after all, that is a false alarm, and its silence is ignored for 32 proofs.
+
+| means | seeds | p50, s | p99, s | extra work |
+|---|--:|--:|--:|--:|
+| `stragglers.toml` | 4 | 48.89 → 48.85 | 51.27 → 51.05 | 0.0505 → 0.0506 |
+| `storm.toml` | 2 | 52.45 → 51.71 | 101.07 → 101.50 | 0.0497 → 0.0527 |
+| 8 leaves of 2 s, on machines that vanish every 2 minutes | 12 | 3.94 → 3.93 | 6.20 → 6.17 | 0.056 → 0.051 |
+
+So it bounds one wait, and hardly moves a whole run.
+
+**A false alarm.** On four seeds, a scenario with windows of 10 s and a dead leader fell from 99.3% on time to 97.2%. On 80 seeds the median was 3 late batches before and 4 after, and the worst 20 in both.
