@@ -1,4 +1,7 @@
 //! Takes groups to one peer, and bounds what a slow or dead peer can cost.
+//!
+//! A long blob never rides in a parcel. The worker that has it pushes it to a worker of the peer while
+//! the parcel is on its way, so a verdict still takes one round trip.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -8,80 +11,59 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::codec;
+use coppice_worker::{self as worker, Source, until_sent};
 use futures::FutureExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use futures::future::join_all;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::Report;
+use super::group::Group;
+use super::{Case, Gatherer, Report, has_majority_copies};
 use crate::machine::Lane;
-use crate::peers::Peers;
-use crate::strain::Strain;
+use crate::peers::Topic;
+use crate::storage::is_long;
 
 /// How long a coordinator is given to report on a group. One that is merely backlogged will, and to
 /// give up sooner would waste its work. A client does not wait for this, but tries elsewhere.
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
-/// The most that may be on its way to one peer in one lane, or wait there for its report.
-const CAPACITY_BYTES: usize = 128 << 20;
+/// The most that may be on its way to one peer from one queue, or wait there for its report.
+const CAPACITY_BYTES: u64 = 128 << 20;
 /// What the smallest group counts as, which bounds the number of calls as well.
-const LEAST_BYTES: usize = CAPACITY_BYTES / 1024;
-/// Too little changes in less time than this to be worth encoding a group again.
-const STALE: Duration = Duration::from_millis(100);
-
-/// An encoded group.
-#[derive(Clone)]
-pub(super) struct Message {
-    /// Without the bytes that have been sent before, if there are any such. It is tried first.
-    pub(super) brief: Option<Bytes>,
-    pub(super) full: Bytes,
-}
-
-/// A message that keeps its place on the link until the network has sent it.
-struct Unsent {
-    message: Bytes,
-    _place: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
-        &self.message
-    }
-}
+const LEAST_BYTES: u64 = CAPACITY_BYTES / 1024;
 
 #[derive(Clone)]
 pub(super) struct Courier {
-    peers: Arc<Peers>,
-    strain: Arc<Strain>,
-    peer: Address,
+    gatherer: Arc<Gatherer>,
+    pub(super) peer: Address,
     lane: Lane,
     capacity: Arc<Semaphore>,
-    /// Groups queue here and not in the network, where they could no longer be abridged.
+    /// Parcels queue here and not in the network, where their wait could not be timed.
     link: Arc<Semaphore>,
 }
 
-/// The couriers of one lane.
+/// The couriers of one queue.
 pub(super) struct Couriers {
-    peers: Arc<Peers>,
-    strain: Arc<Strain>,
+    gatherer: Arc<Gatherer>,
     lane: Lane,
     couriers: BTreeMap<Address, Courier>,
 }
 
 impl Couriers {
-    pub(super) fn new(peers: Arc<Peers>, strain: Arc<Strain>, lane: Lane) -> Couriers {
-        Couriers { peers, strain, lane, couriers: BTreeMap::new() }
+    pub(super) fn new(gatherer: Arc<Gatherer>, lane: Lane) -> Couriers {
+        Couriers { gatherer, lane, couriers: BTreeMap::new() }
     }
 
     /// One for each of `colleagues`, who change with the membership.
     pub(super) fn to(&mut self, colleagues: &[Address]) -> Vec<Courier> {
         self.couriers.retain(|peer, _| colleagues.contains(peer));
+        let unsent_limit = self.gatherer.peers.unsent_limit().unwrap_or(0);
         let courier = |&peer| {
             let unused = || Courier {
-                peers: self.peers.clone(),
-                strain: self.strain.clone(),
+                gatherer: self.gatherer.clone(),
                 peer,
                 lane: self.lane,
-                capacity: Arc::new(Semaphore::new(CAPACITY_BYTES)),
-                link: Arc::new(Semaphore::new(self.peers.unsent_limit().unwrap_or(0) as usize)),
+                capacity: Arc::new(Semaphore::new(CAPACITY_BYTES as usize)),
+                link: Arc::new(Semaphore::new(unsent_limit as usize)),
             };
             self.couriers.entry(peer).or_insert_with(unused).clone()
         };
@@ -89,61 +71,109 @@ impl Couriers {
     }
 }
 
-impl Courier {
-    pub(super) fn peer(&self) -> Address {
-        self.peer
+impl Gatherer {
+    pub(super) fn pack(&self, group: &Group, pushes: &[Option<Source>]) -> Bytes {
+        self.peers.message(Topic::Vet, &group.parcel(self.replica.applied(), pushes, &self.workers))
     }
+}
 
+impl Courier {
     pub(super) fn is_for_proofs(&self) -> bool {
         self.lane == Lane::Proofs
     }
 
-    /// Delivers a group, and brings the peer's report back.
+    /// Delivers a group, and brings the peer's report back. A group without long blobs comes `packed`,
+    /// since every peer gets the same parcel.
     ///
-    /// A group that has found room is seen through, so that the peer has the bytes too. One that is
-    /// still waiting for it when the others have `settled` it is dropped, and left to repair.
-    /// One that has had to wait asks to be abridged anew. Its clients have sent copies elsewhere
-    /// meanwhile, and a link that carried them all would never catch up.
+    /// A group that has found room is seen through. One that is still waiting for room when the others
+    /// have `settled` it is dropped, and left to repair.
     pub(super) async fn deliver(
-        self,
-        Message { brief, full }: Message,
-        abridge: impl FnOnce() -> Option<Bytes>,
+        &self,
+        group: &Group,
+        packed: Option<Bytes>,
         settled: impl Future,
     ) -> Option<Report> {
-        let (since, mut settled) = (Instant::now(), pin!(settled));
-        let size = full.len().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
+        let mut settled = pin!(settled);
+        let size = group.bytes().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
         let _room = tokio::select! {
             biased;
             room = self.capacity.acquire_many(size) => room,
             _ = &mut settled => return None,
         };
-        let (queued, mut waited) = (Instant::now(), Duration::ZERO);
         let call = async {
-            let place = self.place_for(&full).await;
-            waited = queued.elapsed();
-            let brief = if since.elapsed() < STALE { brief } else { abridge() };
-            match (self.send(brief.clone().unwrap_or(full.clone()), place).await, brief) {
-                (None, Some(_)) => self.send(full, None).await,
-                (answer, _) => answer,
+            match packed {
+                Some(parcel) => self.send(parcel).await,
+                None => self.push_and_send(group).await,
             }
         };
-        let answer = tokio::time::timeout(PATIENCE, call).await.ok()??;
+        let (answer, waited) = tokio::time::timeout(PATIENCE, call).await.ok()??;
         if self.is_for_proofs() && settled.now_or_never().is_none() {
-            self.strain.note_link(self.peer, waited);
+            self.gatherer.strain.note_link(self.peer, waited);
         }
         codec::decode::<Report>(&answer).filter(|report| report.attestation.fits_a_record())
     }
 
-    async fn place_for(&self, message: &Bytes) -> Option<OwnedSemaphorePermit> {
-        let size = message.len().min(self.peers.unsent_limit()? as usize);
-        self.link.clone().acquire_many_owned(size as u32).await.ok()
+    /// The answer to a `parcel`, and how long the parcel waited for the link.
+    async fn send(&self, mut parcel: Bytes) -> Option<(Bytes, Duration)> {
+        let queued = Instant::now();
+        if let Some(limit) = self.gatherer.peers.unsent_limit() {
+            let size = parcel.len().min(limit as usize) as u32;
+            parcel = until_sent(parcel, self.link.clone().acquire_many_owned(size).await);
+        }
+        let waited = queued.elapsed();
+        Some((self.call(parcel).await?, waited))
     }
 
-    async fn send(&self, message: Bytes, place: Option<OwnedSemaphorePermit>) -> Option<Bytes> {
-        let message = match place {
-            Some(_place) => Bytes::from_owner(Unsent { message, _place }),
-            None => message,
+    async fn call(&self, parcel: Bytes) -> Option<Bytes> {
+        self.gatherer.peers.call(self.peer, self.lane, parcel).await.ok()
+    }
+
+    /// The same for a group with long blobs, and the longest wait of their pushes.
+    async fn push_and_send(&self, group: &Group) -> Option<(Bytes, Duration)> {
+        let cases = || group.cases.iter();
+        let targets = cases().zip(&group.has_spread).map(|(case, was)| self.target(case, *was));
+        let targets = Vec::from_iter(targets);
+        let pushes = cases().zip(&targets).filter_map(|(it, to)| Some(self.push(it, to.clone()?)));
+        let mut call = self.call(self.gatherer.pack(group, &targets)).boxed();
+        let waits = tokio::select! {
+            biased;
+            waits = join_all(pushes) => waits,
+            answer = &mut call => return Some((answer?, Duration::ZERO)),
         };
-        self.peers.call(self.peer, self.lane, message).await.ok()
+        if waits.contains(&None) {
+            // The peer would wait for bytes that are not coming.
+            call = self.call(self.gatherer.pack(group, &[])).boxed();
+        }
+        Some((call.await?, waits.into_iter().flatten().max().unwrap_or_default()))
+    }
+
+    /// The worker to which a case's bytes are pushed, unless they are short or have gone round by another
+    /// way. Clients send copies elsewhere during a wait, and a link that carried all would never catch up.
+    fn target(&self, case: &Case, had_spread: bool) -> Option<Source> {
+        let Gatherer { replica, workers, .. } = &*self.gatherer;
+        // This node's own examination may be one of the groups that have brought the bytes.
+        let has_spread = || replica.holdings.lock().has_spread(&case.request, 1);
+        if had_spread || !is_long(case.body.blob()) || has_spread() {
+            None
+        } else if has_majority_copies(&case.request) {
+            workers.directory.next(self.peer)
+        } else {
+            workers.directory.find(self.peer, None)
+        }
+    }
+
+    /// Says how long the push waited, if it arrived. The log's acceptance of a placed blob ends its push.
+    async fn push(&self, case: &Case, to: Source) -> Option<Duration> {
+        let Gatherer { replica, workers, .. } = &*self.gatherer;
+        let lane = if self.is_for_proofs() { worker::Lane::Proofs } else { worker::Lane::Bulk };
+        let from = case.worker(workers);
+        let push = from.worker.push(case.body.blob(), to, lane);
+        let pushed = if has_majority_copies(&case.request) {
+            let docket = replica.holdings.lock().docket(&case.request)?;
+            docket.accepted.run_until_cancelled(push).await?
+        } else {
+            push.await
+        };
+        pushed.ok().map(Duration::from)
     }
 }

@@ -1,0 +1,89 @@
+//! Turns another coordinator's parcel into cases whose bytes have all come, and match their digests.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coppice_market::Preview;
+use coppice_proof::Address;
+use coppice_protocol::log::{MAX_GROUP, Request};
+use coppice_protocol::{Opener, SignedRequest, codec};
+use coppice_worker::{Lane, Origin};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::examine::CATCH_UP;
+use super::group::{Carriage, Parcel};
+use super::{Case, Examiner, Report, has_majority_copies};
+use crate::replica::Opinion;
+use crate::storage::{Body, Content};
+
+/// A properly signed request, and how its bytes travel.
+type Opened = (SignedRequest, Request, Carriage<Content>);
+
+impl Examiner {
+    /// Examines a group that another coordinator, its `gateway`, sent.
+    pub(crate) async fn answer_parcel(&self, gateway: Address, encoded: Bytes) -> Option<Bytes> {
+        let Parcel::<&[u8]> { applied, cases, duties } = codec::decode(&encoded)?;
+        if cases.len() > MAX_GROUP {
+            return None;
+        }
+        let own = |(sealed, it): (_, Carriage<_>)| (sealed, it.map(|data| encoded.slice_ref(data)));
+        let (cases, opener) = (cases.into_iter().map(own).collect(), self.opener.clone());
+        let opened = self.quick_pool.map(cases, move |(sealed, it)| open(sealed, it, &opener));
+        let opened: Vec<_> = opened.await.into_iter().collect::<Option<_>>()?;
+        timeout(CATCH_UP, self.replica.reached(applied)).await.ok()?;
+
+        let arrivals = join_all(opened.into_iter().map(|it| self.receive(gateway, it))).await;
+        let cases = Vec::from_iter(arrivals.iter().flatten().cloned());
+        let Report { opinions, attestation } = self.examine(&cases, &duties).await?;
+        let mut opinions = opinions.into_iter();
+        let opinion = |case: Option<_>| case.and_then(|_| opinions.next()).unwrap_or(Opinion::Abstain);
+        let opinions = arrivals.into_iter().map(opinion).collect();
+        Some(codec::encode(&Report { opinions, attestation }))
+    }
+
+    async fn receive(&self, gateway: Address, (sealed, request, carriage): Opened) -> Option<Arc<Case>> {
+        let (workers, blob) = (&self.storage.workers, request.blob()?);
+        let is_placed = has_majority_copies(&request);
+        let (at, origin) = match carriage {
+            Carriage::Enclosed(content) => {
+                return Some(Arc::new(Case { sealed, request, body: Body::Here(content) }));
+            }
+            Carriage::PushedTo(name) => (workers.named(name), Origin::Pushed),
+            Carriage::PullFrom(name) => {
+                let sources = Vec::from_iter(workers.directory.find(gateway, name));
+                let is_proof = matches!(request, Request::Deliver(_));
+                let lane = if is_proof { Lane::Proofs } else { Lane::Bulk };
+                (Some(workers.next()), Origin::Pulled(sources, lane))
+            }
+        };
+        let at = if is_placed {
+            // Once the log has accepted a placed blob, that blob has its holders.
+            let preview = self.replica.look(|market| request.preview(market)).await;
+            matches!(preview, Ok(Preview::Vet(_))).then_some(())?;
+            workers.holder(blob).or(at)?
+        } else {
+            workers.built_in_handle()
+        };
+        let body = Box::pin(workers.fetch(at, blob, origin)).await?;
+        Some(Arc::new(Case { sealed, request, body }))
+    }
+}
+
+impl<Data> Carriage<Data> {
+    fn map<Other>(self, convert: impl FnOnce(Data) -> Other) -> Carriage<Other> {
+        match self {
+            Carriage::Enclosed(data) => Carriage::Enclosed(convert(data)),
+            Carriage::PushedTo(name) => Carriage::PushedTo(name),
+            Carriage::PullFrom(name) => Carriage::PullFrom(name),
+        }
+    }
+}
+
+/// A gateway's word is not enough to have bytes checked or stored: their owner must have signed.
+fn open(sealed: SignedRequest, carriage: Carriage<Bytes>, opener: &Opener) -> Option<Opened> {
+    let (request, carriage) = (Request::open(&sealed, opener).ok()?, carriage.map(Content::new));
+    let named = request.blob()?;
+    let is_wrong = matches!(&carriage, Carriage::Enclosed(content) if content.blob() != named);
+    (!is_wrong).then_some((sealed, request, carriage))
+}

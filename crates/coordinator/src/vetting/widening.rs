@@ -1,0 +1,142 @@
+//! When a placed blob goes to every member, and not just to the majority on duty.
+//!
+//! | it is widened | because |
+//! |---|---|
+//! | when a member on duty fails, abstains or disagrees | that majority can agree no more |
+//! | when one is far slower than another | it may be frozen |
+//! | during a change of members | every proposed member must come to hold every blob |
+//! | within [`LAST_CALL`] of its lease's expiry | see below |
+//!
+//! Suppose that checks are queued past the expiry, and one holder lies that it had nothing. With the
+//! members that were never sent the proof, that holder would make a majority for a slash. The liar may
+//! be the gateway, so every holder enforces the last rule.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use coppice_market::{Market, Span};
+use coppice_proof::Digest;
+use coppice_protocol::SignedRequest;
+use coppice_protocol::log::Request;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::{Case, Queues};
+use crate::replica::Docket;
+use crate::storage::{Body, Content};
+
+/// A proof that is undecided this close to its lease's expiry is offered to every member.
+const LAST_CALL: Span = Span::seconds(5);
+/// How long the members on duty are waited for: when all is quick, and at the most.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+const MOST_PATIENCE: Duration = Duration::from_secs(10);
+/// What a healthy link carries at the least: 20 MB a second.
+const BYTES_PER_MILLISECOND: u64 = 20_000;
+/// How often a holder looks for proofs to offer. A proof's own gateway has at least this long.
+const INTERVAL: Duration = Duration::from_millis(250);
+const READ_AT_ONCE: usize = 8;
+
+/// How long `request` may still wait before every member must be offered it.
+pub(super) fn time_to_last_call(request: &Request, market: &Market) -> Duration {
+    let Request::Deliver(signed) = request else { return Duration::MAX };
+    let soon = market.lease_time() + LAST_CALL;
+    match market.expiry(signed.request.lease) {
+        Some(expiry) => (expiry.max(soon) - soon).into(),
+        None => Duration::MAX,
+    }
+}
+
+/// Decides when the members that are not on duty are sent one group.
+pub(super) struct Widening {
+    pub(super) token: CancellationToken,
+    sent_at: Instant,
+    /// How long a majority has lately taken to report.
+    usual: Duration,
+    for_bytes: Duration,
+    /// How long after `sent_at` the group is widened.
+    after: Duration,
+}
+
+impl Widening {
+    pub(super) fn new(bytes: u64, usual: Duration, at_the_latest: Duration) -> Widening {
+        let for_bytes = Duration::from_millis(bytes / BYTES_PER_MILLISECOND);
+        let (after, token) = (at_the_latest.min(MOST_PATIENCE + for_bytes), CancellationToken::new());
+        if after.is_zero() {
+            token.cancel();
+        }
+        Widening { token, sent_at: Instant::now(), usual, for_bytes, after }
+    }
+
+    /// To widen whenever members are slow would add to the work just when there is too much of it.
+    /// So the wait goes by the first member to report, and by how long a majority usually takes.
+    pub(super) fn note_report(&mut self) {
+        let expected = self.sent_at.elapsed().max(self.usual);
+        self.after = self.after.min(LEAST_PATIENCE + self.for_bytes + 2 * expected);
+    }
+
+    /// Widens the group when its time has come. This never returns.
+    pub(super) async fn run(&self) {
+        if !self.token.is_cancelled() {
+            tokio::time::sleep_until(self.sent_at + self.after).await;
+            self.token.cancel();
+        }
+        std::future::pending().await
+    }
+}
+
+/// The placed proofs that this node has taken in and the log has not decided, by their requests' digests.
+#[derive(Default)]
+pub(crate) struct Undecided(Mutex<BTreeMap<Digest, Held>>);
+
+struct Held {
+    /// Nothing once this node has offered the proof to every member.
+    request: Option<(SignedRequest, Request)>,
+    docket: Weak<Docket>,
+    since: Instant,
+}
+
+impl Undecided {
+    pub(super) fn note(&self, Case { sealed, request, .. }: &Case, docket: &Arc<Docket>) {
+        self.0.lock().entry(request.digest()).or_insert_with(|| Held {
+            request: Some((sealed.clone(), request.clone())),
+            docket: Arc::downgrade(docket),
+            since: Instant::now(),
+        });
+    }
+
+    fn take_due(&self, market: &Market) -> Vec<(SignedRequest, Request)> {
+        let mut due = Vec::new();
+        self.0.lock().retain(|_, held| {
+            let docket = held.docket.upgrade().filter(|docket| !docket.accepted.is_cancelled());
+            let Some(docket) = docket else { return false };
+            if held.since.elapsed() >= INTERVAL && docket.validity() != Some(false) {
+                due.extend(held.request.take_if(|(_, it)| time_to_last_call(it, market).is_zero()));
+            }
+            true
+        });
+        due
+    }
+}
+
+impl Queues {
+    /// Offers each proof that this node holds to every member, once, if its last call comes.
+    pub(crate) async fn make_last_calls(&self) {
+        let examiner = &*self.examiner;
+        let offer = |(sealed, request): (_, Request)| async move {
+            let bytes = examiner.storage.read_own(request.blob()?).await?;
+            let body = Body::Here(examiner.quick_pool.run(|| Content::new(bytes)).await);
+            (Some(body.blob()) == request.blob()).then_some(())?;
+            self.enqueue(Arc::new(Case { sealed, request, body }), 0, None).await.ok().map(drop)
+        };
+        loop {
+            sleep(INTERVAL).await;
+            if !examiner.undecided.0.lock().is_empty() {
+                let due = examiner.replica.look(|market| examiner.undecided.take_due(market)).await;
+                stream::iter(due).map(offer).buffer_unordered(READ_AT_ONCE).count().await;
+            }
+        }
+    }
+}
