@@ -11,7 +11,7 @@ use std::thread;
 
 use coppice_proof::{
     BatchId, Cancelled, CheckError, Epoch, GuestProgram, LeafInput, Profile, ProgramCache, Proof,
-    ProofSystem, ProveError, Sequence, State, Task, Transactions,
+    ProofSystem, ProveError, Sequence, State, Task, Transactions, Tree,
 };
 use parking_lot::Mutex;
 
@@ -48,6 +48,7 @@ pub fn serve<System: ProofSystem + 'static>(
         version: version.into(),
         identity: system.identity().into(),
         seal_bytes: system.seal_bytes(),
+        takes_uneven_trees: system.takes_uneven_trees(),
         revision: wire::REVISION,
         takes_plans: system.takes_plans(),
     };
@@ -138,8 +139,8 @@ fn answer(
             }
         }
         call::Kind::Describe(batch) => {
-            let (profile, start, transactions) = open_batch(batch)?;
-            reply::Kind::Manifest(system.describe(&profile, start, &transactions)?.into())
+            let (profile, tree, start, transactions) = open_batch(batch)?;
+            reply::Kind::Manifest(system.describe(&profile, tree, start, &transactions)?.into())
         }
         call::Kind::ProveLeaf(leaf) => match open_leaf(leaf, programs)? {
             Some((task, input)) => reply::Kind::Proof(system.prove_leaf(&task, &input, cancelled)?),
@@ -169,13 +170,13 @@ fn answer(
             reply::Kind::ProofId(system.check(&task, &bytes)?.0.into())
         }
         call::Kind::CheckFinal(wire::CheckFinal { batch, rollup, sequence, epoch, proof }) => {
-            let (profile, start, transactions) = open_batch(batch.unwrap_or_default())?;
+            let (profile, tree, start, transactions) = open_batch(batch.unwrap_or_default())?;
             let id = BatchId {
                 rollup: wire::name("rollup", &rollup)?,
                 sequence: Sequence(sequence),
                 epoch: Epoch(epoch),
             };
-            let end = system.check_final(&profile, id, start, &transactions, &proof)?;
+            let end = system.check_final(&profile, tree, id, start, &transactions, &proof)?;
             reply::Kind::State(end.0.into())
         }
     })
@@ -203,9 +204,16 @@ fn open_leaf(
     Ok(is_complete.then_some((task, LeafInput { transactions, witness, budget, program })))
 }
 
-fn open_batch(batch: wire::Describe) -> Result<(Profile, State, Transactions), String> {
+fn open_batch(batch: wire::Describe) -> Result<(Profile, Tree, State, Transactions), String> {
     let (start, transactions) = batch.open()?;
-    Ok((batch.profile.unwrap_or_default().try_into()?, start, transactions))
+    let profile = Profile::try_from(batch.profile.unwrap_or_default())?;
+    let tree = match batch.leaves {
+        0 => Some(profile.depth.tree()),
+        leaves => leaves.try_into().ok().and_then(Tree::new),
+    };
+    let tree =
+        tree.filter(|it| it.depth() == profile.depth).ok_or("`leaves` does not fit `depth`")?;
+    Ok((profile, tree, start, transactions))
 }
 
 impl From<ProveError> for reply::Kind {

@@ -16,7 +16,7 @@ impl Market {
         let mut held: BTreeMap<Address, Vec<_>> = BTreeMap::new();
         for batch in self.rollups.batches() {
             let mut open_leases = 0;
-            for job in batch.depth().positions().map(|position| batch.id().job(position)) {
+            for job in batch.tree().positions().map(|position| batch.id().job(position)) {
                 self.assert_not_forgotten(batch, job);
                 let Some(contest) = batch.contest(job.position) else { continue };
                 open_leases += contest.leases.len();

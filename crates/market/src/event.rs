@@ -1,6 +1,6 @@
 //! What applying a command caused. Every replica sees the same events in the same order.
 
-use coppice_proof::{Address, BatchId, Epoch, MachineName, Profile, ProofId, Sequence};
+use coppice_proof::{Address, BatchId, Epoch, MachineName, Profile, ProofId, Sequence, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -129,8 +129,15 @@ pub struct ProvedBatch {
     pub profile: Profile,
     /// Its transactions.
     pub data: Blob,
-    /// One proof for each job, in the order of [`coppice_proof::Depth::positions`].
+    /// One proof for each job, in the order of [`Tree::positions`].
     pub proofs: Vec<AcceptedProof>,
+}
+
+impl ProvedBatch {
+    /// Its tree, in which each job has one proof.
+    pub fn tree(&self) -> Tree {
+        Tree::new(self.proofs.len().div_ceil(2) as u16).expect("each job of a tree has a proof")
+    }
 }
 
 /// The proof that won a job.

@@ -3,7 +3,9 @@
 //! A [`Preview`] says what the bytes must be vetted against. Vetting gives a finding, and each
 //! coordinator that reaches it signs a [`Verdict`]. A majority of those make the request [`Vetted`].
 
-use coppice_proof::{Address, Declaration, Digest, Manifest, Profile, ProofId, RollupName, State};
+use coppice_proof::{
+    Address, Declaration, Digest, Manifest, Profile, ProofId, RollupName, State, Tree,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{LeaseTime, Receipt, Signed};
@@ -24,6 +26,8 @@ pub struct BatchTask {
     pub rollup: RollupName,
     /// The rollup's profile, with the batch's depth.
     pub profile: Profile,
+    /// The batch's tree.
+    pub tree: Tree,
     /// The state after the rollup's previous batch.
     pub start: State,
 }
@@ -33,7 +37,7 @@ impl BatchTask {
     pub(crate) fn matches(&self, finding: &BatchFinding) -> bool {
         finding.profile == self.profile
             && finding.manifest.start == self.start
-            && finding.manifest.fits(self.profile.depth)
+            && finding.manifest.fits(self.tree)
     }
 }
 

@@ -71,6 +71,7 @@ impl Process {
         call: call::Kind,
         cancelled: Cancelled<'_>,
     ) -> Result<reply::Kind, ProveError> {
+        self.greeting().check_tree(&call)?;
         use call::Kind::{Describe, ExecuteLeaf, ProgramKey, ProveLeaf, Sample};
 
         let (is_first_revision, mut first_try) = (self.greeting.revision == 0, call.clone());

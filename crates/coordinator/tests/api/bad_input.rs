@@ -96,7 +96,7 @@ async fn an_empty_oversized_or_mangled_batch() -> Result<()> {
             sealed_at: NOW,
             rewind: None,
             start: None,
-            depth: None,
+            tree: None,
         };
         let request = scene.owner.sign(submission).await?;
         scene.client.submit(&request, Bytes::copy_from_slice(sent)).await
@@ -255,7 +255,7 @@ async fn a_batch_that_is_refused_after_its_vetting_cannot_be_vetted_without_end(
         sealed_at: NOW,
         rewind: None,
         start: None,
-        depth: None,
+        tree: None,
     };
     let pieces =
         [BatchPiece::Request(scene.owner.sign(submission).await?), BatchPiece::Chunk(junk)];

@@ -7,7 +7,7 @@ use coppice_market::{
     Amount, BatchChange, Blob, Delivery, Entry, Evidence, LeaseOutcome, Pot, RefusalCode,
     RollupEvent,
 };
-use coppice_proof::{Depth, Digest, Sequence, Systems, Transactions, Work};
+use coppice_proof::{Digest, Sequence, Systems, Transactions, Tree, Work};
 use coppice_protocol::{ErrorCode, LedgerQuery, SignedRequest};
 use futures::{StreamExt, TryStreamExt};
 
@@ -53,23 +53,22 @@ async fn an_operator_gets_proofs_in_order_that_cover_its_own_transactions() -> R
 #[tokio::test]
 async fn a_batch_keeps_its_own_depth_and_work_after_it_is_final() -> Result<()> {
     let mut scene = Scene::start().await?;
-    let (depth, data) =
-        (Depth::try_from(0)?, transactions("small").with_leaf_work(&[Work(4_000)])?);
-    let options = BatchOptions { depth: Some(depth), ..BatchOptions::default() };
+    let (tree, data) = (Tree::try_from(1)?, transactions("small").with_leaf_work(&[Work(4_000)])?);
+    let options = BatchOptions { tree: Some(tree), ..BatchOptions::default() };
     let admission = scene.operator.submit_with(options, &data).await?;
-    assert_eq!((admission.depth, admission.fee), (depth, Amount(6_000)));
+    assert_eq!((admission.tree, admission.fee), (tree, Amount(6_000)));
     scene.win_jobs(1).await?;
 
     let (operator, systems) = (&scene.operator, scene.cluster.genesis().systems());
     operator.wait_final(Sequence(0)).await?;
-    operator.verified_proof_at_depth(systems, depth, Sequence(0), START, &data).await?;
+    operator.verified_proof_of_tree(systems, tree, Sequence(0), START, &data).await?;
     let at_full_depth = operator.verified_proof(Sequence(0), START, &data).await;
     assert_eq!(at_full_depth.unwrap_err().code(), "bad_proof");
     assert_eq!(scene.client.batch(batch(0)).await?.levels.len(), 1);
 
     let sealed_at = admission.admitted_at;
     assert_eq!(scene.owner.submit_with(options, batch(0), &data, sealed_at).await?, admission);
-    let deeper = BatchOptions { depth: Depth::new(1), ..options };
+    let deeper = BatchOptions { tree: Tree::new(2), ..options };
     scene
         .refuses(
             RefusalCode::BatchConflict,
@@ -129,5 +128,32 @@ async fn anyone_can_check_that_a_slash_was_deserved() -> Result<()> {
     assert_eq!(signed.signer, scene.prover.account());
     assert_eq!(signed.request, Delivery { lease, terms: None, proof: Blob::of(&proof) });
     assert!(genesis.systems().get(task.profile.system)?.check(&task, &proof).is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_batch_keeps_its_number_of_leaves_in_history() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let prover = scene.prover.clone().with_capabilities(coppice_proof::Capabilities::UNEVEN_TREES);
+    prover.announce(1, vec![scene.operator.registration().profile.system]).await?;
+    let (tree, data) = (Tree::try_from(5)?, transactions("uneven"));
+    let options = BatchOptions { tree: Some(tree), ..BatchOptions::default() };
+    let quote = scene.operator.quote_with(options, &data).await?;
+    let admission = scene.operator.submit_with(options, &data).await?;
+    assert_eq!((admission.tree, admission.depth.get(), admission.fee), (tree, 3, quote.fee));
+    scene.win_jobs(9).await?;
+
+    let (operator, systems) = (&scene.operator, scene.cluster.genesis().systems());
+    assert_eq!(operator.wait_final(Sequence(0)).await?.admission, admission);
+    operator.verified_proof_of_tree(systems, tree, Sequence(0), START, &data).await?;
+    let levels = scene.client.batch(batch(0)).await?.levels;
+    assert_eq!(Vec::from_iter(levels.iter().map(|level| level.proved)), [5, 2, 1, 1]);
+    let repeat = scene.owner.submit_with(options, batch(0), &data, admission.admitted_at);
+    assert_eq!(repeat.await?, admission);
+
+    prover.announce(0, Vec::new()).await?;
+    let abandoned = scene.operator.submit_with(options, &data).await?;
+    scene.operator.abandon(Sequence(1)).await?;
+    assert_eq!(scene.client.batch(batch(1)).await?.record.admission, abandoned);
     Ok(())
 }

@@ -69,13 +69,7 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
     let transfer = owner.sign(Order { nonce: 2, id: None, instruction }).await?;
     transcript.add(&scene, Request::Plain(transfer)).await?;
 
-    let announcement = Announcement {
-        serial: 9,
-        slots: 1,
-        systems: vec![kestrel().profile.system],
-        machine: None,
-        instance: 0,
-    };
+    let announcement = Announcement::new(9, 1, vec![kestrel().profile.system]);
     transcript.add(&scene, Request::Plain(by_prover(announcement.into()).await?)).await?;
 
     let data = transactions("first").bytes().clone();
@@ -85,10 +79,15 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
         sealed_at: NOW,
         rewind: None,
         start: None,
-        depth: None,
+        tree: None,
     };
     let rules = scene.cluster.genesis().rules.clone();
-    let handling_fee = rules.handling_fee(&kestrel().profile, None, submission.data.size);
+    let handling_fee = rules.handling_fee(
+        &kestrel().profile,
+        kestrel().profile.depth.tree(),
+        None,
+        submission.data.size,
+    );
     transcript.add(&scene, Request::Batch(owner.sign(submission).await?, data)).await?;
 
     let mut rewards = Amount::ZERO;

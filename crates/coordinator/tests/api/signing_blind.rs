@@ -25,7 +25,7 @@ async fn submit(signer: &Signer, batch: BatchId, rewind: Option<Rewind>) -> Resu
         sealed_at: NOW,
         rewind,
         start: None,
-        depth: None,
+        tree: None,
     };
     signer.client().submit(&signer.sign(submission).await?, data).await
 }

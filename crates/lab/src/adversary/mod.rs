@@ -134,7 +134,7 @@ impl Character {
         };
 
         let group = &self.group;
-        if job.now < group.from || !(group.min_level..=group.max_level).contains(&job.level) {
+        if job.now < group.from || !group.levels().contains(&job.level) {
             return honest;
         }
         // The five chances lie end to end, so that one draw picks at most one of them.

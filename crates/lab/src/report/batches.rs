@@ -1,5 +1,7 @@
 //! How well rollups were served.
 
+use std::time::Duration;
+
 use coppice_proof::{BatchId, Sequence};
 use serde::Serialize;
 
@@ -70,10 +72,21 @@ impl Service {
 
 pub(super) fn stretch_p99(story: &Story) -> f64 {
     let stretches = story.rollups.values().flat_map(|rollup| {
-        let taken = batches_of(rollup, story).filter_map(BatchStory::seal_to_final);
-        taken.map(|taken| taken.div_duration_f64(rollup.critical_path()))
+        batches_of(rollup, story).filter_map(|batch| {
+            let path = rollup.critical_path(batch.accepted.as_ref()?.1.batch.sequence);
+            Some(batch.seal_to_final()?.div_duration_f64(path))
+        })
     });
     Latency::of(stretches).p99
+}
+
+/// One attempt at every job of every accepted batch, at speed 1.
+pub(super) fn needed_work(story: &Story) -> Duration {
+    let of_each_batch = story.rollups.values().flat_map(|rollup| {
+        let accepted = batches_of(rollup, story).filter_map(|batch| batch.accepted.as_ref());
+        accepted.map(|(_, submitted)| rollup.work_of_batch(submitted.batch.sequence))
+    });
+    of_each_batch.sum()
 }
 
 fn batches_of<'a>(rollup: &Rollup, story: &'a Story) -> impl Iterator<Item = &'a BatchStory> {

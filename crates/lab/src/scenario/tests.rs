@@ -69,7 +69,7 @@ fn every_complaint_names_its_key() {
         ("speed = [2, 1]".to_owned(), "`provers[0].speed`"),
         ("stall = 0.6\nforge = 0.6".to_owned(), "`provers[0].forge`"),
         ("stall = nan".to_owned(), "`provers[0].stall`"),
-        ("min_level = 9".to_owned(), "`provers[0].min_level`"),
+        ("min_level = 11".to_owned(), "`provers[0].min_level`"),
         ("[[provers]]\nname = 'fleet'".to_owned(), "`provers[1].name`"),
         ("[expect]\nontime = 1".to_owned(), "`ontime`"),
         (format!("{fault}kind = 'kill'"), "`faults[0].target`"),

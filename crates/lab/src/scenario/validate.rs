@@ -155,6 +155,9 @@ fn rollups(section: &Section, group: &RollupGroup, names: &mut BTreeSet<Digest>)
     section.span("window", group.window)?;
     section.require(group.window <= LONGEST_WINDOW, "window", "must be at most 30 days")?;
     section.require(group.backlog_limit >= 1, "backlog_limit", "must be at least 1")?;
+    let ([smallest, largest], has_both) = (group.trees(), group.leaves.and(group.depth).is_some());
+    section.require(!has_both, "leaves", "stands in place of `depth`, so give only one of them")?;
+    section.require(smallest <= largest, "leaves", "must be [min, max], the lesser first")?;
     section.within("poison", group.poison, SHARE)?;
     section.within("weight", group.weight, FACTOR)
 }
@@ -194,8 +197,8 @@ fn provers(section: &Section, group: &ProverGroup) -> Checked {
             "brings the sum of `stall`, `drag`, `sandbag`, `give_back` and `forge` above 1";
         section.require(total <= 1.0 + 1e-9, key, requirement)?;
     }
-    section.within("max_level", group.max_level, 0.0..=Depth::FULL.get().into())?;
-    section.within("min_level", group.min_level, 0.0..=group.max_level.into())
+    section.within("max_level", group.max_level, 0.0..=Depth::MAX.get().into())?;
+    section.within("min_level", group.min_level, 0.0..=(*group.levels().end()).into())
 }
 
 fn fault(section: &Section, fault: &Fault, scenario: &Scenario) -> Checked {

@@ -19,7 +19,6 @@ use super::coordinators::signed;
 use super::{Happening, TIMELINE, World, address, proofs};
 use crate::cast::{self, Outbox, Rollup, Seed};
 use crate::history::{Fact, Submitted};
-use crate::scenario::RollupGroup;
 
 /// A transaction's mean size, with its length in front.
 const TRANSACTION_BYTES: u64 = 154;
@@ -104,8 +103,8 @@ impl SimulatedRollup {
         u64::from(self.rollup.group.transactions) * TRANSACTION_BYTES
     }
 
-    pub(super) fn leaf_bytes(&self) -> u64 {
-        self.batch_bytes() / u64::from(self.rollup.group.depth.leaves())
+    pub(super) fn leaf_bytes(&self, sequence: Sequence) -> u64 {
+        self.batch_bytes() / u64::from(self.rollup.tree(sequence).leaves())
     }
 
     fn data(&self, batch: BatchId) -> Blob {
@@ -129,7 +128,7 @@ impl SimulatedRollup {
         let pending = self.outbox.pending().expect("only a sealed batch is sent");
         let batch = pending.batch;
         let (data, sealed_at) = (self.data(batch), TIMELINE.timestamp(pending.sealed));
-        (pending, Submission { batch, data, sealed_at, rewind: None, start: None, depth: None })
+        (pending, Submission { batch, data, sealed_at, rewind: None, start: None, tree: None })
     }
 }
 
@@ -228,8 +227,9 @@ impl World<'_> {
 
     fn submit(&mut self, line: Line) {
         // No leaf is offered before its witness is safe. Here all the witnesses go with the batch.
-        let rollup = &self.rollups[line.client.number()];
-        let leaves = u64::from(rollup.rollup.group.depth.leaves());
+        let rollup = &mut self.rollups[line.client.number()];
+        let sequence = rollup.pending().0.batch.sequence;
+        let leaves = u64::from(rollup.rollup.tree(sequence).leaves());
         let bytes = rollup.batch_bytes() + leaves * u64::from(self.scenario.work.witness_bytes);
         let storing = self.delays.store(bytes, self.cluster.serving.len());
         let delay = self.delays.transfer(bytes) + storing + self.ordering(line.gateway);
@@ -248,9 +248,10 @@ impl World<'_> {
             return self.after(STEP_POLL_INTERVAL, Happening::Submission(line));
         }
         rollup.held_since = None;
-        let RollupGroup { depth, transactions, .. } = rollup.rollup.group;
+        let (tree, transactions) =
+            (rollup.rollup.tree(pending.batch.sequence), rollup.rollup.group.transactions);
         rollup.poisoned_leaves.extend(pending.poison.map(|index| {
-            let leaf = u64::from(index) * u64::from(depth.leaves()) / u64::from(transactions);
+            let leaf = u64::from(index) * u64::from(tree.leaves()) / u64::from(transactions);
             pending.batch.job(Position::leaf(leaf as u16))
         }));
         let answer = match rollup.admitted.filter(|known| known.batch == submission.batch) {

@@ -41,15 +41,15 @@ impl Rollups {
     ) -> Option<ProvedBatch> {
         let rollup = self.by_name.get_mut(&name)?;
         let batch = rollup.batches.get_mut(&rollup.next_final)?;
-        let root = batch.proof(batch.depth().root())?;
+        let root = batch.proof(batch.tree().root())?;
         let batch = Arc::make_mut(batch);
         rollup.next_final = rollup.next_final.next();
         rollup.final_state = batch.record.admission.end;
 
         let refund = ledger.amount(Pot::Escrow(batch.id()));
-        let deposit = rules.deposit(&batch.profile, batch.declaration, batch.depth().jobs() as u64);
+        let deposit = rules.deposit(&batch.profile, batch.declaration, batch.tree().jobs() as u64);
         let for_provers = batch.record.admission.fee - deposit;
-        rollup.recent.add(batch.depth(), &batch.manifest, for_provers, refund - deposit);
+        rollup.recent.add(&batch.manifest, for_provers, refund - deposit);
         batch.record.finality = Some(Finality { at, refund, root: root.id });
         self.deadlines.remove(&(batch.record.admission.deadline, batch.id()));
         let proof = |position| batch.proof(position).expect("a root stands on every job");
@@ -57,7 +57,7 @@ impl Rollups {
             batch: batch.id(),
             profile: batch.profile.clone(),
             data: batch.record.data,
-            proofs: batch.depth().positions().map(proof).collect(),
+            proofs: batch.tree().positions().map(proof).collect(),
         })
     }
 

@@ -194,7 +194,7 @@ impl Rollups {
     pub(crate) fn assert_consistent(&self) {
         let alarms = self.batches().flat_map(|batch| {
             let alarm = |job| Some((batch.contest(job)?.alarm?, batch.id().job(job)));
-            batch.depth().positions().filter_map(alarm)
+            batch.tree().positions().filter_map(alarm)
         });
         assert_eq!(self.alarms, alarms.collect());
         let pending = self.batches().map(|it| it.record).filter(|it| it.is_open() && !it.late);

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::iter::successors;
 
 use coppice_market::LeaseTime;
-use coppice_proof::{Depth, Position};
+use coppice_proof::{Position, Tree};
 
 use super::Told;
 
@@ -20,11 +20,11 @@ enum Lateness {
 }
 
 /// From the root down to a leaf, always by the child that is later. Of equals it takes the left.
-pub(super) fn critical_path(depth: Depth, jobs: &[Told]) -> Vec<Position> {
-    let slot = |position| depth.slot(position).expect("a job's children are in its tree");
+pub(super) fn critical_path(tree: Tree, jobs: &[Told]) -> Vec<Position> {
+    let slot = |position| tree.slot(position).expect("a job's children are in its tree");
     let mut lateness = Vec::with_capacity(jobs.len());
-    for (position, job) in depth.positions().zip(jobs) {
-        let children = position.children().into_iter().flatten();
+    for (position, job) in tree.positions().zip(jobs) {
+        let children = tree.children(position).into_iter().flatten();
         let later_child = children.map(|child| lateness[slot(child)]).max();
         lateness.push(match (job.proved_at, later_child) {
             (Some(at), _) => Lateness::ProvedAt(at),
@@ -38,7 +38,7 @@ pub(super) fn critical_path(depth: Depth, jobs: &[Told]) -> Vec<Position> {
         });
     }
     let later_child = |position: &Position| {
-        position.children()?.into_iter().min_by_key(|&child| Reverse(lateness[slot(child)]))
+        tree.children(*position)?.into_iter().min_by_key(|&child| Reverse(lateness[slot(child)]))
     };
-    successors(Some(depth.root()), later_child).collect()
+    successors(Some(tree.root()), later_child).collect()
 }
