@@ -82,7 +82,7 @@ pub use coppice_proof::{Blob, InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime,
 pub use coppice_scheduler::{Params, Policy, Ratio};
 pub use event::*;
 pub use genesis::{Genesis, GenesisError, MAX_SLOTS};
-pub use holders::Copies;
+pub use holders::{Copies, Holders, is_long};
 pub use lease::assignment::*;
 pub use lease::open::{Attempts, OpenLease, OpenPhase};
 pub use ledger::entry::{Entry, Pot, Reason};

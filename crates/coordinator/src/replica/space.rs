@@ -3,7 +3,7 @@
 use coppice_market::{Blob, Copies, Market, Space};
 
 use super::Replica;
-use crate::storage::{Duty, Gauge, Watermark, is_long};
+use crate::storage::{Duty, Gauge, Watermark};
 
 /// The bytes that are left for new batches and orders.
 pub(crate) fn spare_bytes(gauge: &Gauge, market: &Market) -> u64 {
@@ -27,10 +27,11 @@ impl Replica {
     /// The blobs of open work that this node must have: on its own disk, and on any of its workers.
     pub(crate) fn blobs_to_hold(&self, market: &Market) -> (Vec<Blob>, Vec<Blob>) {
         let (mut own_disk, mut placed) = (Vec::new(), Vec::new());
+        let holds = market.membership().holder_test(self.own);
         for (blob, copies) in market.copies_of_open_blobs() {
             match copies {
-                Copies::Majority if is_long(blob) => placed.push(blob),
-                _ => own_disk.push(blob),
+                Copies::Everywhere => own_disk.push(blob),
+                Copies::Majority(holders) => placed.extend(holds(holders).then_some(blob)),
             }
         }
         (own_disk, placed)

@@ -34,6 +34,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::history::missing_from_history;
+pub(crate) use self::workers::Body;
 use self::{
     archive::Pin,
     history::{History, first_page},
@@ -49,8 +50,8 @@ pub use self::{
     repair::{Health, Needs, Upkeep},
     workers::{Attachment, Directory, WorkerHandle, Workers},
 };
-pub(crate) use self::{repair::is_long, workers::Body};
 use crate::machine::disk::{Disk, DiskFailure};
+pub(crate) use coppice_market::is_long;
 use coppice_worker::blobs::{self, Blobs, WHOLE};
 pub use coppice_worker::blobs::{Content, Stopped};
 use coppice_worker::{Abstention, Backends, Checkers, LocalWorker, Parts, ThreadPool, Worker};

@@ -19,7 +19,7 @@ use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
-use super::{Storage, history::Search, keepsake::Keepsake};
+use super::{Storage, archive::Prefix, history::Search, keepsake::Keepsake};
 
 /// A peer that has not answered a short request by now may be frozen, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
@@ -89,6 +89,8 @@ pub(super) enum Request {
     Synced(Range<u64>),
     /// For each blob, the worker of the peer that has it.
     Locate(Vec<Blob>),
+    /// Those of the prefixes that the peer has.
+    Prefixes(Vec<Prefix>),
 }
 
 impl Storage {
@@ -103,6 +105,7 @@ impl Storage {
             // A read goes by the digest alone.
             Request::Blob(digest) => encode(&self.read_own(Blob { digest, size: 0 }).await),
             Request::Locate(blobs) => encode(&Some(self.answer_locate(&blobs))),
+            Request::Prefixes(prefixes) => encode(&Some(self.own_prefixes(&prefixes).await)),
             Request::Keepsake(keepsake) => encode(&self.kept(keepsake).await.ok()?),
             Request::Holdings(keepsakes) => encode(&self.holdings(&keepsakes).await),
             Request::Search(search, range) => {

@@ -91,7 +91,9 @@ impl Group {
             let carriage = match (&case.body, pushes.get(place)) {
                 (Body::Here(it), _) if !is_long(it.blob()) => Carriage::Enclosed(it.bytes()),
                 (_, Some(Some(target))) => Carriage::PushedTo(target.worker),
-                _ => Carriage::PullFrom(workers.source(&case.worker(workers)).and_then(|it| it.worker)),
+                _ => Carriage::PullFrom(
+                    workers.source(&case.worker(workers)).and_then(|it| it.worker),
+                ),
             };
             (case.sealed.clone(), carriage)
         });

@@ -1,21 +1,21 @@
 //! The way into vetting: where a case waits for its group.
 //!
-//! Batches have a queue of their own, so that no proof waits for one. Each backend has both again,
-//! so that one which hangs holds up no other system's cases.
+//! Batches have a queue of their own, so that no proof waits for one. So do long proofs, which go to
+//! fewer coordinators. Each backend has all three again, so that one which hangs holds up no other system's cases.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::Preview;
-use coppice_proof::SystemName;
+use coppice_proof::{Address, SystemName};
 use coppice_protocol::ApiError;
 use coppice_protocol::log::{MAX_GROUP, Request};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::gather::Waiting;
-use super::{Case, Examiner, Gatherer, Ruling, Turn};
+use super::{Case, Examiner, Gatherer, Ruling, Turn, has_majority_copies};
 use crate::machine::Lane;
 use crate::replica::Replica;
 
@@ -29,14 +29,15 @@ const COMMIT_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Queues {
     replica: Arc<Replica>,
-    examiner: Arc<Examiner>,
-    built_in: Pair,
-    backends: BTreeMap<SystemName, Pair>,
+    pub(super) examiner: Arc<Examiner>,
+    built_in: Lines,
+    backends: BTreeMap<SystemName, Lines>,
 }
 
-struct Pair {
+struct Lines {
     batches: mpsc::Sender<Waiting>,
     proofs: mpsc::Sender<Waiting>,
+    long_proofs: mpsc::Sender<Waiting>,
 }
 
 impl Queues {
@@ -48,15 +49,16 @@ impl Queues {
             gatherer.tasks.spawn(gatherer.clone().form_groups(waiting, lane, most));
             queue
         };
-        let pair = || Pair {
+        let lines = || Lines {
             batches: queue(Lane::Bulk, MAX_BATCHES),
             proofs: queue(Lane::Proofs, MAX_GROUP),
+            long_proofs: queue(Lane::Proofs, MAX_GROUP),
         };
         Queues {
             replica: gatherer.replica.clone(),
             examiner: gatherer.examiner.clone(),
-            built_in: pair(),
-            backends: backends.map(|system| (system, pair())).collect(),
+            built_in: lines(),
+            backends: backends.map(|system| (system, lines())).collect(),
         }
     }
 
@@ -71,12 +73,31 @@ impl Queues {
         if let Some(reason) = self.examiner.find_fault(&case).await {
             return Ok(Ruling::Unprovable(reason));
         }
-        let Pair { batches, proofs } = self.pair_for(&case.request).await;
-        let queue = if matches!(case.request, Request::Submit(_)) { batches } else { proofs };
+        self.enqueue(case, spare, Some(turn)).await?.await.unwrap_or(Ok(Ruling::NoMajority))
+    }
+
+    /// Puts a case in its queue. The case goes round whether or not anybody waits for its ruling.
+    pub(super) async fn enqueue(
+        &self,
+        case: Arc<Case>,
+        spare: usize,
+        turn: Option<Arc<Turn>>,
+    ) -> Result<oneshot::Receiver<Result<Ruling, ApiError>>, ApiError> {
+        let Lines { batches, proofs, long_proofs } = self.lines_for(&case.request).await;
+        let (queue, holders) = match &case.request {
+            Request::Submit(_) => (batches, Vec::new()),
+            long if has_majority_copies(long) => (long_proofs, self.holders_of(long).await),
+            _ => (proofs, Vec::new()),
+        };
         let (ruling, ruled) = oneshot::channel();
-        let waiting = Waiting { case, spare, ruling, _turn: turn };
+        let waiting = Waiting { case, spare, holders, ruling, _turn: turn };
         queue.try_send(waiting).map_err(|_| ApiError::busy("too much is waiting to be vetted"))?;
-        ruled.await.unwrap_or(Ok(Ruling::NoMajority))
+        Ok(ruled)
+    }
+
+    /// The members whose receipts for a delivery are in the log.
+    async fn holders_of(&self, _request: &Request) -> Vec<Address> {
+        Vec::new() // RECEIPTS
     }
 
     /// Waits a while if `request` is a copy of one whose check is queued here, and says if it was.
@@ -94,13 +115,13 @@ impl Queues {
         true
     }
 
-    async fn pair_for(&self, request: &Request) -> &Pair {
+    async fn lines_for(&self, request: &Request) -> &Lines {
         if !self.backends.is_empty()
             && let Ok(Preview::Vet(terms)) =
                 self.replica.look(|market| request.preview(market)).await
-            && let Some(pair) = terms.system().and_then(|system| self.backends.get(&system))
+            && let Some(lines) = terms.system().and_then(|system| self.backends.get(&system))
         {
-            return pair;
+            return lines;
         }
         &self.built_in
     }

@@ -37,12 +37,17 @@ impl Examiner {
         let cases = Vec::from_iter(arrivals.iter().flatten().cloned());
         let Report { opinions, attestation } = self.examine(&cases, &duties).await?;
         let mut opinions = opinions.into_iter();
-        let opinion = |case: Option<_>| case.and_then(|_| opinions.next()).unwrap_or(Opinion::Abstain);
+        let opinion =
+            |case: Option<_>| case.and_then(|_| opinions.next()).unwrap_or(Opinion::Abstain);
         let opinions = arrivals.into_iter().map(opinion).collect();
         Some(codec::encode(&Report { opinions, attestation }))
     }
 
-    async fn receive(&self, gateway: Address, (sealed, request, carriage): Opened) -> Option<Arc<Case>> {
+    async fn receive(
+        &self,
+        gateway: Address,
+        (sealed, request, carriage): Opened,
+    ) -> Option<Arc<Case>> {
         let (workers, blob) = (&self.storage.workers, request.blob()?);
         let is_placed = has_majority_copies(&request);
         let (at, origin) = match carriage {

@@ -12,6 +12,7 @@
 //! be the gateway, so every holder enforces the last rule.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use coppice_protocol::SignedRequest;
 use coppice_protocol::log::Request;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::{Case, Queues};
@@ -63,7 +64,8 @@ pub(super) struct Widening {
 impl Widening {
     pub(super) fn new(bytes: u64, usual: Duration, at_the_latest: Duration) -> Widening {
         let for_bytes = Duration::from_millis(bytes / BYTES_PER_MILLISECOND);
-        let (after, token) = (at_the_latest.min(MOST_PATIENCE + for_bytes), CancellationToken::new());
+        let (after, token) =
+            (at_the_latest.min(MOST_PATIENCE + for_bytes), CancellationToken::new());
         if after.is_zero() {
             token.cancel();
         }
@@ -77,13 +79,16 @@ impl Widening {
         self.after = self.after.min(LEAST_PATIENCE + self.for_bytes + 2 * expected);
     }
 
-    /// Widens the group when its time has come. This never returns.
-    pub(super) async fn run(&self) {
+    /// Waits for `work`, and widens the group if its time comes meanwhile.
+    pub(super) async fn during<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
         if !self.token.is_cancelled() {
-            tokio::time::sleep_until(self.sent_at + self.after).await;
-            self.token.cancel();
+            match timeout_at(self.sent_at + self.after, &mut work).await {
+                Ok(result) => return result,
+                Err(_) => self.token.cancel(),
+            }
         }
-        std::future::pending().await
+        work.await
     }
 }
 

@@ -8,6 +8,7 @@
 //! Pins do not survive a restart, and none are made for the chapters in a gap. So in both cases all
 //! blobs are kept until the *backlog*, the pending rows without pins, has been worked off.
 
+mod assemble;
 mod obtain;
 mod shelf;
 
@@ -20,6 +21,7 @@ use coppice_protocol::codec::decode;
 use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
+pub(super) use self::assemble::Prefix;
 use super::{
     Stopped, Storage, Unavailable, Watermark, history::Key, keepsake::Keepsake, peers::Request,
 };

@@ -3,15 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppice_market::{AcceptedProof, BatchRecord, Blob, ProvedBatch};
-use coppice_proof::{BatchId, CheckError, Digest, Part, ProofSystem, Transactions};
-use futures::{StreamExt, TryStreamExt, stream};
+use coppice_market::{AcceptedProof, Blob, ProvedBatch, is_long};
+use coppice_proof::{BatchId, Digest, Part, ProofSystem};
 use tokio::time::timeout;
 
 use super::{Keepsake, POLL_PATIENCE};
 use crate::storage::{Content, Storage, Unavailable, history::blobs_of, peers::Request};
-
-const PARTS_READ_AT_ONCE: usize = 32;
 
 impl Storage {
     /// A keepsake's bytes, which this node then keeps if it has space. A batch that is not final has none.
@@ -48,7 +45,9 @@ impl Storage {
     async fn make_final_proof(&self, batch: BatchId) -> Result<Option<Bytes>, Unavailable> {
         let Some((proved, record)) = self.finality(batch).await? else { return Ok(None) };
         // A few missing blobs are still on their way. If most are missing, they have been pruned.
-        let blobs = blobs_of(&proved);
+        // Long proofs tell nothing, since no node is meant to have them all.
+        let mut blobs = blobs_of(&proved);
+        blobs.retain(|blob| *blob == proved.data || !is_long(*blob));
         let lacks_most = self.blobs.doubtful(&blobs).len() > blobs.len() / 2;
         let request = Request::KeepsakeDigest(Keepsake::FinalProof(batch));
         if lacks_most
@@ -101,45 +100,6 @@ impl Storage {
         let proved = Arc::new(proved.clone());
         let check = move |copy: Bytes| is_made_of(&copy, &proved, &*system).then_some(copy);
         self.download_if(peers, &request, size, check).await
-    }
-
-    /// Builds a final proof, and checks it as its reader will if that takes no backend.
-    async fn assemble(
-        &self,
-        proved: ProvedBatch,
-        record: BatchRecord,
-    ) -> Result<Bytes, Unavailable> {
-        let tree = proved.tree();
-        let ProvedBatch { batch, profile, data, proofs } = proved;
-        let failed = |cause: CheckError| {
-            tracing::error!(%batch, %cause, "could not assemble a final proof");
-            Unavailable::Assembly(batch, cause)
-        };
-        let system = self.settings.systems.get(profile.system).map_err(failed)?.clone();
-        let reads = stream::iter(system.parts(tree)).map(|part| {
-            let slot = tree.slot(part.position).expect("a part is in the tree");
-            self.read_range(proofs[slot].blob, 0..part.prefix)
-        });
-        let parts: Vec<Bytes> = reads.buffered(PARTS_READ_AT_ONCE).try_collect().await?;
-        if system.is_remote() {
-            // A majority has checked every part, and a backend that is down must not lose the whole.
-            return system.assemble(tree, &parts).map_err(failed);
-        }
-        let data = self.read(data).await?;
-        let assembled = self.pool.run(move || {
-            let proof = system.assemble(tree, &parts)?;
-            let transactions = Transactions::decode(data).map_err(CheckError::rejected)?;
-            system.check_final(
-                &profile,
-                tree,
-                batch,
-                record.admission.start,
-                &transactions,
-                &proof,
-            )?;
-            Ok(proof)
-        });
-        assembled.await.map_err(failed)
     }
 }
 

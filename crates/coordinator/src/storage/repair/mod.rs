@@ -23,7 +23,6 @@ use tokio::task::JoinSet;
 pub(super) use self::fetch::{DOWNLOAD_BUDGET, MENDING_BUDGET};
 pub use self::health::Health;
 pub(super) use self::placed::RESTORING_BUDGET;
-pub(crate) use self::placed::is_long;
 use super::{Storage, keepsake::Keepsake};
 use crate::machine::disk::DiskFailure;
 

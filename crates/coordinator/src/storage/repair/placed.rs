@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Blob, Span};
+use coppice_market::{Blob, Span, is_long};
 use coppice_proof::MachineName;
 use coppice_worker::{Lane, Origin, Source, Worker};
 use futures::stream::{self, FuturesUnordered, StreamExt};
@@ -123,11 +123,4 @@ impl Storage {
         let until = self.repair.lock().surveyed_at + SETTLING;
         self.workers.store_at(&at, blob, Origin::Pulled(sources, Lane::Bulk), until).await.is_ok()
     }
-}
-
-/// Whether a blob is too long to ride in a group. Every coordinator keeps all shorter blobs itself.
-pub(crate) fn is_long(blob: Blob) -> bool {
-    /// To send this much to two more members costs less than a message of its own.
-    const LONGEST_SHORT_BYTES: u64 = 8 << 10;
-    blob.size > LONGEST_SHORT_BYTES
 }

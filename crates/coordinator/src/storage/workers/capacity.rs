@@ -65,6 +65,12 @@ impl Workers {
         self.built_in.checkers.backends().map(rate).collect()
     }
 
+    /// Whether any worker is kept busy by costly checks.
+    pub(crate) fn are_pressed(&self) -> bool {
+        let mut statuses = self.statuses().into_iter().chain([self.built_in.status()]);
+        statuses.any(|status| status.checks.iter().any(|load| load.is_pressed))
+    }
+
     /// Takes in the remote workers' latest statuses: their space, and any disk that hangs.
     pub(crate) fn review(&self) {
         let mut spare = 0u64;

@@ -1,0 +1,145 @@
+//! Building a final proof from the accepted proofs, of which this node holds only some.
+//!
+//! A final proof may need the first bytes of every proof of its batch. To fetch those proofs whole would
+//! send every byte to every node again. So the peers are asked for the prefixes, all in one request.
+//! No digest covers a prefix, but the root's digest does, once the final proof has passed its check.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coppice_market::{BatchRecord, Blob, ProvedBatch};
+use coppice_proof::{Address, CheckError, ProofSystem, State, Transactions};
+use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::POLL_PATIENCE;
+use crate::storage::{Storage, Unavailable, is_long, peers::Request};
+
+const PARTS_READ_AT_ONCE: usize = 32;
+/// A request for prefixes is answered for this many blobs, which covers the largest tree.
+const MAX_PREFIXES: usize = 2_048;
+/// A longer part is read as a whole blob.
+const MAX_PREFIX_BYTES: usize = 4 << 10;
+
+/// So many bytes from the start of a blob, at most.
+pub(in crate::storage) type Prefix = (Blob, usize);
+
+struct Assembly {
+    system: Arc<dyn ProofSystem>,
+    proved: ProvedBatch,
+    start: State,
+    parts: Vec<Prefix>,
+}
+
+impl Storage {
+    /// Builds a final proof, and checks it as its reader will if that takes no backend.
+    pub(super) async fn assemble(
+        &self,
+        proved: ProvedBatch,
+        record: BatchRecord,
+    ) -> Result<Bytes, Unavailable> {
+        let (batch, tree) = (proved.batch, proved.tree());
+        let failed = |cause: CheckError| {
+            tracing::error!(%batch, %cause, "could not assemble a final proof");
+            Unavailable::Assembly(batch, cause)
+        };
+        let system = self.settings.systems.get(proved.profile.system).map_err(failed)?.clone();
+        let blob_at =
+            |position| proved.proofs[tree.slot(position).expect("it is in the tree")].blob;
+        let parts = system.parts(tree).into_iter().map(|it| (blob_at(it.position), it.prefix));
+        let (root, parts) = (blob_at(tree.root()), parts.collect());
+        let assembly = Arc::new(Assembly { system, proved, start: record.admission.start, parts });
+
+        let own = self.own_prefixes(&assembly.parts).await;
+        let is_to_ask_for = |place: &usize| {
+            let (blob, length) = assembly.parts[*place];
+            own[*place].is_none() && is_long(blob) && blob != root && length <= MAX_PREFIX_BYTES
+        };
+        let lacking = Vec::from_iter((0..own.len()).filter(is_to_ask_for));
+        if !lacking.is_empty() && !assembly.system.is_remote() {
+            // If a peer lies, the try without that peer succeeds.
+            for suspect in [None].into_iter().chain(self.peers.all().into_iter().map(Some)) {
+                let mut known = own.clone();
+                self.ask_for_prefixes(&assembly.parts, &lacking, suspect, &mut known).await;
+                if let Ok(proof) = self.complete(assembly.clone(), known).await? {
+                    return Ok(proof);
+                }
+            }
+        }
+        self.complete(assembly, own).await?.map_err(failed)
+    }
+
+    /// Those of the short prefixes that this node's workers have.
+    pub(in crate::storage) async fn own_prefixes(&self, prefixes: &[Prefix]) -> Vec<Option<Bytes>> {
+        let read = |(blob, length): Prefix| async move {
+            let holder = self.workers.holder(blob).filter(|_| length <= MAX_PREFIX_BYTES)?;
+            let bytes =
+                timeout(POLL_PATIENCE, holder.worker.read(blob, 0..length)).await.ok()??;
+            // A slice would keep the whole blob in memory.
+            Some(Bytes::copy_from_slice(&bytes))
+        };
+        let prefixes = Vec::from_iter(prefixes.iter().copied().take(MAX_PREFIXES));
+        stream::iter(prefixes).map(read).buffered(PARTS_READ_AT_ONCE).collect().await
+    }
+
+    /// Asks every peer but the `suspect` for the `lacking` ones of the `parts`, and adds them to the `known`.
+    async fn ask_for_prefixes(
+        &self,
+        parts: &[Prefix],
+        lacking: &[usize],
+        suspect: Option<Address>,
+        known: &mut [Option<Bytes>],
+    ) {
+        let request = Request::Prefixes(lacking.iter().map(|place| parts[*place]).collect());
+        let peers = self.peers.all().into_iter().filter(|peer| Some(*peer) != suspect);
+        let asks = peers.map(|peer| self.peers.ask::<Vec<Option<Bytes>>>(peer, &request));
+        let (mut answers, give_up_at) =
+            (FuturesUnordered::from_iter(asks), Instant::now() + POLL_PATIENCE);
+        while lacking.iter().any(|place| known[*place].is_none())
+            && let Ok(Some(answer)) = timeout_at(give_up_at, answers.next()).await
+        {
+            for (&place, bytes) in lacking.iter().zip(answer.unwrap_or_default()) {
+                known[place] = known[place].take().or(bytes);
+            }
+        }
+    }
+
+    /// Reads the parts that are not `known` as whole blobs, and makes the final proof of all.
+    async fn complete(
+        &self,
+        assembly: Arc<Assembly>,
+        known: Vec<Option<Bytes>>,
+    ) -> Result<Result<Bytes, CheckError>, Unavailable> {
+        let read = |(known, (blob, length)): (Option<Bytes>, Prefix)| async move {
+            let bytes = match known {
+                Some(bytes) => return Ok(bytes),
+                None => self.read_placed(blob).await?,
+            };
+            Ok::<_, Unavailable>(bytes.get(..length).map(Bytes::copy_from_slice).unwrap_or(bytes))
+        };
+        let reads = stream::iter(known.into_iter().zip(assembly.parts.clone())).map(read);
+        let parts: Vec<Bytes> = reads.buffered(PARTS_READ_AT_ONCE).try_collect().await?;
+        let tree = assembly.proved.tree();
+        if assembly.system.is_remote() {
+            // A majority has checked every part, and a backend that is down must not lose the whole.
+            return Ok(assembly.system.assemble(tree, &parts));
+        }
+        let data = self.read(assembly.proved.data).await?;
+        let assembled = self.pool.run(move || {
+            let Assembly { system, proved, start, .. } = &*assembly;
+            let proof = system.assemble(tree, &parts)?;
+            let transactions = Transactions::decode(data).map_err(CheckError::rejected)?;
+            system.check_final(
+                &proved.profile,
+                tree,
+                proved.batch,
+                *start,
+                &transactions,
+                &proof,
+            )?;
+            Ok(proof)
+        });
+        Ok(assembled.await)
+    }
+}
