@@ -30,6 +30,8 @@ pub struct Holders {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum HeldBlob {
     Proof(Position),
+    /// Of the leaf with this index.
+    Witness(u16),
 }
 
 /// Whether a blob is long enough for a majority's copies to be worth more than a copy at every member.

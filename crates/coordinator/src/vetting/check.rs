@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppice_market::{BatchFinding, BatchTask, ProofFinding};
+use coppice_market::{BatchFinding, BatchTask, LeafPlans, ProofFinding};
 use coppice_proof::{CheckError, Systems, Task, Transactions};
 use coppice_protocol::log::{Finding, Terms};
 use futures::FutureExt;
@@ -49,7 +49,7 @@ impl Examiner {
             }
             Terms::Proof(task) => return self.check_proof(task, body, docket, turn, role).await,
             Terms::Batch(task) => task,
-            Terms::NoBytes => return None,
+            Terms::NoBytes | Terms::Upload => return None,
         };
         let (systems, meter) = (self.checkers.systems.clone(), checker.clone());
         let data = body.bytes()?.clone();
@@ -100,5 +100,6 @@ fn describe(systems: &Systems, task: BatchTask, data: Bytes) -> Result<Finding, 
     let transactions = Transactions::decode(data).map_err(CheckError::rejected)?;
     let system = systems.get(profile.system)?;
     let manifest = system.describe_for(rollup, &profile, tree, start, &transactions)?;
-    Ok(Finding::Batch(Box::new(BatchFinding { profile, manifest })))
+    let plans = LeafPlans::of(transactions.plan());
+    Ok(Finding::Batch(Box::new(BatchFinding { profile, manifest, plans })))
 }

@@ -37,6 +37,7 @@ mod unpack;
 mod vote;
 mod widening;
 
+use coppice_market::UploadTarget;
 use coppice_protocol::SignedRequest;
 use coppice_protocol::log::{Attestation, Request, Sealed};
 use serde::{Deserialize, Serialize};
@@ -58,7 +59,11 @@ pub(crate) struct Case {
 /// Whether a request's blob is *placed*: kept by a majority only, and there by any worker. It must agree
 /// with the market's [`coppice_market::Copies`].
 pub(crate) fn has_majority_copies(request: &Request) -> bool {
-    matches!(request, Request::Deliver(_)) && request.blob().is_some_and(is_long)
+    let is_placed = match request {
+        Request::Upload(signed) => matches!(signed.request.target, UploadTarget::Witness(_)),
+        request => matches!(request, Request::Deliver(_)),
+    };
+    is_placed && request.blob().is_some_and(is_long)
 }
 
 /// One coordinator's answer to a group.

@@ -1,7 +1,8 @@
 //! The way into vetting: where a case waits for its group.
 //!
 //! Batches have a queue of their own, so that no proof waits for one. So do long proofs, which go to
-//! fewer coordinators. Each backend has all three again, so that one which hangs holds up no other system's cases.
+//! fewer coordinators. Each backend has all three again, so that one which hangs holds up no other
+//! system's cases. Programs and witnesses share one more.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,6 +32,7 @@ pub(crate) struct Queues {
     replica: Arc<Replica>,
     pub(super) examiner: Arc<Examiner>,
     built_in: Lines,
+    uploads: mpsc::Sender<Waiting>,
     backends: BTreeMap<SystemName, Lines>,
 }
 
@@ -58,6 +60,7 @@ impl Queues {
             replica: gatherer.replica.clone(),
             examiner: gatherer.examiner.clone(),
             built_in: lines(),
+            uploads: queue(Lane::Bulk, MAX_GROUP),
             backends: backends.map(|system| (system, lines())).collect(),
         }
     }
@@ -86,6 +89,7 @@ impl Queues {
         let Lines { batches, proofs, long_proofs } = self.lines_for(&case.request).await;
         let (queue, holders) = match &case.request {
             Request::Submit(_) => (batches, Vec::new()),
+            Request::Upload(_) => (&self.uploads, Vec::new()),
             long if has_majority_copies(long) => (long_proofs, self.holders_of(long).await),
             _ => (proofs, Vec::new()),
         };

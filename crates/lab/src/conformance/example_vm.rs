@@ -13,8 +13,8 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Blob, Cancelled, CheckError, Digest, GuestProgram, LeafInput, Manifest, Plan,
-    PlannedLeaf, Profile, Proof, ProofId, ProofSystem, ProveError, Sample, Settings, State,
+    BatchId, Blob, Cancelled, CheckError, Declaration, Digest, GuestProgram, LeafInput, Manifest,
+    Plan, PlannedLeaf, Profile, Proof, ProofId, ProofSystem, ProveError, Sample, Settings, State,
     Statement, SystemName, Task, Transactions, Tree, Work,
 };
 use coppice_protocol::codec;
@@ -151,6 +151,11 @@ impl ProofSystem for ExampleVm {
     fn validate(&self, Profile { settings, .. }: &Profile) -> Result<(), CheckError> {
         let is_whole = settings.program().is_some() && settings.own().len() == size_of::<Digest>();
         require(is_whole, "the settings must be a program and its key")
+    }
+
+    /// The root's proof lists every leaf.
+    fn declare(&self, _: &Profile) -> Result<Option<Declaration>, CheckError> {
+        Ok(Some(Declaration { proof_bytes: 1 << 10, max_proof_bytes: 64 << 10, check_micros: 10 }))
     }
 
     fn describe(

@@ -8,7 +8,7 @@ use crate::world::*;
 fn with_leaves(world: &World, leaves: u16) -> Command {
     let (mut vetted, tree) = (world.submission(kestrel(0), "data"), Tree::new(leaves).unwrap());
     vetted.signed = signed(OPERATOR, Submission { tree: Some(tree), ..vetted.signed.request });
-    let BatchFinding { profile, manifest } = &mut vetted.finding;
+    let BatchFinding { profile, manifest, .. } = &mut vetted.finding;
     profile.depth = tree.depth();
     manifest.leaves.resize(leaves.into(), manifest.leaves[0]);
     Command::Submit(vetted)

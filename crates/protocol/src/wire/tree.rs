@@ -78,11 +78,21 @@ required!(Admission as proto::Admission);
 
 convert!(
     QuoteQuery as proto::QuoteQuery,
-    |QuoteQuery { rollup, data_bytes, sealed_at, tree, leaves, leaf_work, merge_work }| {
+    |QuoteQuery {
+         rollup,
+         data_bytes,
+         witness_bytes,
+         sealed_at,
+         tree,
+         leaves,
+         leaf_work,
+         merge_work,
+     }| {
         let (depth, leaf_count) = choice_to_wire(tree);
         proto::QuoteQuery {
             rollup: rollup.to_wire(),
             data_bytes: data_bytes.to_wire(),
+            witness_bytes,
             sealed_at: sealed_at.to_wire(),
             leaves: leaves.to_wire(),
             leaf_work: leaf_work.to_wire(),
@@ -94,6 +104,7 @@ convert!(
     |wire| Ok(QuoteQuery {
         rollup: field("rollup", wire.rollup)?,
         data_bytes: field("data_bytes", wire.data_bytes)?,
+        witness_bytes: wire.witness_bytes,
         sealed_at: field("sealed_at", wire.sealed_at)?,
         leaves: field("leaves", wire.leaves)?,
         leaf_work: field("leaf_work", wire.leaf_work)?,

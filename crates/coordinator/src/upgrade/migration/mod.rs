@@ -8,7 +8,9 @@
 mod capabilities;
 mod declarations;
 mod difference;
+mod holders;
 mod leaves;
+mod programs;
 mod tree;
 
 use ciborium::Value;
@@ -22,7 +24,7 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[declarations::step, capabilities::step, leaves::step];
+const STEPS: &[Step] = &[declarations::step, capabilities::step, leaves::step, programs::step, holders::step];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {
