@@ -24,7 +24,8 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[declarations::step, capabilities::step, leaves::step, programs::step, holders::step];
+const STEPS: &[Step] =
+    &[declarations::step, capabilities::step, leaves::step, programs::step, holders::step];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {
