@@ -13,6 +13,7 @@ mod give_back;
 mod hint;
 mod orders;
 mod reading;
+mod receipts;
 mod submit;
 mod upload;
 
