@@ -95,7 +95,7 @@ function forecast({ id, isFinal, isAbandoned, left, expectedIn, proved, jobs, re
   return `Expected ${wait}${left < expectedIn ? `, which is ${margin(left - expectedIn)}` : ''}.`;
 }
 
-const CAUSES = { out_of_memory: 'out of memory', out_of_time: 'out of time', invalid_input: 'invalid input', bond_too_high: 'bond too high' };
+const CAUSES = { out_of_memory: 'out of memory', out_of_time: 'out of time', invalid_input: 'invalid input', bond_too_high: 'bond too high', inputs_lost: 'its inputs are lost' };
 
 function failure({ admission: { batch }, failing: { position, cause } }) {
   const why = CAUSES[variant(cause, 'FAILURE_CAUSE')] ?? 'the proof system failed';

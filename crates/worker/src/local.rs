@@ -131,8 +131,13 @@ impl LocalWorker {
             Some(bytes) => bytes,
             None => self.content(blob, origin).await?.into_bytes(),
         };
-        self.staging.lock().release(&blob.digest);
+        self.release(blob);
         Ok(bytes)
+    }
+
+    /// Gives back the memory of a blob that was fetched for a reader, who now has it.
+    pub fn release(&self, blob: Blob) {
+        self.staging.lock().release(&blob.digest);
     }
 
     /// A blob, from memory, from the disk or from its `origin`.

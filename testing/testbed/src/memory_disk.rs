@@ -52,6 +52,8 @@ pub struct Platter {
     pub segment_syncs: usize,
     /// How much has been read from segments.
     pub bytes_read: u64,
+    /// How many bytes have been added to segments.
+    pub bytes_written: u64,
     /// How often the table has been read.
     pub table_reads: u64,
 }
@@ -210,6 +212,7 @@ impl Segments for MemoryDisk {
     async fn append(&self, segment: SegmentId, pieces: Vec<Bytes>) -> io::Result<()> {
         let mut disk = self.0.lock();
         disk.check_room_for(pieces.iter().map(Bytes::len).sum())?;
+        disk.bytes_written += pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
         disk.segments.entry(segment).or_default().bytes.extend_from_slice(&pieces.concat());
         Ok(())
     }

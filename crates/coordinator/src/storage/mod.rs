@@ -32,6 +32,7 @@ use futures::future::ready;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
 
 pub(crate) use self::history::missing_from_history;
 pub(crate) use self::workers::Body;
@@ -110,6 +111,8 @@ pub struct Storage {
     downloads: Semaphore,
     mends: Semaphore,
     restores: Semaphore,
+    /// When a fetch of each of these blobs last found no copy.
+    not_found: Mutex<BTreeMap<Blob, Instant>>,
     repair: Mutex<Progress>,
     surveyed: Notify,
 }
@@ -159,6 +162,7 @@ impl Storage {
             downloads: Semaphore::new(DOWNLOAD_BUDGET as usize),
             mends: Semaphore::new(MENDING_BUDGET as usize),
             restores: Semaphore::new(RESTORING_BUDGET as usize),
+            not_found: Mutex::default(),
             repair: Mutex::default(),
             surveyed: Notify::new(),
         });

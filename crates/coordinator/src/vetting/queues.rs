@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::Preview;
+use coppice_market::{Market, Preview};
 use coppice_proof::{Address, SystemName};
 use coppice_protocol::ApiError;
 use coppice_protocol::log::{MAX_GROUP, Request};
@@ -100,8 +100,15 @@ impl Queues {
     }
 
     /// The members whose receipts for a delivery are in the log.
-    async fn holders_of(&self, _request: &Request) -> Vec<Address> {
-        Vec::new() // RECEIPTS
+    async fn holders_of(&self, request: &Request) -> Vec<Address> {
+        let Request::Deliver(signed) = request else { return Vec::new() };
+        let find = |market: &Market| {
+            let had = |it: &Address| {
+                market.received_at(*it, signed.request.lease, signed.digest).is_some()
+            };
+            market.membership().enrolled().map(|member| member.address).filter(had).collect()
+        };
+        self.replica.look(find).await
     }
 
     /// Waits a while if `request` is a copy of one whose check is queued here, and says if it was.

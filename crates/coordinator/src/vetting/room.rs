@@ -59,7 +59,9 @@ impl Rooms {
             _ => &self.proofs,
         };
         let (mut room, request) = (shared.lock(), case.request.digest());
-        if let Some(place) = room.places.get(&request).and_then(Weak::upgrade) {
+        if let Some(place) = room.places.get(&request).and_then(Weak::upgrade)
+            && place.case.body.can_stand_for(&case.body)
+        {
             return Ok(place);
         }
         if !room.take(case.request.account(), case.body.blob().size) {

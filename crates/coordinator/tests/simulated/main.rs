@@ -4,6 +4,7 @@
 
 mod clocks;
 mod confirmation;
+mod copies;
 mod crowding;
 mod daemon;
 mod damaged_memory;

@@ -74,6 +74,7 @@ pub(crate) struct Links {
     pub(crate) tampers: Mutex<BTreeMap<Address, Arc<dyn Tamper>>>,
     thieves: Mutex<BTreeMap<Address, Arc<Thief>>>,
     traffic: Mutex<Traffic>,
+    answered: Mutex<usize>,
     pub(crate) workers: WorkerLinks,
 }
 
@@ -105,6 +106,11 @@ impl Links {
     /// The traffic since this was last asked.
     pub(crate) fn traffic(&self) -> Traffic {
         std::mem::take(&mut self.traffic.lock())
+    }
+
+    /// The bytes of the answers in the bulk lane since this was last asked.
+    pub(crate) fn answered_bytes(&self) -> usize {
+        std::mem::take(&mut self.answered.lock())
     }
 
     fn count(&self, lane: Lane, message: &Bytes) {
@@ -179,12 +185,16 @@ impl Plug {
             }
             (Manner::QuickAndFalse, Lane::Proofs) => {
                 let mut report = node.answer_peer(self.owner, message).await?.to_vec();
-                *report.iter_mut().nth_back(10).expect("a report ends in a signature") ^= 1;
+                // A report ends in a signature, and the answer to a push is empty.
+                report.iter_mut().nth_back(10).into_iter().for_each(|byte| *byte ^= 1);
                 Ok(report.into())
             }
             _ => {
                 sleep(ONE_WAY).await;
                 let answer = node.answer_peer(self.owner, message).await;
+                if let (Ok(answer), Lane::Bulk) = (&answer, lane) {
+                    *self.links.answered.lock() += answer.len();
+                }
                 sleep(ONE_WAY).await;
                 answer
             }

@@ -26,6 +26,7 @@ use tokio::time::Instant;
 use crate::network::{Links, Manner, Plug, Tamper};
 
 pub(crate) const PROOF_BYTES: u32 = 50_000;
+pub(crate) const SHORT_PROOF_BYTES: u32 = 8_000;
 /// Long enough that no lease falls due unless a test waits for it.
 pub(crate) const WORK: Work = Work(60_000);
 
@@ -127,6 +128,27 @@ impl Stage {
     }
 
     pub(crate) async fn of(genesis: GenesisFile, check_time: Duration, depth: u8) -> Stage {
+        Stage::with_proofs_of(PROOF_BYTES, genesis, check_time, depth).await
+    }
+
+    /// Its proofs are short enough to go to every node.
+    pub(crate) async fn with_short_proofs(
+        size: usize,
+        depth: u8,
+        edit: impl FnOnce(&mut Rules),
+    ) -> Stage {
+        let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
+        genesis.faucet = Some(FUNDS);
+        edit(&mut genesis.rules);
+        Stage::with_proofs_of(SHORT_PROOF_BYTES, genesis, Duration::ZERO, depth).await
+    }
+
+    async fn with_proofs_of(
+        proof_bytes: u32,
+        genesis: GenesisFile,
+        check_time: Duration,
+        depth: u8,
+    ) -> Stage {
         let size = genesis.coordinators.len();
         let mut stage = Stage {
             nodes: Vec::new(),
@@ -150,8 +172,7 @@ impl Stage {
         let all_serve = async || stage.nodes.iter().all(|node| node.status().ready).then_some(());
         eventually("every node to serve", all_serve).await;
 
-        let settings =
-            StandInSettings { proof_bytes: PROOF_BYTES, ..StandInSettings::new(WORK, WORK) };
+        let settings = StandInSettings { proof_bytes, ..StandInSettings::new(WORK, WORK) };
         let registration = Registration {
             name: first_batch().rollup,
             profile: settings.profile(Depth::new(depth).unwrap()),

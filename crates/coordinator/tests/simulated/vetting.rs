@@ -13,8 +13,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::copies::holders;
 use crate::network::{Manner, Tamper};
-use crate::stage::{PROOF_BYTES, Stage, batch_of, first_batch, proof_for};
+use crate::stage::{PROOF_BYTES, SHORT_PROOF_BYTES, Stage, batch_of, first_batch, proof_for};
 
 pub(crate) fn has_won(answer: &Result<Receipt, ApiError>) -> bool {
     matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Won { .. })))
@@ -32,13 +33,13 @@ async fn concurrent_proofs_travel_together_and_never_through_the_log() {
 
     let traffic = stage.network.traffic();
     let ((calls, vetted), (_, logged)) = (traffic[&Lane::Proofs], traffic[&Lane::Log]);
-    assert_eq!(calls, 4, "one group goes to each of four peers");
-    assert!(vetted > 4 * 32 * PROOF_BYTES as usize && logged < vetted / 50, "{traffic:?}");
+    assert_eq!(calls, 2 * (1 + 32), "one parcel and its pushes go to each of two peers");
+    assert!(vetted > 2 * 32 * PROOF_BYTES as usize && logged < vetted / 25, "{traffic:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_frozen_minority_delays_nothing_and_gets_its_copies_later() {
-    let stage = Stage::new(5, 1, |_| {}).await;
+async fn a_frozen_minority_delays_no_short_proof_and_gets_its_copies_later() {
+    let stage = Stage::with_short_proofs(5, 1, |_| {}).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
     [1, 2].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
 
@@ -47,7 +48,22 @@ async fn a_frozen_minority_delays_nothing_and_gets_its_copies_later() {
     assert!(sent.elapsed() < Duration::from_millis(50), "it took {:?}", sent.elapsed());
 
     sleep(Duration::from_secs(15)).await;
-    assert!(stage.stored().iter().all(|bytes| *bytes > PROOF_BYTES as usize));
+    assert!(stage.stored().iter().all(|bytes| *bytes > SHORT_PROOF_BYTES as usize));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_member_delays_one_long_proof_by_half_a_second() {
+    let stage = Stage::new(5, 4, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    [1, 2].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
+
+    let mut delays = Vec::new();
+    for held in &leases {
+        let sent = Instant::now();
+        assert!(has_won(&stage.deliver(0, &prover, held.lease, proof_for(held)).await));
+        delays.extend(Some(sent.elapsed().as_millis()).filter(|millis| *millis >= 50));
+    }
+    assert!(delays.len() <= 2 && delays.iter().all(|millis| *millis < 600), "{delays:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -247,9 +263,11 @@ async fn a_resent_proof_travels_again_only_to_those_who_lack_it() {
     assert!(deliver(0).await.is_err());
     [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
     stage.network.traffic();
+    stage.network.answered_bytes();
 
     assert!(has_won(&deliver(1).await));
 
-    let (_, sent) = stage.network.traffic()[&Lane::Proofs];
-    assert_eq!(sent / PROOF_BYTES as usize, 3, "node 0 has it already");
+    let (_, pushed) = stage.network.traffic()[&Lane::Proofs];
+    let copies = (pushed + stage.network.answered_bytes()) / PROOF_BYTES as usize;
+    assert_eq!(2 + copies, holders(&stage, &proof_for(&leases[0])).len(), "two had it already");
 }

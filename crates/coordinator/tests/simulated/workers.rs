@@ -26,10 +26,16 @@ pub(crate) struct Farm {
 
 impl Farm {
     pub(crate) async fn new(size: usize) -> Farm {
+        Farm::with(size, 2).await
+    }
+
+    /// With at most two `workers` for each node.
+    pub(crate) async fn with(size: usize, workers: usize) -> Farm {
         let (stage, mut hosts) = (Stage::new(size, 4, |_| {}).await, Vec::new());
         for node in 0..size {
-            hosts.push(stage.add_worker(node, "oak").await);
-            hosts.push(stage.add_worker(node, "ash").await);
+            for name in &["oak", "ash"][..workers] {
+                hosts.push(stage.add_worker(node, name).await);
+            }
         }
         sleep(5 * SECOND).await;
         let (prover, leases) = stage.lease_leaves("prover").await;

@@ -11,6 +11,7 @@ mod claim;
 mod deliver;
 mod give_back;
 mod hint;
+pub(crate) mod missing_inputs;
 mod orders;
 mod reading;
 mod receipts;

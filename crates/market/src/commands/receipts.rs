@@ -76,6 +76,9 @@ impl Market {
                 if receipts.find(digest).is_some_and(|it| it.received_at(coordinator).is_some()) {
                     receipts.renewed_at = receipts.renewed_at.max(signed_at);
                 }
+                if kind == RequestKind::Delivery {
+                    self.spare_if_delivered(id, digest);
+                }
             }
         }
         Ok(Receipt::Applied)

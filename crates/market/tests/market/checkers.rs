@@ -133,7 +133,13 @@ fn an_old_checkup_or_a_strangers_does_nothing() {
     let (signed_at, rates) = (world.market.lease_time(), vec![(system(), OUT)]);
     let old = |coordinator| {
         let (rates, abstentions) = (rates.clone(), Vec::new());
-        Command::Checkup(Checkup { coordinator, signed_at, rates, abstentions })
+        Command::Checkup(Checkup {
+            coordinator,
+            signed_at,
+            rates,
+            abstentions,
+            missing_inputs: Vec::new(),
+        })
     };
     world.wait(Span::seconds(1));
     world.report(5, FINE, &[]);

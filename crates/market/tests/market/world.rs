@@ -213,8 +213,13 @@ impl World {
     ) {
         for &coordinator in &COORDINATORS[..count] {
             let (signed_at, rates) = (self.market.lease_time(), vec![(system, rate)]);
-            let checkup =
-                Checkup { coordinator, signed_at, rates, abstentions: abstentions.into() };
+            let checkup = Checkup {
+                coordinator,
+                signed_at,
+                rates,
+                abstentions: abstentions.into(),
+                missing_inputs: Vec::new(),
+            };
             self.apply(Command::Checkup(checkup)).expect("a member may report");
         }
         self.market.assert_consistent();

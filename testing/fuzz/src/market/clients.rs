@@ -208,7 +208,13 @@ impl Clients {
         for coordinator in self.coordinators() {
             let (signed_at, rates) =
                 (self.market().lease_time(), systems().map(|it| (it, 1_000)).into());
-            let checkup = Checkup { coordinator, signed_at, rates, abstentions: Vec::new() };
+            let checkup = Checkup {
+                coordinator,
+                signed_at,
+                rates,
+                abstentions: Vec::new(),
+                missing_inputs: Vec::new(),
+            };
             self.referee.apply(Command::Checkup(checkup));
         }
         // Nor does it take a stake while they say that their disks are full.

@@ -375,7 +375,8 @@ impl Clients {
         let (rates, signed_at) = (vec![(dice.pick(&systems()), rate)], self.market().lease_time());
         for coordinator in self.coordinators().into_iter().skip(dice.below(3)) {
             let (rates, abstentions) = (rates.clone(), abstentions.clone());
-            let checkup = Checkup { coordinator, signed_at, rates, abstentions };
+            let checkup =
+                Checkup { coordinator, signed_at, rates, abstentions, missing_inputs: Vec::new() };
             self.referee.apply(Command::Checkup(checkup));
         }
     }

@@ -62,6 +62,7 @@ impl Storage {
             None => self.download(self.peers.all(), &Request::Blob(blob.digest), blob).await,
             own => own,
         };
+        self.note_fetch(blob, content.is_some());
         let content = content.ok_or(Unavailable::Blob(blob.digest))?;
         let bytes = content.bytes().clone();
         // No verdict vouches for this copy, so it stays only while it is needed.

@@ -1,16 +1,17 @@
 //! Finding, reading and restoring the blobs that only a majority holds.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{Blob, Span, is_long};
 use coppice_proof::MachineName;
-use coppice_worker::{Lane, Origin, Source, Worker};
+use coppice_worker::{Abstention, Lane, Origin, Source, Worker};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use tokio::time::{Instant, timeout_at};
 
 use super::survey::MENDED_AT_ONCE;
-use crate::storage::{Storage, Unavailable, WorkerHandle, peers::Request};
+use crate::storage::{Content, Storage, Unavailable, WorkerHandle, peers::Request};
 
 /// The most blobs that one request asks a peer about.
 pub(in crate::storage) const LOCATED_AT_ONCE: usize = 256;
@@ -20,6 +21,8 @@ const LOCATE_PATIENCE: Duration = Duration::from_secs(2);
 pub(in crate::storage) const RESTORING_BUDGET: u32 = 64 << 20;
 /// A restored blob stays this long in any case, so no sweep that was on its way can take it.
 const SETTLING: Span = Span::seconds(10);
+/// For this long a failed fetch counts as recent. Repair tries again far sooner.
+const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 
 /// For each blob that a peer has, the name of its remote worker, or nothing for its built-in worker.
 pub(in crate::storage) type Located = Vec<Option<Option<MachineName>>>;
@@ -59,12 +62,32 @@ impl Storage {
         if !is_long(blob) {
             return self.read(blob).await;
         }
-        self.prefetch(&self.workers.built_in_handle(), &[blob]).await;
-        let bytes = self.workers.built_in.obtain(blob, Origin::NONE).await.ok();
-        match bytes {
-            None => self.read_own(blob).await.ok_or(Unavailable::Blob(blob.digest)),
-            Some(bytes) => Ok(bytes),
-        }
+        let _turn = self.fetching.lock(blob.digest).await;
+        let bytes = match self.read_own(blob).await {
+            None => self.download_placed(blob).await.map(Content::into_bytes),
+            own => own,
+        };
+        self.workers.built_in.release(blob);
+        bytes.ok_or(Unavailable::Blob(blob.digest))
+    }
+
+    async fn download_placed(&self, blob: Blob) -> Option<Content> {
+        let content = self.download(self.peers.all(), &Request::Blob(blob.digest), blob).await;
+        self.note_fetch(blob, content.is_some());
+        content
+    }
+
+    pub(super) fn note_fetch(&self, blob: Blob, is_found: bool) {
+        let mut not_found = self.not_found.lock();
+        _ = if is_found { not_found.remove(&blob) } else { not_found.insert(blob, Instant::now()) };
+    }
+
+    /// The blobs that this node lacks, and has just failed to get from anybody.
+    pub(crate) fn unobtainable(&self) -> BTreeSet<Blob> {
+        let mut not_found = self.not_found.lock();
+        not_found
+            .retain(|it, at| at.elapsed() < FAILURE_MEMORY && self.workers.holder(*it).is_none());
+        not_found.keys().copied().collect()
     }
 
     /// Brings placed `blobs` into the memory of the worker `at`, from which a prover will read them.
@@ -82,9 +105,9 @@ impl Storage {
 
     async fn prefetch_here(&self, blob: Blob) {
         let _turn = self.fetching.lock(blob.digest).await;
-        if self.read_own(blob).await.is_none()
-            && let Some(content) =
-                self.download(self.peers.all(), &Request::Blob(blob.digest), blob).await
+        if self.workers.holder(blob).is_none()
+            && self.workers.built_in.read(blob, 0..0).await.is_none()
+            && let Some(content) = self.download_placed(blob).await
         {
             _ = self.workers.built_in.fetch(blob, Origin::Given(content)).await;
         }
@@ -121,6 +144,9 @@ impl Storage {
         let _budget =
             self.restores.acquire_many(blob.size.min(RESTORING_BUDGET.into()) as u32).await;
         let until = self.repair.lock().surveyed_at + SETTLING;
-        self.workers.store_at(&at, blob, Origin::Pulled(sources, Lane::Bulk), until).await.is_ok()
+        let stored =
+            self.workers.store_at(&at, blob, Origin::Pulled(sources, Lane::Bulk), until).await;
+        self.note_fetch(blob, stored != Err(Abstention::NoBytes));
+        stored.is_ok()
     }
 }

@@ -126,6 +126,14 @@ impl Drop for Attachment {
 }
 
 impl Body {
+    /// Whether this body is as safe as `other`, which has the same bytes. Another worker may be gone.
+    pub(crate) fn can_stand_for(&self, other: &Body) -> bool {
+        match (self, other) {
+            (Body::At(own, _), Body::At(others, _)) => own.number == others.number,
+            (own, _) => matches!(own, Body::Here(_)),
+        }
+    }
+
     /// The bytes, if they are in this process.
     pub(crate) fn bytes(&self) -> Option<&Bytes> {
         match self {

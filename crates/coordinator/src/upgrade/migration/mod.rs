@@ -8,11 +8,11 @@
 mod capabilities;
 mod declarations;
 mod difference;
+mod extra_time;
+mod holders;
 mod leaves;
 mod programs;
 mod receipts;
-mod extra_time;
-mod holders;
 mod tree;
 
 use ciborium::Value;
@@ -26,7 +26,15 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[declarations::step, capabilities::step, leaves::step, programs::step, receipts::step, extra_time::step, holders::step];
+const STEPS: &[Step] = &[
+    declarations::step,
+    capabilities::step,
+    leaves::step,
+    programs::step,
+    receipts::step,
+    extra_time::step,
+    holders::step,
+];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {

@@ -22,7 +22,7 @@ async fn every_coordinator_compares_the_state_of_a_rewind_with_its_own_history()
         let submission = Submission { rewind, ..stage.submission(batch, &data) };
         let cases = vec![(stage.sign(&stage.operator, submission), Some(&data))];
         // The version and the topic, and then the parcel.
-        let parcel = ([1_u8, 1], 0_u64, cases, Vec::<Address>::new());
+        let parcel = ([1_u8, 1], 0_u64, cases, Vec::<Address>::new(), 0_usize);
         let message = codec::encode_after(node.genesis().id().0.as_bytes(), &parcel);
         let report = node.answer_peer(key(0).address(), message).await.unwrap();
         // One opinion, of the first kind: a finding.

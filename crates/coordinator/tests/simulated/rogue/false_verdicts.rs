@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
 use coppice_market::ProofFinding;
-use coppice_proof::{Digest, ProofId};
+use coppice_proof::{Digest, MachineName, ProofId};
 use coppice_protocol::SignedRequest;
 use coppice_protocol::log::{Attestation, Finding, Sealed};
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,15 @@ use crate::network::{Tamper, body};
 struct FalseVerdicts(Arc<Seat>);
 
 /// The vetting messages, as far as a rogue needs to understand them.
-type Parcel = (u64, Vec<(SignedRequest, Option<Bytes>)>);
+type Parcel = (u64, Vec<(SignedRequest, Carriage)>);
 type Report = (Vec<Opinion>, Sealed<Attestation>);
+
+#[derive(Serialize, Deserialize)]
+enum Carriage {
+    PullFrom(Option<MachineName>),
+    Enclosed(Bytes),
+    PushedTo(Option<MachineName>),
+}
 
 #[derive(Serialize, Deserialize)]
 enum Opinion {
@@ -28,7 +35,8 @@ enum Opinion {
 
 impl Tamper for FalseVerdicts {
     fn answer(&self, lane: Lane, message: &Bytes, answer: Bytes) -> Bytes {
-        if lane != Lane::Proofs {
+        // The answer to a push is empty.
+        if lane != Lane::Proofs || answer.is_empty() {
             return answer;
         }
         let (_, cases): Parcel = postcard::from_bytes(body(message)).unwrap();

@@ -1,0 +1,95 @@
+//! A majority of the coordinators cannot get a job's inputs, from their workers or from each other.
+//!
+//! The lease clock runs on while workers are down, so this can last longer than a lease. No prover is to
+//! blame for it.
+//!
+//! | who reports it | what follows |
+//! |---|---|
+//! | one member | every member becomes a holder of the inputs, and so tries to get them |
+//! | a majority | the inputs are *missing*: no lease of the job is slashed for its time |
+//! | a majority again, [`SLASH_DELAYS_TO_LOSE`] slash delays later | they are *lost*: the batch is failing |
+//!
+//! Leases stay open, and the job is still offered. A prover may have read the inputs already, and a
+//! worker may yet come back with them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coppice_proof::{Address, JobId};
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchChange, Blob, Failing, FailureCause, LeaseTime, Market, Span};
+
+/// A member repeats its report this often. A report counts for three times as long.
+const REPORT_INTERVAL: Span = Span::seconds(5);
+/// It is 60 s under the usual rules, so that a restart of workers makes no operator abandon a batch.
+const SLASH_DELAYS_TO_LOSE: u64 = 6;
+
+/// What the coordinators have reported of one job's inputs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MissingInputs {
+    /// When each member last signed a report.
+    reports: BTreeMap<Address, LeaseTime>,
+    /// When a majority first agreed.
+    since: Option<LeaseTime>,
+}
+
+impl Market {
+    /// The unproved jobs with an input among `blobs`, for which a report by `member` would be news.
+    /// This looks at every open blob.
+    pub fn jobs_to_report(&self, member: Address, blobs: &BTreeSet<Blob>) -> BTreeSet<JobId> {
+        let jobs = self.rollups.batches().flat_map(|batch| {
+            let lacks = |job: &_| batch.long_inputs(*job).any(|(_, blob)| blobs.contains(&blob));
+            batch.tree().positions().filter(lacks).map(|position| batch.id().job(position))
+        });
+        let is_news = |job: &JobId| {
+            let batch = self.rollups.batch(job.batch);
+            batch.missing_inputs.get(&job.position).is_none_or(|missing| {
+                let is_due = |at: &LeaseTime| *at + REPORT_INTERVAL <= self.lease_time();
+                (missing.since.is_none() || batch.record.failing.is_none())
+                    && missing.reports.get(&member).is_none_or(is_due)
+            })
+        };
+        jobs.filter(|job| self.takes_report(*job)).filter(is_news).collect()
+    }
+
+    fn takes_report(&self, JobId { batch, position }: JobId) -> bool {
+        self.rollups.find_batch(batch).is_some_and(|batch| {
+            batch.long_inputs(position).next().is_some() && batch.needs_proof(position)
+        })
+    }
+
+    /// Whether a majority has ever been unable to get the inputs of `job`.
+    pub(crate) fn has_missed_inputs(&self, job: JobId) -> bool {
+        let missing = self.rollups.batch(job.batch).missing_inputs.get(&job.position);
+        missing.is_some_and(|missing| missing.since.is_some())
+    }
+
+    pub(super) fn note_missing_inputs(
+        &mut self,
+        member: Address,
+        signed_at: LeaseTime,
+        job: JobId,
+    ) {
+        if !self.takes_report(job) {
+            return;
+        }
+        let (now, batch) = (self.clock.lease_time(), self.rollups.batch_mut(job.batch));
+        batch.give_inputs_to_all(job.position);
+        let MissingInputs { reports, since } =
+            batch.missing_inputs.entry(job.position).or_default();
+        let latest = reports.entry(member).or_default();
+        *latest = signed_at.min(now).max(*latest);
+        reports.retain(|_, at| now < *at + REPORT_INTERVAL.scaled(3, 1));
+        if !self.clock.quorum().is_met(|member| reports.contains_key(&member)) {
+            return;
+        }
+        let lost_at =
+            *since.get_or_insert(now) + self.rules.slash_delay.scaled(SLASH_DELAYS_TO_LOSE, 1);
+        if lost_at <= now && batch.record.failing.is_none() {
+            let cause = FailureCause::InputsLost;
+            batch.record.failing = Some(Failing { position: job.position, cause });
+            self.panels.close(job.batch);
+            self.tell_readers(job.batch, BatchChange::Failing);
+        }
+    }
+}

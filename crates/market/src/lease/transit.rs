@@ -1,0 +1,37 @@
+//! When a job is late because of its bytes, so that a race would only make every job later.
+//!
+//! A copy's proof must cross the same links, disks and checkers as the proof that it races, and behind it.
+//! Idle provers cost nothing, but those are shared. So each race lengthens the queue that caused it.
+
+use coppice_proof::Digest;
+use coppice_scheduler::LeaseEvent;
+
+use crate::{LeaseId, Market};
+
+/// What a healthy link carries at the least: 20 MB a second.
+const BYTES_PER_MILLISECOND: u64 = 20_000;
+/// Stalls on every level of a tree may go unraced for one part in this many of the batch's time left.
+const SLACK_DIVISOR: u64 = 4;
+
+impl Market {
+    /// Spares a new lease whose proof takes longer to move than to make, while its batch has time to spare.
+    pub(super) fn spare_if_mostly_bytes(&mut self, id: LeaseId) {
+        let Ok((batch, lease)) = self.rollups.find_lease(id) else { return };
+        let to_move = batch.proof_costs(&self.rules).billed_bytes / BYTES_PER_MILLISECOND;
+        if to_move > batch.manifest.work(id.job.position).0 {
+            let levels = u64::from(batch.tree().depth().get()) + 1;
+            let time_left = batch.record.admission.deadline - self.clock.now();
+            let wait = time_left.scaled(1, SLACK_DIVISOR * levels).min(lease.time_allowed);
+            self.scheduler.lease_changed(id, LeaseEvent::InTransit(lease.offered_at + wait));
+        }
+    }
+
+    /// Spares a lease whose `delivery` a majority has received, for as long as a queue of checks may be.
+    pub(crate) fn spare_if_delivered(&mut self, id: LeaseId, delivery: Digest) {
+        let Ok((_, lease)) = self.rollups.find_lease(id) else { return };
+        if let Some(received_at) = lease.received_by_majority_at(delivery, &self.clock) {
+            let until = received_at + self.rules.check_backlog_limit();
+            self.scheduler.lease_changed(id, LeaseEvent::InTransit(until));
+        }
+    }
+}
