@@ -80,8 +80,8 @@ async fn a_long_proof_takes_no_more_round_trips_than_a_short_one() {
             sent.elapsed()
         };
         let mut long = Duration::MAX;
-        for leaf in 0..4 {
-            long = long.min(time(leaf, proof_for(&leases[leaf])).await);
+        for (leaf, held) in leases[..4].iter().enumerate() {
+            long = long.min(time(leaf, proof_for(held)).await);
         }
         let short = time(4, "a short forgery".into()).await;
         assert!(long <= short, "{long:?} against {short:?}");

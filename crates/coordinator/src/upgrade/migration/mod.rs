@@ -31,8 +31,8 @@ const STEPS: &[Step] = &[
     capabilities::step,
     leaves::step,
     programs::step,
-    receipts::step,
     extra_time::step,
+    receipts::step,
     holders::step,
 ];
 
