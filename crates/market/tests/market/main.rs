@@ -17,6 +17,7 @@ mod ghosts;
 mod give_back;
 mod leases;
 mod ledger;
+mod long_proofs;
 mod membership;
 mod money;
 mod names;

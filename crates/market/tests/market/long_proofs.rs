@@ -1,0 +1,138 @@
+//! Who holds a long proof, what follows if nobody can get it, and when its job is not raced.
+
+use std::collections::BTreeSet;
+
+use coppice_market::*;
+use coppice_proof::{Address, Depth, JobId, StandInSettings, Work};
+
+use crate::punctual::{is_slashed, receive_delivery};
+use crate::world::*;
+
+const PROOF_BYTES: u32 = 1 << 20;
+
+/// A batch of two leaves, each of so much `work`, whose proofs are long. Ada can take both.
+fn long_batch(policy: Policy, work: Work) -> World {
+    let mut world = World::without_rollups(&genesis(policy));
+    let settings = StandInSettings { proof_bytes: PROOF_BYTES, ..StandInSettings::new(work, MERGE) };
+    let profile = settings.profile(Depth::new(1).unwrap());
+    let terms = Registration { profile, ..registration(kestrel(0).rollup, 1) };
+    world.order(OPERATOR, Instruction::Register(terms)).unwrap();
+    world.join(ADA, 2);
+    world.wait(Span::seconds(1));
+    let mut submission = world.submission(kestrel(0), "transactions");
+    submission.finding.manifest.leaves.iter_mut().for_each(|leaf| leaf.work = work);
+    world.apply(Command::Submit(submission)).unwrap();
+    world
+}
+
+/// The first three coordinators have vouched for both leaves, and Ada holds their merge.
+fn held_merge() -> (World, Assignment) {
+    let mut world = long_batch(Policy::Timeout, LEAF);
+    for _ in 0..2 {
+        let leaf = world.assignments(ADA).remove(0);
+        world.claim(&leaf).unwrap();
+        let mut delivery = world.delivery(&leaf, true);
+        delivery.signed.request.proof.size = PROOF_BYTES.into();
+        delivery.verdicts.retain(|verdict| COORDINATORS[..3].contains(&verdict.coordinator));
+        world.apply(Command::Deliver(delivery)).unwrap();
+    }
+    let merge = world.take(ADA);
+    (world, merge)
+}
+
+fn holders(world: &World) -> Vec<Address> {
+    let holds = |member: &Address| {
+        let holds = world.market.membership().holder_test(*member);
+        let mut blobs = world.market.copies_of_open_blobs();
+        blobs.any(|(_, copies)| matches!(copies, Copies::Majority(it) if holds(it)))
+    };
+    COORDINATORS.into_iter().filter(holds).collect()
+}
+
+fn report_missing(world: &mut World, members: &[Address], job: JobId) {
+    for &coordinator in members {
+        let (signed_at, rates, abstentions) = (world.market.lease_time(), Vec::new(), Vec::new());
+        let checkup = Checkup { coordinator, signed_at, rates, abstentions, missing_inputs: vec![job] };
+        world.apply(Command::Checkup(checkup)).unwrap();
+    }
+}
+
+fn wait_for_the_slash(world: &mut World, lease: &Assignment) {
+    world.wait(lease.time_allowed + world.market.rules().slash_delay + Span::seconds(2));
+}
+
+#[test]
+fn the_signers_hold_a_long_proof_until_one_member_cannot_get_it() {
+    let (mut world, merge) = held_merge();
+    assert_eq!(holders(&world), COORDINATORS[..3]);
+    let blobs = BTreeSet::from_iter(world.market.open_blobs().map(|(_, blob)| blob));
+    assert_eq!(world.market.jobs_to_report(COORDINATORS[0], &blobs), [merge.lease.job].into());
+
+    report_missing(&mut world, &COORDINATORS[..1], merge.lease.job);
+    assert_eq!(holders(&world), COORDINATORS);
+    assert!(world.market.jobs_to_report(COORDINATORS[0], &blobs).is_empty());
+}
+
+#[test]
+fn only_a_majority_that_lacks_the_inputs_at_one_time_saves_a_bond() {
+    for (count, pause, is_saved) in [(2, 0, false), (3, 0, true), (3, 8, false)] {
+        let (mut world, merge) = held_merge();
+        for member in &COORDINATORS[..count] {
+            report_missing(&mut world, &[*member], merge.lease.job);
+            world.wait(Span::seconds(pause));
+        }
+        wait_for_the_slash(&mut world, &merge);
+        assert_eq!(is_slashed(&world, &merge), !is_saved);
+        assert_eq!(world.outcome(&merge) == Some(LeaseOutcome::Excused), is_saved);
+    }
+}
+
+#[test]
+fn a_batch_is_failing_only_if_its_inputs_are_still_missing_a_minute_later() {
+    let (mut world, merge) = held_merge();
+    for (pause, is_failing) in [(0, false), (50, false), (20, true)] {
+        world.wait(Span::seconds(pause));
+        report_missing(&mut world, &COORDINATORS[2..], merge.lease.job);
+        assert_eq!(world.story().contains(&(BatchChange::Failing, 0)), is_failing);
+    }
+}
+
+#[test]
+fn a_report_on_a_job_outside_the_tree_changes_nothing() {
+    let (mut world, merge) = held_merge();
+    for (level, index) in [(0, 9), (1, 9), (200, u16::MAX)] {
+        let job = merge.lease.job.batch.job(coppice_proof::Position { level, index });
+        report_missing(&mut world, &COORDINATORS, job);
+    }
+    assert_eq!(holders(&world), COORDINATORS[..3]);
+}
+
+/// For how long Ada's first lease goes unraced while Ben idles. A majority receives its proof after `delivery`.
+fn time_unraced(work: Work, delivery: Option<Span>) -> Span {
+    let mut world = long_batch(Policy::Race, work);
+    let (offers, began) = (world.assignments(ADA), world.market.lease_time());
+    offers.iter().for_each(|offer| _ = world.claim(offer).unwrap());
+    world.join(BEN, 2);
+    while world.assignments(BEN).iter().all(|it| it.lease.job != offers[0].lease.job) {
+        world.assignments(BEN).iter().for_each(|other| _ = world.claim(other));
+        if delivery == Some(world.market.lease_time() - began) {
+            receive_delivery(&mut world, 3, &offers[0]);
+        }
+        world.wait(Span(250));
+        assert!(world.market.lease_time() < began + WINDOW, "it was never raced");
+    }
+    world.market.lease_time() - began
+}
+
+#[test]
+fn a_job_that_is_mostly_bytes_is_not_raced_while_its_batch_has_time_to_spare() {
+    assert!(time_unraced(Work(100), None) < Span::seconds(2));
+    assert!(time_unraced(Work(1), None) >= Rules::default().lease_allowance);
+}
+
+#[test]
+fn a_proof_that_a_majority_has_received_is_not_raced_while_it_may_be_in_their_queues() {
+    let limit = Rules::default().check_backlog_limit();
+    let unraced = time_unraced(Work(100), Some(Span::ZERO));
+    assert!((limit..=limit + Span::seconds(1)).contains(&unraced), "{unraced:?}");
+}
