@@ -14,6 +14,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Attacking the market's money and records](economics.md) · `56f0070`
 - [A prover gives a job back, and a panel says whether the job is failing](give-back.md) · `d5db04a`
 - [Each leaf has its own work, and each batch its own tree](uneven-batches.md) · `89595c8`
+- [Any number of leaves, and machines that say what they can do](any-number-of-leaves.md)
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
 - [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222`
 - [A wrong slash: proofs that cannot get through at all](congestion.md) · `aa36e7a`
@@ -140,6 +141,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A machine that was restored with its memory voted on its old disk](bug-restored-memory.md)
 - [A client that had seen a change of members believed founders that had forgotten it](bug-client-believes-restored-founders.md)
 - [A removed key that was half of a restored anchor held the node at its gate](bug-thief-confirms-restored-anchor.md)
+- [A restored node passed its boot gate under members that it knew to be outdated](bug-floor-of-an-old-era.md)
 - [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
 - [A backup from the time of one member became a network of its own](bug-old-roster.md)
 - [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)
