@@ -30,6 +30,8 @@ pub(crate) fn holders(stage: &Stage, proof: &Bytes) -> Vec<usize> {
 async fn prove_all(stage: &Stage, hosts: &[WorkerHost], prover: &Key) -> usize {
     let mut jobs = 0;
     while let leases @ [_, ..] = &stage.lease_offers(prover).await[..] {
+        // Long enough for repair to fetch whatever it wants of the level below.
+        sleep(6 * SECOND).await;
         for held in leases {
             let reads = stage.nodes.iter().map(|node| node.reads.inputs(held.lease.job));
             assert!(join_all(reads).await.iter().all(Result::is_ok));
@@ -41,8 +43,6 @@ async fn prove_all(stage: &Stage, hosts: &[WorkerHost], prover: &Key) -> usize {
             assert!(has_won(&answer), "{answer:?}");
             jobs += 1;
         }
-        // Long enough for repair to fetch whatever it wants.
-        sleep(6 * SECOND).await;
     }
     jobs * PROOF_BYTES as usize
 }
@@ -140,13 +140,13 @@ async fn false_prefixes_spoil_no_final_proof_and_cause_no_fetch_of_whole_proofs(
         let stage = Stage::new(5, 3, |_| {}).await;
         stage.tamper(liar, Arc::new(FalsePrefixes));
         let (prover, _) = stage.lease_leaves("prover").await;
-        stage.network.answered_bytes();
+        stage.network.pulled_proofs();
         while let [held, ..] = &stage.lease_offers(&prover).await[..] {
             assert!(has_won(&stage.deliver(0, &prover, held.lease, proof_for(held)).await));
         }
         assert_one_final_proof(&stage).await;
-        let proofs = stage.network.answered_bytes() / PROOF_BYTES as usize;
-        assert!(proofs <= 3, "{proofs} were fetched, and only two nodes lack the root");
+        let proofs = stage.network.pulled_proofs();
+        assert!(proofs <= 2, "{proofs} were fetched, and only two nodes lack the root");
     }
 }
 

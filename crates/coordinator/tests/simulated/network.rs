@@ -17,6 +17,7 @@ use coppice_worker::Transport;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::stage::PROOF_BYTES;
 use crate::worker_host::{WorkerLinks, WorkerPlug};
 
 pub(crate) const ONE_WAY: Duration = Duration::from_millis(2);
@@ -74,7 +75,7 @@ pub(crate) struct Links {
     pub(crate) tampers: Mutex<BTreeMap<Address, Arc<dyn Tamper>>>,
     thieves: Mutex<BTreeMap<Address, Arc<Thief>>>,
     traffic: Mutex<Traffic>,
-    answered: Mutex<usize>,
+    pulled_proofs: Mutex<usize>,
     pub(crate) workers: WorkerLinks,
 }
 
@@ -108,9 +109,9 @@ impl Links {
         std::mem::take(&mut self.traffic.lock())
     }
 
-    /// The bytes of the answers in the bulk lane since this was last asked.
-    pub(crate) fn answered_bytes(&self) -> usize {
-        std::mem::take(&mut self.answered.lock())
+    /// How many answers have been as long as a proof, since this was last asked.
+    pub(crate) fn pulled_proofs(&self) -> usize {
+        std::mem::take(&mut self.pulled_proofs.lock())
     }
 
     fn count(&self, lane: Lane, message: &Bytes) {
@@ -192,8 +193,8 @@ impl Plug {
             _ => {
                 sleep(ONE_WAY).await;
                 let answer = node.answer_peer(self.owner, message).await;
-                if let (Ok(answer), Lane::Bulk) = (&answer, lane) {
-                    *self.links.answered.lock() += answer.len();
+                if answer.as_ref().is_ok_and(|answer| answer.len() >= PROOF_BYTES as usize) {
+                    *self.links.pulled_proofs.lock() += 1;
                 }
                 sleep(ONE_WAY).await;
                 answer

@@ -263,11 +263,11 @@ async fn a_resent_proof_travels_again_only_to_those_who_lack_it() {
     assert!(deliver(0).await.is_err());
     [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
     stage.network.traffic();
-    stage.network.answered_bytes();
+    stage.network.pulled_proofs();
 
     assert!(has_won(&deliver(1).await));
 
     let (_, pushed) = stage.network.traffic()[&Lane::Proofs];
-    let copies = (pushed + stage.network.answered_bytes()) / PROOF_BYTES as usize;
+    let copies = pushed / PROOF_BYTES as usize + stage.network.pulled_proofs();
     assert_eq!(2 + copies, holders(&stage, &proof_for(&leases[0])).len(), "two had it already");
 }

@@ -13,7 +13,8 @@ const PROOF_BYTES: u32 = 1 << 20;
 /// A batch of two leaves, each of so much `work`, whose proofs are long. Ada can take both.
 fn long_batch(policy: Policy, work: Work) -> World {
     let mut world = World::without_rollups(&genesis(policy));
-    let settings = StandInSettings { proof_bytes: PROOF_BYTES, ..StandInSettings::new(work, MERGE) };
+    let settings =
+        StandInSettings { proof_bytes: PROOF_BYTES, ..StandInSettings::new(work, MERGE) };
     let profile = settings.profile(Depth::new(1).unwrap());
     let terms = Registration { profile, ..registration(kestrel(0).rollup, 1) };
     world.order(OPERATOR, Instruction::Register(terms)).unwrap();
@@ -52,7 +53,8 @@ fn holders(world: &World) -> Vec<Address> {
 fn report_missing(world: &mut World, members: &[Address], job: JobId) {
     for &coordinator in members {
         let (signed_at, rates, abstentions) = (world.market.lease_time(), Vec::new(), Vec::new());
-        let checkup = Checkup { coordinator, signed_at, rates, abstentions, missing_inputs: vec![job] };
+        let checkup =
+            Checkup { coordinator, signed_at, rates, abstentions, missing_inputs: vec![job] };
         world.apply(Command::Checkup(checkup)).unwrap();
     }
 }
