@@ -97,7 +97,8 @@ async fn a_slow_coordinator_is_waited_for_when_there_is_no_majority_without_it()
 
 #[tokio::test(start_paused = true)]
 async fn a_proof_that_came_in_time_costs_no_bond_though_its_gateway_failed() {
-    let stage = Stage::new(5, 0, |rules| rules.speedup = 60).await;
+    // The holders of a long proof would have it accepted before the gateway gave up.
+    let stage = Stage::with_short_proofs(5, 0, |rules| rules.speedup = 60).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
     let deliver = |node| stage.deliver(node, &prover, leases[0].lease, proof_for(&leases[0]));
     sleep(Duration::from(leases[0].time_allowed) - Duration::from_secs(1)).await;
