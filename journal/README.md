@@ -29,6 +29,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 ## Proofs, clients and the command line
 
 - [Proof systems declare their costs, and a majority signs them](declarations.md)
+- [A prover runs a leaf first, and an objection costs only that rollup's offers](objections.md)
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
 - [When a checker gives no answer](backend-failures.md) · `95fa13f`

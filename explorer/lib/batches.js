@@ -4,7 +4,7 @@ import { read } from './api.js';
 import { sum } from './format.js';
 
 /** A `BatchStatus` at the majority time `now`, with its numbers as numbers. */
-export function assess({ record, levels, estimate, awaiting_witness }, now) {
+export function assess({ record, levels, estimate, awaiting_witness, objection }, now) {
   const [sealedAt, deadline] = [record.sealed_at, record.admission.deadline].map(Number);
   const isFinal = record.finality !== null;
   const isAbandoned = record.abandonment !== null;
@@ -20,7 +20,7 @@ export function assess({ record, levels, estimate, awaiting_witness }, now) {
     left: deadline - until,
     expectedIn: estimate === null ? null : Math.max(0, Number(estimate) - until),
     awaitedWitnesses: awaiting_witness.length,
-    record, levels, isFinal, isAbandoned, isAtRisk, proved, jobs,
+    record, levels, objection, isFinal, isAbandoned, isAtRisk, proved, jobs,
   };
 }
 

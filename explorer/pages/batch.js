@@ -77,7 +77,7 @@ function countdown(batch) {
     h('p.caption', {}, isFinal ? 'Final after' : isAbandoned ? 'Abandoned after' : left < 0 ? 'Past its deadline by' : 'Time to the deadline'),
     h('p.digits', {}, clock(isFinal || isAbandoned ? taken : left)),
     meter(taken / window, toneOf(batch)),
-    h('p.note', {}, forecast(batch)));
+    h('p.note', {}, forecast(batch), objectionNote(batch)));
 }
 
 function forecast({ id, isFinal, isAbandoned, left, expectedIn, proved, jobs, record, awaitedWitnesses }) {
@@ -100,6 +100,13 @@ const CAUSES = { out_of_memory: 'out of memory', out_of_time: 'out of time', inv
 function failure({ admission: { batch }, failing: { position, cause } }) {
   const why = CAUSES[variant(cause, 'FAILURE_CAUSE')] ?? 'the proof system failed';
   return [link(to.job({ batch, position }), jobName(position)), ` is failing on every prover that was asked: ${why}. It is still offered, unless the operator abandons the batch.`];
+}
+
+/** A prover's own words are shown as text, and never as markup. */
+function objectionNote({ objection }) {
+  if (!objection) return '';
+  const { provers, position, reason } = objection;
+  return ` ${provers === 1 ? 'One prover says' : `${provers} provers say`} of ${jobName(position)}: “${reason}”`;
 }
 
 function levels({ levels: all, proved, jobs }) {

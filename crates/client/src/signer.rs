@@ -239,7 +239,12 @@ impl Signer {
         cause: FailureCause,
     ) -> Result<(), Error> {
         let Claim { lease, terms, .. } = lease.into();
-        match self.send(GiveBack { lease, terms, cause }).await? {
+        self.send_give_back(GiveBack { lease, terms, cause, objection: None }).await
+    }
+
+    /// The same for a give-back that may have an objection.
+    pub async fn send_give_back(&self, give_back: GiveBack) -> Result<(), Error> {
+        match self.send(give_back).await? {
             Receipt::Applied => Ok(()),
             other => Err(unexpected(other)),
         }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, Assignment, BatchRecord, BatchView, Blob, Entry, LeaseId, LeaseRecord, LeaseTime,
-    OrderRecord, Slash, Timestamp,
+    ObjectionSummary, OrderRecord, Slash, Timestamp,
 };
 
 /// Something that happened in the market.
@@ -72,6 +72,8 @@ pub struct RollupEvent {
     pub change: BatchChange,
     /// The batch, as it stood afterwards.
     pub batch: BatchRecord,
+    /// Why provers then said that one of its leaves cannot be proved.
+    pub objection: Option<ObjectionSummary>,
 }
 
 impl RollupEvent {
@@ -94,6 +96,8 @@ pub enum BatchChange {
     Abandoned,
     /// A panel of provers drawn at random could not prove one of its jobs. It goes on proving.
     Failing,
+    /// A first prover says that a leaf of the rollup's own program cannot be proved. It may be lying.
+    Objected,
 }
 
 /// When a batch was abandoned, and what that gave back.

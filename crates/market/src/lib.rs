@@ -40,6 +40,7 @@
 //! | `rollup/` | rollups, each open `batch` with its leases, and the deadlines and alarms of those |
 //! | `provers/` | who may be offered a job, and the slots and bonds that each has in use |
 //! | `coppice_scheduler` | which job to offer next, and to which machine |
+//! | `objection` | why provers cannot prove the leaves of a rollup's own program |
 //! | `panel/` | whether a job that provers give back can be proved at all |
 //! | `backpressure/` | how many offers, slashes and batches the coordinators can keep up with |
 //! | `clock/` | the time |
@@ -61,6 +62,7 @@ mod lease;
 mod ledger;
 mod market;
 mod membership;
+mod objection;
 mod panel;
 mod plan;
 mod proof_costs;
@@ -89,6 +91,7 @@ pub use lease::open::{Attempts, OpenLease, OpenPhase};
 pub use ledger::entry::{Entry, Pot, Reason};
 pub use market::Market;
 pub use membership::*;
+pub use objection::{FailureReason, Objection, ObjectionSummary};
 pub use plan::{BatchPlan, LeafPlan, LeafPlans};
 pub use provers::{
     MAX_MACHINES, MachineReport, Outlook, Performance, ProverPage, ProverReport, ProverSummary,

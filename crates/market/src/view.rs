@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, Assignment, BatchRecord, Blob, BootId, LeafPlan, LeaseId, MonotonicTime,
-    ProgramVersion, Registration, Timestamp, Workload,
+    ObjectionSummary, ProgramVersion, Registration, Timestamp, Workload,
 };
 
 /// An account's money. An account that was never used has none.
@@ -157,6 +157,8 @@ pub struct BatchView {
     pub estimate: Option<Timestamp>,
     /// The leaves of an open batch whose witnesses its operator has yet to upload.
     pub awaiting_witness: Vec<u16>,
+    /// Why provers say that a leaf cannot be proved, while the batch is open.
+    pub objection: Option<ObjectionSummary>,
 }
 
 impl BatchView {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Client;
-use coppice_market::{Assignment, FailureCause, LeaseTime};
+use coppice_market::{Assignment, FailureCause, FailureReason, LeaseTime, Objection};
 use coppice_proof::{Blob, Capabilities, Digest, GuestProgram, SystemName};
 use coppice_protocol::{AttemptsQuery, JobInputs};
 use tokio::sync::{Mutex, OnceCell, watch};
@@ -39,6 +39,11 @@ pub trait Executor: Send + Sync {
         slots as usize
     }
 
+    /// Runs a leaf of a rollup's own program without proving it. The claim waits for this.
+    async fn execute(&self, _job: &Job) -> Result<(), GaveUp> {
+        Ok(())
+    }
+
     /// Makes the proof for `job`. The future is dropped as soon as the proof is no longer wanted.
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp>;
 }
@@ -53,7 +58,7 @@ pub struct GaveUp {
 
 impl GaveUp {
     /// The job cannot be proved here. The daemon gives it back, and tells the market the `cause`.
-    /// The `reason` goes to the log.
+    /// The `reason` goes to the log and, for a leaf of a rollup's own program, to the public.
     pub fn failed(cause: FailureCause, reason: impl ToString) -> Self {
         Self { reason: reason.to_string(), cause: Some(cause) }
     }
@@ -93,6 +98,8 @@ pub struct Job {
     program: OnceCell<GuestProgram>,
     /// Whether an earlier run may have left its inputs there. They get one try.
     may_be_shelved: AtomicBool,
+    /// Whether the claim still waits for [`Executor::execute`].
+    must_execute: watch::Sender<bool>,
     taken_at: Instant,
 }
 
@@ -120,6 +127,9 @@ impl Job {
             shelf: None,
             programs: Arc::default(),
             program: OnceCell::new(),
+            must_execute: watch::Sender::new(
+                assignment.expires_at.is_none() && program_name(&assignment).is_some(),
+            ),
             may_be_shelved: AtomicBool::new(assignment.expires_at.is_some()),
             assignment,
             client,
@@ -161,7 +171,8 @@ impl Job {
 
     /// Has it take its program from the daemon's cache.
     pub(crate) fn share_programs(&mut self, programs: Arc<Programs>) {
-        self.program = OnceCell::new_with(self.program_name().and_then(|it| programs.cached(it)));
+        self.program =
+            OnceCell::new_with(program_name(&self.assignment).and_then(|it| programs.cached(it)));
         self.programs = programs;
         if self.lacks_program() {
             // Its inputs have not all come, so they are fetched as if none had.
@@ -170,20 +181,27 @@ impl Job {
         }
     }
 
-    fn program_name(&self) -> Option<Blob> {
-        let is_leaf = self.assignment.lease.job.position.is_leaf();
-        self.assignment.task.profile.settings.program().filter(|_| is_leaf)
+    /// Whether it is a leaf of its rollup's own program, whose failures the operator can cause.
+    pub(crate) fn runs_program(&self) -> bool {
+        program_name(&self.assignment).is_some()
+    }
+
+    /// The objection to make after this `failure`. Lack of time is no fault of the leaf.
+    pub(crate) fn objection(&self, failure: &GaveUp) -> Option<Objection> {
+        failure.cause.filter(|&cause| cause != FailureCause::OutOfTime && self.runs_program())?;
+        let input_digest = self.arrival.borrow().as_ref()?.digest;
+        Some(Objection { input_digest, reason: FailureReason::new(&failure.reason) })
     }
 
     /// Whether it has yet to fetch a program. The lease has no time for that, so the claim waits.
     pub(crate) fn lacks_program(&self) -> bool {
-        self.program_name().is_some() && !self.program.initialized()
+        program_name(&self.assignment).is_some() && !self.program.initialized()
     }
 
     /// The program that it runs, if it is a leaf of a rollup with a program. A daemon fetches each
     /// program once.
     pub async fn program(&self) -> Result<Option<GuestProgram>, GaveUp> {
-        let Some(name) = self.program_name() else { return Ok(None) };
+        let Some(name) = program_name(&self.assignment) else { return Ok(None) };
         let rollup = self.assignment.lease.job.batch.rollup;
         let fetch = self.fetch(|| self.client.program(rollup, name));
         let program = self.program.get_or_try_init(|| self.programs.get_or_fetch(name, fetch));
@@ -252,10 +270,32 @@ impl Job {
         self.arrival.borrow().is_none()
     }
 
-    /// Waits for its [arrival](Job::arrival), or until the job is dropped.
-    pub(crate) fn until_fetched(&self) -> impl Future<Output = ()> + use<> {
-        let mut arrival = self.arrival.subscribe();
-        async move { _ = arrival.wait_for(Option::is_some).await }
+    pub(crate) fn must_execute(&self) -> bool {
+        *self.must_execute.borrow()
+    }
+
+    /// Has the `executor` make its proof, after any execution for which the claim waits.
+    pub(crate) async fn run(&self, executor: &dyn Executor) -> Result<Bytes, GaveUp> {
+        if self.must_execute() {
+            executor.execute(self).await?;
+            self.must_execute.send_replace(false);
+        }
+        executor.prove(self).await
+    }
+
+    /// Whether its inputs have come, and any program has accepted them.
+    pub(crate) fn is_claimable(&self) -> bool {
+        !self.is_fetching() && !self.must_execute()
+    }
+
+    /// Waits until it is claimable, or is dropped.
+    pub(crate) fn until_claimable(&self) -> impl Future<Output = ()> + use<> {
+        let (mut arrival, mut must_execute) =
+            (self.arrival.subscribe(), self.must_execute.subscribe());
+        async move {
+            _ = arrival.wait_for(Option::is_some).await;
+            _ = must_execute.wait_for(|must| !must).await;
+        }
     }
 
     /// How long the executor has had the inputs, if they have come.
@@ -307,6 +347,10 @@ impl Job {
     pub(crate) fn change_gateway(&self) {
         self.client.move_on();
     }
+}
+
+fn program_name(assignment: &Assignment) -> Option<Blob> {
+    assignment.task.profile.settings.program().filter(|_| assignment.lease.job.position.is_leaf())
 }
 
 fn check(

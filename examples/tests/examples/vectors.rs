@@ -208,7 +208,7 @@ fn vectors() -> Result<Value> {
         }
         .into(),
         Claim::from(&offer).into(),
-        GiveBack { lease: offer.lease, terms: Some(offer.terms()), cause }.into(),
+        GiveBack { lease: offer.lease, terms: Some(offer.terms()), cause, objection: None }.into(),
         Order { nonce: 2, id: Some(0x0123_4567_89ab_cdef), instruction: Instruction::Faucet }
             .into(),
     ];

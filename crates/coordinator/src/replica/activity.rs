@@ -10,7 +10,7 @@ const BATCH_SECONDS: [f64; 14] =
     [5., 10., 20., 30., 40., 45., 50., 60., 90., 120., 180., 300., 600., 1800.];
 const LOG_SECONDS: [f64; 11] = [0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 2., 5.];
 
-const CHANGES: [&str; 5] = ["admitted", "late", "final", "abandoned", "failing"];
+const CHANGES: [&str; 6] = ["admitted", "late", "final", "abandoned", "failing", "objected"];
 const OUTCOMES: [&str; 8] =
     ["won", "discharged", "cancelled", "lapsed", "expired", "forged", "excused", "given_back"];
 
@@ -101,12 +101,13 @@ impl Activity {
     }
 
     fn note_batch(&self, event: &RollupEvent) {
-        let [admitted, late, finalized, abandoned, failing] = &self.batches;
+        let [admitted, late, finalized, abandoned, failing, objected] = &self.batches;
         match event.change {
             BatchChange::Admitted => admitted.inc(),
             BatchChange::Late => late.inc(),
             BatchChange::Abandoned => abandoned.inc(),
             BatchChange::Failing => failing.inc(),
+            BatchChange::Objected => objected.inc(),
             BatchChange::Final => {
                 let took = Duration::from(event.time - event.batch.sealed_at);
                 self.seal_to_final.observe(took.as_secs_f64());

@@ -111,7 +111,7 @@ mod tests {
             finality: None,
             abandonment: None,
         };
-        RollupEvent { cursor, time, change: BatchChange::Late, batch }
+        RollupEvent { cursor, time, change: BatchChange::Late, batch, objection: None }
     }
 
     fn cursors(recent_events: &RecentEvents, rollup: &str, cursor: u64) -> Option<Vec<u64>> {

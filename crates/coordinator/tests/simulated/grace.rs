@@ -34,7 +34,8 @@ async fn outcome_of(cause: FailureCause, fault: Fault) -> LeaseOutcome {
     let mut stage = Stage::new(3, 0, edit).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
     let held = &leases[0];
-    let request = stage.sign(&prover, GiveBack { lease: held.lease, terms: None, cause });
+    let request =
+        stage.sign(&prover, GiveBack { lease: held.lease, terms: None, cause, objection: None });
     for node in 0..5 {
         let censor = Arc::new(Drops(request.payload.clone()));
         stage.network.tampers.lock().insert(key(node).address(), censor);

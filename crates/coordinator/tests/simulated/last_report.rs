@@ -114,7 +114,12 @@ async fn a_proof_that_one_gateway_falsely_calls_late_still_wins() {
 /// Whether a lease is slashed whose report reached a majority after its expiry, within the grace.
 async fn is_slashed_after_a_report_in_the_grace(is_censored: bool) -> bool {
     let (stage, prover, leases) = two_leases().await;
-    let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::OutOfTime };
+    let report = GiveBack {
+        lease: leases[0].lease,
+        terms: None,
+        cause: FailureCause::OutOfTime,
+        objection: None,
+    };
     let request = stage.sign(&prover, report);
     if is_censored {
         (0..3).for_each(|node| stage.tamper(node, Arc::new(Drops(request.payload.clone()))));

@@ -128,7 +128,12 @@ impl Tamper for Censor {
 #[tokio::test(start_paused = true)]
 async fn a_give_back_that_is_kept_out_of_the_log_until_expiry_costs_no_bond() {
     let (stage, prover, leases) = two_leases().await;
-    let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::Other };
+    let report = GiveBack {
+        lease: leases[0].lease,
+        terms: None,
+        cause: FailureCause::Other,
+        objection: None,
+    };
     let request = stage.sign(&prover, report);
     (0..3).for_each(|node| stage.tamper(node, Arc::new(Drops(request.payload.clone()))));
     sleep(Duration::from(leases[0].time_allowed) - SECOND / 2).await;
@@ -145,7 +150,12 @@ async fn a_give_back_that_is_kept_out_of_the_log_until_expiry_costs_no_bond() {
 #[tokio::test(start_paused = true)]
 async fn an_early_give_back_that_one_gateway_had_is_free_however_long_it_is_kept_out() {
     let (stage, prover, leases) = two_leases().await;
-    let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::Other };
+    let report = GiveBack {
+        lease: leases[0].lease,
+        terms: None,
+        cause: FailureCause::Other,
+        objection: None,
+    };
     let request = stage.sign(&prover, report);
     (0..3).for_each(|node| stage.tamper(node, Arc::new(Censor(Drops(request.payload.clone())))));
     let _ = timeout(SECOND, stage.nodes[stage.follower()].writes.send(request)).await;
@@ -270,7 +280,12 @@ async fn a_give_back_that_is_parked_behind_a_revoked_key_makes_no_stall_free() {
         };
         let (hot_key, network) = (Key::from_seed(b"hot"), stage.nodes[0].genesis().id());
         authorize(2, Some(hot_key.address())).await;
-        let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::Other };
+        let report = GiveBack {
+            lease: leases[0].lease,
+            terms: None,
+            cause: FailureCause::Other,
+            objection: None,
+        };
         let give_back = async {
             sleep(Duration::from_millis(lead_ms)).await;
             gateway.send(SignedRequest::new(&hot_key, network, prover.address(), report)).await
@@ -438,7 +453,12 @@ async fn a_proof_is_not_slashed_if_a_restarted_daemon_then_runs_out_of_time_for_
     sleep(Duration::from(leases[0].time_allowed) - 2 * SECOND).await;
     (0..3).for_each(|node| stage.behave(node, Manner::Sound));
 
-    let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::OutOfTime };
+    let report = GiveBack {
+        lease: leases[0].lease,
+        terms: None,
+        cause: FailureCause::OutOfTime,
+        objection: None,
+    };
     stage.nodes[0].writes.send(stage.sign(&prover, report)).await.unwrap();
     let rescuer = stage.hire("rescuer", 1).await;
     sleep(SECOND).await;

@@ -43,7 +43,10 @@ async fn a_long_job_that_is_given_back_at_once_earns_no_traffic() {
     let mut letters = stage.nodes[0].work.letters(hello, stream::pending()).await.unwrap();
     stage.submit(&stage.operator, batch_of(8 * MIB, 7)).await.unwrap();
     let lease = stage.lease_offers(&prover).await[0].lease;
-    let report = stage.sign(&prover, GiveBack { lease, terms: None, cause: FailureCause::Other });
+    let report = stage.sign(
+        &prover,
+        GiveBack { lease, terms: None, cause: FailureCause::Other, objection: None },
+    );
     stage.nodes[0].writes.send(report).await.unwrap();
 
     let mut credit = 0;
@@ -66,7 +69,10 @@ async fn a_long_job_that_is_given_back_between_two_streams_earns_no_traffic() {
         credit += letters.unwrap().unwrap().iter().map(|letter| letter.credit).sum::<i64>();
     }
     drop(first);
-    let report = stage.sign(&prover, GiveBack { lease, terms: None, cause: FailureCause::Other });
+    let report = stage.sign(
+        &prover,
+        GiveBack { lease, terms: None, cause: FailureCause::Other, objection: None },
+    );
     node.writes.send(report).await.unwrap();
 
     let mut second = open().await.unwrap();
@@ -92,7 +98,7 @@ async fn a_prover_that_sheds_its_bill_gets_no_new_loan_until_its_debt_is_over() 
             is_lent |= letters.unwrap().unwrap().iter().any(|it| it.credit > MIB as i64);
         }
         drop(stream);
-        let report = GiveBack { lease, terms: None, cause: FailureCause::Other };
+        let report = GiveBack { lease, terms: None, cause: FailureCause::Other, objection: None };
         node.writes.send(stage.sign(&prover, report)).await.unwrap();
         is_lent
     };

@@ -201,7 +201,8 @@ async fn give_back_after(upload: impl Fn(&Stage, &Key, &Assignment) -> ProofUplo
     let (mut stage, prover, held) = one_lease(3, 3 * SECOND).await;
     until_expiry(&stage, 0, &held, Span::seconds(5)).await;
     leave_with(&stage, &[0, 1, 2], &upload(&stage, &prover, &held)).await;
-    let report = GiveBack { lease: held.lease, terms: None, cause: FailureCause::Other };
+    let report =
+        GiveBack { lease: held.lease, terms: None, cause: FailureCause::Other, objection: None };
     stage.nodes[0].writes.send(stage.sign(&prover, report)).await.unwrap();
     stage.cut_power(&[0, 1, 2]).await;
     until_recovered(&stage, 0).await;
@@ -266,7 +267,12 @@ async fn a_restart_does_not_revive_a_give_back_that_was_parked_behind_a_revoked_
         let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
         let (hot_key, network) = (Key::from_seed(b"hot"), stage.nodes[0].genesis().id());
         authorize(&stage, &prover, 2, Some(&hot_key)).await;
-        let report = GiveBack { lease: held.lease, terms: None, cause: FailureCause::Other };
+        let report = GiveBack {
+            lease: held.lease,
+            terms: None,
+            cause: FailureCause::Other,
+            objection: None,
+        };
         let report = SignedRequest::new(&hot_key, network, prover.address(), report);
         let give_back = async {
             sleep(Duration::from_millis(lead_ms)).await;

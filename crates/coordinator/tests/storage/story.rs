@@ -129,6 +129,7 @@ impl Batch {
             time,
             change: BatchChange::Final,
             batch: record,
+            objection: None,
         };
         vec![Event::Proved(Box::new(proved)), Event::Rollup(Box::new(event))]
     }

@@ -56,7 +56,10 @@ impl Promise for Order {
                 (&mut expected.finalized, "final")
             }
             BatchChange::Abandoned if is_open => return expected.abandon_from(batch),
-            BatchChange::Abandoned | BatchChange::Late | BatchChange::Failing => return,
+            BatchChange::Abandoned
+            | BatchChange::Late
+            | BatchChange::Failing
+            | BatchChange::Objected => return,
         };
         if batch.sequence != *next {
             found.add(format!("reader {reader} saw {batch} {what} when number {next} was next"));

@@ -8,14 +8,16 @@
 //! | `witness` | hashes the leaf's witness into the state | the same |
 //! | `print` | prints the state on standard output | 1 |
 //! | `repeat` | goes back to the first word | 1 |
+//! | `allocate` | takes one of the machine's 1,000 pages of memory | 1 |
+//! | `friend` | fails unless the leaf's transactions end with the prover's address, as text | 1 |
 //!
 //! A proof is only a checksum of its task, which anybody could compute. It secures nothing.
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Blob, Cancelled, CheckError, Declaration, Digest, GuestProgram, LeafInput, Manifest,
-    Plan, PlannedLeaf, Profile, Proof, ProofId, ProofSystem, ProveError, Sample, Settings, State,
-    Statement, SystemName, Task, Transactions, Tree, Work,
+    Address, BatchId, Blob, Cancelled, CheckError, Declaration, Digest, GuestProgram, LeafInput,
+    Manifest, Plan, PlannedLeaf, Profile, Proof, ProofId, ProofSystem, ProveError, Sample,
+    Settings, State, Statement, SystemName, Task, Transactions, Tree, Work,
 };
 use coppice_protocol::codec;
 use serde::{Deserialize, Serialize};
@@ -23,6 +25,7 @@ use serde::{Deserialize, Serialize};
 /// The declared work of a merge, and of a leaf before its budget is counted.
 const LEAST_WORK: Work = Work(200);
 const STEPS_PER_MILLISECOND: u64 = 1_000;
+const PAGES: u32 = 1_000;
 const BYTES_PER_STEP: usize = 1 << 10;
 
 /// A proof system called `example-vm`. A rollup's settings are its program and that program's key.
@@ -36,6 +39,8 @@ enum Instruction {
     Witness,
     Print,
     Repeat,
+    Allocate,
+    Friend,
 }
 
 /// A proof, before its checksum. It lists its leaves, so that the final check needs no plan.
@@ -67,7 +72,7 @@ impl ExampleVm {
             let share = Transactions::new(rest.by_ref().take(leaf.transactions as usize));
             let share = share.map(|it| it.bytes().clone()).unwrap_or_default();
             let input = LeafInput { witness: witness.clone(), budget: u64::MAX, ..share.into() };
-            (state, leaf.budget) = run(program, state, &input, &|| false)?;
+            (state, leaf.budget) = run(program, state, &input, None, &|| false)?;
             leaf.after = Some(state);
         }
         Ok(plan)
@@ -84,19 +89,20 @@ fn parse(program: &GuestProgram) -> Result<Vec<Instruction>, CheckError> {
     text.split_whitespace().map(|word| word.parse().map_err(|_| unknown(word))).collect()
 }
 
-/// The state in which the program ends, and the steps that it took.
+/// The state in which the program ends, and the steps that it took. An operator has no `prover`.
 fn run(
     program: &GuestProgram,
     mut state: State,
     input: &LeafInput,
+    prover: Option<Address>,
     cancelled: Cancelled<'_>,
 ) -> Result<(State, u64), ProveError> {
-    let (code, mut counter, mut steps) = (parse(program)?, 0, 0);
+    let (code, mut counter, mut steps, mut pages) = (parse(program)?, 0, 0, 0);
     while let Some(&instruction) = code.get(counter) {
         let operand = match instruction {
             Instruction::Transactions => Some(&input.transactions),
             Instruction::Witness => Some(&input.witness),
-            Instruction::Print | Instruction::Repeat => None,
+            _ => None,
         };
         steps += 1 + operand.map_or(0, |bytes| bytes.len() / BYTES_PER_STEP) as u64;
         require(steps <= input.budget, "the program ran out of its budget")?;
@@ -105,6 +111,16 @@ fn run(
         }
         if let Some(bytes) = operand {
             state = State(Digest::of_value("example-vm state", &(state, Digest::of(bytes))));
+        }
+        pages += u32::from(instruction == Instruction::Allocate);
+        if pages > PAGES {
+            return Err(ProveError::Unable(format!(
+                "out of memory: the program wants over {PAGES} pages"
+            )));
+        }
+        if let Some(prover) = prover.filter(|_| instruction == Instruction::Friend) {
+            let is_friend = input.transactions.ends_with(prover.to_string().as_bytes());
+            require(is_friend, "the program fails for this prover")?;
         }
         if instruction == Instruction::Print {
             println!("{state}");
@@ -186,7 +202,7 @@ impl ProofSystem for ExampleVm {
 
     fn execute_leaf(
         &self,
-        Task { profile, statement, .. }: &Task,
+        Task { profile, statement, prover, .. }: &Task,
         input: &LeafInput,
         cancelled: Cancelled<'_>,
     ) -> Result<(), ProveError> {
@@ -194,7 +210,7 @@ impl ProofSystem for ExampleVm {
         let program = program.ok_or_else(|| CheckError::rejected("the program has another key"))?;
         let are_its_own = Digest::of(&input.transactions) == statement.transactions;
         require(are_its_own, "the input is not this leaf's transactions")?;
-        let (end, _) = run(program, statement.before, input, cancelled)?;
+        let (end, _) = run(program, statement.before, input, Some(*prover), cancelled)?;
         Ok(require(end == statement.after, "the program ends in another state than the plan")?)
     }
 

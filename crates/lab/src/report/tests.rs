@@ -49,7 +49,8 @@ impl Transcript {
             finality: None,
             abandonment: None,
         };
-        let event = Box::new(RollupEvent { cursor: 0, time: Timestamp(0), change, batch });
+        let event =
+            Box::new(RollupEvent { cursor: 0, time: Timestamp(0), change, batch, objection: None });
         self.at(seconds, Fact::Event { reader: 0, event });
     }
 

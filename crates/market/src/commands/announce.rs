@@ -58,9 +58,11 @@ impl Market {
             return Ok(receipt);
         }
         let (prover, Announcement { machine, instance, .. }) = (signed.account, &signed.request);
-        let known =
-            self.provers.find(prover).and_then(|it| Some(it.machine(it.index_of(*machine)?)));
-        if known.is_some_and(|known| known.instance != *instance) {
+        if let Some(known) = self.provers.find(prover)
+            && let Some(index) = known.index_of(*machine)
+            && known.machine(index).instance != *instance
+        {
+            self.scheduler.machine_restarted(known.id(index));
             self.events.push(Event::TakenOver { prover, machine: *machine, instance: *instance });
         }
         let voice = if signed.signer == prover { Voice::Owner } else { Voice::HotKey };

@@ -102,6 +102,7 @@ impl Panels {
                     seat.ask();
                     self.job_changed(id.job(position));
                 } else if batch.may_offer(position, prover, machine, provers, policy)
+                    && !scheduler.is_barred(id.job(position), holder.id(machine))
                     && let Some(offer) = terms()
                 {
                     seat.ask();

@@ -107,9 +107,9 @@ impl Rollups {
         change: BatchChange,
         time: Timestamp,
     ) -> RollupEvent {
-        let batch = self.batch(id).record;
+        let (batch, objection) = (self.batch(id).record, self.batch(id).objection());
         let rollup = self.get_mut(id.rollup);
         rollup.next_cursor += 1;
-        RollupEvent { cursor: rollup.next_cursor - 1, time, change, batch }
+        RollupEvent { cursor: rollup.next_cursor - 1, time, change, batch, objection }
     }
 }

@@ -138,7 +138,12 @@ fn so_are_offers_that_are_given_back_at_once() {
     let (records, _) = records_left(|world| {
         announce(world, ADA, 0, 64).unwrap();
         for offer in world.assignments(ADA) {
-            let report = GiveBack { lease: offer.lease, terms: None, cause: FailureCause::Other };
+            let report = GiveBack {
+                lease: offer.lease,
+                terms: None,
+                cause: FailureCause::Other,
+                objection: None,
+            };
             world.market.apply(Command::GiveBack(signed(ADA, report)), &mut world.events).unwrap();
         }
     });

@@ -121,7 +121,12 @@ fn a_poisoner_cannot_give_its_lease_back_and_one_abstention_binds_nobody() {
     for (abstainers, outcome) in [(5, None), (1, Some(LeaseOutcome::GivenBack))] {
         let (mut world, lease) = ada_holds_the_only_job();
         abstain(&mut world, abstainers, FINE, &lease);
-        let report = GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other };
+        let report = GiveBack {
+            lease: lease.lease,
+            terms: None,
+            cause: FailureCause::Other,
+            objection: None,
+        };
         let answer = world.apply(Command::GiveBack(signed(ADA, report)));
         assert_eq!((answer.is_ok(), world.outcome(&lease)), (outcome.is_some(), outcome));
     }
@@ -154,7 +159,8 @@ fn an_old_checkup_or_a_strangers_does_nothing() {
 #[test]
 fn a_give_back_that_overtakes_the_abstentions_does_not_avoid_the_strike() {
     let (mut world, lease) = ada_holds_the_only_job();
-    let report = GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other };
+    let report =
+        GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other, objection: None };
     world.apply(Command::GiveBack(signed(ADA, report))).unwrap();
     let before = reliability(&world);
     abstain(&mut world, 5, FINE, &lease);

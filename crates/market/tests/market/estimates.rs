@@ -156,7 +156,7 @@ fn meet_a_hard_leaf(gives_back: bool) -> (Span, bool) {
                 _ = world.deliver(&lease);
             } else if gives_back && elapsed + Span::seconds(3) >= lease.time_allowed {
                 let cause = FailureCause::OutOfTime;
-                let report = GiveBack { lease: lease.lease, terms: None, cause };
+                let report = GiveBack { lease: lease.lease, terms: None, cause, objection: None };
                 _ = world.apply(Command::GiveBack(signed(lease.prover(), report)));
             }
         }
@@ -180,7 +180,12 @@ fn outcome_of_running_out_of_time(rescue_takes: impl Fn(&Assignment) -> Span) ->
     let lease = world.take(ADA);
     world.wait(lease.time_allowed - Span::seconds(3));
     world.announce(ADA, 0).unwrap();
-    let report = GiveBack { lease: lease.lease, terms: None, cause: FailureCause::OutOfTime };
+    let report = GiveBack {
+        lease: lease.lease,
+        terms: None,
+        cause: FailureCause::OutOfTime,
+        objection: None,
+    };
     world.apply(Command::GiveBack(signed(ADA, report))).unwrap();
     world.join(BEN, 1);
     let rescue = world.take(BEN);
@@ -210,7 +215,7 @@ fn a_report_of_running_out_of_time_that_an_election_held_up_counts_like_one_in_t
         world.announce(ADA, 0).unwrap();
         world.wait(lease.time_allowed + Span::seconds(2));
         let mut report = |cause| {
-            let report = GiveBack { lease: lease.lease, terms: None, cause };
+            let report = GiveBack { lease: lease.lease, terms: None, cause, objection: None };
             world.apply(Command::GiveBack(signed(ADA, report)))
         };
         assert!(report(FailureCause::Other).is_err(), "no other report comes at the last moment");
@@ -238,7 +243,7 @@ fn a_job_that_runs_out_of_the_longest_leases_is_failing() {
             };
             if world.market.lease_time() + Span::seconds(3) >= expires_at {
                 let cause = FailureCause::OutOfTime;
-                let report = GiveBack { lease: lease.lease, terms: None, cause };
+                let report = GiveBack { lease: lease.lease, terms: None, cause, objection: None };
                 _ = world.apply(Command::GiveBack(signed(lease.prover(), report)));
             }
         }
@@ -263,8 +268,12 @@ fn pass_on_short_leases(needed: impl Fn(Span) -> Span) -> Vec<(BatchChange, u64)
         }
         world.wait(world.market.rules().offer_lifetime);
         for offer in offers {
-            let report =
-                GiveBack { lease: offer.lease, terms: None, cause: FailureCause::OutOfTime };
+            let report = GiveBack {
+                lease: offer.lease,
+                terms: None,
+                cause: FailureCause::OutOfTime,
+                objection: None,
+            };
             _ = world.apply(Command::GiveBack(signed(offer.prover(), report)));
         }
     }
@@ -287,7 +296,10 @@ fn a_pass_that_is_held_back_until_after_the_claim_costs_no_bond() {
     world.submit(kestrel(0)).unwrap();
     let pass = |offer: &Assignment| {
         let Claim { lease, terms, .. } = Claim::from(offer).unclaimed();
-        Command::GiveBack(signed(ADA, GiveBack { lease, terms, cause: FailureCause::OutOfTime }))
+        Command::GiveBack(signed(
+            ADA,
+            GiveBack { lease, terms, cause: FailureCause::OutOfTime, objection: None },
+        ))
     };
     let first = world.assignments(ADA).remove(0);
     world.apply(pass(&first)).unwrap();

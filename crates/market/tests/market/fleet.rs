@@ -99,7 +99,8 @@ impl Fleet {
                 let lease = next.remove();
                 if is_poisoned(&lease) {
                     let cause = FailureCause::OutOfMemory;
-                    let report = GiveBack { lease: lease.lease, terms: None, cause };
+                    let report =
+                        GiveBack { lease: lease.lease, terms: None, cause, objection: None };
                     _ = self.apply(Command::GiveBack(signed(lease.prover(), report)));
                 } else {
                     self.deliver(&lease);

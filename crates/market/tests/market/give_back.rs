@@ -7,7 +7,7 @@ use crate::world::*;
 
 fn give_back(world: &mut World, lease: &Assignment) -> Answer {
     let Claim { lease: id, terms, .. } = Claim::from(lease);
-    let report = GiveBack { lease: id, terms, cause: FailureCause::OutOfMemory };
+    let report = GiveBack { lease: id, terms, cause: FailureCause::OutOfMemory, objection: None };
     world.apply(Command::GiveBack(signed(lease.prover(), report)))
 }
 

@@ -22,6 +22,7 @@ mod membership;
 mod money;
 mod names;
 mod neighbours;
+mod objections;
 mod overtime;
 mod panels;
 mod params;

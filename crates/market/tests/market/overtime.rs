@@ -94,7 +94,8 @@ impl Story {
             match next.remove() {
                 (lease, None) => self.fleet.deliver(&lease),
                 (lease, Some(cause)) => {
-                    let report = GiveBack { lease: lease.lease, terms: None, cause };
+                    let report =
+                        GiveBack { lease: lease.lease, terms: None, cause, objection: None };
                     _ = self.fleet.apply(Command::GiveBack(signed(lease.prover(), report)));
                 }
             }

@@ -16,7 +16,12 @@ fn join(world: &mut World, first: u8, count: u8, stakes: u64) -> Vec<Address> {
 }
 
 fn report(world: &mut World, offer: &Assignment) {
-    let report = GiveBack { lease: offer.lease, terms: None, cause: FailureCause::InvalidInput };
+    let report = GiveBack {
+        lease: offer.lease,
+        terms: None,
+        cause: FailureCause::InvalidInput,
+        objection: None,
+    };
     _ = world.market.apply(Command::GiveBack(signed(offer.prover(), report)), &mut world.events);
 }
 

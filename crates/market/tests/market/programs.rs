@@ -21,14 +21,18 @@ fn change(from: u64, settings: Settings) -> Instruction {
 impl World {
     /// Kestrel has registered program 1, and has not uploaded it.
     fn with_program() -> World {
+        World::with_program_and_tree(0)
+    }
+
+    pub(crate) fn with_program_and_tree(levels: u8) -> World {
         let mut world = World::without_rollups(&genesis(Policy::Race));
-        let mut terms = registration(kestrel(0).rollup, 0);
+        let mut terms = registration(kestrel(0).rollup, levels);
         terms.profile.settings = settings(1);
         world.order(OPERATOR, Instruction::Register(terms)).unwrap();
         world
     }
 
-    fn upload_program(&mut self, program: u8) -> Answer {
+    pub(crate) fn upload_program(&mut self, program: u8) -> Answer {
         self.upload(UploadTarget::Program(kestrel(0).rollup), blob(program))
     }
 

@@ -116,7 +116,7 @@ fn ask_for_more_time(world: &mut World, delay: Span, fetching: Span) -> Assignme
     renew(world, &offer).unwrap();
     world.wait(fetching);
     let Claim { lease, terms, .. } = Claim::from(&offer).unclaimed();
-    let pass = GiveBack { lease, terms, cause: FailureCause::OutOfTime };
+    let pass = GiveBack { lease, terms, cause: FailureCause::OutOfTime, objection: None };
     world.apply(Command::GiveBack(signed(ADA, pass))).unwrap();
     while world.assignments(ADA).is_empty() {
         world.wait(STEP);

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_client::{Client, Error, Signer};
-use coppice_market::{Claim, FailureCause, GiveBack, LeaseId, LeaseOutcome, RefusalCode};
+use coppice_market::{
+    Claim, FailureCause, GiveBack, LeaseId, LeaseOutcome, Objection, RefusalCode,
+};
 use coppice_protocol::{AttemptPage, AttemptsQuery};
 use tokio::time::{sleep, timeout};
 
@@ -62,17 +64,23 @@ pub(super) async fn give_back(
     signer: &Signer,
     terms: Claim,
     cause: FailureCause,
+    objection: Option<Objection>,
 ) -> Result<(), Error> {
-    let answer = report(signer, terms, cause).await;
+    let give_back = GiveBack { lease: terms.lease, terms: terms.terms, cause, objection };
+    let answer = report(signer, give_back.clone()).await;
     if is_late(&answer) && cause != FailureCause::OutOfTime {
-        return report(signer, terms, FailureCause::OutOfTime).await;
+        return report(
+            signer,
+            GiveBack { cause: FailureCause::OutOfTime, objection: None, ..give_back },
+        )
+        .await;
     }
     answer
 }
 
-async fn report(signer: &Signer, terms: Claim, cause: FailureCause) -> Result<(), Error> {
-    let answer = until_answered(|| signer.give_back(terms, cause)).await;
-    let request = signer.sign(GiveBack { lease: terms.lease, terms: terms.terms, cause }).await?;
+async fn report(signer: &Signer, give_back: GiveBack) -> Result<(), Error> {
+    let answer = until_answered(|| signer.send_give_back(give_back.clone())).await;
+    let request = signer.sign(give_back).await?;
     match timeout(PATIENCE, Box::pin(signer.client().send_to_a_majority(&request))).await {
         Err(_) | Ok(Err(Error::Unreachable { .. })) => answer,
         Ok(agreed) => agreed.map(drop),

@@ -8,6 +8,9 @@
 //!
 //! The disk may be lost as well. So if the lease has no time for a second download, the claim asks for extra time.
 //! If only its other downloads take that time away, the claim waits for one of their jobs to be proved.
+//!
+//! The claim of a leaf of a rollup's own program also waits for one execution. If that fails, the daemon
+//! objects to the leaf, and has risked nothing.
 
 use std::collections::BTreeSet;
 use std::future::pending;
@@ -57,7 +60,7 @@ impl Session<'_> {
             let ahead = fetching().filter(|other| goes_first(other.assignment().lease));
             ahead.for_each(|other| job.give_way_to(other));
             self.unclaimed.insert(lease);
-        } else if is_offer && job.download().is_some() {
+        } else if job.must_execute() || is_offer && job.download().is_some() {
             self.unclaimed.insert(lease);
         }
         if let Some(shelf) =
@@ -72,9 +75,13 @@ impl Session<'_> {
         if !self.unclaimed.contains(&lease) {
             return self.claim(lease, Span::ZERO);
         }
-        let fetched = self.proving[&lease].1.until_fetched();
+        let job = &self.proving[&lease].1;
+        let claimable = job.until_claimable();
+        let to_execute =
+            if job.must_execute() { job.assignment().time_allowed } else { Span::ZERO };
         let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
-        let extra_time = Some(longest_time(terms.input_bytes.unwrap_or(0)).into());
+        let extra_time =
+            Some(Span::from(longest_time(terms.input_bytes.unwrap_or(0))) + to_execute);
         self.tasks.spawn(async move {
             // If the renewal fails, the offer lapses, and may still be claimed late.
             let renew = async {
@@ -84,7 +91,7 @@ impl Session<'_> {
             };
             tokio::select! {
                 biased;
-                () = fetched => {}
+                () = claimable => {}
                 () = renew => {}
             }
             (lease, Done::Fetch)
@@ -94,10 +101,12 @@ impl Session<'_> {
     /// Claims an offer that has waited for its inputs, now that they have come or its proof is made.
     pub(super) fn claim_if_waiting(&mut self, job: &Job) {
         let offer = job.assignment();
-        let Some(prudence) =
-            self.prudence.as_mut().filter(|_| self.unclaimed.contains(&offer.lease))
-        else {
+        if !self.unclaimed.contains(&offer.lease) {
             return;
+        }
+        let Some(prudence) = self.prudence.as_mut() else {
+            self.unclaimed.remove(&offer.lease);
+            return self.claim(offer.lease, Span::ZERO);
         };
         if let Err(qualm) = prudence.check_line(job) {
             let cause = prudence.report(offer, qualm);
@@ -123,7 +132,7 @@ impl Session<'_> {
     /// Call it when a job is no longer being proved, and so may have made room for others.
     pub(super) fn claim_all_that_wait(&mut self) {
         let waiting = self.unclaimed.iter().filter_map(|lease| self.proving.get(lease));
-        let fetched = waiting.map(|(_, job)| Arc::clone(job)).filter(|job| !job.is_fetching());
+        let fetched = waiting.map(|(_, job)| Arc::clone(job)).filter(|job| job.is_claimable());
         Vec::from_iter(fetched).iter().for_each(|job| self.claim_if_waiting(job));
     }
 
@@ -135,12 +144,17 @@ impl Session<'_> {
         cause: Option<FailureCause>,
     ) {
         if self.unclaimed.remove(&lease) {
-            let terms = self.promises.withdraw(lease);
+            let (objection, terms) =
+                (self.promises.objection(lease), self.promises.withdraw(lease));
             self.report(lease, Step::Passed(qualm));
             self.book.release(lease);
             // The report needs the room that the job has taken.
             self.act();
-            cause.into_iter().for_each(|cause| self.report_pass(terms, cause));
+            match (cause, objection) {
+                (Some(cause), Some(objection)) => self.object(terms, cause, objection),
+                (Some(cause), None) => self.report_pass(terms, cause),
+                (None, _) => {}
+            }
             self.upkeep.review();
         }
     }

@@ -33,7 +33,7 @@ use crate::{DaemonError, Executor, GaveUp, Job, Observer, Qualm, Step};
 
 /// What a task brings back.
 enum Done {
-    /// The inputs for which a claim waits have come, or their job has been dropped.
+    /// A job whose claim waits has become claimable, or has been dropped.
     Fetch,
     Claim(Result<Option<LeaseTime>, Error>),
     /// With the time since the inputs came.
@@ -42,6 +42,7 @@ enum Done {
     GiveBack(Result<(), Error>),
     /// The report of a pass has been sent. If it was lost, the next pass makes another.
     PassReported,
+    Objection(Result<(), Error>),
 }
 
 pub(crate) struct Session<'a> {
@@ -270,12 +271,13 @@ impl<'a> Session<'a> {
     fn finish(&mut self, lease: LeaseId, done: Done) {
         match done {
             Done::Fetch => match self.proving.get(&lease).map(|(_, job)| Arc::clone(job)) {
-                Some(job) if !job.is_fetching() => self.claim_if_waiting(&job),
+                Some(job) if job.is_claimable() => self.claim_if_waiting(&job),
                 // Its offer may have lapsed, and no claim will lift the pause.
                 _ if !self.book.is_claiming(lease) => self.upkeep.review(),
                 _ => {}
             },
-            Done::PassReported => {}
+            Done::PassReported | Done::Objection(Ok(())) => {}
+            Done::Objection(Err(refusal)) => self.release(lease, Some(refusal)),
             Done::Claim(Ok(Some(expires_at))) => {
                 self.report(lease, Step::Leased { expires_at });
                 self.book.granted(lease, expires_at);
@@ -334,6 +336,7 @@ impl<'a> Session<'a> {
             }
             Err(reason) => {
                 tracing::info!(%lease, %reason, "gave up");
+                self.promises.note_objection(lease, job.and_then(|job| job.objection(&reason)));
                 self.leave_unclaimed(lease, Qualm::Failed, reason.cause);
                 match reason.cause {
                     Some(cause) => self.book.failed(lease, cause),
@@ -365,7 +368,7 @@ impl<'a> Session<'a> {
         let job = Arc::new(self.prepare(assignment));
         let (executor, kept) = (Arc::clone(&self.executor), Arc::clone(&job));
         let task = self.tasks.spawn(async move {
-            let proof = executor.prove(&job).await;
+            let proof = job.run(&*executor).await;
             (lease, Done::Proof(proof, job.proving_time()))
         });
         self.proving.insert(lease, (task, kept));
@@ -393,8 +396,9 @@ impl<'a> Session<'a> {
     fn give_back(&mut self, lease: LeaseId, cause: FailureCause) {
         self.report(lease, Step::GivingBack(cause));
         let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
+        let objection = self.promises.objection(lease);
         self.tasks.spawn(async move {
-            (lease, Done::GiveBack(endings::give_back(&signer, terms, cause).await))
+            (lease, Done::GiveBack(endings::give_back(&signer, terms, cause, objection).await))
         });
     }
 

@@ -1,9 +1,9 @@
 //! Which offers the session takes, puts off or passes on.
 
-use coppice_market::{Assignment, Claim, FailureCause};
+use coppice_market::{Assignment, Claim, FailureCause, Objection};
 use tokio::time::Instant;
 
-use super::{Done, Session};
+use super::{Done, Session, endings};
 use crate::prudence::Prudence;
 use crate::retry::until_answered;
 use crate::{Qualm, Step};
@@ -72,6 +72,20 @@ impl Session<'_> {
                 (terms.lease, Done::PassReported)
             });
         }
+    }
+
+    /// Objects to an offer that was not claimed. A lost objection would cost a miss, so a majority gets it.
+    pub(super) fn object(&mut self, terms: Claim, cause: FailureCause, objection: Objection) {
+        tracing::warn!(lease = %terms.lease, reason = %objection.reason, "objecting to a leaf");
+        let signer = self.work.signer().clone();
+        self.tasks.spawn(async move {
+            (
+                terms.lease,
+                Done::Objection(
+                    endings::give_back(&signer, terms.unclaimed(), cause, Some(objection)).await,
+                ),
+            )
+        });
     }
 
     pub(super) fn rests_until(&self) -> Option<Instant> {

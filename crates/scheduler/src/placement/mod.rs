@@ -44,7 +44,10 @@ pub(crate) fn decide(
     let untouched = Job::default();
     for id in forecast.rollup.waiting.iter().take(forecast.params.search_limit) {
         let batch = &*forecast.rollup.batches[id];
-        if forecast.fleet.idle(batch.needs()).is_empty() {
+        let idle = forecast.fleet.idle(batch.needs());
+        if idle.is_empty()
+            || !forecast.rollup.bars.is_empty() && any_unbarred(forecast, idle, *id).is_none()
+        {
             continue;
         }
         let decide = |place, rank| {
@@ -66,6 +69,15 @@ pub(crate) fn decide(
         }
     }
     None
+}
+
+/// An idle machine that may work on the batch, among the best few and a few drawn by lot. Without one
+/// the batch is passed over whole, since deferring each of its jobs at every tick would cost too much.
+fn any_unbarred(forecast: Forecast<'_>, idle: Idle<'_>, batch: BatchId) -> Option<Scored> {
+    let Forecast { params, rollup, now, .. } = forecast;
+    let is_unbarred = |machine| !rollup.bars.exclude(machine, batch, now.lease);
+    let by_lot = || idle.by_lot(params).take(params.draws).find(|it| is_unbarred(it.1));
+    idle.best(params, is_unbarred).or_else(by_lot)
 }
 
 /// Whether the rollup's first waiting job must leave this idle `machine` to other rollups.
@@ -131,7 +143,7 @@ impl<'a> Candidate<'a> {
         let forecast @ Forecast { params, fleet, .. } = self.forecast;
         let purpose = if self.is_race { Purpose::Race } else { Purpose::Prove };
         let offer = |(_, machine): Scored| Decision::Offer(self.id, machine, purpose);
-        if let Some(machine) = self.trial() {
+        if let Some(machine) = self.trial().filter(|&it| !self.is_barred(it)) {
             return Some(Decision::Offer(self.id, machine, Purpose::Trial));
         }
         if let Some(any) = self.by_head() {
@@ -152,6 +164,8 @@ impl<'a> Candidate<'a> {
             fleet.get(machine).record.pace.get().unwrap_or(score).max(score / params.far_slower);
         let should_wait = match self.is_race {
             true => !self.is_useful(score) || self.is_too_slow(machine),
+            // The faster machines for which it would wait may be barred.
+            false if !forecast.rollup.bars.is_empty() => false,
             // Whatever the queue, a machine that is too slow is the last resort.
             false => {
                 let rank = if self.is_too_slow(machine) { 1 } else { rank };
@@ -166,6 +180,7 @@ impl<'a> Candidate<'a> {
         }
         if forecast.is_slow(score)
             && let Some(machine) = self.trial_for_speed(calendar, rank).filter(has_room)
+            && !self.is_barred(machine)
         {
             return Some(Decision::Offer(self.id, machine, Purpose::Trial));
         }
@@ -209,8 +224,12 @@ impl<'a> Candidate<'a> {
             || free > self.reserve && (room == Ratio::ZERO || free >= room + slot)
     }
 
+    fn is_barred(&self, machine: MachineId) -> bool {
+        self.forecast.rollup.bars.exclude(machine, self.id.batch, self.forecast.now.lease)
+    }
+
     fn is_free(&self, machine: MachineId) -> bool {
-        self.job.holders().all(|holder| holder != machine)
+        !self.is_barred(machine) && self.job.holders().all(|holder| holder != machine)
     }
 
     fn is_fresh(&self, machine: MachineId) -> bool {
@@ -219,7 +238,7 @@ impl<'a> Candidate<'a> {
 
     fn is_other_owner(&self, machine: MachineId) -> bool {
         let mut involved = self.job.holders().chain(self.job.failed_by.iter().copied());
-        involved.all(|other| other.prover != machine.prover)
+        !self.is_barred(machine) && involved.all(|other| other.prover != machine.prover)
     }
 
     fn by_lot(&self, draws: usize) -> impl Iterator<Item = Scored> {
@@ -232,7 +251,10 @@ impl<'a> Candidate<'a> {
     /// faster than the rest, and they would leave no time to fail.
     fn best(&self) -> Option<Scored> {
         let (params, job) = (self.forecast.params, self.job);
-        let fresh = self.idle.best(params, |it| self.is_fresh(it));
+        // All of the best few may be barred.
+        let draws = if self.forecast.rollup.bars.is_empty() { 0 } else { params.draws };
+        let fresh =
+            self.idle.best(params, |it| self.is_fresh(it)).or_else(|| self.by_lot(draws).min());
         let any = || self.idle.best(params, |it| self.is_free(it));
         let Some((score, machine)) = fresh else {
             return any().filter(|_| job.was_deferred);

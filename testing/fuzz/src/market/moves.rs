@@ -306,7 +306,7 @@ impl Clients {
         let Claim { lease, terms, .. } = Claim::from(&offer);
         let cause =
             dice.pick(&[FailureCause::Other, FailureCause::OutOfMemory, FailureCause::OutOfTime]);
-        let report = signed(offer.prover(), GiveBack { lease, terms, cause });
+        let report = signed(offer.prover(), GiveBack { lease, terms, cause, objection: None });
         self.referee.apply(Command::GiveBack(impersonate(report, dice)));
     }
 
@@ -326,7 +326,7 @@ impl Clients {
             offers.iter().for_each(|offer| self.claim(offer));
             self.tick(pause);
             for offer in offers {
-                let report = GiveBack { lease: offer.lease, terms: None, cause };
+                let report = GiveBack { lease: offer.lease, terms: None, cause, objection: None };
                 self.referee.apply(Command::GiveBack(signed(offer.prover(), report)));
             }
         }

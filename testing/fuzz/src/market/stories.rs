@@ -294,6 +294,7 @@ impl Stories {
             BatchChange::Late => {
                 assert!(self.deadlines.remove(&batch).is_some() && event.time > deadline);
             }
+            BatchChange::Objected => assert!(event.objection.is_some(), "it gives no reason"),
             BatchChange::Failing => {
                 let job = batch.job(event.batch.failing.expect("it names the job").position);
                 assert!(!self.paid.contains(&job), "a job that is proved is failing");

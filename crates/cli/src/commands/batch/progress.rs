@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
 use coppice_client::{Client, Error};
-use coppice_market::{BatchRecord, BatchView, Failing, LevelProgress, Rewind};
+use coppice_market::{BatchRecord, BatchView, Failing, LevelProgress, ObjectionSummary, Rewind};
 use coppice_proof::BatchQuery;
 use coppice_protocol::ApiError;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -111,7 +111,7 @@ pub(super) fn outlook(view: &BatchView) -> String {
         }
         (None, None) => "waiting for provers".into(),
     };
-    let stand = failure(&view.record).unwrap_or(stand);
+    let stand = failure(&view.record).unwrap_or(stand) + &objection(view.objection.as_ref());
     match (late, finality) {
         (true, _) => format!("{stand}, LATE for {deadline}"),
         (false, Some(_)) => format!("{stand}, on time"),
@@ -134,6 +134,15 @@ pub(super) fn rewound_to(Rewind { after, .. }: Rewind) -> String {
 pub(super) fn failure(record: &BatchRecord) -> Option<String> {
     let Failing { position, cause } = record.failing.filter(|_| record.is_open())?;
     Some(format!("FAILING: provers cannot prove job {position} ({cause})"))
+}
+
+/// What provers have against a leaf, as a clause to append.
+pub(super) fn objection(summary: Option<&ObjectionSummary>) -> String {
+    let Some(ObjectionSummary { position, provers, reason, .. }) = summary else {
+        return String::new();
+    };
+    let who = if *provers == 1 { "1 prover says".into() } else { format!("{provers} provers say") };
+    format!("; {who} of job {position}: {:?}", reason.to_string())
 }
 
 /// Gives a late batch its own exit status, after its result has been printed.
@@ -184,6 +193,7 @@ mod tests {
             levels,
             estimate: estimate.map(Timestamp),
             awaiting_witness: Vec::new(),
+            objection: None,
         }
     }
 

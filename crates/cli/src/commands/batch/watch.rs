@@ -101,9 +101,15 @@ async fn is_borne_out(client: &Client, event: &RollupEvent) -> Outcome<bool> {
         }
         BatchChange::Abandoned => now.abandonment.is_some(),
         BatchChange::Admitted => true,
-        BatchChange::Failing if now.failing.is_some() && now.failing == then.failing => true,
-        // It may have been failing then, and is not now.
-        BatchChange::Failing => {
+        BatchChange::Failing
+            if now.failing.is_some()
+                && now.failing == then.failing
+                && event.objection.is_none() =>
+        {
+            true
+        }
+        // It may have been failing then, and is not now. Only the event has its objection.
+        BatchChange::Failing | BatchChange::Objected => {
             let query = WatchQuery { rollup: now.admission.batch.rollup, cursor: event.cursor };
             match client.agreed_event(query).await {
                 Err(Error::Api(_)) => false,
@@ -115,7 +121,7 @@ async fn is_borne_out(client: &Client, event: &RollupEvent) -> Outcome<bool> {
 }
 
 /// What happened, in words.
-pub(crate) fn describe(RollupEvent { time, change, batch, .. }: &RollupEvent) -> String {
+pub(crate) fn describe(RollupEvent { time, change, batch, objection, .. }: &RollupEvent) -> String {
     let (name, age) = (batch.admission.batch, length(*time - batch.sealed_at));
     match change {
         BatchChange::Admitted => {
@@ -127,7 +133,10 @@ pub(crate) fn describe(RollupEvent { time, change, batch, .. }: &RollupEvent) ->
         BatchChange::Late => format!("{name} is LATE, and goes on proving"),
         BatchChange::Failing => {
             let failure = progress::failure(batch).unwrap_or_else(|| "FAILING".into());
-            format!("{name} is {failure}")
+            format!("{name} is {failure}{}", progress::objection(objection.as_ref()))
+        }
+        BatchChange::Objected => {
+            format!("{name} may be unprovable{}", progress::objection(objection.as_ref()))
         }
         BatchChange::Final if batch.late => format!("{name} FINAL after {age}, late"),
         BatchChange::Final => format!("{name} FINAL after {age}, on time"),

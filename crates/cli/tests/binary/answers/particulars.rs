@@ -245,7 +245,7 @@ async fn one_coordinator_cannot_tell_a_watcher_that_a_batch_is_failing() {
     let mut view = stage.onlooker.batch("x/0".parse::<BatchQuery>().unwrap()).await.unwrap();
     view.record.failing = Some(Failing { position: Position::leaf(0), cause: FailureCause::Other });
     let (change, batch) = (BatchChange::Failing, view.record);
-    let event = RollupEvent { cursor: 1, time: batch.sealed_at, change, batch };
+    let event = RollupEvent { cursor: 1, time: batch.sealed_at, change, batch, objection: None };
     stage.proxies.follow(move |call| {
         let (events, view) = (vec![event.clone()], view.clone());
         async move {

@@ -2,5 +2,6 @@
 
 mod cluster;
 mod conformance;
+mod false_batches;
 mod programs;
 mod supervision;

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::Topic;
 use super::stored::{
-    AbandonReceiptV1, BatchRecordV1, BatchViewV1, EntryV1, LeaseRecordV1, OrderRecordV1,
-    ProvedBatchV1, RollupEventV1, SlashV1, Stored,
+    AbandonReceiptV1, BatchRecordV1, BatchViewV1, EntryV1, LeaseRecordV1, ObjectionSummaryV1,
+    OrderRecordV1, ProvedBatchV1, RollupEventV1, SlashV1, Stored,
 };
 use crate::storage::keepsake::Keepsake;
 
@@ -30,6 +30,8 @@ pub(super) enum Record {
     EndOfEpoch(Box<EndOfEpoch>),
     /// The event of a batch whose tree is not the full one of its depth.
     RollupWithTree(Box<RollupEventV1>, Tree),
+    /// The event of a batch to which provers object.
+    RollupWithObjection(Box<RollupEventV1>, Tree, ObjectionSummaryV1),
 }
 
 /// What one abandon did, so that answering it again reads none of its other batches.
@@ -43,7 +45,11 @@ pub(super) struct EndOfEpoch {
 
 impl Record {
     pub(super) fn of_rollup_event(event: RollupEvent) -> Record {
+        let objection = event.objection.clone();
         let (admission, stored) = (event.batch.admission, Box::new(Stored::store(event)));
+        if let Some(objection) = objection {
+            return Record::RollupWithObjection(stored, admission.tree, Stored::store(objection));
+        }
         match admission.tree == admission.depth.tree() {
             true => Record::Rollup(stored),
             false => Record::RollupWithTree(stored, admission.tree),
@@ -53,6 +59,10 @@ impl Record {
     pub(super) fn into_rollup_event(self) -> Option<RollupEvent> {
         match self {
             Record::Rollup(event) => Some((*event).load()),
+            Record::RollupWithObjection(event, tree, objection) => {
+                let event = Record::RollupWithTree(event, tree).into_rollup_event()?;
+                Some(RollupEvent { objection: Some(objection.load()), ..event })
+            }
             Record::RollupWithTree(event, tree) => {
                 let mut event: RollupEvent = (*event).load();
                 event.batch.admission.tree = tree;
@@ -79,7 +89,9 @@ impl Record {
                 [Some(Topic::Ledger), from, to.or(slashes), own_slashes]
                     .map(|topic| Some((topic?, entry.serial)))
             }
-            Record::Rollup(event) | Record::RollupWithTree(event, _) => {
+            Record::Rollup(event)
+            | Record::RollupWithTree(event, _)
+            | Record::RollupWithObjection(event, ..) => {
                 let BatchId { rollup, sequence, epoch } = event.batch.admission.batch;
                 let abandonment = event.batch.abandonment;
                 [

@@ -9,9 +9,9 @@
 
 use coppice_market::{
     AbandonReceipt, Abandonment, AcceptedProof, Admission, Amount, BatchChange, BatchRecord,
-    BatchView, Blob, Entry, Evidence, Failing, FailureCause, Finality, LeaseId, LeaseOutcome,
-    LeaseRecord, LeaseTime, LevelProgress, OrderRecord, Pot, ProvedBatch, Reason, Rewind,
-    RollupEvent, Slash, Term, Timestamp,
+    BatchView, Blob, Entry, Evidence, Failing, FailureCause, FailureReason, Finality, LeaseId,
+    LeaseOutcome, LeaseRecord, LeaseTime, LevelProgress, ObjectionSummary, OrderRecord, Pot,
+    ProvedBatch, Reason, Rewind, RollupEvent, Slash, Term, Timestamp,
 };
 use coppice_proof::{
     Address, BatchId, Depth, Digest, Epoch, MachineName, Position, Profile, ProofId, Sequence,
@@ -74,7 +74,8 @@ macro_rules! conversions {
 conversions! {
     EntryV1 for Entry { serial, time, corrected_time, from, to, amount, reason };
     OrderRecordV1 for OrderRecord { account, nonce, id, digest };
-    RollupEventV1 for RollupEvent { cursor, time, change, batch };
+    RollupEventV1 for RollupEvent { cursor, time, change, batch } else { objection: None };
+    ObjectionSummaryV1 for ObjectionSummary { position, provers, cause, reason };
     ProvedBatchV1 for ProvedBatch { batch, profile, data, proofs };
     LeaseRecordV1 for LeaseRecord {
         lease, prover, machine, offered_at, term, ended_at, outcome, proof
@@ -131,7 +132,9 @@ impl Stored<Admission> for AdmissionV1 {
 }
 
 impl Stored<BatchView> for BatchViewV1 {
-    fn store(BatchView { record, levels, estimate, awaiting_witness: _ }: BatchView) -> Self {
+    fn store(
+        BatchView { record, levels, estimate, awaiting_witness: _, objection: None }: BatchView,
+    ) -> Self {
         Self { record: Stored::store(record), levels: Stored::store(levels), estimate }
     }
 
@@ -144,6 +147,7 @@ impl Stored<BatchView> for BatchViewV1 {
             levels: self.levels.load(),
             estimate: self.estimate,
             awaiting_witness: Vec::new(),
+            objection: None,
         }
     }
 }
@@ -284,4 +288,12 @@ pub(super) struct FailingV1 {
 pub(super) struct RewindV1 {
     pub(super) after: Option<Sequence>,
     pub(super) state: State,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ObjectionSummaryV1 {
+    pub(super) position: Position,
+    pub(super) provers: u32,
+    pub(super) cause: FailureCause,
+    pub(super) reason: FailureReason,
 }

@@ -10,6 +10,7 @@ mod declarations;
 mod difference;
 mod extra_time;
 mod leaves;
+mod objections;
 mod programs;
 mod tree;
 
@@ -24,8 +25,14 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] =
-    &[declarations::step, capabilities::step, leaves::step, programs::step, extra_time::step];
+const STEPS: &[Step] = &[
+    declarations::step,
+    capabilities::step,
+    leaves::step,
+    programs::step,
+    extra_time::step,
+    objections::step,
+];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {

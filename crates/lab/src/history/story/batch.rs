@@ -38,6 +38,7 @@ impl BatchStory {
             BatchChange::Admitted => &mut self.seen_admitted,
             BatchChange::Late => &mut self.seen_late,
             BatchChange::Failing => &mut self.seen_failing,
+            BatchChange::Objected => return,
             BatchChange::Final => &mut self.seen_final,
             BatchChange::Abandoned => &mut self.seen_abandoned,
         };

@@ -1,0 +1,154 @@
+//! *Objections*: a prover has run a leaf of a rollup's own program, and says why it cannot be proved.
+//!
+//! Coordinators run no program, so an operator can state anything, and can write a program that runs
+//! only for a friend. An objection therefore costs no stake and no miss, even if another prover then
+//! proves the leaf. It costs only offers of that one rollup:
+//!
+//! | while the leaf is | the objector gets no job of |
+//! |---|---|
+//! | unproved | its batch, or the rollup's later batches, which cannot be final without it |
+//! | proved by another account | the rollup, for one lease's length. Each repeat doubles that |
+//!
+//! So a false batch costs each prover one execution, and a prover cannot pick the leaves that it likes.
+//! The operator hears of the first objection at once. Only a [panel](crate::panel) makes a job failing.
+
+use std::collections::BTreeMap;
+
+use coppice_proof::{Address, BatchId, Digest, JobId, Position};
+use coppice_scheduler::Objector;
+use serde::{Deserialize, Serialize};
+
+use crate::lease::{Lease, Phase};
+use crate::{BatchChange, FailureCause, LeaseId, LeaseOutcome, Market, Span};
+
+/// How many provers' reasons are kept for one leaf. The most common of them is shown.
+const REASONS_KEPT: usize = 16;
+
+/// A backend's words on a failed job: at most [`FailureReason::MAX_BYTES`] of printable ASCII.
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display, Serialize, Deserialize)]
+pub struct FailureReason(String);
+
+impl FailureReason {
+    /// About three lines of a terminal.
+    pub const MAX_BYTES: usize = 240;
+
+    /// The start of a stranger's `text`, on one line, with `?` for each character that is not safe to print.
+    pub fn new(text: &str) -> FailureReason {
+        let safe = |character: char| match character {
+            '!'..='~' => character,
+            _ if character.is_whitespace() => ' ',
+            _ => '?',
+        };
+        FailureReason(text.chars().take(Self::MAX_BYTES).map(safe).collect())
+    }
+}
+
+/// What makes a [`GiveBack`](crate::GiveBack) an objection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Objection {
+    /// The digest of the inputs that were run. If a gateway has made them up, the request is refused.
+    pub input_digest: Digest,
+    /// What the backend said.
+    pub reason: FailureReason,
+}
+
+/// What provers say of one unproved leaf. It is their word, which no coordinator has checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectionSummary {
+    /// The leaf.
+    pub position: Position,
+    /// How many accounts object to it.
+    pub provers: u32,
+    /// The most common cause among the first of those.
+    pub cause: FailureCause,
+    /// The reason that came with that cause.
+    pub reason: FailureReason,
+}
+
+/// The objections to one batch's unproved leaves.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Objections {
+    by_leaf: BTreeMap<Position, LeafObjections>,
+    /// Whether the rollup's readers have had the batch's one event about them.
+    is_announced: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct LeafObjections {
+    causes: BTreeMap<Address, FailureCause>,
+    /// Of the first [`REASONS_KEPT`] accounts, in the order of their objections.
+    reasons: Vec<(FailureCause, FailureReason)>,
+}
+
+impl Objections {
+    fn add(&mut self, leaf: Position, prover: Address, cause: FailureCause, reason: FailureReason) {
+        let LeafObjections { causes, reasons } = self.by_leaf.entry(leaf).or_default();
+        if causes.insert(prover, cause).is_none() && reasons.len() < REASONS_KEPT {
+            reasons.push((cause, reason));
+        }
+    }
+
+    /// That of the `failing` leaf, or else of the leaf with the most objectors.
+    pub(crate) fn summary(&self, failing: Option<Position>) -> Option<ObjectionSummary> {
+        let leaves = self.by_leaf.iter().rev();
+        let (&position, leaf) =
+            leaves.max_by_key(|(at, it)| (Some(**at) == failing, it.causes.len()))?;
+        let count = |reason: &&_| leaf.reasons.iter().filter(|other| other == reason).count();
+        let (cause, reason) = leaf.reasons.iter().rev().max_by_key(count)?.clone();
+        Some(ObjectionSummary { position, provers: leaf.causes.len() as u32, cause, reason })
+    }
+}
+
+impl Market {
+    /// Whether a give-back counts as an objection. Once a claimed lease is due it binds its prover,
+    /// or every staller would object.
+    pub(crate) fn may_object(&self, id: LeaseId) -> bool {
+        self.rollups.find_lease(id).is_ok_and(|(batch, lease)| {
+            batch.runs_program(id.job.position)
+                && batch.needs_proof(id.job.position)
+                && (lease.phase.term().is_none() || !lease.is_overdue(self.clock.lease_time()))
+        })
+    }
+
+    /// Takes an objection that [`Market::may_object`] allows.
+    pub(crate) fn object(&mut self, id: LeaseId, cause: FailureCause, reason: FailureReason) {
+        let &mut Lease { prover, machine, phase, .. } = self.rollups.lease_mut(id);
+        if phase == Phase::Lapsed {
+            self.unpause(prover, machine);
+        }
+        self.end_lease(id, LeaseOutcome::GivenBack, None);
+        // Every machine of the account would reject the same inputs. One may have more memory.
+        let machine = self.provers.get(prover).id(machine);
+        let index = (cause != FailureCause::InvalidInput).then_some(machine.index);
+        self.scheduler.object(id.job, Objector { prover: machine.prover, index });
+
+        let batch = self.rollups.batch_mut(id.job.batch);
+        batch.objections.add(id.job.position, prover, cause, reason);
+        if !std::mem::replace(&mut batch.objections.is_announced, true) {
+            self.tell_readers(id.job.batch, BatchChange::Objected);
+        }
+        self.panels.count_objection(id.job, prover, cause, &self.rollups);
+        self.job_changed(id.job);
+    }
+
+    /// The `winner` has proved the job under a lease of `time_allowed`, so the objections to it fall.
+    pub(crate) fn overrule_objections(&mut self, job: JobId, winner: Address, time_allowed: Span) {
+        let by_leaf = &mut self.rollups.batch_mut(job.batch).objections.by_leaf;
+        let Some(overruled) = by_leaf.remove(&job.position) else { return };
+        for prover in overruled.causes.into_keys() {
+            let suspension = if prover == winner { Span::ZERO } else { time_allowed };
+            self.scheduler.overrule(job, self.provers.get(prover).number(), suspension);
+        }
+        self.reopen_panel(job.batch);
+    }
+
+    /// The batch's panel may have counted objections that have fallen.
+    fn reopen_panel(&mut self, id: BatchId) {
+        self.panels.close(id);
+        for (&leaf, standing) in &self.rollups.batch(id).objections.by_leaf {
+            for (&prover, &cause) in &standing.causes {
+                self.panels.count_objection(id.job(leaf), prover, cause, &self.rollups);
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Running a leaf of a rollup's own program before its claim.
+//!
+//! The operator chooses the program, so no failure here is evidence against the backend. None starts
+//! a self-test, or counts for the circuit breaker.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_market::FailureCause;
+use coppice_proof::{Cancelled, LeafInput, ProofSystem};
+use tokio::time::timeout;
+
+use super::{HonestExecutor, Setback, TRIES, blame, blocking, until_fit};
+use crate::{GaveUp, Job};
+
+/// An execution has its lease's time, and at least this. A zkVM may need a minute to load a program.
+const LEAST_PATIENCE: Duration = Duration::from_mins(2);
+
+impl HonestExecutor {
+    /// A failure that may have been an accident, or another job's doing, gets a second try.
+    pub(super) async fn execute_leaf(
+        &self,
+        system: &Arc<dyn ProofSystem>,
+        job: &Job,
+    ) -> Result<(), GaveUp> {
+        let input = checked_input(job).await?;
+        let patience = LEAST_PATIENCE.max(job.assignment().time_allowed.into());
+        let execute = async || {
+            let (system, task, input) =
+                (Arc::clone(system), job.assignment().task.clone(), input.clone());
+            let work = move |stop: Cancelled<'_>| {
+                system.execute_leaf(&task, &input, stop).map_err(blame(Setback::BadInputs))
+            };
+            if self.is_inline {
+                return Ok(work(&|| false));
+            }
+            let endless = |_| {
+                GaveUp::failed(
+                    FailureCause::Other,
+                    format!("the program was still running after {patience:.0?}"),
+                )
+            };
+            timeout(patience, blocking(work)).await.map_err(endless)?
+        };
+        match execute().await? {
+            Err(setback) if !self.is_the_jobs_fault(&setback) => {
+                let _turn = self.turn_for_second_try(job).await;
+                until_fit(&**system).await;
+                execute().await?.map_err(in_backends_words)
+            }
+            outcome => outcome.map_err(in_backends_words),
+        }
+    }
+}
+
+/// The inputs are the operator's own, so a rejection needs no comment on them.
+fn in_backends_words(setback: Setback) -> GaveUp {
+    match setback {
+        Setback::BadInputs(reason) => GaveUp::failed(FailureCause::InvalidInput, reason),
+        other => other.into(),
+    }
+}
+
+/// An objection must be about the inputs that the offer names, so no others are run.
+async fn checked_input(job: &Job) -> Result<LeafInput, GaveUp> {
+    for _ in 0..TRIES {
+        let input = job.inputs().await?.leaf_input(job.program().await?);
+        if let Some(input) = input.filter(|_| !job.is_fetching()) {
+            return Ok(input);
+        }
+        job.reject_inputs().await;
+    }
+    Err(GaveUp::because("no coordinator has the inputs that the offer names"))
+}
