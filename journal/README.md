@@ -384,6 +384,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [An outage of the coordinators made offers lapse](bug-outage-lapses-offers.md)
 - [After one renewal, each lease of a large job was three times as long as the last](bug-renewal-lengthens-leases.md)
 - [The market inferred the time for a second download, so a gateway could hide it and a staller feign it](bug-inferred-download-time.md)
+- [A daemon went on claiming jobs for which it had too little memory](bug-small-machine-never-learns.md)
+- [A prover with an unfit backend was told to start](bug-running-prover-told-to-start.md)
 
 ## Tests and tools
 

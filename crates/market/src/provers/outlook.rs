@@ -56,7 +56,10 @@ impl Market {
         let machine = prover.machine(index);
         match prover.standing(index) {
             Standing::Unknown => unreachable!("only a client has it"),
-            Standing::Stopped => stopped("slots"),
+            Standing::Stopped => (
+                Outlook::Stopped,
+                "It announced no slots. Start it with `coppice prover run`.".into(),
+            ),
             Standing::Paused => {
                 let Some(offer) = machine.paused_by else {
                     let text = "Its machines have let the same jobs lapse, or given them back, \
@@ -92,7 +95,7 @@ impl Market {
                     }
                 };
                 let best = machine.systems().map(in_system).max_by_key(|(outlook, _)| *outlook);
-                best.unwrap_or_else(|| stopped("proof systems"))
+                best.unwrap_or_else(no_systems)
             }
         }
     }
@@ -168,8 +171,10 @@ impl Market {
     }
 }
 
-fn stopped(lacking: &str) -> Explained {
-    (Outlook::Stopped, format!("It announced no {lacking}. Start it with `coppice prover run`."))
+fn no_systems() -> Explained {
+    let text = "It announced no proof systems, so its backend is starting, is testing itself or is \
+                unfit. Its log says which.";
+    (Outlook::Stopped, text.into())
 }
 
 fn no_demand() -> Explained {

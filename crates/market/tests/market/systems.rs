@@ -27,6 +27,14 @@ fn offers(world: &World, prover: Address, system: SystemName) -> usize {
 }
 
 #[test]
+fn a_running_machine_with_no_fit_backend_is_not_told_to_start() {
+    let mut world = two_systems(0);
+    join(&mut world, ADA, 1, &[]);
+    let explanation = world.market.prover_report(ADA).explanation;
+    assert!(explanation.contains("backend") && !explanation.contains("Start"), "{explanation}");
+}
+
+#[test]
 fn a_prover_is_offered_only_what_it_runs() {
     let mut world = two_systems(1);
     join(&mut world, ADA, 4, &[other_system()]);

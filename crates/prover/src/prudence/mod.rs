@@ -9,6 +9,7 @@
 //! limit, the daemon also reports that. Its leases then grow, or else its operator is told.
 
 mod line;
+mod memory;
 mod risk;
 mod speed;
 
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 
 use self::line::Line;
 pub(crate) use self::line::longest_time;
+use self::memory::Memory;
 use self::risk::Risk;
 pub(crate) use self::risk::{Audit, Statement};
 use self::speed::Speed;
@@ -50,6 +52,8 @@ pub enum Qualm {
     TooSlow { expected: Span, allowed: Span },
     #[error("its proof would take about {expected} to send, too long for a lease of {allowed}")]
     TooLargeToSend { expected: Span, allowed: Span },
+    #[error("this machine has run out of memory on that rollup's jobs of this size")]
+    TooLittleMemory,
     #[error("it failed before it was claimed")]
     Failed,
     #[error("the daemon is leaving")]
@@ -73,6 +77,7 @@ pub(crate) struct Prudence {
     risk: Option<Risk>,
     speed: Speed,
     line: Line,
+    memory: Memory,
     taken: BTreeMap<LeaseId, Taken>,
     /// The least bond that has been asked for.
     least_bond: Amount,
@@ -86,6 +91,7 @@ impl Prudence {
             risk: max_at_risk.map(Risk::new),
             speed: Speed::new(paces),
             line: Line::default(),
+            memory: Memory::default(),
             taken: BTreeMap::new(),
             least_bond: Amount(u64::MAX),
             rest: SHORTEST_REST,
@@ -114,6 +120,9 @@ impl Prudence {
         if self.taken.contains_key(&offer.lease) {
             return Ok(());
         }
+        if self.memory.rules_out(offer, now) {
+            return Err(Qualm::TooLittleMemory);
+        }
         self.least_bond = self.least_bond.min(offer.bond);
         let verdict = self.check_risk(offer.bond).and_then(|()| self.speed.check(offer));
         if verdict.is_ok() {
@@ -131,6 +140,8 @@ impl Prudence {
         match qualm {
             Qualm::TooSlow { .. } if self.speed.rules_out(offer) => Some(FailureCause::OutOfTime),
             Qualm::TooLargeToSend { .. } => Some(FailureCause::OutOfTime),
+            // If every machine passed in silence, the operator would never be told.
+            Qualm::TooLittleMemory => Some(FailureCause::OutOfMemory),
             Qualm::TooMuchAtRisk { bond, .. } if bond > self.risk.as_ref()?.limit => {
                 Some(FailureCause::BondTooHigh)
             }
@@ -264,11 +275,16 @@ impl Prudence {
     /// Notes how much of the job's lease is left, now that it has a proof of so many `bytes`.
     pub(crate) fn has_proof(&mut self, job: &Job, bytes: usize) {
         let Assignment { lease, time_allowed, expires_at, .. } = *job.assignment();
+        self.memory.proved(job.assignment(), Instant::now());
         let needed = Span::from(job.age() + longest_time(bytes as u64));
         if let Some(taken) = self.taken.get_mut(&lease) {
             // A lease of an earlier run is older than its job.
             taken.was_early = expires_at.is_none() && needed <= time_allowed.scaled(1, 2);
         }
+    }
+
+    pub(crate) fn ran_out_of_memory(&mut self, job: &Job) {
+        self.memory.ran_out(job.assignment(), Instant::now());
     }
 
     /// Whether the lease was long enough, so that a late proof means that this machine was cut off.

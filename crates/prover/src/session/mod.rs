@@ -323,8 +323,15 @@ impl<'a> Session<'a> {
         let job = self.proving.remove(&lease).map(|(_, job)| job);
         if let Some(prudence) = &mut self.prudence {
             job.iter().for_each(|job| prudence.fetched(job));
-            if let (Some(job), Ok(proof)) = (&job, &proof) {
-                prudence.has_proof(job, proof.len());
+            match (&job, &proof) {
+                (Some(job), Ok(proof)) => prudence.has_proof(job, proof.len()),
+                // A failed execution has risked nothing, and the operator may mend its program.
+                (Some(job), Err(GaveUp { cause: Some(FailureCause::OutOfMemory), .. }))
+                    if !job.must_execute() =>
+                {
+                    prudence.ran_out_of_memory(job)
+                }
+                _ => {}
             }
             let ran_on = |reason: &GaveUp| reason.cause == Some(FailureCause::OutOfTime);
             prudence.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coppice_client::Client;
 use coppice_market::{Amount, LeaseId, LeaseOutcome, Outlook, ProverReport};
+use coppice_proof::{ProofSystem, Systems};
 use coppice_protocol::MachineQuery;
 use coppice_prover::{Observer, Step};
 use coppice_telemetry::{Monitored, Scrape};
@@ -26,6 +28,8 @@ struct Pages {
     /// What the market last said, unless it could not be reached.
     report: Option<ProverReport>,
     is_holding_back: bool,
+    /// Weak, since a backend's program ends when its system is dropped.
+    systems: Vec<Weak<dyn ProofSystem>>,
 }
 
 impl Observer for Diary {
@@ -50,6 +54,14 @@ impl Observer for Diary {
 }
 
 impl Pages {
+    /// Why no proof system is fit for work, if none is. The market knows only that none was announced.
+    fn outages(&self) -> Option<String> {
+        let outages = self.systems.iter().filter_map(Weak::upgrade).map(|it| {
+            Some(format!("the backend for {} is not fit for work: {}", it.name(), it.outage()?))
+        });
+        outages.collect::<Option<Vec<_>>>().filter(|all| !all.is_empty()).map(|all| all.join("; "))
+    }
+
     fn note(&mut self, lease: LeaseId, outcome: LeaseOutcome) {
         let (ending, story) = match outcome {
             LeaseOutcome::Won { reward } => {
@@ -88,6 +100,11 @@ impl Pages {
 }
 
 impl Diary {
+    /// Lets the readiness probe say why these `systems` are unfit.
+    pub(super) fn watch(&self, systems: &Systems) {
+        self.0.lock().systems = systems.iter().map(Arc::downgrade).collect();
+    }
+
     /// Asks how the machine stands at each `interval`, and logs when the reason for no work changes.
     pub(super) async fn keep_up(
         &self,
@@ -119,6 +136,7 @@ impl Diary {
 impl Monitored for Diary {
     fn readiness(&self) -> Result<(), String> {
         let pages = self.0.lock();
+        pages.outages().map_or(Ok(()), Err)?;
         match &pages.report {
             None => Err("no coordinator has answered lately".into()),
             Some(report) if report.outlook >= Outlook::NoDemand => Ok(()),

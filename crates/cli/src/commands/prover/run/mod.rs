@@ -88,7 +88,9 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         interval = WATCHED_INTERVAL;
     }
 
-    let executor = Arc::new(HonestExecutor::new(settings.systems(&genesis)?));
+    let systems = settings.systems(&genesis)?;
+    diary.watch(&systems);
+    let executor = Arc::new(HonestExecutor::new(systems));
     let shutdown = CancellationToken::new();
     loop {
         let (machine, network) = (name.machine, genesis.id());
