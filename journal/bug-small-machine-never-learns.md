@@ -5,7 +5,7 @@
 **Cause.** After a failure the backend repeats a job that it has proved, and so is found fit. The circuit breaker closes for good at the first proof.
 
 **Fix.** The daemon keeps the most work that it has proved, for each rollup's leaves and merges. Once two different jobs with more work have run out of memory,
-it passes on as much work for an hour, and reports that cause (`prover/src/prudence/memory.rs`).
+it passes on as much work for an hour, and reports that cause (`prover/src/prudence/memory.rs`). A leaf of a rollup's own program gets [an objection](objections.md) instead.
 
 | option | why not |
 |---|---|

@@ -25,7 +25,7 @@ impl Session<'_> {
             // Nothing reads the work stream any more, so the report is a call of its own.
             let (signer, terms) = (self.signer.clone(), self.promises.terms(lease));
             reports.spawn(async move {
-                let report = || endings::give_back(&signer, terms, FailureCause::Other);
+                let report = || endings::give_back(&signer, terms, FailureCause::Other, None);
                 (is_early(&job).await && report().await.is_ok()).then_some(lease)
             });
         }

@@ -325,9 +325,9 @@ impl<'a> Session<'a> {
             job.iter().for_each(|job| prudence.fetched(job));
             match (&job, &proof) {
                 (Some(job), Ok(proof)) => prudence.has_proof(job, proof.len()),
-                // A failed execution has risked nothing, and the operator may mend its program.
+                // A pass is a miss, which a hungry program must not cause. Its leaf gets an objection.
                 (Some(job), Err(GaveUp { cause: Some(FailureCause::OutOfMemory), .. }))
-                    if !job.must_execute() =>
+                    if !job.runs_program() =>
                 {
                     prudence.ran_out_of_memory(job)
                 }

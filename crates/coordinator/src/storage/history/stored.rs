@@ -133,7 +133,7 @@ impl Stored<Admission> for AdmissionV1 {
 
 impl Stored<BatchView> for BatchViewV1 {
     fn store(
-        BatchView { record, levels, estimate, awaiting_witness: _, objection: None }: BatchView,
+        BatchView { record, levels, estimate, awaiting_witness: _, objection: _ }: BatchView,
     ) -> Self {
         Self { record: Stored::store(record), levels: Stored::store(levels), estimate }
     }
