@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::FailureCause;
-use coppice_proof::{Cancelled, LeafInput, ProofSystem};
+use coppice_proof::{Cancelled, LeafInput, ProofSystem, ProveError};
 use tokio::time::timeout;
 
-use super::{HonestExecutor, Setback, TRIES, blame, blocking, until_fit};
+use super::{HonestExecutor, Setback, TRIES, blame, blocking, cause_in, until_fit};
 use crate::{GaveUp, Job};
 
 /// An execution has its lease's time, and at least this. A zkVM may need a minute to load a program.
@@ -53,10 +53,13 @@ impl HonestExecutor {
     }
 }
 
-/// The inputs are the operator's own, so a rejection needs no comment on them.
+/// The operator gets the backend's reason with nothing before it.
 fn in_backends_words(setback: Setback) -> GaveUp {
     match setback {
         Setback::BadInputs(reason) => GaveUp::failed(FailureCause::InvalidInput, reason),
+        Setback::Interrupted(ProveError::Unable(reason)) => {
+            GaveUp::failed(cause_in(&reason), reason)
+        }
         other => other.into(),
     }
 }

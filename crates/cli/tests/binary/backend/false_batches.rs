@@ -53,10 +53,8 @@ fn assert_told(operator: &User, rollup: &str, provers: usize, reason: &str) {
 fn assert_unharmed(owner: &User) {
     let report = owner.json("coppice prover status");
     assert_eq!(report["performance"][0]["reliability"], 1_000, "{report}");
-    assert_eq!(
-        (&report["account"]["stake"], &report["account"]["bonded"]),
-        (&json!(5_000_000), &json!(0))
-    );
+    let account = owner.json("coppice stake show");
+    assert_eq!((&account["stake"], &account["bonded"]), (&json!(5_000_000), &json!(0)));
 }
 
 #[test]
