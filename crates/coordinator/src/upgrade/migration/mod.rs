@@ -12,6 +12,7 @@ mod extra_time;
 mod leaves;
 mod objections;
 mod programs;
+mod receipts;
 mod tree;
 
 use ciborium::Value;
@@ -31,6 +32,7 @@ const STEPS: &[Step] = &[
     leaves::step,
     programs::step,
     extra_time::step,
+    receipts::step,
     objections::step,
 ];
 
