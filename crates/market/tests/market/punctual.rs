@@ -276,7 +276,8 @@ fn one_abstention_does_not_have_a_staller_excused_before_the_others_can_report()
 
 /// So many coordinators say that they had a give-back so long `after` the offer.
 fn receive_give_back(world: &mut World, count: usize, lease: &Assignment, after: Span) -> Command {
-    let report = GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other, objection: None };
+    let report =
+        GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other, objection: None };
     let report = signed(lease.prover(), report);
     let received_at = Some(lease.offered_at + after);
     COORDINATORS[..count].iter().for_each(|&by| give(world, by, (&report).into(), received_at));
@@ -323,7 +324,12 @@ fn a_slash_waits_for_a_majority_s_word_on_the_grace_and_only_a_majority_saves_a_
         world.wait(Span::seconds(60));
         assert_eq!(world.outcome(&ada), None);
 
-        let report = GiveBack { lease: ada.lease, terms: None, cause: FailureCause::OutOfTime, objection: None };
+        let report = GiveBack {
+            lease: ada.lease,
+            terms: None,
+            cause: FailureCause::OutOfTime,
+            objection: None,
+        };
         let report = signed(ADA, report);
         let received_at = Some(world.market.expiry(ada.lease).unwrap() + Span(1));
         let request = LeaseRequest::from(&report);

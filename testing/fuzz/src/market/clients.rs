@@ -107,7 +107,7 @@ impl Clients {
         self.referee.apply(Command::Announce(signed(prover, self.announcement(prover, slots))));
     }
 
-    fn verdicts(&self) -> Vec<Verdict> {
+    pub(super) fn verdicts(&self) -> Vec<Verdict> {
         let market = self.market();
         let verdict = |coordinator| Verdict {
             coordinator,

@@ -150,19 +150,22 @@ impl Clients {
         let levels = if dice.one_in(256) { 8 } else { dice.pick(&[1, 0, 2, 3]) };
         let depth = Depth::new(levels).expect("a valid depth");
         let window = dice.pick(&[60_000, 1, 5_000, 2_592_000_000]);
+        let program = dice.one_in(3).then(|| Blob::of(b"a program"));
         let registration = Registration {
             name: dice.pick(&["kestrel", "heron", "wren"]).parse().expect("a valid name"),
             profile: Profile {
                 system: dice.pick(&systems()),
                 depth,
-                settings: Settings::default(),
+                settings: program
+                    .and_then(|it| Settings::with_program(it, &[]).ok())
+                    .unwrap_or_default(),
             },
             start: State(Digest::ZERO),
             window: Span(dice.or_edge(window, 16)),
             backlog_limit: dice.or_edge(3, 16).min(4) as u32,
             thrifty: false,
         };
-        let profile = registration.profile.clone();
+        let (name, profile) = (registration.name, registration.profile.clone());
         let order = self.order(anyone(dice), Instruction::Register(registration));
         let declaration = dice.one_in(2).then(|| Declaration {
             proof_bytes: dice.or_edge(100_000, 8),
@@ -177,7 +180,16 @@ impl Clients {
         };
         let members = self.referee.market.membership().quorum().members().into_iter();
         let votes = members.filter(|_| !dice.one_in(16)).map(vote).collect();
+        let operator = order.account;
         self.referee.apply(Command::Declared(order, votes));
+        if let Some(blob) = program {
+            let signed = signed(operator, Upload { target: UploadTarget::Program(name), blob });
+            self.referee.apply(Command::Upload(Vetted {
+                signed,
+                finding: (),
+                verdicts: self.verdicts(),
+            }));
+        }
     }
 
     fn submit(&mut self, dice: &mut Dice) {
@@ -309,7 +321,13 @@ impl Clients {
         let Claim { lease, terms, .. } = Claim::from(&offer);
         let cause =
             dice.pick(&[FailureCause::Other, FailureCause::OutOfMemory, FailureCause::OutOfTime]);
-        let report = signed(offer.prover(), GiveBack { lease, terms, cause, objection: None });
+        let reason = FailureReason::new("it fails");
+        let objection = offer
+            .input_digest
+            .filter(|_| dice.one_in(2))
+            .map(|input_digest| Objection { input_digest, reason });
+        let cause = if dice.one_in(4) { FailureCause::InvalidInput } else { cause };
+        let report = signed(offer.prover(), GiveBack { lease, terms, cause, objection });
         self.referee.apply(Command::GiveBack(impersonate(report, dice)));
     }
 

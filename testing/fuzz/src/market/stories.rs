@@ -135,7 +135,14 @@ impl Stories {
         if report.request.cause == FailureCause::OutOfTime && !self.given_back.contains_key(&id) {
             self.out_of_time.insert(id);
         }
-        self.given_back.entry(id).or_insert(lease.term.is_none() || elapsed.0 <= to_due.0 / 4);
+        let has_program = self.open[&id].task.profile.settings.program().is_some();
+        let objects = report.request.objection.is_some()
+            && has_program
+            && id.job.position.is_leaf()
+            && elapsed < to_due;
+        self.given_back
+            .entry(id)
+            .or_insert(objects || lease.term.is_none() || elapsed.0 <= to_due.0 / 4);
     }
 
     /// No question may panic either.
