@@ -87,6 +87,7 @@ pub use event::*;
 pub use genesis::{Genesis, GenesisError, MAX_SLOTS};
 pub use holders::Copies;
 pub use lease::assignment::*;
+pub use lease::claim::Claim;
 pub use lease::open::{Attempts, OpenLease, OpenPhase};
 pub use ledger::entry::{Entry, Pot, Reason};
 pub use market::Market;

@@ -100,23 +100,17 @@ impl Objections {
 }
 
 impl Market {
-    /// Whether a give-back counts as an objection. Once a claimed lease is due it binds its prover,
-    /// or every staller would object.
-    pub(crate) fn may_object(&self, id: LeaseId) -> bool {
-        self.rollups.find_lease(id).is_ok_and(|(batch, lease)| {
-            batch.runs_program(id.job.position)
-                && batch.needs_proof(id.job.position)
-                && (lease.phase.term().is_none() || !lease.is_overdue(self.clock.lease_time()))
-        })
-    }
-
-    /// Takes an objection that [`Market::may_object`] allows.
+    /// Ends a lease whose prover has objected in time.
     pub(crate) fn object(&mut self, id: LeaseId, cause: FailureCause, reason: FailureReason) {
         let &mut Lease { prover, machine, phase, .. } = self.rollups.lease_mut(id);
         if phase == Phase::Lapsed {
             self.unpause(prover, machine);
         }
         self.end_lease(id, LeaseOutcome::GivenBack, None);
+        // A rival may have won while the objection was kept out of the log.
+        if !self.rollups.batch(id.job.batch).needs_proof(id.job.position) {
+            return self.job_changed(id.job);
+        }
         // Every machine of the account would reject the same inputs. One may have more memory.
         let machine = self.provers.get(prover).id(machine);
         let index = (cause != FailureCause::InvalidInput).then_some(machine.index);

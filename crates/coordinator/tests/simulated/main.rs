@@ -9,6 +9,7 @@ mod daemon;
 mod damaged_memory;
 mod divergence;
 mod endless_job;
+mod execution;
 mod expiry;
 mod false_receipts;
 mod gaps;

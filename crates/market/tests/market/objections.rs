@@ -4,6 +4,7 @@ use coppice_market::FailureCause::{InvalidInput, OutOfMemory};
 use coppice_market::*;
 use coppice_proof::{Address, BatchId, Capabilities, Digest, Sequence};
 
+use crate::punctual::give;
 use crate::world::*;
 
 const STEP: Span = Span(250);
@@ -28,11 +29,15 @@ fn join(world: &mut World, prover: Address) {
     start(world, prover, 1);
 }
 
-fn object(world: &mut World, offer: &Assignment, cause: FailureCause) -> Answer {
+fn objection_to(offer: &Assignment, cause: FailureCause) -> Signed<GiveBack> {
     let (input_digest, reason) = (offer.input_digest.unwrap(), FailureReason::new(REASON));
     let objection = Some(Objection { input_digest, reason });
     let give_back = GiveBack { lease: offer.lease, terms: None, cause, objection };
-    world.apply(Command::GiveBack(signed(offer.prover(), give_back)))
+    signed(offer.prover(), give_back)
+}
+
+fn object(world: &mut World, offer: &Assignment, cause: FailureCause) -> Answer {
+    world.apply(Command::GiveBack(objection_to(offer, cause)))
 }
 
 /// For so many `seconds`, the `objectors` object to each leaf. All else is proved within a step.
@@ -133,6 +138,25 @@ fn an_objection_is_free_though_a_friend_proves_the_leaf_unless_a_claimed_lease_i
             (is_free, is_free)
         );
     }
+}
+
+#[test]
+fn an_objection_that_is_kept_out_of_the_log_counts_from_when_a_majority_had_it() {
+    let mut world = with_a_program(0);
+    join(&mut world, ADA);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    let objection = objection_to(&lease, InvalidInput);
+    let due_at = world.market.attempts(lease.lease.job).unwrap().open[0].due_at;
+    world.wait(due_at - lease.offered_at);
+    for &coordinator in &COORDINATORS[..3] {
+        give(&mut world, coordinator, (&objection).into(), Some(due_at.before(STEP)));
+    }
+    join(&mut world, BEN);
+    play(&mut world, &[], &[BEN], 1);
+    assert!(world.story().contains(&(BatchChange::Final, 0)));
+    world.apply(Command::GiveBack(objection)).unwrap();
+    assert_eq!(world.outcome(&lease), Some(LeaseOutcome::GivenBack));
 }
 
 #[test]
