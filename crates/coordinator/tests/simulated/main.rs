@@ -12,6 +12,7 @@ mod endless_job;
 mod execution;
 mod expiry;
 mod false_receipts;
+mod forgotten_members;
 mod gaps;
 mod grace;
 mod guises;
