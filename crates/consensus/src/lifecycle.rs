@@ -75,7 +75,7 @@ async fn publish_status(node: &Node, raft: &Raft) -> Fatal {
         if let Err(error) = publish(node, &figures.borrow_and_update()) {
             return error;
         }
-        raft.runtime_config().elect(node.is_open() && node.peers.transport.may_lead());
+        raft.runtime_config().elect(node.may_lead());
         sleep(STATUS_PAUSE).await;
         if let Ok(Err(_)) = timeout(STATUS_REFRESH, figures.changed()).await {
             return Fatal::Raft("its main task ended".into());

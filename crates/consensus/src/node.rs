@@ -12,10 +12,11 @@ use crate::fork::{Forks, Lineage};
 use crate::gate::{Freshness, Report, Roster};
 use crate::member::Boot;
 use crate::peers::complaints::Complaints;
+use crate::peers::failover::LostLeader;
 use crate::peers::terms::Terms;
 use crate::peers::wire::{Answer, Peers, Refusal};
 use crate::propose::Numbering;
-use crate::raft::ballot::Truce;
+use crate::raft::ballot::{SeenVotes, Truce};
 use crate::raft::transfer::Incoming;
 use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots};
 use crate::{Config, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
@@ -37,7 +38,9 @@ pub(crate) struct Node {
     pub(crate) numbering: Numbering,
     pub(crate) suspects: Suspects,
     pub(crate) complaints: Complaints,
+    pub(crate) lost_leader: LostLeader,
     pub(crate) truce: Truce,
+    pub(crate) seen_votes: Arc<Mutex<SeenVotes>>,
     /// Keeps a fence from falling between a look at the vote and the change that relies on it.
     pub(crate) voting: tokio::sync::Mutex<()>,
     pub(crate) status: watch::Sender<Status>,
@@ -62,6 +65,10 @@ impl Node {
 
     pub(crate) fn is_open(&self) -> bool {
         self.status.borrow().gate == Gate::Open
+    }
+
+    pub(crate) fn may_lead(&self) -> bool {
+        self.is_open() && self.peers.transport.may_lead()
     }
 
     pub(crate) fn set_gate(&self, gate: Gate) {

@@ -22,12 +22,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
+use crate::peers::failover::{self, RoundTrip};
 use crate::peers::wire::{Answer, Refusal, Request};
 use crate::raft::LeaderId;
 use crate::{Lane, Member, NodeId, Status};
@@ -134,8 +135,10 @@ pub(crate) async fn watch_leaders(node: &Node) -> Infallible {
 }
 
 async fn watch(node: &Node, leader: LeaderId, contact: &Member) -> Infallible {
-    let pings = PING_PATIENCE.map(|lane| keep_pinging(node, leader, contact, lane));
-    join(join_all(pings), keep_polling(node, leader)).await.1
+    let round_trip = RoundTrip::default();
+    let pings = PING_PATIENCE.map(|lane| keep_pinging(node, leader, contact, lane, &round_trip));
+    let failover = failover::watch(node, leader, contact, &round_trip);
+    join3(join_all(pings), keep_polling(node, leader), failover).await.1
 }
 
 async fn keep_pinging(
@@ -143,9 +146,11 @@ async fn keep_pinging(
     leader: LeaderId,
     contact: &Member,
     (lane, patience): (Lane, Duration),
+    round_trip: &RoundTrip,
 ) -> Infallible {
     let mut missed = 0;
     loop {
+        let sent_at = Instant::now();
         // A call that is refused at once is tried again, so that it takes as long to count.
         let answered = timeout(patience, async {
             while ping(node, contact, lane, patience).await.is_err() {
@@ -153,6 +158,9 @@ async fn keep_pinging(
             }
         });
         if answered.await.is_ok() {
+            if lane == Lane::Control {
+                round_trip.note(sent_at.elapsed());
+            }
             missed = 0;
             node.complaints.0.lock().deaf.remove(&lane);
             sleep(PING_INTERVAL).await;
@@ -206,7 +214,7 @@ async fn majority_complains(node: &Node, leader: LeaderId) -> bool {
     false
 }
 
-async fn ping(node: &Node, to: &Member, lane: Lane, patience: Duration) -> Answer<()> {
+pub(super) async fn ping(node: &Node, to: &Member, lane: Lane, patience: Duration) -> Answer<()> {
     node.peers
         .ask(to, &Request::Ping { ballast: (lane == Lane::Log).then(Bytes::new) }, patience)
         .await

@@ -2,9 +2,10 @@
 //!
 //! A request is encoded by `wire`, carried by the application's [`Transport`] and answered by
 //! `serve`. `leader` repeats one until whoever leads has answered it. `terms` says whose terms count,
-//! and `complaints` replaces a leader that cannot be reached.
+//! `failover` replaces a leader that is dead, and `complaints` one that cannot be reached.
 
 pub(crate) mod complaints;
+pub(crate) mod failover;
 pub(crate) mod leader;
 pub(crate) mod serve;
 pub(crate) mod terms;

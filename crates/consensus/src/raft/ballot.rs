@@ -11,8 +11,8 @@ use tokio::time::Instant;
 use crate::NodeId;
 use crate::gate::partial::may_vote;
 use crate::node::Node;
-use crate::peers::complaints;
 use crate::peers::wire::{Answer, Refusal};
+use crate::peers::{complaints, failover};
 use crate::raft::{LeaderId, Raft, Types};
 
 type Ballot = VoteRequest<Types>;
@@ -40,14 +40,14 @@ impl Truce {
 
 /// The votes that the others were seen to hold, in their answers to pre-votes. See [`may_vote`].
 #[derive(Default)]
-pub(super) struct SeenVotes {
+pub(crate) struct SeenVotes {
     latest: BTreeMap<NodeId, LeaderId>,
     campaign: Option<LeaderId>,
     before_campaign: BTreeMap<NodeId, LeaderId>,
 }
 
 impl SeenVotes {
-    pub(super) fn note(&mut self, voter: NodeId, vote: LeaderId) {
+    pub(crate) fn note(&mut self, voter: NodeId, vote: LeaderId) {
         self.latest.insert(voter, vote);
     }
 
@@ -63,7 +63,7 @@ impl SeenVotes {
 pub(crate) async fn vote(
     node: &Node,
     raft: &Raft,
-    ballot: Ballot,
+    mut ballot: Ballot,
     seen: Option<LeaderId>,
 ) -> Answer<VoteResponse<Types>> {
     check_floor(node, &ballot)?;
@@ -74,6 +74,9 @@ pub(crate) async fn vote(
         may_vote(own.vote, own.last, seen).then_some(()).ok_or(Refusal::Electing)?;
     }
     node.truce.begin(node.config.election_timeout);
+    // Raft waives a leader's lease for the successor whom that leader has chosen.
+    ballot.leadership_transfer_from =
+        ballot.leadership_transfer_from.or(failover::lost_leader(node));
     raft.vote(ballot).await.or(Err(Refusal::Stopped))
 }
 
@@ -85,6 +88,14 @@ pub(crate) async fn pre_vote(
     check_floor(node, &ballot)?;
     complaints::check_candidate(node, ballot.vote.leader_id.node_id).await?;
     node.truce.check()?;
+    if let Some(vote) = failover::lost_leader(node) {
+        // Raft would grant no pre-vote until that leader's lease had run out.
+        let own = node.report().await?;
+        if own.vote == Some(vote.leader_id) && ballot.vote > vote && ballot.last_log_id >= own.last
+        {
+            return Ok(VoteResponse::new(vote, own.last, true));
+        }
+    }
     raft.pre_vote(ballot).await.or(Err(Refusal::Stopped))
 }
 

@@ -63,7 +63,7 @@ pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> 
         peers: node.peers.clone(),
         terms: node.terms.clone(),
         truce: node.truce.clone(),
-        seen_votes: Arc::default(),
+        seen_votes: node.seen_votes.clone(),
         lineage: node.lineage.clone(),
         status: node.status.subscribe(),
         silent: Arc::default(),
@@ -75,7 +75,7 @@ pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> 
 fn settings(config: &Config) -> openraft::Config {
     let timeout = config.election_timeout.as_millis() as u64;
     openraft::Config {
-        heartbeat_interval: timeout / 4,
+        heartbeat_interval: config.heartbeat_interval().as_millis() as u64,
         election_timeout_min: timeout,
         election_timeout_max: timeout * 2,
         // A node that was cut off must not depose a healthy leader when it returns.

@@ -52,16 +52,13 @@ async fn lose_the_leader(cluster: &mut Cluster, attempt: u64) {
 }
 
 #[test]
-fn losing_the_leader_costs_under_two_seconds() {
+fn losing_the_leader_costs_a_third_of_a_second_and_seven_round_trips() {
     simulate(async {
-        assert!(worst_gap(LAN, lose_the_leader).await < 2 * SECOND);
-    });
-}
-
-#[test]
-fn losing_the_leader_costs_under_two_seconds_across_a_wide_area() {
-    simulate(async {
-        assert!(worst_gap(WAN, lose_the_leader).await < 2 * SECOND);
+        for round_trip in [LAN, Duration::from_millis(30), WAN] {
+            assert!(
+                worst_gap(round_trip, lose_the_leader).await < SECOND * 7 / 20 + 7 * round_trip
+            );
+        }
     });
 }
 
@@ -112,7 +109,7 @@ fn stalls_slow_disks_and_returning_nodes_cause_no_election() {
         let mut cluster = busy(LAN, 0).await;
         let (leader, followers) = (cluster.leader().await, cluster.followers().await);
         let term = cluster.status(leader).term;
-        for (stalled, stall) in [(leader, SECOND * 3 / 4), (followers[0], 10 * SECOND)] {
+        for (stalled, stall) in [(leader, SECOND / 5), (followers[0], 10 * SECOND)] {
             cluster.isolate(stalled);
             sleep(stall).await;
             cluster.heal();
@@ -120,6 +117,20 @@ fn stalls_slow_disks_and_returning_nodes_cause_no_election() {
         }
         (1..=5).for_each(|id| cluster.disk(id).set_sync_time(SECOND * 3 / 2));
         sleep(10 * SECOND).await;
+        assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
+    });
+}
+
+#[test]
+fn a_leader_that_answers_pings_may_send_nothing_for_three_quarters_of_a_second() {
+    simulate(async {
+        let cluster = busy(LAN, 0).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        let term = cluster.status(leader).term;
+        followers.iter().for_each(|&follower| firewall(&cluster, follower, &[leader], &EVERY_LANE));
+        sleep(SECOND * 3 / 4).await;
+        cluster.network.lock().firewalled.clear();
+        sleep(3 * SECOND).await;
         assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
     });
 }
