@@ -14,6 +14,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Attacking the market's money and records](economics.md) · `56f0070`
 - [A prover gives a job back, and a panel says whether the job is failing](give-back.md) · `d5db04a`
 - [Each leaf has its own work, and each batch its own tree](uneven-batches.md) · `89595c8`
+- [Any number of leaves, and machines that say what they can do](any-number-of-leaves.md)
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
 - [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222`
 - [A wrong slash: proofs that cannot get through at all](congestion.md) · `aa36e7a`
@@ -82,6 +83,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Can the tests fail? Fifteen planted bugs](planted-bugs.md) · `2756fbe`
 - [Real power cuts, partitions and full disks](power-cuts.md)
 - [Failover under load, and two things that made it slow](failover.md) · `977a0f6`
+- [A failover that follows the round trip](election-timeout.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
