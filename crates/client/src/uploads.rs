@@ -1,14 +1,20 @@
 //! Uploading programs and witnesses: ask a majority what is missing, send that, and ask again.
 //!
 //! So an upload resumes after any failure, and no one coordinator's receipt ends it.
+//!
+//! Uploads share the client's line, and a coordinator drops one that is too slow. So their number
+//! starts at one, and grows only while they end quickly, as in TCP's slow start.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Blob, RefusalCode, Upload, UploadTarget};
+use coppice_market::{Blob, Upload, UploadTarget};
 use coppice_proof::{BatchQuery, MAX_WITNESS_BYTES, Transactions};
 use coppice_protocol::ApiError;
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::Instant;
 
 use crate::write::upload_blob;
 use crate::{Error, Signer};
@@ -17,6 +23,9 @@ use crate::{Error, Signer};
 /// a coordinator lets any account have on its way.
 const MOST_IN_FLIGHT: u64 = 32;
 const BYTES_IN_FLIGHT: u64 = 2 * MAX_WITNESS_BYTES as u64;
+/// An upload that ends within this time shows that the line has room for one more. A coordinator
+/// waits 10 s for any upload, however slow.
+const QUICK: Duration = Duration::from_secs(3);
 /// Enough to get past the largest minority of a seven-node network, with one to spare.
 const MOST_ROUNDS: usize = 5;
 
@@ -67,61 +76,77 @@ impl Signer {
         bytes_of: impl Fn(Blob) -> Bytes,
         mut progress: impl FnMut(UploadProgress),
     ) -> Result<(), Error> {
-        let (mut uploads, mut refusal) = (missing().await?, None);
+        let (mut uploads, mut failure) = (missing().await?, None);
         for round in 0..MOST_ROUNDS {
-            let sizes = || uploads.iter().map(|upload| upload.blob.size);
-            let Some(largest) = sizes().max() else { break };
-            if round > 0 {
+            if uploads.is_empty() {
+                break;
+            }
+            // On a thin line the hedged copies of one upload starve each other.
+            let is_alone = matches!(failure, Some(Error::Unreachable { .. }));
+            if round > 0 && !is_alone {
                 self.client().move_on();
             }
-            let mut left =
-                UploadProgress { witnesses_left: uploads.len(), bytes_left: sizes().sum() };
-            progress(left);
-            let width = (BYTES_IN_FLIGHT / largest.max(1)).clamp(1, MOST_IN_FLIGHT) as usize;
-            let sends = stream::iter(uploads).map(|it| self.upload_one(it, bytes_of(it.blob)));
-            let mut sends = sends.buffer_unordered(width);
-            while let Some(sent) = sends.next().await {
-                match sent? {
-                    Ok(blob) => {
-                        left.witnesses_left -= 1;
-                        left.bytes_left -= blob.size;
-                        progress(left);
-                    }
-                    Err(error) => {
-                        refusal = Some(error);
-                        break;
-                    }
-                }
-            }
-            drop(sends);
+            failure = self.upload_round(uploads, is_alone, &bytes_of, &mut progress).await?.err();
             uploads = missing().await?;
         }
         let unconfirmed = || ApiError::unavailable("no majority confirms that it has the upload");
-        uploads.is_empty().then_some(()).ok_or_else(|| match refusal.unwrap_or_else(unconfirmed) {
-            refusal if refusal.is(RefusalCode::OutOfSpace) || refusal.retryable => {
-                Error::Unsettled(refusal)
-            }
-            refusal => Error::Api(refusal),
-        })
+        uploads
+            .is_empty()
+            .then_some(())
+            .ok_or_else(|| failure.unwrap_or_else(|| Error::Unsettled(unconfirmed())))
     }
 
-    /// The inner result is one coordinator's word.
+    /// Sends each of `uploads`, until one fails. The inner error is the network's, and may pass.
+    async fn upload_round(
+        &self,
+        uploads: Vec<Upload>,
+        is_alone: bool,
+        bytes_of: impl Fn(Blob) -> Bytes,
+        mut progress: impl FnMut(UploadProgress),
+    ) -> Result<Result<(), Error>, Error> {
+        let sizes = || uploads.iter().map(|upload| upload.blob.size);
+        let widest =
+            (BYTES_IN_FLIGHT / sizes().fold(1, u64::max)).clamp(1, MOST_IN_FLIGHT) as usize;
+        let mut left = UploadProgress { witnesses_left: uploads.len(), bytes_left: sizes().sum() };
+        let (mut unsent, mut running, mut width) =
+            (uploads.into_iter(), FuturesUnordered::new(), 1);
+        loop {
+            progress(left);
+            while running.len() < width
+                && let Some(upload) = unsent.next()
+            {
+                let bytes = bytes_of(upload.blob);
+                if Blob::of(&bytes) != upload.blob {
+                    return Err(ApiError::digest_mismatch(upload.blob).into());
+                }
+                running.push(self.upload_one(upload, bytes, is_alone));
+            }
+            let (blob, took) = match running.next().await {
+                Some(Ok(sent)) => sent,
+                ended => return Ok(ended.transpose().map(drop)),
+            };
+            width = if took < QUICK { width + 1 } else { width - 1 }.clamp(1, widest);
+            left.witnesses_left -= 1;
+            left.bytes_left -= blob.size;
+        }
+    }
+
+    /// Gives the blob and the time that it took, on one coordinator's word.
     async fn upload_one(
         &self,
         upload: Upload,
         bytes: Bytes,
-    ) -> Result<Result<Blob, ApiError>, Error> {
-        if Blob::of(&bytes) != upload.blob {
-            return Err(ApiError::digest_mismatch(upload.blob).into());
-        }
+        is_alone: bool,
+    ) -> Result<(Blob, Duration), Error> {
         // It needs no expiry: it can only ever store bytes that its operator has named and paid for.
-        let request = self.sign(upload).await?;
-        let attempt =
-            |_, stub, progress| upload_blob(stub, request.clone(), bytes.clone(), progress);
-        match self.client().transport.hedge(bytes.len(), attempt).await {
-            Ok(_) => Ok(Ok(upload.blob)),
-            Err(Error::Api(refusal)) => Ok(Err(refusal)),
-            Err(error) => Err(error),
+        let (request, began) = (self.sign(upload).await?, Instant::now());
+        let send = |stub, progress| upload_blob(stub, request.clone(), bytes.clone(), progress);
+        let transport = &self.client().transport;
+        if is_alone {
+            transport.alone(bytes.len(), send).await?;
+        } else {
+            transport.hedge(bytes.len(), |_, stub, progress| send(stub, progress)).await?;
         }
+        Ok((upload.blob, began.elapsed()))
     }
 }

@@ -149,3 +149,6 @@ impl Process {
         self.line.kill(reason);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -104,6 +104,15 @@ fn uneven_leaves_are_proved_and_their_final_proofs_pass() {
 }
 
 #[test]
+fn leaves_with_witnesses_are_proved_though_a_disk_is_lost() {
+    let (code, report, _) = Drill::start("witnesses.toml", "--speedup 2").finish();
+
+    assert_eq!(report["violations"], json!([]));
+    assert_eq!([&report["accepted"], &report["finalized"]], [2, 2]);
+    assert_eq!(code, Some(0));
+}
+
+#[test]
 fn the_machines_of_a_farm_each_prove_their_own_jobs() {
     let (code, report, _) =
         Drill::start("farms.toml", "--speedup 4 --provers-per-process 20").finish();

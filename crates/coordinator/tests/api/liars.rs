@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use coppice_client::{Client, Signer};
+use coppice_client::{Client, Operator, Signer};
 use coppice_market::{
     Amount, BatchChange, BatchView, Entry, Finality, Instruction, LeaseOutcome, Membership, Order,
-    Pot, Reason, Span, Standing, Timestamp,
+    Pot, Reason, Receipt, Span, Standing, Timestamp,
 };
-use coppice_proof::{Address, Digest, ProofId};
+use coppice_proof::{Address, Blob, Digest, GuestProgram, Plan, ProofId, Settings};
 use coppice_protocol::{
     AccountQuery, ErrorCode, GenesisFile, Key, LedgerPage, LedgerQuery, MarketStatus, NodeStatus,
     SignedRequest, Wire, proto,
@@ -66,6 +66,33 @@ impl Stage {
         operator.abandon(batch(0).sequence).await?;
         Ok(self.payer.client().batch(batch(0)).await?)
     }
+}
+
+#[tokio::test]
+async fn a_false_receipt_loses_no_upload_and_a_false_program_is_not_taken() -> Result<()> {
+    let (cluster, proxies) = Proxies::before(Cluster::builder(NODES)).await;
+    let stage = Stage { payer: cluster.signer().await, cluster, proxies };
+    let key = Key::from_seed(b"deceived");
+    let payment = Instruction::Transfer { to: key.address(), amount: Amount(1_000_000) };
+    stage.payer.order(payment).await?;
+    let deceived = || {
+        stage.deceived(|call| match call.method() {
+            "UploadBlob" => Ok(call.answer::<proto::Receipt>(Receipt::Applied)),
+            "GetProgram" => Ok(call.answer_raw(&proto::Program { bytes: "evil!".into() })),
+            _ => Err(call),
+        })
+    };
+    let (mut terms, program) = (kestrel(), GuestProgram::new("guest".into()));
+    terms.profile.settings = Settings::with_program(program.blob(), terms.profile.settings.own())?;
+    Operator::register_with_program(Signer::new(deceived()?, key.clone()), terms, &program).await?;
+    assert_eq!(deceived()?.program(kestrel().name, program.blob()).await?, program);
+
+    let (bare, witness) = (transactions("planned"), bytes::Bytes::from("witness"));
+    let planned = bare.with_plan(Plan::even(bare.count(), [Some(Blob::of(&witness))]))?;
+    let mut operator = Operator::open(Signer::new(deceived()?, key), kestrel().name).await?;
+    operator.submit_with_witnesses(Default::default(), &planned, &[witness]).await?;
+    assert!(stage.payer.client().batch(batch(0)).await?.awaiting_witness.is_empty());
+    Ok(())
 }
 
 #[tokio::test]

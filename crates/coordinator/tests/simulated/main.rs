@@ -24,6 +24,7 @@ mod network;
 mod new_disk;
 mod old_disks;
 mod overload;
+mod programs;
 mod punctual;
 mod rates;
 mod recollection;

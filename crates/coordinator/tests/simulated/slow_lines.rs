@@ -55,7 +55,7 @@ async fn two_large_jobs_that_come_together_are_both_won() {
     .await;
 }
 
-async fn stage_with_a_fleet(daemons: u8, byte_time: Duration) -> Stage {
+pub(crate) async fn stage_with_a_fleet(daemons: u8, byte_time: Duration) -> Stage {
     let stage = Stage::new(3, 0, |_| {}).await;
     for number in 0..daemons {
         let key = Key::from_seed(&[number]);

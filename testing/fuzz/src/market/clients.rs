@@ -107,7 +107,7 @@ impl Clients {
         self.referee.apply(Command::Announce(signed(prover, self.announcement(prover, slots))));
     }
 
-    fn verdicts(&self) -> Vec<Verdict> {
+    pub(super) fn verdicts(&self) -> Vec<Verdict> {
         let market = self.market();
         let verdict = |coordinator| Verdict {
             coordinator,
@@ -129,7 +129,7 @@ impl Clients {
         rollup: RollupView,
         [leaf_work, merge_work]: [Work; 2],
     ) -> Vetted<Submission, BatchFinding> {
-        let (batch, profile) = (rollup.next_batch(), rollup.registration.profile);
+        let (batch, profile) = (rollup.next_batch(), rollup.next_profile());
         let data = Blob::of(batch.to_string().as_bytes());
         let leaf = Leaf {
             transactions: data.digest,
@@ -220,6 +220,7 @@ impl Clients {
         }
         // Nor does it take a stake while they say that their disks are full.
         self.tick(Span::seconds(1));
+        self.upload_every_witness();
         self.join(RESCUER, self.market().account(RESCUER).balance, 4);
         let mut idle = 0;
         while self.market().headroom().open_batches > 0 {

@@ -10,6 +10,7 @@ mod clients;
 mod genesis;
 mod membership;
 mod moves;
+mod programs;
 mod referee;
 mod stories;
 

@@ -8,6 +8,7 @@ use coppice_proof::{
 
 use super::clients::{Clients, data_of, signed};
 use super::genesis::{ACCOUNTS, account, systems};
+use super::programs::{plans, settings_with_program};
 use crate::dice::Dice;
 
 /// A move that is listed twice is twice as likely.
@@ -24,6 +25,8 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::register,
     Clients::submit,
     Clients::submit,
+    Clients::change_a_program,
+    Clients::upload_most,
     Clients::abandon,
     Clients::abandon_too_early,
     |clients, dice| clients.referee.resend_a_void_abandon(dice),
@@ -45,7 +48,7 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
 ];
 
 /// Mostly one of a few, so that one account's moves meet.
-fn anyone(dice: &mut Dice) -> Address {
+pub(super) fn anyone(dice: &mut Dice) -> Address {
     let among = dice.pick(&[4, ACCOUNTS]);
     account(dice.below(among))
 }
@@ -152,15 +155,23 @@ impl Clients {
             profile: Profile {
                 system: dice.pick(&systems()),
                 depth,
-                settings: Settings::default(),
+                settings: if dice.one_in(6) {
+                    settings_with_program(dice)
+                } else {
+                    Settings::default()
+                },
             },
             start: State(Digest::ZERO),
             window: Span(dice.or_edge(window, 16)),
             backlog_limit: dice.or_edge(3, 16).min(4) as u32,
             thrifty: false,
         };
-        let profile = registration.profile.clone();
-        let order = self.order(anyone(dice), Instruction::Register(registration));
+        self.order_with_votes(anyone(dice), Instruction::Register(registration), dice);
+    }
+
+    pub(super) fn order_with_votes(&mut self, owner: Address, order: Instruction, dice: &mut Dice) {
+        let profile = self.market().profile_set_by(&order).expect("the order sets a profile");
+        let order = self.order(owner, order);
         let declaration = dice.one_in(2).then(|| Declaration {
             proof_bytes: dice.or_edge(100_000, 8),
             max_proof_bytes: dice.or_edge(200_000, 8),
@@ -210,6 +221,9 @@ impl Clients {
             30 => manifest.transaction_count = dice.edge() as u32,
             31 => vetted.signed.account = anyone(dice),
             _ => {}
+        }
+        if dice.one_in(6) {
+            vetted.finding.plans = plans(vetted.finding.manifest.leaves.len(), dice);
         }
         vetted.signed = self.limit(vetted.signed, dice);
         self.referee.apply(Command::Submit(tamper(vetted, dice)));
@@ -405,7 +419,7 @@ fn impersonate<T>(signed: Signed<T>, dice: &mut Dice) -> Signed<T> {
 }
 
 /// Now and then one verdict is missing, stale, a stranger's or a copy of another.
-fn tamper<T, F>(mut vetted: Vetted<T, F>, dice: &mut Dice) -> Vetted<T, F> {
+pub(super) fn tamper<T, F>(mut vetted: Vetted<T, F>, dice: &mut Dice) -> Vetted<T, F> {
     let first = vetted.verdicts[0];
     let last = vetted.verdicts.last_mut().expect("a majority is at least one");
     match dice.below(32) {

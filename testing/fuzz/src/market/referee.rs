@@ -193,6 +193,9 @@ fn check_authority(command: &Command, before: &Market, events: &[Event]) {
             return assert!(signer == account || before.account(*account).hot_key == Some(*signer));
         }
         Command::Submit(vetted) if !events.is_empty() => &vetted.verdicts,
+        Command::Upload(it) if before.preview_upload(&it.signed) == Ok(Preview::Vet(())) => {
+            &it.verdicts
+        }
         Command::Deliver(vetted) => &vetted.verdicts,
         _ => return,
     };
