@@ -128,8 +128,6 @@ impl Scenario {
             section.require(u64::from(value) <= most, key, &advice)
         };
         let work = Section::named("work");
-        let is_modelled = "must be 0 on real processes; only `coppice sim` models it";
-        Section(String::new()).require(self.workers == 0, "workers", is_modelled)?;
         let takes_witnesses = self.rollups.iter().all(|it| it.system.as_str() == StandIn::NAME);
         let advice = "must be 0 if a rollup uses a backend";
         work.require(self.work.witness_bytes == 0 || takes_witnesses, "witness_bytes", advice)?;
