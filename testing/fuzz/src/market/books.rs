@@ -68,7 +68,10 @@ fn takes_a_lawful_way(entry: &Entry) -> bool {
         (Reason::Genesis | Reason::Faucet, Pot::Mint, Pot::Balance(_))
         | (Reason::Transfer, Pot::Balance(_), Pot::Balance(_))
         | (
-            Reason::Registration(_) | Reason::OrderFee | Reason::HandlingFee(_),
+            Reason::Registration(_)
+            | Reason::ProgramFee(_)
+            | Reason::OrderFee
+            | Reason::HandlingFee(_),
             Pot::Balance(_),
             Pot::Burnt,
         )
