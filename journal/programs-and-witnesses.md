@@ -29,6 +29,17 @@ An upload resumes by whole witnesses. To resume inside one would need partial bl
 
 A withheld leaf is out of the scheduler's queue, and its work is no demand. That needed no new state in the scheduler.
 
+### How many at once
+
+Eight witnesses of 300 kB, on a simulated line of 20 kB/s. A coordinator drops an upload that stays under 16 kB/s.
+
+| option | result |
+|---|---|
+| Up to 32 at once, each hedged (the first version) | fails after 60 s |
+| Slow start, each hedged | fails after 60 s: the copies of one witness starve each other |
+| Up to 32 at once, unhedged after a failure | fails |
+| **Slow start, and unhedged after a failure** | all are stored |
+
 ## The backend's cache
 
 A separate `load` call would make the host track what each process has, across restarts and evictions. Instead the backend answers `needs_program`, and the host repeats the call.
@@ -40,8 +51,12 @@ That costs one more copy of the witness over a pipe, once for each program and p
   The hash is now keyed.
 - The program's fee was first added to the registration's ledger entry. The audit requires that entry to equal `registration_fee`, so the fee has a reason of its own.
 
+## What catches a mistake
+
+The seeds from 70,000,000 give leaves witnesses, and add a rollup that changes its program and crashes during uploads. The planted bugs `upload-not-stored` and `leaf-before-witness` each failed the first four of those seeds.
+
 ## Limits
 
-- A daemon's cache of programs is in memory. After a restart under a lease it fetches the program again, and the lease has no time set aside for that.
+- A daemon keeps programs in memory and on disk. If it loses that disk under a lease, it fetches the program again, and its claim has stated no extra time for that.
 - A program burns `storage_price` once, and stays on every disk until its rollup replaces it.
 - The scheduler's learnt correction for a rollup is not reset when the program changes.

@@ -10,9 +10,6 @@ use crate::Blob;
 /// The longest guest program. An EVM for RISC-V takes under 3 MiB.
 pub const MAX_PROGRAM_BYTES: u32 = 64 << 20;
 
-/// The most bytes that a [`ProgramCache`] keeps: about a hundred EVMs.
-const CACHE_BYTES: u64 = 4 * MAX_PROGRAM_BYTES as u64;
-
 /// A guest program's bytes, with their name. Cheap to clone.
 #[derive(Clone, PartialEq, Eq)]
 pub struct GuestProgram {
@@ -48,6 +45,9 @@ impl fmt::Debug for GuestProgram {
 pub struct ProgramCache(VecDeque<GuestProgram>);
 
 impl ProgramCache {
+    /// The most that it keeps: about a hundred EVMs.
+    pub const CAPACITY_BYTES: u64 = 4 * MAX_PROGRAM_BYTES as u64;
+
     /// The program with this `name`, if it is cached.
     pub fn get(&mut self, name: Blob) -> Option<GuestProgram> {
         let program = self.0.remove(self.0.iter().position(|program| program.blob == name)?)?;
@@ -59,7 +59,7 @@ impl ProgramCache {
     pub fn insert(&mut self, program: GuestProgram) {
         self.0.retain(|other| other.blob != program.blob);
         self.0.push_front(program);
-        while self.0.iter().map(|program| program.blob.size).sum::<u64>() > CACHE_BYTES {
+        while self.0.iter().map(|program| program.blob.size).sum::<u64>() > Self::CAPACITY_BYTES {
             self.0.pop_back();
         }
     }

@@ -184,10 +184,29 @@ impl Job {
     /// program once.
     pub async fn program(&self) -> Result<Option<GuestProgram>, GaveUp> {
         let Some(name) = self.program_name() else { return Ok(None) };
+        let program = self.program.get_or_try_init(|| async {
+            // The wait comes before the lock on the download, which a job that is ahead may need.
+            let ahead = self.ahead.lock().clone();
+            for mut other in ahead {
+                _ = other.wait_for(Option::is_some).await;
+            }
+            self.programs.get_or_fetch(name, self.load_or_download_program(name)).await
+        });
+        Ok(Some(program.await?.clone()))
+    }
+
+    async fn load_or_download_program(&self, name: Blob) -> Result<GuestProgram, GaveUp> {
+        if let Some(shelf) = &self.shelf
+            && let Some(program) = shelf.get_program(name).await
+        {
+            return Ok(program);
+        }
         let rollup = self.assignment.lease.job.batch.rollup;
-        let fetch = self.fetch(|| self.client.program(rollup, name));
-        let program = self.program.get_or_try_init(|| self.programs.get_or_fetch(name, fetch));
-        Ok(Some(Box::pin(program).await?.clone()))
+        let program = self.fetch(|| self.client.program(rollup, name)).await?;
+        if let Some(shelf) = &self.shelf {
+            shelf.put_program(program.clone()).await;
+        }
+        Ok(program)
     }
 
     /// Giving up costs the bond, so one coordinator's "no" is not enough.
@@ -208,7 +227,9 @@ impl Job {
         if let Some(fetched) = &*inputs {
             return Ok(fetched.clone());
         }
-        self.program().await?;
+        if self.lacks_program() {
+            Box::pin(self.program()).await?;
+        }
         let Assignment { lease, input_digest, .. } = self.assignment;
         if let Some(shelf) = &self.shelf
             && self.may_be_shelved.swap(false, Ordering::Relaxed)

@@ -1,17 +1,20 @@
 //! Large inputs on disk, so that a daemon that is restarted under a lease need not fetch them again.
 //!
 //! A file is named for its job and its digest, so false inputs never take the place of true ones.
+//! Guest programs are in a subfolder, each under its digest.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use bytes::Bytes;
-use coppice_proof::{Digest, JobId};
+use coppice_proof::{Blob, Digest, GuestProgram, JobId, ProgramCache};
 use coppice_protocol::{JobInputs, Wire, durable, proto};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::task::spawn_blocking;
+
+const PROGRAMS: &str = "programs";
 
 /// A folder that is one daemon's alone.
 #[derive(Debug)]
@@ -53,6 +56,31 @@ impl Shelf {
         spawn_blocking(read).await.ok()?.ok()
     }
 
+    /// Keeps `program`. The oldest programs go once there are more than a cache would hold.
+    pub(crate) async fn put_program(&self, program: GuestProgram) {
+        let (folder, path) = (self.folder.join(PROGRAMS), self.program_path(program.blob()));
+        let write = move || {
+            durable::create_folder(&folder)?;
+            keep_newest(&folder, ProgramCache::CAPACITY_BYTES.saturating_sub(program.blob().size));
+            durable::replace(&path, program.bytes())
+        };
+        if let Err(error) = spawn_blocking(write).await.unwrap_or_else(|it| Err(it.into())) {
+            let folder = self.folder.display();
+            tracing::warn!(%folder, %error, "cannot keep a program for a restart");
+        }
+    }
+
+    /// The program with this `name`, unless its file is missing or damaged.
+    pub(crate) async fn get_program(&self, name: Blob) -> Option<GuestProgram> {
+        let path = self.program_path(name);
+        let read = move || Some(GuestProgram::new(fs::read(path).ok()?.into()));
+        spawn_blocking(read).await.ok()?.filter(|program| program.blob() == name)
+    }
+
+    fn program_path(&self, name: Blob) -> PathBuf {
+        self.folder.join(PROGRAMS).join(name.digest.to_string())
+    }
+
     pub(crate) fn release_inherited(&self) {
         self.inherited.lock().clear();
     }
@@ -88,5 +116,49 @@ fn is_draft(path: &Path) -> bool {
 }
 
 fn files_in(folder: &Path) -> Vec<PathBuf> {
-    fs::read_dir(folder).into_iter().flatten().flatten().map(|file| file.path()).collect()
+    fs::read_dir(folder)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|file| file.path())
+        .filter(|path| !path.ends_with(PROGRAMS))
+        .collect()
+}
+
+/// Deletes all but the newest files that together have at most so many `bytes`.
+fn keep_newest(folder: &Path, bytes: u64) {
+    let described = |path: PathBuf| {
+        let metadata = fs::metadata(&path).ok()?;
+        Some((metadata.modified().ok()?, metadata.len(), path))
+    };
+    let mut total = 0;
+    for (_, size, path) in
+        BTreeSet::from_iter(files_in(folder).into_iter().filter_map(described)).iter().rev()
+    {
+        total += size;
+        if total > bytes {
+            _ = fs::remove_file(path);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_program_outlasts_a_restart_unless_it_is_damaged_or_out_of_room() {
+        let (folder, program) = (tempfile::tempdir().unwrap(), GuestProgram::new("guest".into()));
+        Shelf::open(folder.path().into()).put_program(program.clone()).await;
+        let shelf = Shelf::open(folder.path().into());
+        shelf.release_inherited();
+        shelf.keep_only(&BTreeSet::new());
+        keep_newest(&folder.path().join(PROGRAMS), 5);
+        assert_eq!(shelf.get_program(program.blob()).await, Some(program.clone()));
+
+        fs::write(shelf.program_path(program.blob()), "ghost").unwrap();
+        assert_eq!(shelf.get_program(program.blob()).await, None);
+        keep_newest(&folder.path().join(PROGRAMS), 4);
+        assert!(!shelf.program_path(program.blob()).exists());
+    }
 }

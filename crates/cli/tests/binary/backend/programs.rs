@@ -61,11 +61,12 @@ fn a_rollup_changes_its_program_and_the_proofs_of_both_verify_offline() {
     operator.run("coppice batch submit --plan plan.json batch.txt");
     operator.run(&format!("coppice rollup set-program own second.guest{VM_FLAG}"));
 
-    let _prover = prover(&network);
+    let (_daemon, owner) = prover(&network);
     let end = prepare(&operator, PROGRAMS[1], middle, &witnesses);
     let second = prove(&operator, "");
     prepare(&operator, PROGRAMS[0], ZERO, &witnesses);
     let first = prove(&operator, "--sequence 0");
+    owner.run("grep -q print ${COPPICE_HOME:-~/.coppice}/inputs/*/*/programs/*");
     assert_eq!(operator.json("coppice rollup show own")["programs"][0]["from"], 1);
     assert_eq!(operator.json(&format!("coppice audit{VM_FLAG}"))["slashes"], 0);
     drop(network);
