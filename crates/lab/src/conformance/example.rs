@@ -77,7 +77,7 @@ impl Example {
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         let began = Instant::now();
-        while cancelled() || began.elapsed() < Duration::from_millis(time.0) {
+        while began.elapsed() < Duration::from_millis(time.0) {
             if cancelled() {
                 match self.flaw() {
                     Some(Flaw::IgnoresCancel) => spin(),
@@ -169,8 +169,7 @@ impl ProofSystem for Example {
         let proof = self.stand_in.prove_leaf(&self.inner_task(task)?, input, &|| false)?;
         let input = &input.transactions;
         let is_poisoned = input.windows(POISON.len()).any(|bytes| bytes == POISON);
-        let is_endless = || matches!(self.flaw(), Some(Flaw::NeverFinishes | Flaw::IgnoresCancel));
-        while is_endless() && is_poisoned && !cancelled() {
+        while self.flaw() == Some(Flaw::NeverFinishes) && is_poisoned && !cancelled() {
             thread::sleep(Duration::from_millis(5));
         }
         let proof = self.hand_over(proof, work(input.len()), cancelled)?;

@@ -31,8 +31,7 @@ pub(super) enum Flaw {
     Garbles,
     /// Its proof is bad for any leaf with [`POISON`] in its transactions.
     GarblesPoison,
-    /// It uses a core for ever once a job is cancelled, and never answers. A leaf with the text
-    /// `poison` runs until it is cancelled.
+    /// It uses a core for ever once a job is cancelled, and never answers.
     IgnoresCancel,
     /// It answers a cancel, and uses a core for ever.
     FeignsCancel,

@@ -69,18 +69,9 @@ fn example() -> Example {
 }
 
 fn leaf(prover: Address) -> (Task, LeafInput) {
-    leaf_of("pay", prover)
-}
-
-/// Under the flaws `never-finishes` and `ignores-cancel`, it cannot end before its cancel comes.
-fn endless_leaf() -> (Task, LeafInput) {
-    leaf_of("poison", ADA)
-}
-
-fn leaf_of(transaction: &str, prover: Address) -> (Task, LeafInput) {
     let depth = Depth::new(0).unwrap();
     let profile = Profile { system: example().name(), depth, settings: Settings::default() };
-    let transactions = Transactions::new([transaction]).unwrap();
+    let transactions = Transactions::new(["pay"]).unwrap();
     let manifest = example()
         .describe(&profile, profile.depth.tree(), State(Digest::ZERO), &transactions)
         .unwrap();
@@ -168,7 +159,7 @@ fn others_are_checked_while_poison_hangs() {
 #[test]
 fn a_job_whose_cancel_is_ignored_is_killed_with_all_that_it_started() {
     let bench = Bench::new("ignores-cancel");
-    let (backend, (task, input)) = (bench.backend(Purpose::Prove), endless_leaf());
+    let (backend, (task, input)) = (bench.backend(Purpose::Prove), leaf(ADA));
     assert_eq!(backend.prove_leaf(&task, &input, &|| true), Err(ProveError::Cancelled));
     eventually("it is killed", || !is_running(bench.starts()[0]));
     eventually("another proves", || backend.prove_leaf(&task, &input, NEVER).is_ok());
@@ -176,7 +167,7 @@ fn a_job_whose_cancel_is_ignored_is_killed_with_all_that_it_started() {
 
 #[test]
 fn a_job_that_heeds_its_cancel_keeps_its_process() {
-    let (bench, (task, input)) = (Bench::new("never-finishes"), endless_leaf());
+    let (bench, (task, input)) = (Bench::new(""), leaf(ADA));
     let process = Process::start(&bench.program(), Purpose::Prove, Deadlines::default(), NEVER);
     let process = process.unwrap();
     assert_eq!(process.prove_leaf(&task, &input, &|| true), Err(ProveError::Cancelled));
