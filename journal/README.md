@@ -14,6 +14,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Attacking the market's money and records](economics.md) · `56f0070`
 - [A prover gives a job back, and a panel says whether the job is failing](give-back.md) · `d5db04a`
 - [Each leaf has its own work, and each batch its own tree](uneven-batches.md) · `89595c8`
+- [Any number of leaves, and machines that say what they can do](any-number-of-leaves.md)
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
 - [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222`
 - [A wrong slash: proofs that cannot get through at all](congestion.md) · `aa36e7a`
@@ -29,6 +30,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 ## Proofs, clients and the command line
 
 - [Proof systems declare their costs, and a majority signs them](declarations.md)
+- [A prover runs a leaf first, and an objection costs only that rollup's offers](objections.md)
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
 - [When a checker gives no answer](backend-failures.md) · `95fa13f`
@@ -81,6 +83,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Can the tests fail? Fifteen planted bugs](planted-bugs.md) · `2756fbe`
 - [Real power cuts, partitions and full disks](power-cuts.md)
 - [Failover under load, and two things that made it slow](failover.md) · `977a0f6`
+- [A failover that follows the round trip](election-timeout.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
@@ -385,6 +388,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [An outage of the coordinators made offers lapse](bug-outage-lapses-offers.md)
 - [After one renewal, each lease of a large job was three times as long as the last](bug-renewal-lengthens-leases.md)
 - [The market inferred the time for a second download, so a gateway could hide it and a staller feign it](bug-inferred-download-time.md)
+- [A daemon went on claiming jobs for which it had too little memory](bug-small-machine-never-learns.md)
+- [A prover with an unfit backend was told to start](bug-running-prover-told-to-start.md)
 
 ## Tests and tools
 

@@ -21,6 +21,7 @@ mod membership;
 mod money;
 mod names;
 mod neighbours;
+mod objections;
 mod overtime;
 mod panels;
 mod params;

@@ -8,7 +8,7 @@ use coppice_proof::{
 
 use super::clients::{Clients, data_of, signed};
 use super::genesis::{ACCOUNTS, account, systems};
-use super::programs::{plans, settings_with_program};
+use super::programs::plans;
 use crate::dice::Dice;
 
 /// A move that is listed twice is twice as likely.
@@ -153,23 +153,31 @@ impl Clients {
         let levels = if dice.one_in(256) { 8 } else { dice.pick(&[1, 0, 2, 3]) };
         let depth = Depth::new(levels).expect("a valid depth");
         let window = dice.pick(&[60_000, 1, 5_000, 2_592_000_000]);
+        let program = dice.one_in(3).then(|| Blob::of(b"a program"));
         let registration = Registration {
             name: dice.pick(&["kestrel", "heron", "wren"]).parse().expect("a valid name"),
             profile: Profile {
                 system: dice.pick(&systems()),
                 depth,
-                settings: if dice.one_in(6) {
-                    settings_with_program(dice)
-                } else {
-                    Settings::default()
-                },
+                settings: program
+                    .and_then(|it| Settings::with_program(it, &[]).ok())
+                    .unwrap_or_default(),
             },
             start: State(Digest::ZERO),
             window: Span(dice.or_edge(window, 16)),
             backlog_limit: dice.or_edge(3, 16).min(4) as u32,
             thrifty: false,
         };
-        self.order_with_votes(anyone(dice), Instruction::Register(registration), dice);
+        let (name, operator) = (registration.name, anyone(dice));
+        self.order_with_votes(operator, Instruction::Register(registration), dice);
+        if let Some(blob) = program {
+            let signed = signed(operator, Upload { target: UploadTarget::Program(name), blob });
+            self.referee.apply(Command::Upload(Vetted {
+                signed,
+                finding: (),
+                verdicts: self.verdicts(),
+            }));
+        }
     }
 
     pub(super) fn order_with_votes(&mut self, owner: Address, order: Instruction, dice: &mut Dice) {
@@ -323,7 +331,13 @@ impl Clients {
         let Claim { lease, terms, .. } = Claim::from(&offer);
         let cause =
             dice.pick(&[FailureCause::Other, FailureCause::OutOfMemory, FailureCause::OutOfTime]);
-        let report = signed(offer.prover(), GiveBack { lease, terms, cause });
+        let reason = FailureReason::new("it fails");
+        let objection = offer
+            .input_digest
+            .filter(|_| dice.one_in(2))
+            .map(|input_digest| Objection { input_digest, reason });
+        let cause = if dice.one_in(4) { FailureCause::InvalidInput } else { cause };
+        let report = signed(offer.prover(), GiveBack { lease, terms, cause, objection });
         self.referee.apply(Command::GiveBack(impersonate(report, dice)));
     }
 
@@ -343,7 +357,7 @@ impl Clients {
             offers.iter().for_each(|offer| self.claim(offer));
             self.tick(pause);
             for offer in offers {
-                let report = GiveBack { lease: offer.lease, terms: None, cause };
+                let report = GiveBack { lease: offer.lease, terms: None, cause, objection: None };
                 self.referee.apply(Command::GiveBack(signed(offer.prover(), report)));
             }
         }

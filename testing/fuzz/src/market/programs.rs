@@ -19,7 +19,7 @@ fn witness(leaf: usize) -> Blob {
     Blob { digest: Digest([leaf as u8 % 2; 32]), size: 100_000 }
 }
 
-pub(super) fn settings_with_program(dice: &mut Dice) -> Settings {
+fn settings_with_program(dice: &mut Dice) -> Settings {
     Settings::with_program(blob(dice), &[]).expect("there is room for a program")
 }
 

@@ -10,6 +10,7 @@ mod declarations;
 mod difference;
 mod extra_time;
 mod leaves;
+mod objections;
 mod programs;
 mod receipts;
 mod tree;
@@ -32,6 +33,7 @@ const STEPS: &[Step] = &[
     programs::step,
     extra_time::step,
     receipts::step,
+    objections::step,
 ];
 
 /// The previous release's state, as this release's.
