@@ -41,7 +41,10 @@ pub(crate) async fn is_slashed(stage: &Stage, held: &Assignment) -> bool {
 #[tokio::test(start_paused = true)]
 async fn a_proof_in_another_guise_at_each_node_puts_off_no_slash() {
     // A long proof would be paid, since its holders offer it to every member in time.
-    let stage = Stage::with_short_proofs(3, 1, |rules| rules.speedup = 60).await;
+    let stage = Stage::with_short_proofs(3, 1, |rules| {
+        (rules.speedup, rules.slash_delay) = (60, Span(1_000))
+    })
+    .await;
     let (prover, leases) = stage.lease_leaves("prover").await;
     strand(&stage, |node| guise(&stage, &prover, &leases[0], node)).await;
 
