@@ -24,6 +24,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [What a command costs the market](market-cost.md) · `f86bbd8`
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
+- [A majority's copies, and why long proofs collapsed](majority-copies.md)
 - [A worker has one link, and a credential that is not a coordinator's](worker-link.md)
 - [A drill's provers wait out their own checks](load-for-workers.md) · `d660bdf`
 
