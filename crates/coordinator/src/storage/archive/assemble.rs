@@ -51,10 +51,15 @@ impl Storage {
         let (root, parts) = (blob_at(tree.root()), parts.collect());
         let assembly = Arc::new(Assembly { system, proved, start: record.admission.start, parts });
 
-        let own = self.own_prefixes(&assembly.parts).await;
+        let mut own = self.own_prefixes(&assembly.parts).await;
+        if let Some(place) = assembly.parts.iter().position(|(blob, _)| *blob == root)
+            && own[place].is_none()
+        {
+            own[place] = Some(self.read_by_digest(assembly.parts[place]).await?);
+        }
         let is_to_ask_for = |place: &usize| {
             let (blob, length) = assembly.parts[*place];
-            own[*place].is_none() && is_long(blob) && blob != root && length <= MAX_PREFIX_BYTES
+            own[*place].is_none() && is_long(blob) && length <= MAX_PREFIX_BYTES
         };
         let lacking = Vec::from_iter((0..own.len()).filter(is_to_ask_for));
         if !lacking.is_empty() && !assembly.system.is_remote() {
@@ -105,18 +110,23 @@ impl Storage {
         }
     }
 
+    /// A prefix, cut from the whole blob.
+    async fn read_by_digest(&self, (blob, length): Prefix) -> Result<Bytes, Unavailable> {
+        let bytes = self.read_placed(blob).await?;
+        Ok(bytes.get(..length).map(Bytes::copy_from_slice).unwrap_or(bytes))
+    }
+
     /// Reads the parts that are not `known` as whole blobs, and makes the final proof of all.
     async fn complete(
         &self,
         assembly: Arc<Assembly>,
         known: Vec<Option<Bytes>>,
     ) -> Result<Result<Bytes, CheckError>, Unavailable> {
-        let read = |(known, (blob, length)): (Option<Bytes>, Prefix)| async move {
-            let bytes = match known {
-                Some(bytes) => return Ok(bytes),
-                None => self.read_placed(blob).await?,
-            };
-            Ok::<_, Unavailable>(bytes.get(..length).map(Bytes::copy_from_slice).unwrap_or(bytes))
+        let read = |(known, part): (Option<Bytes>, Prefix)| async move {
+            match known {
+                Some(bytes) => Ok(bytes),
+                None => self.read_by_digest(part).await,
+            }
         };
         let reads = stream::iter(known.into_iter().zip(assembly.parts.clone())).map(read);
         let parts: Vec<Bytes> = reads.buffered(PARTS_READ_AT_ONCE).try_collect().await?;

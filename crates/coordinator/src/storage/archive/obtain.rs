@@ -45,10 +45,11 @@ impl Storage {
     async fn make_final_proof(&self, batch: BatchId) -> Result<Option<Bytes>, Unavailable> {
         let Some((proved, record)) = self.finality(batch).await? else { return Ok(None) };
         // A few missing blobs are still on their way. If most are missing, they have been pruned.
-        // Long proofs tell nothing, since no node is meant to have them all.
-        let mut blobs = blobs_of(&proved);
-        blobs.retain(|blob| *blob == proved.data || !is_long(*blob));
-        let lacks_most = self.blobs.doubtful(&blobs).len() > blobs.len() / 2;
+        // Long proofs alone do not show that, since no node is meant to have them all.
+        let lacks_most_of = |blobs: &[Blob]| self.blobs.doubtful(blobs).len() > blobs.len() / 2;
+        let (all, mut everywhere) = (blobs_of(&proved), blobs_of(&proved));
+        everywhere.retain(|blob| *blob == proved.data || !is_long(*blob));
+        let lacks_most = lacks_most_of(&all) && lacks_most_of(&everywhere);
         let request = Request::KeepsakeDigest(Keepsake::FinalProof(batch));
         if lacks_most
             && let Ok(Some(_)) =
