@@ -6,10 +6,10 @@ use std::{
 };
 
 use coppice_market::{LeaseId, RefusalCode, Span};
-use coppice_proof::JobId;
+use coppice_proof::{Address, JobId};
 use coppice_protocol::{
-    ApiError, Enclosure, Heartbeat, Hello, JobInputs, MAX_SLOWDOWN, NetworkId, Notice, Wire,
-    WorkReport, WorkUpdate, proto,
+    ApiError, Enclosure, Heartbeat, Hello, JobInputs, MAX_SLOWDOWN, NetworkId, Notice,
+    SignedRequest, Wire, WorkReport, WorkUpdate, WorkerPlace, proto,
 };
 use futures::{
     Stream, StreamExt, TryStreamExt,
@@ -18,7 +18,8 @@ use futures::{
 use parking_lot::Mutex;
 use tokio::{
     sync::{oneshot, watch},
-    time::sleep,
+    task::JoinSet,
+    time::{Instant, sleep},
 };
 use tonic::Status;
 
@@ -31,6 +32,9 @@ use crate::{
 /// A fleet tends to start all at once, and its handshakes take a while. A prover that is starting
 /// has had no answer to judge that by, and is in no hurry.
 const FIRST_LEISURE: Duration = Duration::from_secs(4);
+
+/// The least and the longest pause before a worker that has failed is attended again.
+const WORKER_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 
 /// A prover's notices, on a stream that reconnects and sends heartbeats by itself.
 ///
@@ -116,13 +120,11 @@ impl Feed for Line {
         let (errands, outbox) = Errands::new(index);
         let later =
             stream::select(outbox.map(WorkReport::Errand), heartbeats(self.beat.subscribe()));
-        // Each coordinator gets a hello of its own, which outranks those that others have seen.
-        let Span(serial) = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().into();
-        let (machine, instance) = (self.signer.machine().machine, self.signer.instance());
-        let coordinator = Some(self.signer.client().transport.address_of(index).await?);
-        let hello = Hello { serial, machine, instance, coordinator };
         let client = self.signer.client();
-        let hello = self.signer.sign_for(self.network, hello, client.reckoned_expiry().await);
+        let coordinator = client.transport.address_of(index).await?;
+        let gateway =
+            Gateway { signer: self.signer.clone(), network: self.network, index, coordinator };
+        let hello = gateway.hello().await;
         let reports = stream::iter([WorkReport::Hello(hello)]).chain(later);
         let reports = reports.map(Wire::<proto::WorkReport>::to_wire).take_until(abandoned);
         let updates = match stub.work(reports).await.map_err(ApiError::from) {
@@ -133,13 +135,21 @@ impl Feed for Line {
             answer => answer?.into_inner().inspect(move |_| _ = &reading),
         };
         let errands = Arc::new(Mutex::new(errands));
-        Ok(updates.map_ok(move |update| (update, Arc::clone(&errands))).boxed())
+        let mut attendance = JoinSet::new();
+        let hear = move |mut update: proto::WorkUpdate| {
+            if let Some(Ok(place)) = update.worker.take().map(decode) {
+                drop(std::mem::take(&mut attendance));
+                attendance.spawn(gateway.clone().attend(place));
+            }
+            (update, Arc::clone(&errands))
+        };
+        Ok(updates.map_ok(hear).boxed())
     }
 
     fn read(&mut self, (mut update, errands): Self::Message) -> Result<Vec<Self::Item>, ApiError> {
         // A notice from a later version has no kind that we know.
         update.notices.retain(|notice| notice.kind.is_some());
-        let WorkUpdate { notices, replies, enclosures } = decode(update)?;
+        let WorkUpdate { notices, replies, enclosures, .. } = decode(update)?;
         if let Some(Notice::Welcome(welcome)) = notices.first() {
             let interval = Some(welcome.heartbeat_interval.into());
             self.beat.send_modify(|beat| (beat.interval, beat.slowdown) = (interval, 1));
@@ -167,6 +177,40 @@ impl Feed for Line {
             Haste::Leisurely(FIRST_LEISURE)
         } else {
             Haste::Usual
+        }
+    }
+}
+
+/// The coordinator of one stream.
+#[derive(Clone)]
+struct Gateway {
+    signer: Signer,
+    network: NetworkId,
+    index: Index,
+    coordinator: Address,
+}
+
+impl Gateway {
+    /// Each coordinator gets a hello of its own, which outranks those that others have seen.
+    async fn hello(&self) -> SignedRequest {
+        let Span(serial) = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().into();
+        let (machine, instance) = (self.signer.machine().machine, self.signer.instance());
+        let hello = Hello { serial, machine, instance, coordinator: Some(self.coordinator) };
+        self.signer.sign_for(self.network, hello, self.signer.client().reckoned_expiry().await)
+    }
+
+    /// Keeps one connection to the worker at `place`.
+    async fn attend(self, WorkerPlace { name, address }: WorkerPlace) {
+        let (transport, [least, longest]) = (&self.signer.client().transport, WORKER_PAUSES);
+        let Some(worker) = name.map(|name| (self.coordinator, name)) else { return };
+        let mut pause = least;
+        loop {
+            let began = Instant::now();
+            let Err(error) =
+                transport.attend(self.index, worker, &address, self.hello().await).await;
+            tracing::debug!(address, %error, "using the coordinator in place of its worker");
+            pause = if began.elapsed() > longest { least } else { longest.min(2 * pause) };
+            sleep(transport.jitter(pause)).await;
         }
     }
 }

@@ -100,6 +100,17 @@ pub struct WorkUpdate {
     pub replies: Vec<Reply>,
     /// For those offers among the notices whose inputs are small and at hand.
     pub enclosures: Vec<Enclosure>,
+    /// Set when the prover's worker changes.
+    pub worker: Option<WorkerPlace>,
+}
+
+/// The worker to which a prover may take its long proofs and inputs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WorkerPlace {
+    /// The name in the worker's certificate. Unset if there is no such worker any more.
+    pub name: Option<MachineName>,
+    /// The worker's public port, as `host:port`.
+    pub address: String,
 }
 
 /// News for one prover.

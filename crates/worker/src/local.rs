@@ -109,6 +109,11 @@ impl LocalWorker {
         Ok((worker, upkeep.boxed()))
     }
 
+    /// Hashes `bytes`, ahead of any check that waits.
+    pub(crate) async fn hash(&self, bytes: Bytes) -> Content {
+        self.transfers.hash(bytes).await
+    }
+
     /// See [`Transport::unreachable`].
     pub(crate) fn unreachable_peers(&self) -> usize {
         self.transfers.transport.unreachable()

@@ -1,33 +1,217 @@
-//! What a worker answers on its public port: probes and metrics.
+//! The public `Worker` service: a prover's long proofs and inputs, which no coordinator carries.
+//!
+//! A stranger may only `Attend`. The coordinator judges that hello, and the connection of a staked
+//! prover becomes a regular. Every answer about the market is the coordinator's, and names its era.
+//! A failure of the worker's own names no era, which tells the client to use the coordinator's port.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use async_trait::async_trait;
 use axum::Router;
-use coppice_admission::http::{Handler, Outbox};
+use coppice_admission::http::{Handler, Intake, Outbox, SMALL_MESSAGE_BYTES};
+use coppice_admission::{CALL, Class, Role, Visitor};
+use coppice_market::Receipt;
+use coppice_proof::JobId;
+use coppice_protocol::proto::worker_server::{self, WorkerServer};
+use coppice_protocol::{
+    ApiError, JobInputs, PULSE, ProofUpload, SignedRequest, Wire, era_header, proto,
+};
+use coppice_telemetry::Monitored;
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use hyper::body::Incoming;
-use hyper::{Request, Response};
-use tonic::Status;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
 use tonic::body::Body;
+use tonic::{Request, Response, Status};
 use tower::ServiceExt;
 
-use crate::Process;
+use crate::{Answer, Coordinator, Lane, LocatedInputs, Origin, Process};
+
+/// The memory for uploads that have come whole, and that the market has yet to decide.
+const UNDECIDED_BYTES: usize = 1 << 30;
+/// What a question costs on top of its call, unless the market has a use for the answer. The
+/// coordinator has had to recover a signer, and one coordinator serves the ports of many workers.
+const REFUSAL_COST: u64 = 7 * CALL;
+/// A worker sees no offers, which pay for a prover's bytes on a coordinator's port. So a prover pays
+/// for one in so many of its useful bytes. That allows one source about 1 GB/s.
+const DISCOUNT: u64 = 16;
 
 /// Answers the calls on a worker's public port.
-pub struct Port(Router);
+pub struct Port {
+    process: Arc<Process>,
+    probes: Router,
+    undecided: Arc<Semaphore>,
+}
 
 impl Port {
     pub(crate) fn new(process: Arc<Process>) -> Port {
-        Port(coppice_telemetry::routes(process))
+        let probes = coppice_telemetry::routes(process.clone());
+        Port { process, probes, undecided: Semaphore::new(UNDECIDED_BYTES).into() }
     }
 }
 
 impl Handler for Port {
-    async fn grpc(&self, _: Arc<Outbox>, _: Request<Incoming>) -> Response<Body> {
-        Status::unimplemented("this is a worker; call a coordinator").into_http()
+    /// Makes a regular a stranger again, if the key that vouched for it has been revoked.
+    fn review(&self, visitor: &Arc<Visitor>) {
+        let Some((account, signer)) = visitor.voucher_to_review() else { return };
+        let (process, visitor) = (self.process.clone(), visitor.clone());
+        tokio::spawn(async move {
+            if process.uplink.is_revoked(account, signer).await {
+                visitor.demote();
+            }
+        });
     }
 
-    async fn web(&self, _: Arc<Outbox>, request: Request<Body>) -> Response<Body> {
-        let Ok(response) = self.0.clone().oneshot(request).await;
+    async fn grpc(
+        &self,
+        outbox: Arc<Outbox>,
+        request: hyper::Request<Incoming>,
+    ) -> hyper::Response<Body> {
+        let demand = request.headers().get(era_header::NAME);
+        let call = Arc::new(Call {
+            process: self.process.clone(),
+            undecided: self.undecided.clone(),
+            demand: demand.map(|it| it.to_str().unwrap_or_default().into()),
+            era: OnceLock::new(),
+            outbox,
+        });
+        let limit = match request.uri().path().ends_with("/Deliver") && call.is_regular() {
+            true => self.process.genesis.max_request_bytes(),
+            false => SMALL_MESSAGE_BYTES,
+        };
+        let request = request.map(|body| Intake::timed(body, call.outbox.visitor.clone()));
+        let server = WorkerServer::from_arc(call.clone()).max_decoding_message_size(limit);
+        let Ok(mut response) = server.oneshot(request).await;
+        if let Some(era) = call.era.get().and_then(|era| era.parse().ok()) {
+            response.headers_mut().insert(era_header::NAME, era);
+        }
+        response
+    }
+
+    async fn web(&self, _: Arc<Outbox>, request: hyper::Request<Body>) -> hyper::Response<Body> {
+        let Ok(response) = self.probes.clone().oneshot(request).await;
         response.map(Body::new)
+    }
+}
+
+/// One call, and the connection that pays for it.
+struct Call {
+    process: Arc<Process>,
+    undecided: Arc<Semaphore>,
+    outbox: Arc<Outbox>,
+    /// The client's [`era_header`].
+    demand: Option<String>,
+    /// The coordinator's, once the answer is the coordinator's.
+    era: OnceLock<String>,
+}
+
+/// Fails unless this worker takes the calls of `visitor` just now.
+fn check_open(process: &Process, visitor: &Visitor) -> Result<(), ApiError> {
+    process.readiness().map_err(ApiError::unavailable)?;
+    let refusal = || ApiError::unavailable("a worker serves only staked provers that attend it");
+    (visitor.class() == Class::Regular).then_some(()).ok_or_else(refusal)
+}
+
+impl Call {
+    fn is_regular(&self) -> bool {
+        self.outbox.visitor.class() == Class::Regular
+    }
+
+    async fn recognize(&self, hello: SignedRequest) -> Result<(), ApiError> {
+        let (visitor, signer) = (&self.outbox.visitor, hello.signer);
+        visitor.charge(REFUSAL_COST).await;
+        if let Some((account, farm)) = self.process.uplink.recognize(hello).await {
+            visitor.note_voucher(account, signer);
+            visitor.promote(account, Role::Prover, || farm);
+        }
+        check_open(&self.process, visitor)
+    }
+
+    async fn upload(&self, upload: ProofUpload) -> Result<Receipt, ApiError> {
+        let (process, demand) = (self.process.clone(), self.demand.clone());
+        let (token, size) = (process.uploads.token(), upload.proof.len());
+        check_open(&process, &self.outbox.visitor)?;
+        if upload.request.payload.len() > SMALL_MESSAGE_BYTES {
+            return Err(ApiError::unavailable("no delivery is so long"));
+        }
+        let share = self.undecided.clone().try_acquire_many_owned((size as u64 + CALL) as u32);
+        let share =
+            share.map_err(|_| ApiError::busy("this worker has too many uploads in hand"))?;
+        drop(self.outbox.visitor.charge(REFUSAL_COST));
+        // A proof that has come whole saves its bond, even if its caller then gives up.
+        let decision = tokio::spawn(async move {
+            let content = process.worker.hash(upload.proof).await;
+            let blob = content.blob();
+            let _held = (token, share, process.worker.stage(content));
+            process.uplink.received(demand, upload.request, blob).await
+        });
+        let Answer { era, outcome } = decision.await.map_err(ApiError::unavailable)??;
+        self.conclude(era, size as u64, outcome).inspect(|_| _ = self.process.deliveries.inc())
+    }
+
+    async fn download(&self, job: JobId) -> Result<JobInputs, ApiError> {
+        check_open(&self.process, &self.outbox.visitor)?;
+        drop(self.outbox.visitor.charge(REFUSAL_COST));
+        let Answer { era, outcome } = self.process.uplink.inputs(self.demand.clone(), job).await?;
+        let LocatedInputs { mut inputs, blobs, size } = match outcome {
+            Ok(located) => located,
+            Err(refusal) => return self.conclude(era, 0, Err(refusal)),
+        };
+        let worker = self.process.worker.clone();
+        let read = async move {
+            let pull = |(blob, sources)| worker.obtain(blob, Origin::Pulled(sources, Lane::Proofs));
+            let pulled = try_join_all(blobs.into_iter().map(pull)).await;
+            let pulled = pulled.map_err(ApiError::unavailable)?;
+            inputs.blobs_mut().into_iter().zip(pulled).for_each(|(gap, bytes)| *gap = bytes);
+            Ok(inputs)
+        };
+        let inputs = self.outbox.blob_read(size, read).await?;
+        self.process.input_reads.inc();
+        self.conclude(era, size, Ok(inputs))
+    }
+
+    /// Passes the coordinator's `outcome` on. A success earns the discount on its `size` in bytes.
+    fn conclude<T>(
+        &self,
+        era: String,
+        size: u64,
+        outcome: Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        _ = self.era.set(era);
+        outcome.inspect(|_| self.outbox.visitor.credit(REFUSAL_COST + size - size / DISCOUNT))
+    }
+}
+
+#[async_trait]
+impl worker_server::Worker for Call {
+    type AttendStream = BoxStream<'static, Result<(), Status>>;
+
+    async fn attend(
+        &self,
+        hello: Request<proto::SignedRequest>,
+    ) -> Result<Response<Self::AttendStream>, Status> {
+        self.recognize(Wire::from_wire(hello.into_inner())?).await?;
+        let start = (self.process.clone(), self.outbox.visitor.clone());
+        let pulses = stream::try_unfold(start, async |(process, visitor)| {
+            sleep(PULSE).await;
+            check_open(&process, &visitor).map(|()| Some(((), (process, visitor))))
+        });
+        Ok(Response::new(stream::iter([Ok(())]).chain(pulses).err_into().boxed()))
+    }
+
+    async fn deliver(
+        &self,
+        upload: Request<proto::ProofUpload>,
+    ) -> Result<Response<proto::Receipt>, Status> {
+        Ok(Response::new(self.upload(Wire::from_wire(upload.into_inner())?).await?.to_wire()))
+    }
+
+    async fn get_inputs(
+        &self,
+        job: Request<proto::JobId>,
+    ) -> Result<Response<proto::JobInputs>, Status> {
+        Ok(Response::new(self.download(Wire::from_wire(job.into_inner())?).await?.to_wire()))
     }
 }

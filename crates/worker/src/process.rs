@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_protocol::GenesisFile;
-use coppice_telemetry::{Monitored, Scrape};
+use coppice_telemetry::{Counter, Monitored, Scrape};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
@@ -27,13 +27,15 @@ pub struct Process {
     pub(crate) uplink: Uplink,
     /// Counts the uploads that the market has yet to decide. A drain closes it.
     pub(crate) uploads: TaskTracker,
+    pub(crate) deliveries: Counter,
+    pub(crate) input_reads: Counter,
 }
 
 impl Process {
     /// Does nothing until it has a [link](Process::link).
     pub fn new(worker: Arc<LocalWorker>, genesis: GenesisFile) -> Arc<Process> {
-        let (uplink, uploads) = Default::default();
-        Arc::new(Process { worker, genesis, uplink, uploads })
+        let (uplink, uploads, deliveries, input_reads) = Default::default();
+        Arc::new(Process { worker, genesis, uplink, uploads, deliveries, input_reads })
     }
 
     /// Keeps a link to the coordinator up, over the streams that `connect` gives.
@@ -92,6 +94,9 @@ impl Monitored for Process {
         let is_linked = uplink.outage().is_none();
         scrape.flag("coppice_worker_linked", "It has a link to its coordinator", is_linked);
         scrape.flag("coppice_worker_draining", "It is about to stop", status.is_draining);
+        let (deliveries, reads) = (self.deliveries.get() as f64, self.input_reads.get() as f64);
+        scrape.counter("coppice_worker_deliveries", "Those that came to its own port", deliveries);
+        scrape.counter("coppice_worker_input_reads", "Those that its own port answered", reads);
         let delay = Duration::from(status.disk_delay).as_secs_f64();
         scrape.gauge("coppice_worker_disk_delay_seconds", "The age of its oldest write", delay);
         let out = status.backends.iter().filter(|backend| backend.outage.is_some()).count() as u64;

@@ -27,7 +27,7 @@ pub use self::framing::PREFIX_BYTES;
 pub use self::intake::{Intake, SMALL_MESSAGE_BYTES};
 pub use self::outbox::{Made, Outbox};
 use self::outflow::Outflow;
-use crate::{CALL, CALL_MEMORY, Limits, Metered, Visitor, arrivals, keep};
+use crate::{CALL, CALL_MEMORY, Limits, Metered, ReadAhead, Visitor, arrivals, keep};
 
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -46,7 +46,7 @@ const TLS_HANDSHAKE: u8 = 0x16;
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// A connection that has shaken hands.
-pub type Secured = TlsStream<Metered<TcpStream>>;
+pub type Secured = TlsStream<ReadAhead<Metered<TcpStream>>>;
 
 /// Answers the calls of one port. Each call's [`Outbox`] names the connection that pays for it.
 pub trait Handler: Send + Sync + 'static {
@@ -120,7 +120,7 @@ async fn attend<Visit: Future<Output = Option<()>>>(
     if first != [TLS_HANDSHAKE] {
         return converse(is_local.then(http2), socket, handler, visitor).await;
     }
-    let stream = tls.accept(socket).await.ok()?;
+    let stream = tls.accept(ReadAhead::new(socket)).await.ok()?;
     match stream.get_ref().1.peer_certificates() {
         Some(_) => Box::pin(for_peers(visitor, stream)).await,
         None => converse(Some(http2()), stream, handler, visitor).await,

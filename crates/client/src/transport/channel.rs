@@ -11,6 +11,7 @@ use std::time::Duration;
 use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
 use coppice_protocol::{ApiError, GenesisFile, Promotion, Wire};
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -19,7 +20,8 @@ use tonic::codegen::http::{HeaderValue, Request, Response};
 use tonic::{Status, body::Body, transport};
 use tower::Service;
 
-use super::decode;
+use super::worker::{Road, Roads};
+use super::{Index, Transport, decode};
 use crate::electorate::Chains;
 
 /// The least time between two proofs on one connection.
@@ -36,6 +38,8 @@ pub(crate) struct AnyEra;
 #[derive(Clone)]
 pub(crate) struct Channel {
     inner: transport::Channel,
+    index: Index,
+    roads: Roads,
     chains: Arc<Mutex<Chains>>,
     /// Rung when the coordinator's era changes, so that the client soon confirms the new one.
     new_era: Arc<Notify>,
@@ -49,12 +53,28 @@ struct Heard {
 }
 
 impl Channel {
-    pub(super) fn new(
-        inner: transport::Channel,
-        chains: Arc<Mutex<Chains>>,
-        new_era: Arc<Notify>,
-    ) -> Self {
-        Self { inner, chains, new_era, heard: Arc::default() }
+    pub(super) fn new(inner: transport::Channel, index: Index, transport: &Transport) -> Self {
+        let (chains, new_era) = (transport.chains.clone(), transport.trouble.clone());
+        Self {
+            inner,
+            index,
+            roads: transport.roads.clone(),
+            chains,
+            new_era,
+            heard: Arc::default(),
+        }
+    }
+
+    /// Sends `request` to the coordinator, or to its worker if that takes the call.
+    fn send(&mut self, mut request: Request<Body>) -> <Self as Service<Request<Body>>>::Future {
+        let road = || self.roads.lock().get(&self.index)?.upgrade();
+        match Road::translate(request.uri()).and_then(|uri| Some((uri, road()?))) {
+            Some((uri, road)) => {
+                *request.uri_mut() = uri;
+                road.call(request).map(Ok).boxed()
+            }
+            None => self.inner.call(request).boxed(),
+        }
     }
 
     /// Takes in the `era` of an answer, and says whether a confirmed chain has left it behind.
@@ -111,7 +131,7 @@ impl Service<Request<Body>> for Channel {
             let value = HeaderValue::from_str(demand).expect("digests are fit for a header");
             request.headers_mut().insert(era_header::NAME, value);
         }
-        let (answer, channel) = (self.inner.call(request), self.clone());
+        let (answer, channel) = (self.send(request), self.clone());
         Box::pin(async move {
             let response = answer.await?;
             let header = response.headers().get(era_header::NAME);

@@ -3,6 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use coppice_proof::MachineName;
 use coppice_protocol::{RpcUrl, Security};
 use hyper_util::rt::TokioIo;
 use tokio::{
@@ -72,7 +73,8 @@ impl Default for Connector {
 }
 
 /// A channel that dials when it is first used, and again whenever its connection is lost.
-pub(super) fn channel(url: &RpcUrl, connector: &Connector) -> Channel {
+/// With a `worker`, it leads to that worker of the URL's coordinator.
+pub(super) fn channel(url: &RpcUrl, worker: Option<MachineName>, connector: &Connector) -> Channel {
     let scheme = if url.security == Security::Cleartext { "http" } else { "https" };
     let origin: Uri = format!("{scheme}://{}", url.place).parse().expect("the URL was parsed");
     let route = Arc::new((url.clone(), connector.clone()));
@@ -81,7 +83,7 @@ pub(super) fn channel(url: &RpcUrl, connector: &Connector) -> Channel {
         async move {
             let (url, Connector { dialer, roots }) = &*route;
             let connection = timeout(DIAL_TIMEOUT, dialer.dial(&url.place)).await??;
-            trust::secure(connection, url, roots.as_ref()).await.map(TokioIo::new)
+            trust::secure(connection, url, worker, roots.as_ref()).await.map(TokioIo::new)
         }
     });
     // The connector has the real URL. Told of `https`, tonic might add a TLS of its own.

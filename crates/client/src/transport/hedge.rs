@@ -91,7 +91,7 @@ impl Transport {
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
-        let (ticket, started) = (self.ticket(), Instant::now());
+        let (ticket, started) = (self.ticket(size), Instant::now());
         let limit = waits::attempt_limit(0, waits::longest_upload(size));
         let attempt = attempt(self.stub(ticket.index), Progress::since(started));
         match self.limit(ticket.index, limit, attempt).await {
@@ -114,7 +114,7 @@ impl Transport {
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
-        let ticket = self.ticket();
+        let ticket = self.ticket(size);
         let mut hedge = Hedge { haste, ..Hedge::new(self, ticket.index, size) };
         let mut attempts = FuturesUnordered::new();
         loop {

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::{Arc, LazyLock};
 
+use coppice_proof::MachineName;
 use coppice_protocol::tls::{self, SERVER_NAME, Verifier};
 use coppice_protocol::{RpcUrl, Security};
 use rustls::RootCertStore;
@@ -39,10 +40,15 @@ impl Roots {
 pub(super) async fn secure(
     connection: Box<dyn Connection>,
     url: &RpcUrl,
+    worker: Option<MachineName>,
     roots: Option<&Roots>,
 ) -> io::Result<Box<dyn Connection>> {
     let (verifier, name): (Arc<dyn ServerCertVerifier>, _) = match url.security {
         Security::Cleartext => return Ok(connection),
+        Security::Holder(meant) if worker.is_some() => {
+            let is_meant = move |signer, name| (signer, Some(name)) == (meant, worker);
+            (Verifier::for_workers(is_meant), SERVER_NAME)
+        }
         Security::Holder(meant) => (Verifier::new(move |holder| holder == meant), SERVER_NAME),
         // No authority issues certificates for this machine, and nobody can be in between.
         Security::Authority if roots.is_none() && url.is_loopback() => {

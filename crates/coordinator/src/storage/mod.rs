@@ -34,6 +34,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::history::missing_from_history;
+pub(crate) use self::workers::Referral;
 use self::{
     archive::Pin,
     history::{History, first_page},

@@ -32,13 +32,13 @@ async fn until_unready(cluster: &mut Cluster, worker: usize, reason: &str) {
     eventually(reason, probe).await;
 }
 
-/// Whether one of `workers` has a blob that is needed.
-async fn hold_blobs(cluster: &mut Cluster, workers: &[usize]) -> bool {
+/// Whether provers have both delivered to one of `workers`, and read inputs from one.
+async fn have_served_provers(cluster: &mut Cluster, workers: &[usize]) -> bool {
     let mut metrics = String::new();
     for &worker in workers {
         metrics += &page(cluster, worker, "/metrics").await;
     }
-    ["coppice_worker_needed_blobs "].iter().all(|name| {
+    ["coppice_worker_deliveries_total ", "coppice_worker_input_reads_total "].iter().all(|name| {
         let mut values = metrics.lines().filter_map(|line| line.strip_prefix(name));
         values.any(|value| value.parse::<f64>().unwrap() > 0.0)
     })
@@ -54,7 +54,7 @@ async fn workers_are_added_drained_and_lost_while_batches_are_proved() {
         for node in [0, 0, 1, 2] {
             workers.push(cluster.add_worker(node).await);
         }
-        let probe = async || hold_blobs(&mut cluster, &workers).await.then_some(());
+        let probe = async || have_served_provers(&mut cluster, &workers).await.then_some(());
         eventually("provers to use the workers", probe).await;
 
         cluster.drain_worker(0).await;
@@ -82,7 +82,7 @@ async fn a_worker_that_has_drained_leaves_nothing_on_its_disk_that_is_needed() {
     let mut world = World::with_proofs_of(&cluster, 6, PROOF_BYTES).await;
     world.hire(&cluster, 1).await;
     let events = async {
-        let probe = async || hold_blobs(&mut cluster, &[worker]).await.then_some(());
+        let probe = async || have_served_provers(&mut cluster, &[worker]).await.then_some(());
         eventually("a prover to use the worker", probe).await;
         cluster.drain_worker(worker).await;
     };
@@ -101,6 +101,7 @@ async fn provers_that_cannot_reach_a_worker_use_its_coordinator() {
     world.hire(&cluster, 2).await;
     world.prove().await;
     world.audit(&cluster.client()).await;
+    assert!(!have_served_provers(&mut cluster, &[worker]).await);
 }
 
 #[tokio::test]

@@ -37,7 +37,8 @@ impl World {
 
     /// The same, with each proof padded to so many bytes.
     pub(crate) async fn with_proofs_of(cluster: &Cluster, depth: u8, proof_bytes: u32) -> World {
-        let settings = StandInSettings { proof_bytes, ..StandInSettings::new(Work(10), Work(10)) };
+        let settings =
+            StandInSettings { proof_bytes, ..StandInSettings::new(Work(10), Work(10)) };
         let depth = Depth::new(depth).unwrap();
         let registration = Registration {
             name: "kestrel".parse().unwrap(),

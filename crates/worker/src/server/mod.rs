@@ -152,7 +152,7 @@ async fn serve_peer(
     let caller = peer_name(stream.get_ref().1.peer_certificates())?;
     peers.admits(caller).await.then_some(())?;
     let _seat = seat(&visitor, caller);
-    move_socket(stream.get_mut().0.exempt(), &transfers).ok()?;
+    move_socket(stream.get_mut().0.socket.exempt(), &transfers).ok()?;
     let service = transfers.spawn(async move { peers.serve(worker, caller, stream).await });
     AbortOnDropHandle::new(service).await.ok()
 }

@@ -30,10 +30,10 @@ async fn a_busy_client_goes_on_being_answered_when_its_coordinator_freezes() {
 #[tokio::test(start_paused = true)]
 async fn a_spare_that_lets_a_call_down_is_replaced() {
     let transport = transport(0);
-    let _crowd = [(); 3].map(|()| transport.ticket());
-    let spare = transport.ticket().index;
+    let _crowd = [(); 3].map(|()| transport.ticket(0));
+    let spare = transport.ticket(0).index;
     hedge(&transport, &[Freeze, AnswerAfter(10)]).await;
-    assert!(![0, spare].contains(&transport.ticket().index));
+    assert!(![0, spare].contains(&transport.ticket(0).index));
     assert_eq!(transport.preferred(), 0);
 }
 

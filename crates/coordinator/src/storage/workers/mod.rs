@@ -30,6 +30,7 @@ use tokio::time::timeout;
 
 use self::capacity::Shares;
 pub use self::directory::Directory;
+pub(crate) use self::status::Referral;
 pub(super) use self::sweep::Memory;
 pub(super) use self::transport::BuiltInTransport;
 
@@ -81,6 +82,8 @@ struct State {
     last_number: u64,
     /// Counts the blobs that were placed, so that the workers take turns.
     turn: usize,
+    /// Counts the work streams, for the same reason.
+    streams: usize,
     places: BTreeMap<Digest, Place>,
     /// The blobs of workers that are gone, until each is stored again or is not needed.
     lost: BTreeSet<Blob>,

@@ -1,11 +1,49 @@
 //! What provers and the public are told of this coordinator's remote workers.
 
-use coppice_protocol::LinkedWorker;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_protocol::{LinkedWorker, WorkerPlace};
 use coppice_worker::WorkerStatus;
+use tokio::time::Instant;
 
 use super::{LEAST_FREE_BYTES, Workers, is_open};
 
+/// How often a stream looks whether its prover's worker has changed.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The worker that one work stream names. Streams are dealt to the open workers in turn.
+pub(crate) struct Referral {
+    workers: Arc<Workers>,
+    number: usize,
+    named: WorkerPlace,
+    review_at: Instant,
+}
+
+impl Referral {
+    /// The stream's worker, if that has changed.
+    pub(crate) fn news(&mut self) -> Option<WorkerPlace> {
+        (self.review_at <= Instant::now()).then_some(())?;
+        self.review_at = Instant::now() + REVIEW_INTERVAL;
+        let mut open = self.workers.open();
+        let place = self.number.checked_rem(open.len()).map(|seat| {
+            let WorkerStatus { name, address, .. } = open.swap_remove(seat).1;
+            WorkerPlace { name: Some(name), address: address.unwrap_or_default() }
+        });
+        let news = Some(place.unwrap_or_default()).filter(|place| *place != self.named);
+        news.inspect(|place| self.named.clone_from(place))
+    }
+}
+
 impl Workers {
+    /// For a new work stream.
+    pub(crate) fn referral(self: &Arc<Self>) -> Referral {
+        let streams = &mut self.state.lock().streams;
+        *streams += 1;
+        let (named, review_at) = (WorkerPlace::default(), Instant::now());
+        Referral { workers: self.clone(), number: *streams, named, review_at }
+    }
+
     /// The remote workers, in the order of their names.
     pub(crate) fn linked(&self) -> Vec<LinkedWorker> {
         let mut workers = Vec::from_iter(self.remote().map(|(_, status)| LinkedWorker {
