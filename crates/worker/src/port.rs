@@ -14,7 +14,8 @@ use coppice_market::Receipt;
 use coppice_proof::JobId;
 use coppice_protocol::proto::worker_server::{self, WorkerServer};
 use coppice_protocol::{
-    ApiError, JobInputs, PULSE, ProofUpload, SignedRequest, Wire, era_header, proto,
+    ApiError, JobInputs, MAX_ENCLOSED_BYTES, PULSE, ProofUpload, SignedRequest, Wire, era_header,
+    proto,
 };
 use coppice_telemetry::Monitored;
 use futures::future::try_join_all;
@@ -27,7 +28,7 @@ use tonic::body::Body;
 use tonic::{Request, Response, Status};
 use tower::ServiceExt;
 
-use crate::{Answer, Coordinator, Lane, LocatedInputs, Origin, Process};
+use crate::{Answer, Coordinator, Lane, LocalWorker, LocatedInputs, Origin, Process};
 
 /// The memory for uploads that have come whole, and that the market has yet to decide.
 const UNDECIDED_BYTES: usize = 1 << 30;
@@ -114,6 +115,16 @@ fn check_open(process: &Process, visitor: &Visitor) -> Result<(), ApiError> {
     (visitor.class() == Class::Regular).then_some(()).ok_or_else(refusal)
 }
 
+/// Fills in the blobs that the coordinator left out. Each is checked against its digest.
+async fn complete(worker: &LocalWorker, located: LocatedInputs) -> Result<JobInputs, ApiError> {
+    let mut inputs = located.inputs.ok_or_else(|| ApiError::unavailable("no inputs came"))?;
+    let pull = |(blob, sources)| worker.obtain(blob, Origin::Pulled(sources, Lane::Proofs));
+    let pulled = try_join_all(located.blobs.into_iter().map(pull)).await;
+    let pulled = pulled.map_err(ApiError::unavailable)?;
+    inputs.blobs_mut().into_iter().zip(pulled).for_each(|(gap, bytes)| *gap = bytes);
+    Ok(inputs)
+}
+
 impl Call {
     fn is_regular(&self) -> bool {
         self.outbox.visitor.class() == Class::Regular
@@ -154,22 +165,24 @@ impl Call {
     async fn download(&self, job: JobId) -> Result<JobInputs, ApiError> {
         check_open(&self.process, &self.outbox.visitor)?;
         drop(self.outbox.visitor.charge(REFUSAL_COST));
-        let Answer { era, outcome } = self.process.uplink.inputs(self.demand.clone(), job).await?;
-        let LocatedInputs { mut inputs, blobs, size } = match outcome {
-            Ok(located) => located,
-            Err(refusal) => return self.conclude(era, 0, Err(refusal)),
+        let _short_inputs = self.outbox.visitor.hold(2 * MAX_ENCLOSED_BYTES);
+        let (process, demand) = (self.process.clone(), self.demand.clone());
+        let mut answer = process.uplink.inputs(demand.clone(), job, false).await?;
+        let (size, is_withheld) = match answer.outcome {
+            Ok(LocatedInputs { size, ref inputs, .. }) => (size, inputs.is_none()),
+            Err(refusal) => return self.conclude(answer.era, 0, Err(refusal)),
         };
-        let worker = self.process.worker.clone();
         let read = async move {
-            let pull = |(blob, sources)| worker.obtain(blob, Origin::Pulled(sources, Lane::Proofs));
-            let pulled = try_join_all(blobs.into_iter().map(pull)).await;
-            let pulled = pulled.map_err(ApiError::unavailable)?;
-            inputs.blobs_mut().into_iter().zip(pulled).for_each(|(gap, bytes)| *gap = bytes);
-            Ok(inputs)
+            if is_withheld {
+                answer = process.uplink.inputs(demand, job, true).await?;
+            }
+            match answer.outcome {
+                Ok(located) => Ok((answer.era, Ok(complete(&process.worker, located).await?))),
+                Err(refusal) => Ok((answer.era, Err(refusal))),
+            }
         };
-        let inputs = self.outbox.blob_read(size, read).await?;
-        self.process.input_reads.inc();
-        self.conclude(era, size, Ok(inputs))
+        let (era, outcome) = self.outbox.blob_read(size, read).await?;
+        self.conclude(era, size, outcome).inspect(|_| _ = self.process.input_reads.inc())
     }
 
     /// Passes the coordinator's `outcome` on. A success earns the discount on its `size` in bytes.

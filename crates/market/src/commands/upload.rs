@@ -2,6 +2,7 @@
 
 use coppice_proof::Position;
 
+use crate::holders::HeldBlob;
 use crate::{Market, Preview, Receipt, Refusal, Signed, Upload, UploadTarget, Vetted};
 
 impl Market {
@@ -32,7 +33,10 @@ impl Market {
         match target {
             UploadTarget::Program(name) => self.rollups.note_program_stored(name, blob),
             UploadTarget::Witness(id) => {
-                for leaf in self.rollups.batch_mut(id).plan.note_stored(blob) {
+                let holders = self.membership.holders_among(&vetted.verdicts);
+                let batch = self.rollups.batch_mut(id);
+                for leaf in batch.plan.note_stored(blob) {
+                    batch.note_holders(HeldBlob::Witness(leaf), blob, holders);
                     self.scheduler.release_leaf(id.job(Position::leaf(leaf)));
                 }
             }

@@ -9,6 +9,7 @@ mod capabilities;
 mod declarations;
 mod difference;
 mod extra_time;
+mod holders;
 mod leaves;
 mod programs;
 mod receipts;
@@ -32,6 +33,7 @@ const STEPS: &[Step] = &[
     programs::step,
     extra_time::step,
     receipts::step,
+    holders::step,
 ];
 
 /// The previous release's state, as this release's.
