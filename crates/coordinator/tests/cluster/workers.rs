@@ -161,7 +161,7 @@ async fn a_worker_serves_only_stake_and_passes_on_what_its_coordinator_would_say
     let mut cluster = Cluster::start(1).await;
     let worker = cluster.add_worker(0).await;
     until_probe_says(&mut cluster, worker, "200 OK").await;
-    let world = World::new(&cluster, 1).await;
+    let mut world = World::new(&cluster, 1).await;
     let transactions = Transactions::new([vec![1; 10], vec![2; 300_000]]).unwrap();
     let batch = world.operator.submit(&transactions).await.unwrap().batch;
     let [short, long] = [0, 1].map(|index| JobId { batch, position: Position::leaf(index) });
