@@ -7,7 +7,7 @@ use coppice_protocol::{LinkedWorker, WorkerPlace};
 use coppice_worker::WorkerStatus;
 use tokio::time::Instant;
 
-use super::{LEAST_FREE_BYTES, Workers, is_open};
+use super::{LEAST_FREE_BYTES, WorkerHandle, Workers, is_open};
 
 /// How often a stream looks whether its prover's worker has changed.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
@@ -21,6 +21,11 @@ pub(crate) struct Referral {
 }
 
 impl Referral {
+    /// The worker from which the stream's prover is expected to read.
+    pub(crate) fn worker(&self) -> WorkerHandle {
+        self.workers.named(self.named.name).unwrap_or_else(|| self.workers.built_in_handle())
+    }
+
     /// The stream's worker, if that has changed.
     pub(crate) fn news(&mut self) -> Option<WorkerPlace> {
         (self.review_at <= Instant::now()).then_some(())?;

@@ -11,6 +11,7 @@ mod difference;
 mod extra_time;
 mod holders;
 mod leaves;
+mod objections;
 mod programs;
 mod receipts;
 mod tree;
@@ -33,6 +34,7 @@ const STEPS: &[Step] = &[
     programs::step,
     extra_time::step,
     receipts::step,
+    objections::step,
     holders::step,
 ];
 
