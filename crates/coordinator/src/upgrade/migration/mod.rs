@@ -9,11 +9,11 @@ mod capabilities;
 mod declarations;
 mod difference;
 mod extra_time;
+mod holders;
 mod leaves;
 mod objections;
 mod programs;
 mod receipts;
-mod holders;
 mod tree;
 
 use ciborium::Value;
@@ -27,7 +27,16 @@ use crate::replica::Handover;
 type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
-const STEPS: &[Step] = &[declarations::step, capabilities::step, leaves::step, programs::step, extra_time::step, receipts::step, objections::step, holders::step];
+const STEPS: &[Step] = &[
+    declarations::step,
+    capabilities::step,
+    leaves::step,
+    programs::step,
+    extra_time::step,
+    receipts::step,
+    objections::step,
+    holders::step,
+];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {
