@@ -36,6 +36,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::history::missing_from_history;
 pub(crate) use self::workers::Body;
+pub(crate) use self::workers::Referral;
 use self::{
     archive::Pin,
     history::{History, first_page},
