@@ -11,8 +11,8 @@ tests:
       - { series: 'up{job="coppice-coordinator"}', values: 1x90 }
       - { series: coppice_ready, values: 1x90 }
       - { series: coppice_worker_linked, values: 1x90 }
-      - { series: coppice_workers_in_trouble, values: 0x89 1 }
-      - { series: coppice_worker_unreachable_peers, values: 0x87 1x2 }
+      - { series: coppice_workers_in_trouble, values: 0x40 1 0x48 }
+      - { series: coppice_worker_unreachable_peers, values: 0x40 1x2 0x46 }
       - { series: coppice_clock_skew_seconds, values: 0.05x90 }
       - { series: coppice_market_time_seconds, values: 0+60x90 }
       - { series: coppice_repairing, values: 1x5 0x85 }
