@@ -25,12 +25,14 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [What a command costs the market](market-cost.md) · `f86bbd8`
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
+- [A majority's copies, and why long proofs collapsed](majority-copies.md)
 - [A worker has one link, and a credential that is not a coordinator's](worker-link.md)
 - [A drill's provers wait out their own checks](load-for-workers.md) · `d660bdf`
 
 ## Proofs, clients and the command line
 
 - [Proof systems declare their costs, and a majority signs them](declarations.md)
+- [A prover runs a leaf first, and an objection costs only that rollup's offers](objections.md)
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
 - [When a checker gives no answer](backend-failures.md) · `95fa13f`
@@ -83,6 +85,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Can the tests fail? Fifteen planted bugs](planted-bugs.md) · `2756fbe`
 - [Real power cuts, partitions and full disks](power-cuts.md)
 - [Failover under load, and two things that made it slow](failover.md) · `977a0f6`
+- [A failover that follows the round trip](election-timeout.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
@@ -387,6 +390,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [An outage of the coordinators made offers lapse](bug-outage-lapses-offers.md)
 - [After one renewal, each lease of a large job was three times as long as the last](bug-renewal-lengthens-leases.md)
 - [The market inferred the time for a second download, so a gateway could hide it and a staller feign it](bug-inferred-download-time.md)
+- [A daemon went on claiming jobs for which it had too little memory](bug-small-machine-never-learns.md)
+- [A prover with an unfit backend was told to start](bug-running-prover-told-to-start.md)
 
 ## Tests and tools
 
@@ -398,5 +403,6 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A test of late inputs failed now and then (no bug in this code)](bug-late-inputs-test.md)
 - [A test of a lying coordinator failed now and then, because its own observer was lied to](bug-onlooker-heard-the-liar.md)
 - [A flipped bit in cached history gave a wrong page](bug-cached-history.md)
+- [A worker is a process with one link](worker-process.md)
 - [Formats that never change again](frozen-formats.md)
 - [Programs, plans and witnesses](programs-and-witnesses.md)

@@ -64,11 +64,12 @@ pub trait Coordinator: Send + Sync {
         blob: Blob,
     ) -> Result<Answer<Receipt>, ApiError>;
 
-    /// What a job is proved from.
+    /// What a job is proved from. A long leaf's transactions come only once the worker `has_room`.
     async fn inputs(
         &self,
         demand: Option<String>,
         job: JobId,
+        has_room: bool,
     ) -> Result<Answer<LocatedInputs>, ApiError>;
 }
 
@@ -202,8 +203,9 @@ pub struct Answer<T> {
 /// A job's inputs, less the long blobs, which the worker gets by itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LocatedInputs {
-    /// The first of its [blobs](JobInputs::blobs_mut) are empty, one for each of `blobs`.
-    pub inputs: JobInputs,
+    /// The first of its [blobs](JobInputs::blobs_mut) are empty, one for each of `blobs`. Unset
+    /// if the worker must first make room.
+    pub inputs: Option<JobInputs>,
     /// Each blob that was left out, and the workers that have it.
     pub blobs: Vec<(Blob, Vec<Source>)>,
     /// The length of the whole inputs, in bytes.

@@ -108,7 +108,12 @@ impl Coordinator for Refuser {
         Ok(Answer { era: demand.unwrap_or_default(), outcome: Err(ApiError::misdirected()) })
     }
 
-    async fn inputs(&self, _: Option<String>, _: JobId) -> Result<Answer<LocatedInputs>, ApiError> {
+    async fn inputs(
+        &self,
+        _: Option<String>,
+        _: JobId,
+        _: bool,
+    ) -> Result<Answer<LocatedInputs>, ApiError> {
         Err(ApiError::unavailable("no leader"))
     }
 }

@@ -4,11 +4,13 @@
 
 mod clocks;
 mod confirmation;
+mod copies;
 mod crowding;
 mod daemon;
 mod damaged_memory;
 mod divergence;
 mod endless_job;
+mod execution;
 mod expiry;
 mod false_receipts;
 mod forgotten_members;
@@ -25,6 +27,7 @@ mod network;
 mod new_disk;
 mod old_disks;
 mod overload;
+mod programs;
 mod punctual;
 mod rates;
 mod recollection;

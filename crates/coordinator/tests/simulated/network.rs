@@ -17,6 +17,7 @@ use coppice_worker::Transport;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::stage::PROOF_BYTES;
 use crate::worker_host::{WorkerLinks, WorkerPlug};
 
 pub(crate) const ONE_WAY: Duration = Duration::from_millis(2);
@@ -74,6 +75,7 @@ pub(crate) struct Links {
     pub(crate) tampers: Mutex<BTreeMap<Address, Arc<dyn Tamper>>>,
     thieves: Mutex<BTreeMap<Address, Arc<Thief>>>,
     traffic: Mutex<Traffic>,
+    pulled_proofs: Mutex<usize>,
     pub(crate) workers: WorkerLinks,
 }
 
@@ -105,6 +107,11 @@ impl Links {
     /// The traffic since this was last asked.
     pub(crate) fn traffic(&self) -> Traffic {
         std::mem::take(&mut self.traffic.lock())
+    }
+
+    /// How many answers have been as long as a proof, since this was last asked.
+    pub(crate) fn pulled_proofs(&self) -> usize {
+        std::mem::take(&mut self.pulled_proofs.lock())
     }
 
     fn count(&self, lane: Lane, message: &Bytes) {
@@ -179,12 +186,16 @@ impl Plug {
             }
             (Manner::QuickAndFalse, Lane::Proofs) => {
                 let mut report = node.answer_peer(self.owner, message).await?.to_vec();
-                *report.iter_mut().nth_back(10).expect("a report ends in a signature") ^= 1;
+                // A report ends in a signature, and the answer to a push is empty.
+                report.iter_mut().nth_back(10).into_iter().for_each(|byte| *byte ^= 1);
                 Ok(report.into())
             }
             _ => {
                 sleep(ONE_WAY).await;
                 let answer = node.answer_peer(self.owner, message).await;
+                if answer.as_ref().is_ok_and(|answer| answer.len() >= PROOF_BYTES as usize) {
+                    *self.links.pulled_proofs.lock() += 1;
+                }
                 sleep(ONE_WAY).await;
                 answer
             }

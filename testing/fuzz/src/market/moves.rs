@@ -8,6 +8,7 @@ use coppice_proof::{
 
 use super::clients::{Clients, data_of, signed};
 use super::genesis::{ACCOUNTS, account, systems};
+use super::programs::plans;
 use crate::dice::Dice;
 
 /// A move that is listed twice is twice as likely.
@@ -24,6 +25,8 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::register,
     Clients::submit,
     Clients::submit,
+    Clients::change_a_program,
+    Clients::upload_most,
     Clients::abandon,
     Clients::abandon_too_early,
     |clients, dice| clients.referee.resend_a_void_abandon(dice),
@@ -45,7 +48,7 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
 ];
 
 /// Mostly one of a few, so that one account's moves meet.
-fn anyone(dice: &mut Dice) -> Address {
+pub(super) fn anyone(dice: &mut Dice) -> Address {
     let among = dice.pick(&[4, ACCOUNTS]);
     account(dice.below(among))
 }
@@ -150,20 +153,36 @@ impl Clients {
         let levels = if dice.one_in(256) { 8 } else { dice.pick(&[1, 0, 2, 3]) };
         let depth = Depth::new(levels).expect("a valid depth");
         let window = dice.pick(&[60_000, 1, 5_000, 2_592_000_000]);
+        let program = dice.one_in(3).then(|| Blob::of(b"a program"));
         let registration = Registration {
             name: dice.pick(&["kestrel", "heron", "wren"]).parse().expect("a valid name"),
             profile: Profile {
                 system: dice.pick(&systems()),
                 depth,
-                settings: Settings::default(),
+                settings: program
+                    .and_then(|it| Settings::with_program(it, &[]).ok())
+                    .unwrap_or_default(),
             },
             start: State(Digest::ZERO),
             window: Span(dice.or_edge(window, 16)),
             backlog_limit: dice.or_edge(3, 16).min(4) as u32,
             thrifty: false,
         };
-        let profile = registration.profile.clone();
-        let order = self.order(anyone(dice), Instruction::Register(registration));
+        let (name, operator) = (registration.name, anyone(dice));
+        self.order_with_votes(operator, Instruction::Register(registration), dice);
+        if let Some(blob) = program {
+            let signed = signed(operator, Upload { target: UploadTarget::Program(name), blob });
+            self.referee.apply(Command::Upload(Vetted {
+                signed,
+                finding: (),
+                verdicts: self.verdicts(),
+            }));
+        }
+    }
+
+    pub(super) fn order_with_votes(&mut self, owner: Address, order: Instruction, dice: &mut Dice) {
+        let profile = self.market().profile_set_by(&order).expect("the order sets a profile");
+        let order = self.order(owner, order);
         let declaration = dice.one_in(2).then(|| Declaration {
             proof_bytes: dice.or_edge(100_000, 8),
             max_proof_bytes: dice.or_edge(200_000, 8),
@@ -213,6 +232,9 @@ impl Clients {
             30 => manifest.transaction_count = dice.edge() as u32,
             31 => vetted.signed.account = anyone(dice),
             _ => {}
+        }
+        if dice.one_in(6) {
+            vetted.finding.plans = plans(vetted.finding.manifest.leaves.len(), dice);
         }
         vetted.signed = self.limit(vetted.signed, dice);
         self.referee.apply(Command::Submit(tamper(vetted, dice)));
@@ -309,7 +331,13 @@ impl Clients {
         let Claim { lease, terms, .. } = Claim::from(&offer);
         let cause =
             dice.pick(&[FailureCause::Other, FailureCause::OutOfMemory, FailureCause::OutOfTime]);
-        let report = signed(offer.prover(), GiveBack { lease, terms, cause });
+        let reason = FailureReason::new("it fails");
+        let objection = offer
+            .input_digest
+            .filter(|_| dice.one_in(2))
+            .map(|input_digest| Objection { input_digest, reason });
+        let cause = if dice.one_in(4) { FailureCause::InvalidInput } else { cause };
+        let report = signed(offer.prover(), GiveBack { lease, terms, cause, objection });
         self.referee.apply(Command::GiveBack(impersonate(report, dice)));
     }
 
@@ -329,7 +357,7 @@ impl Clients {
             offers.iter().for_each(|offer| self.claim(offer));
             self.tick(pause);
             for offer in offers {
-                let report = GiveBack { lease: offer.lease, terms: None, cause };
+                let report = GiveBack { lease: offer.lease, terms: None, cause, objection: None };
                 self.referee.apply(Command::GiveBack(signed(offer.prover(), report)));
             }
         }
@@ -375,7 +403,8 @@ impl Clients {
         let (rates, signed_at) = (vec![(dice.pick(&systems()), rate)], self.market().lease_time());
         for coordinator in self.coordinators().into_iter().skip(dice.below(3)) {
             let (rates, abstentions) = (rates.clone(), abstentions.clone());
-            let checkup = Checkup { coordinator, signed_at, rates, abstentions };
+            let checkup =
+                Checkup { coordinator, signed_at, rates, abstentions, missing_inputs: Vec::new() };
             self.referee.apply(Command::Checkup(checkup));
         }
     }
@@ -403,7 +432,7 @@ fn impersonate<T>(signed: Signed<T>, dice: &mut Dice) -> Signed<T> {
 }
 
 /// Now and then one verdict is missing, stale, a stranger's or a copy of another.
-fn tamper<T, F>(mut vetted: Vetted<T, F>, dice: &mut Dice) -> Vetted<T, F> {
+pub(super) fn tamper<T, F>(mut vetted: Vetted<T, F>, dice: &mut Dice) -> Vetted<T, F> {
     let first = vetted.verdicts[0];
     let last = vetted.verdicts.last_mut().expect("a majority is at least one");
     match dice.below(32) {

@@ -10,7 +10,9 @@ mod capabilities;
 mod declarations;
 mod difference;
 mod extra_time;
+mod holders;
 mod leaves;
+mod objections;
 mod programs;
 mod receipts;
 mod tree;
@@ -34,6 +36,8 @@ const STEPS: &[Step] = &[
     programs::step,
     extra_time::step,
     receipts::step,
+    objections::step,
+    holders::step,
 ];
 
 /// The previous release's state, as this release's.

@@ -41,7 +41,7 @@ pub struct DiskFigures {
     pub disk_burst_mb_per_s: f64,
     /// What the coordinators wrote, logs and history included.
     pub written_mb_per_s: f64,
-    /// The jobs a second that `disk_mb_per_s` allows, if each coordinator writes each proof once.
+    /// The jobs a second that `disk_mb_per_s` allows, if a majority writes each proof once.
     pub disk_jobs_per_s: f64,
     /// `jobs_per_s` over `disk_jobs_per_s`.
     pub disk_share: f64,
@@ -83,7 +83,7 @@ impl Yardstick {
     ) -> Result<DiskFigures> {
         let [again] = self.rates_during([self.measured.clone()]).await?;
         let sustained = self.sustained.max(again);
-        let bytes_per_job = (self.writers * u64::from(proof_bytes)) as f64;
+        let bytes_per_job = ((self.writers / 2 + 1) * u64::from(proof_bytes)) as f64;
         let share = |rate: f64| (jobs_per_s * bytes_per_job / rate * 100.0).round() / 100.0;
         Ok(DiskFigures {
             disk_mb_per_s: (sustained / 1e6).round(),
