@@ -38,10 +38,14 @@ renewal for 0.9 s, or for longer where claims are slow. If its machine delivers 
 
 | means | seeds | p50, s | p99, s | extra work |
 |---|--:|--:|--:|--:|
-| `stragglers.toml` | 4 | 48.89 → 48.85 | 51.27 → 51.05 | 0.0505 → 0.0506 |
-| `storm.toml` | 2 | 52.45 → 51.71 | 101.07 → 101.50 | 0.0497 → 0.0527 |
-| 8 leaves of 2 s, on machines that vanish every 2 minutes | 12 | 3.94 → 3.93 | 6.20 → 6.17 | 0.056 → 0.051 |
+| `stragglers.toml` | 3 | 48.88, unchanged | 51.26, unchanged | 0.0505, unchanged |
+| `storm.toml` | 2 | 52.45 → 51.63 | 101.07 → 101.13 | 0.0497 → 0.0485 |
+| 8 leaves of 2 s, on machines that vanish every 2 minutes | 12 | 3.94 → 3.94 | 6.20 → 6.17 | 0.056 → 0.051 |
+| 1 leaf of 5 s, on machines that vanish every 30 s | 12 | 5.71 → 5.72 | 14.28 → 14.29 | 0.328 → 0.339 |
 
 So it bounds one wait, and hardly moves a whole run.
 
-**A false alarm.** On four seeds, a scenario with windows of 10 s and a dead leader fell from 99.3% on time to 97.2%. On 80 seeds the median was 3 late batches before and 4 after, and the worst 20 in both.
+**The first version** used the job's own alarm, which stays set after the claim. So every job was reviewed once more, and every run changed.
+The test that declining short leaves does not pay, whose margin is under 1%, then failed. Unanswered offers now have a list of their own.
+
+**A false alarm.** With that first version, on four seeds, a scenario with windows of 10 s and a dead leader fell from 99.3% on time to 97.2%. On 80 seeds the median was 3 late batches before and 4 after, and the worst 20 in both.
