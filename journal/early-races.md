@@ -33,7 +33,7 @@ the old factor. With a spread in proving times, single seeds reached 1.8 job tim
 A stalled job of 200 ms was already raced when it fell due. That costs about 0.45 s at round trips of 30 ms, 0.6 s at 60 ms, and 1.0 to 1.3 s at
 150 ms. There honest jobs are already raced for 5% of extra work, so the due time was left alone. It follows the measured delays, and falls when a job takes fewer round trips.
 
-An offer to a machine that had vanished held a longer job until the offer lapsed, after 2 s. Now an offer counts as silent once it has had no claim or
+An offer to a machine that had vanished holds a longer job until the offer lapses, after 2 s. In `052af031`, which was not kept, an offer counts as silent once it has had no claim or
 renewal for 0.9 s, or for longer where claims are slow. If its machine delivers after all, that is a false alarm, and its silence is ignored for 32 proofs.
 
 | means | seeds | p50, s | p99, s | extra work |
@@ -43,9 +43,9 @@ renewal for 0.9 s, or for longer where claims are slow. If its machine delivers 
 | 8 leaves of 2 s, on machines that vanish every 2 minutes | 12 | 3.94 → 3.94 | 6.20 → 6.17 | 0.056 → 0.051 |
 | 1 leaf of 5 s, on machines that vanish every 30 s | 12 | 5.71 → 5.72 | 14.28 → 14.29 | 0.328 → 0.339 |
 
-So it bounds one wait, and hardly moves a whole run.
+So it bounds one wait, and hardly moves a whole run. It was set aside, since the test that compares false reports near the root with declining failed with it.
 
 **The first version** used the job's own alarm, which stays set after the claim. So every job was reviewed once more, and every run changed.
-The test that declining short leaves does not pay, whose margin is under 1%, then failed. Unanswered offers now have a list of their own.
+The test that declining short leaves does not pay, whose margin is under 1%, then failed. The second version gave unanswered offers a list of their own.
 
 **A false alarm.** With that first version, on four seeds, a scenario with windows of 10 s and a dead leader fell from 99.3% on time to 97.2%. On 80 seeds the median was 3 late batches before and 4 after, and the worst 20 in both.

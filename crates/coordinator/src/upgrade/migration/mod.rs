@@ -5,7 +5,6 @@
 //! A step must be a pure function, since every coordinator must come to the same state. The steps
 //! are deleted when the next release begins, as this release then runs them itself.
 
-mod answers;
 mod capabilities;
 mod declarations;
 mod difference;
@@ -32,7 +31,6 @@ const STEPS: &[Step] = &[
     declarations::step,
     capabilities::step,
     leaves::step,
-    answers::step,
     programs::step,
     extra_time::step,
     receipts::step,
