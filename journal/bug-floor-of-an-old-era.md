@@ -37,6 +37,9 @@ The thieves could show the true change that made them a majority, and the node w
 **Cost.** 3 s when a network of one restarts its process, or when all members that are up restart at once. The switch to a new release does not wait.
 A cold start waits for the newcomers from their promotion on, which is about 0.2 s sooner than before.
 
+**Seeds.** The ten failing seeds pass, though any change to a node deals them anew. So do 150 new ones from 30,010,000, and 100 from 9,000,000.
+The planted bugs still fail: `later-era-ignored` at seed 30,000,020, and `restored-memory-votes` at 30,000,002.
+
 ## What has no fix
 
 **A process that is resumed while it runs.** Take a snapshot of a sole founder, let it grow to three, and resume the snapshot. Until a message comes, its every bit is that of the
