@@ -152,7 +152,7 @@ impl World<'_> {
     }
 
     fn apply_reading(&mut self, &Reading { node, market_time, time, monotonic, .. }: &Reading) {
-        let (workload, node) = (self.workload(), &self.cluster.nodes[node]);
+        let (workload, node) = (self.workload(node), &self.cluster.nodes[node]);
         let known = self.market.coordinator(node.address).expect("every node is in the genesis");
         let reading = coppice_market::Reading {
             coordinator: node.address,

@@ -1,6 +1,7 @@
 //! A coordinator logs which deliveries and give-backs it received in time.
 
 use coppice_proof::{Address, Digest};
+use coppice_scheduler::LeaseEvent;
 
 use crate::{
     LeaseId, LeaseRequest, LeaseTime, Market, Receipt, ReceiptBatch, Refusal, RequestKind,
@@ -68,16 +69,34 @@ impl Market {
         self.check_enrolled(coordinator)?;
         let signed_at = signed_at.min(self.clock.lease_time());
         // A lease may well have ended while its receipt was on the way.
-        for RequestReceipt { request, received_at } in receipts {
-            if self.takes_receipts(&request) {
-                let LeaseRequest { lease: id, digest, signer, kind, .. } = request;
-                let receipts = &mut self.rollups.lease_mut(id).receipts;
-                receipts.note(coordinator, (digest, signer, kind), received_at);
-                if receipts.find(digest).is_some_and(|it| it.received_at(coordinator).is_some()) {
-                    receipts.renewed_at = receipts.renewed_at.max(signed_at);
-                }
+        for receipt in receipts {
+            if self.takes_receipts(&receipt.request) {
+                self.note_receipt(coordinator, receipt, signed_at);
             }
         }
         Ok(Receipt::Applied)
+    }
+
+    fn note_receipt(
+        &mut self,
+        coordinator: Address,
+        receipt: RequestReceipt,
+        signed_at: LeaseTime,
+    ) {
+        let LeaseRequest { lease: id, digest, signer, kind, .. } = receipt.request;
+        let (lease, now) = (self.rollups.lease_mut(id), self.clock.lease_time());
+        let before = lease.received_by_majority_at(digest, &self.clock);
+        let receipts = &mut lease.receipts;
+        receipts.note(coordinator, (digest, signer, kind), receipt.received_at);
+        if receipts.find(digest).is_some_and(|it| it.received_at(coordinator).is_some()) {
+            receipts.renewed_at = receipts.renewed_at.max(signed_at);
+        }
+        let event = match (kind, before, lease.received_by_majority_at(digest, &self.clock)) {
+            // A liar's date may lie in the future, where no verdict would overtake it.
+            (RequestKind::Delivery, None, Some(at)) => LeaseEvent::Received(at.min(now)),
+            (RequestKind::Delivery, Some(_), None) => LeaseEvent::Withdrawn,
+            _ => return,
+        };
+        self.scheduler.lease_changed(id, event);
     }
 }

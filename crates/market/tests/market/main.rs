@@ -5,6 +5,7 @@
 mod abandoning;
 mod batches;
 mod bounds;
+mod check_queue;
 mod checkers;
 mod clock;
 mod declarations;

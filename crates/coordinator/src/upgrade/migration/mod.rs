@@ -6,6 +6,7 @@
 //! are deleted when the next release begins, as this release then runs them itself.
 
 mod capabilities;
+mod check_queue;
 mod declarations;
 mod difference;
 mod extra_time;
@@ -32,6 +33,7 @@ const STEPS: &[Step] = &[
     programs::step,
     extra_time::step,
     receipts::step,
+    check_queue::step,
 ];
 
 /// The previous release's state, as this release's.
