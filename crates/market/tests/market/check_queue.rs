@@ -10,7 +10,7 @@ const RESCUER: Address = address(4);
 /// Longer than any of the leases takes to fall due.
 const QUEUE_SECONDS: usize = 20;
 
-/// Ada holds one of 32 leaves and Ben the rest. Their proofs have just come, and the rescuer is idle.
+/// Ada holds one of 128 leaves and Ben the rest. His proofs have just come, and 30 await their checks.
 struct Queue {
     world: World,
     ada: Assignment,
@@ -21,16 +21,17 @@ struct Queue {
 impl Queue {
     fn new(window: Span) -> Queue {
         let mut world = World::without_rollups(&genesis(Policy::Race));
-        let terms = Registration { window, ..registration(kestrel(0).rollup, 5) };
+        let terms = Registration { window, ..registration(kestrel(0).rollup, 7) };
         world.order(OPERATOR, Instruction::Register(terms)).unwrap();
-        world.order(BEN, Instruction::Stake(STAKE.scaled(40, 1))).unwrap();
+        world.order(BEN, Instruction::Stake(STAKE.scaled(90, 1))).unwrap();
         world.join(ADA, 1);
-        world.join(BEN, 31);
+        world.join(BEN, 127);
         world.submit(kestrel(0)).unwrap();
-        let (ada, bens) = (world.take(ADA), world.assignments(BEN));
+        let (ada, mut bens) = (world.take(ADA), world.assignments(BEN));
         bens.iter().for_each(|offer| _ = world.claim(offer).unwrap());
         world.announce(BEN, 0).unwrap();
         world.wait(Span(LEAF.0));
+        bens.split_off(30).iter().for_each(|lease| _ = world.deliver(lease).unwrap());
         let mut queue = Queue { came_at: world.market.lease_time(), world, ada, bens };
         queue.bens.clone().iter().for_each(|lease| queue.receive(lease, 3, Digest::ZERO));
         queue.world.join(RESCUER, 4);
@@ -76,7 +77,8 @@ impl Queue {
 
     fn is_ada_raced(&self) -> bool {
         let job = self.ada.lease.job;
-        self.world.assignments(RESCUER).iter().any(|offer| offer.lease.job == job)
+        let is_copy = |it: &Assignment| it.lease.job == job && it.prover() != ADA;
+        self.world.events.iter().any(|event| matches!(event, Event::Offered(it) if is_copy(it)))
     }
 }
 
@@ -122,7 +124,7 @@ fn junk_holds_off_no_race_after_its_check_though_more_junk_follows() {
 
 #[test]
 fn a_queued_proof_is_raced_while_a_copy_can_still_save_the_deadline() {
-    let mut queue = Queue::new(Span::seconds(70)).receive_ada_s(3);
+    let mut queue = Queue::new(Span::seconds(80)).receive_ada_s(3);
     queue.check(30, false);
     assert!(queue.is_ada_raced());
 }
