@@ -41,9 +41,8 @@ pub(crate) async fn run(node: Arc<Node>, machine: Machine) {
 
 async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
     let mut partial = PartialSurvey::default();
-    let floor = gate::learn_floor(node, &mut partial).await?;
+    gate::enter(node, &mut partial).await?;
     let voting = node.voting.lock().await;
-    gate::adopt(node, floor).await?;
     let started = raft::start(node, machine).await?;
     let raft = node.raft.get_or_init(|| started);
     drop(voting);
@@ -75,7 +74,7 @@ async fn publish_status(node: &Node, raft: &Raft) -> Fatal {
         if let Err(error) = publish(node, &figures.borrow_and_update()) {
             return error;
         }
-        raft.runtime_config().elect(node.is_open() && node.peers.transport.may_lead());
+        raft.runtime_config().elect(node.may_lead());
         sleep(STATUS_PAUSE).await;
         if let Ok(Err(_)) = timeout(STATUS_REFRESH, figures.changed()).await {
             return Fatal::Raft("its main task ended".into());

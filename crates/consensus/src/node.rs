@@ -12,13 +12,14 @@ use crate::fork::{Forks, Lineage};
 use crate::gate::{Freshness, Report, Roster};
 use crate::member::Boot;
 use crate::peers::complaints::Complaints;
+use crate::peers::failover::LostLeader;
 use crate::peers::terms::Terms;
 use crate::peers::wire::{Answer, Peers, Refusal};
 use crate::propose::Numbering;
-use crate::raft::ballot::Truce;
+use crate::raft::ballot::{SeenVotes, Truce};
 use crate::raft::transfer::Incoming;
 use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots};
-use crate::{Config, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
+use crate::{Config, Eras, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
 
 pub(crate) struct Node {
     pub(crate) config: Config,
@@ -34,10 +35,15 @@ pub(crate) struct Node {
     pub(crate) raft: OnceLock<Raft>,
     /// While catching up, the least log that a candidate needs for this node's vote.
     pub(crate) log_floor: Mutex<Option<LogId>>,
+    /// While catching up, the eras under which that floor was learnt.
+    pub(crate) floor_eras: Mutex<Option<Eras>>,
+    pub(crate) started: Instant,
     pub(crate) numbering: Numbering,
     pub(crate) suspects: Suspects,
     pub(crate) complaints: Complaints,
+    pub(crate) lost_leader: LostLeader,
     pub(crate) truce: Truce,
+    pub(crate) seen_votes: Arc<Mutex<SeenVotes>>,
     /// Keeps a fence from falling between a look at the vote and the change that relies on it.
     pub(crate) voting: tokio::sync::Mutex<()>,
     pub(crate) status: watch::Sender<Status>,
@@ -62,6 +68,10 @@ impl Node {
 
     pub(crate) fn is_open(&self) -> bool {
         self.status.borrow().gate == Gate::Open
+    }
+
+    pub(crate) fn may_lead(&self) -> bool {
+        self.is_open() && self.peers.transport.may_lead()
     }
 
     pub(crate) fn set_gate(&self, gate: Gate) {
