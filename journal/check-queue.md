@@ -8,7 +8,7 @@ When checks queue up, a lease falls due while its proof sits with the coordinato
 ## The options
 
 The proof may be junk, or may kill its checkers, so the job cannot wait for ever. Commit `21b9819` tried a fixed timeout, and under overload the queue outgrew it.
-Its second rule is the one here: a proof is lost when a later one has had its verdict, or when verdicts stop. That commit allowed 10 s for both. This one allows 2 s, for the sake of short windows.
+Its second rule is the one here: a proof is lost when a later one has had its verdict, or when verdicts stop. A fixed wait from the receipts' date was also built here, and removed: junk got all of it, and a liar could choose the date. Commit `21b9819` allowed 10 s for both signs. This one allows 2 s, for the sake of short windows.
 
 Junk cannot be told from a proof before its check. It therefore holds off a race for as long as the queue really is, and 2.5 s more at most, once for each lease, and at the price of a forgery.
 So that it cannot make a batch late, a job is still raced when only a copy could save its deadline.

@@ -27,6 +27,12 @@ And the scheduler could not see that a proof was only waiting for its check.
 - **The log's date wins.** A node that has lost its disk takes the date of its own receipt from the log. Otherwise a late resend could make it withdraw a true receipt.
 - **At the upgrade** every watermark starts at zero, since the old one covered only expired leases. A doubt becomes a gap, and a receipt in its witness's name.
 
+## The cost
+
+A proof that is decided within 250 ms costs nothing more. Among three simulated nodes with checks of 300 ms, the log sent 1,614 bytes more for each of 64 proofs than with instant checks.
+That is about 200 bytes for each receipt and hop, beside proofs of 50 kB and more. By calculation, an undecided proof adds 53 bytes to the market's state, and 25 for each receipt.
+A node logs at most 1,024 receipts in 200 ms, under eight signatures.
+
 ## The model
 
 `market/lease/slash_rule/model/` drives the real rule and the real state of watermarks, for one request and four moments of time. In CI each network has one stop of a node, or two among three members:

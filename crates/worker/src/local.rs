@@ -109,6 +109,11 @@ impl LocalWorker {
         Ok((worker, upkeep.boxed()))
     }
 
+    /// Hashes `bytes`, ahead of any check that waits.
+    pub(crate) async fn hash(&self, bytes: Bytes) -> Content {
+        self.transfers.hash(bytes).await
+    }
+
     /// See [`Transport::unreachable`].
     pub(crate) fn unreachable_peers(&self) -> usize {
         self.transfers.transport.unreachable()
@@ -131,8 +136,13 @@ impl LocalWorker {
             Some(bytes) => bytes,
             None => self.content(blob, origin).await?.into_bytes(),
         };
-        self.staging.lock().release(&blob.digest);
+        self.release(blob);
         Ok(bytes)
+    }
+
+    /// Gives back the memory of a blob that was fetched for a reader, who now has it.
+    pub fn release(&self, blob: Blob) {
+        self.staging.lock().release(&blob.digest);
     }
 
     /// A blob, from memory, from the disk or from its `origin`.

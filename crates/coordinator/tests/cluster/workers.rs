@@ -3,9 +3,11 @@
 use std::fs;
 
 use bytes::Bytes;
-use coppice_market::Blob;
-use coppice_protocol::Key;
+use coppice_market::{Blob, Delivery, Instruction, LeaseId};
+use coppice_proof::{Digest, JobId, Position, Transactions};
+use coppice_protocol::proto::worker_client::WorkerClient;
 use coppice_protocol::tls::Certificate;
+use coppice_protocol::{ApiError, Hello, JobInputs, Key, ProofUpload, Wire, era_header};
 use coppice_testbed::{Cluster, eventually};
 use coppice_worker::link::Peers;
 use coppice_worker::server::{Dialler, WorkerError};
@@ -13,6 +15,7 @@ use coppice_worker::{Lane, Source, Transport};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
+use tonic::{Request, Status};
 
 use crate::world::World;
 
@@ -27,18 +30,18 @@ async fn page(cluster: &mut Cluster, worker: usize, path: &str) -> String {
     text
 }
 
-async fn until_unready(cluster: &mut Cluster, worker: usize, reason: &str) {
+async fn until_probe_says(cluster: &mut Cluster, worker: usize, reason: &str) {
     let probe = async || page(cluster, worker, "/readyz").await.contains(reason).then_some(());
     eventually(reason, probe).await;
 }
 
-/// Whether one of `workers` has a blob that is needed.
-async fn hold_blobs(cluster: &mut Cluster, workers: &[usize]) -> bool {
+/// Whether provers have both delivered to one of `workers`, and read inputs from one.
+async fn have_served_provers(cluster: &mut Cluster, workers: &[usize]) -> bool {
     let mut metrics = String::new();
     for &worker in workers {
         metrics += &page(cluster, worker, "/metrics").await;
     }
-    ["coppice_worker_needed_blobs "].iter().all(|name| {
+    ["coppice_worker_deliveries_total ", "coppice_worker_input_reads_total "].iter().all(|name| {
         let mut values = metrics.lines().filter_map(|line| line.strip_prefix(name));
         values.any(|value| value.parse::<f64>().unwrap() > 0.0)
     })
@@ -54,7 +57,7 @@ async fn workers_are_added_drained_and_lost_while_batches_are_proved() {
         for node in [0, 0, 1, 2] {
             workers.push(cluster.add_worker(node).await);
         }
-        let probe = async || hold_blobs(&mut cluster, &workers).await.then_some(());
+        let probe = async || have_served_provers(&mut cluster, &workers).await.then_some(());
         eventually("provers to use the workers", probe).await;
 
         cluster.drain_worker(0).await;
@@ -82,7 +85,7 @@ async fn a_worker_that_has_drained_leaves_nothing_on_its_disk_that_is_needed() {
     let mut world = World::with_proofs_of(&cluster, 6, PROOF_BYTES).await;
     world.hire(&cluster, 1).await;
     let events = async {
-        let probe = async || hold_blobs(&mut cluster, &[worker]).await.then_some(());
+        let probe = async || have_served_provers(&mut cluster, &[worker]).await.then_some(());
         eventually("a prover to use the worker", probe).await;
         cluster.drain_worker(worker).await;
     };
@@ -101,6 +104,7 @@ async fn provers_that_cannot_reach_a_worker_use_its_coordinator() {
     world.hire(&cluster, 2).await;
     world.prove().await;
     world.audit(&cluster.client()).await;
+    assert!(!have_served_provers(&mut cluster, &[worker]).await);
 }
 
 #[tokio::test]
@@ -126,7 +130,7 @@ async fn only_a_listed_worker_may_push_and_get_and_a_revoked_one_is_not_listed()
     }
 
     cluster.revoke_worker(guest);
-    until_unready(&mut cluster, guest, "has been revoked").await;
+    until_probe_says(&mut cluster, guest, "has been revoked").await;
     assert_eq!(cluster.worker_status(guest).await, None);
     for host in &hosts {
         let probe = async || (is_served(&key, host).await == (false, false)).then_some(());
@@ -149,5 +153,46 @@ async fn two_workers_share_neither_a_name_nor_a_directory() {
     fs::copy(theirs.credential, &own.credential).unwrap();
     *cluster.worker_config(second) = own;
     cluster.restart_worker(second);
-    until_unready(&mut cluster, second, "another worker called").await;
+    until_probe_says(&mut cluster, second, "another worker called").await;
+}
+
+#[tokio::test]
+async fn a_worker_serves_only_stake_and_passes_on_what_its_coordinator_would_say() {
+    let mut cluster = Cluster::start(1).await;
+    let worker = cluster.add_worker(0).await;
+    until_probe_says(&mut cluster, worker, "200 OK").await;
+    let mut world = World::new(&cluster, 1).await;
+    let transactions = Transactions::new([vec![1; 10], vec![2; 300_000]]).unwrap();
+    let batch = world.operator.submit(&transactions).await.unwrap().batch;
+    let [short, long] = [0, 1].map(|index| JobId { batch, position: Position::leaf(index) });
+    let url = format!("http://{}", cluster.worker_config(worker).listen);
+    let (prover, stake) = (cluster.signer().await, cluster.genesis().rules.minimum_stake);
+    prover.order(Instruction::Stake(stake)).await.unwrap();
+    let unstaked = cluster.signer().await.sign(Hello::default()).await.unwrap();
+    let staked = prover.sign(Hello::default()).await.unwrap();
+    let mut port = WorkerClient::connect(url).await.unwrap();
+    let names_era = |status: &Status| status.metadata().contains_key(era_header::NAME);
+
+    port.attend(Request::new(unstaked.to_wire())).await.unwrap_err();
+    assert!(!names_era(&port.get_inputs(Request::new(short.to_wire())).await.unwrap_err()));
+
+    let _attendance = port.attend(Request::new(staked.to_wire())).await.unwrap();
+    for job in [short, long] {
+        let inputs = port.get_inputs(Request::new(job.to_wire())).await.unwrap().into_inner();
+        assert!(
+            JobInputs::from_wire(inputs).unwrap() == prover.client().inputs(job).await.unwrap()
+        );
+    }
+
+    let mut of_a_later_era = Request::new(short.to_wire());
+    let era = Digest::of(b"later").to_string().parse().unwrap();
+    of_a_later_era.metadata_mut().insert(era_header::NAME, era);
+    let refusal = port.get_inputs(of_a_later_era).await.unwrap_err();
+    assert!(names_era(&refusal) && ApiError::from(refusal) == era_header::refusal());
+
+    let (lease, named) = (LeaseId { job: short, attempt: 0 }, Blob::of(b"proof"));
+    let request = prover.sign(Delivery { lease, terms: None, proof: named }).await.unwrap();
+    let junk = ProofUpload { request, proof: "other".into() };
+    let refusal = port.deliver(Request::new(junk.to_wire())).await.unwrap_err();
+    assert_eq!(ApiError::from(refusal), ApiError::digest_mismatch(named));
 }

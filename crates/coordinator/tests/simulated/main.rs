@@ -4,6 +4,7 @@
 
 mod clocks;
 mod confirmation;
+mod copies;
 mod crowding;
 mod daemon;
 mod damaged_memory;
@@ -26,6 +27,7 @@ mod network;
 mod new_disk;
 mod old_disks;
 mod overload;
+mod programs;
 mod punctual;
 mod rates;
 mod receipts;

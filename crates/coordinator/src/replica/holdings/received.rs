@@ -166,6 +166,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_dated_upload_holds_the_watermark_until_it_is_admitted_or_dropped() {
+        let mut holdings = Holdings::with_limit(Address([2; 20]), 1);
+        let account = holdings.accounts.entry(Address([1; 20])).or_default();
+        let docket = account.add(Digest::ZERO, Holding::new(1, LeaseTime(60)), 1).unwrap();
+        let [call, case, resend] = [(); 3].map(Arc::new);
+        docket.note_queued(LeaseTime(1), &call);
+        docket.keep_queued(&case);
+        docket.note_queued(LeaseTime(2), &resend);
+        drop(call);
+        assert!(holdings.queued_since().eq([LeaseTime(1)]), "its case outlives its caller");
+        drop(case);
+        assert!(holdings.queued_since().eq([LeaseTime(2)]));
+        docket.note_dequeued();
+        assert_eq!(holdings.queued_since().count(), 0);
+    }
+
+    #[test]
     fn a_check_that_fails_after_its_lease_was_given_back_is_still_an_abstention() {
         let (prover, lease) = (Address([1; 20]), "kestrel/0/0.0/0".parse().unwrap());
         let mut holdings = Holdings::with_limit(Address([2; 20]), 1);

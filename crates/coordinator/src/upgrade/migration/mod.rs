@@ -10,6 +10,7 @@ mod check_queue;
 mod declarations;
 mod difference;
 mod extra_time;
+mod holders;
 mod leaves;
 mod objections;
 mod programs;
@@ -35,6 +36,7 @@ const STEPS: &[Step] = &[
     extra_time::step,
     receipts::step,
     objections::step,
+    holders::step,
     check_queue::step,
 ];
 
