@@ -24,6 +24,8 @@ pub(super) struct Docket {
     pub(super) received: Duration,
     /// When they will have checked them.
     pub(super) checked: Duration,
+    /// The lease's expiry, if the proof came before it.
+    beats: Option<LeaseTime>,
     is_valid: bool,
     /// Its receipt, if it came in time.
     receipt: Option<RequestReceipt>,
@@ -50,6 +52,7 @@ impl World<'_> {
             Docket {
                 received: self.now + storing,
                 checked: self.now + storing + checking,
+                beats: self.market.assignment(lease).and_then(|held| held.expires_at),
                 is_valid,
                 receipt: held
                     .map(|it| RequestReceipt { request: request(it.prover()), received_at }),
@@ -59,13 +62,14 @@ impl World<'_> {
     }
 
     /// Logs the receipts that `node` has to give or to withdraw, and returns its watermark.
+    /// No node has gaps here, so that waits for an unlogged proof only at its lease's expiry.
     fn log_receipts(&mut self, node: usize) -> LeaseTime {
         let (signed_at, bit) = (self.market.lease_time(), 1 << node);
         let (mut receipts, mut watermark) = (Vec::new(), signed_at);
         for docket in self.dockets.values_mut() {
             let received_at = docket.standing_receipt(self.now).and_then(|it| it.received_at);
             if self.now < docket.received + RECEIPT_DELAY {
-                watermark = received_at.map_or(watermark, |at| at.min(watermark));
+                watermark = docket.beats.map_or(watermark, |at| at.min(watermark));
             } else if received_at.is_some() != (docket.logged_by & bit != 0) {
                 docket.logged_by ^= bit;
                 receipts.extend(docket.receipt.map(|it| RequestReceipt { received_at, ..it }));
