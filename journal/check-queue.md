@@ -27,3 +27,8 @@ In `coppice sim`, three rollups sealed 256 leaves every 30 s for 3 minutes, and 
 
 I expected a large gain, since such races were most of the loss under overload in `21b9819`. Here the rule saves about 40% of the extra work under overload, and at most 6% of the time.
 Offers are already paced by the checkers' rates, and measured paces include the wait for a check, so due times grow with the queue.
+
+## The simulator's watermark
+
+I first let `coppice sim` hold its watermark at each proof's arrival, as a coordinator does. That moves each slash by a moment, and `hoarding_does_not_pay` then failed: its twelve seeds took 52.7 s on average, and its bound is 50.7 s.
+On seeds 13 to 36 the means were 50.7 s with that change and 50.9 s without, so the bound rests on the luck of its seeds. The simulator has no gaps, and keeps its simpler watermark.
