@@ -33,6 +33,12 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
 - [When a checker gives no answer](backend-failures.md) · `95fa13f`
 - [A real proof system, and what it showed to be wrong with the interface](plonky2.md) · `87bde6c`
+- [OpenVM in a child process](openvm.md)
+- [A rollup's program is untrusted, so the checker does the binding](zkvm-binding.md)
+- [An independent reading of the zkVM guests and checkers](zkvm-review.md)
+- [A zkVM's budget counts all that a prover does, and its final proof needs no plan](zkvm-port.md)
+- [The EVM rollup's state is a block hash](evm-state.md)
+- [The EVM batcher has no database](evm-batcher.md)
 - [What a client signs, and how errors travel](signed-requests.md) · `cce2f08`
 - [Addresses have a checksum for people, and stay in lower case for programs](address-checksums.md)
 - [The client hedges, and does not time out and retry](client-hedging.md) · `7f541f1`

@@ -10,6 +10,7 @@ mod plonky2;
 mod releases;
 mod tidy;
 mod upgrade;
+mod zkvm;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -27,6 +28,9 @@ usage: cargo xtask check   tidiness, formatting, clippy, every test, some simula
                            upgrades networks of the first release under load (--help says more)
        cargo xtask tidy    tidiness alone
        cargo xtask plonky2 the real proofs alone
+       cargo xtask zkvm [STEP...]
+                           the OpenVM backend and the EVM rollup; all steps take hours
+       cargo xtask locks   after a crate's dependencies have changed, updates the backends' lock files
        cargo xtask layout [--compatible]
                            after a stored type has changed, raises the data directory's layout
                            number, or keeps it if old bytes still mean the same
@@ -56,6 +60,8 @@ fn main() -> Result<()> {
         ["upgrade", ref arguments @ ..] => upgrade::check(root, arguments),
         ["tidy"] => tidy::check(root),
         ["plonky2"] => check::real_proofs(root),
+        ["zkvm", ref steps @ ..] => zkvm::check(root, steps),
+        ["locks"] => zkvm::refresh_locks(root),
         ["layout"] => layout::record(root, false),
         ["layout", "--compatible"] => layout::record(root, true),
         ["layout", "--freeze"] => layout::freeze(root),
@@ -127,13 +133,13 @@ fn target_directory(root: &Path) -> PathBuf {
     root.join(std::env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 
-/// Every file under `directory` that is neither hidden nor built, in order.
+/// Every file under `directory` that is not hidden, built or installed, in order.
 fn files(directory: &Path) -> Result<Vec<PathBuf>> {
     let mut found = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let (path, name) = (entry.path(), entry.file_name());
-        if name == "target" || name.as_encoded_bytes().starts_with(b".") {
+        if name == "target" || name == "node_modules" || name.as_encoded_bytes().starts_with(b".") {
             continue;
         }
         if entry.file_type()?.is_dir() {

@@ -1,0 +1,381 @@
+//! Keeps a rollup's batches in step with its chain.
+//!
+//! The batcher has no database. The network knows each batch's start, end and tree, and states are
+//! block hashes, so the node can tell which batches are still on the chain, and can give their
+//! blocks again. Each [step](Batcher::step) compares the two and does what is missing, as a
+//! Kubernetes controller does. A restart and a reorg are then no special cases.
+
+use std::collections::HashMap;
+use std::fs;
+use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::B256;
+use anyhow::{Context, Result, ensure};
+use coppice_backend::Purpose;
+use coppice_client::{BatchOptions, Operator, Signer};
+use coppice_evm::{Block, CHAIN_ID};
+use coppice_market::{Admission, RefusalCode, Registration, Rewind, RollupView};
+use coppice_proof::{
+    BatchQuery, Blob, Tree, Digest, Plan, Profile, RollupName, Sequence, State, Systems, Transactions,
+};
+use serde_json::json;
+use tokio::task::block_in_place;
+
+use crate::{Guest, Leaf, Node, Report, Shape, gather_leaves};
+
+/// Between steps. It adds at most three times this to a batch, whose proving takes minutes.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The pause after an error doubles up to this.
+const MAX_BACKOFF: Duration = Duration::from_secs(30);
+/// With [`Options::once`], it gives up after so many failed steps in a row, which takes 16 s.
+const MAX_FAILURES: u32 = 6;
+
+/// What an operator chooses.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The rollup.
+    pub name: RollupName,
+    /// Its program.
+    pub guest: Guest,
+    /// Its largest batch.
+    pub shape: Shape,
+    /// A new rollup's state is this block's hash.
+    pub start_block: u64,
+    /// A new rollup's window.
+    pub window: Duration,
+    /// The most batches that a new rollup may have open.
+    pub backlog_limit: u32,
+    /// How long blocks may wait for others to fill their batch.
+    pub max_wait: Duration,
+    /// Where verified proofs go. A batch whose proof is there is not verified again.
+    pub proofs: PathBuf,
+    /// Whether to wait for no more blocks, and to stop once every block is proved and verified.
+    pub once: bool,
+}
+
+/// One rollup's batcher. It needs tokio's runtime with several threads.
+pub struct Batcher {
+    options: Options,
+    node: Node,
+    signer: Signer,
+    systems: Systems,
+    report: Box<dyn FnMut(Report) + Send>,
+    /// Batches that are not yet verified, by their start, end and tree. Only a cache.
+    sealed: HashMap<(State, State, Tree), Arc<Sealed>>,
+    /// Every batch before this one is verified or orphaned.
+    next_unverified: Sequence,
+    /// Every open batch before this one has its witnesses.
+    next_to_upload: Sequence,
+    /// Since when blocks have been waiting for a batch.
+    waiting_since: Option<Instant>,
+    /// The last report on an open batch, so that none is repeated.
+    last_status: String,
+}
+
+/// A batch, ready to submit or to verify.
+struct Sealed {
+    blocks: RangeInclusive<u64>,
+    leaves: Vec<Leaf>,
+    /// To Coppice, each block is one transaction.
+    transactions: Transactions,
+}
+
+/// The latest of the rollup's states that is still on the chain.
+struct Anchor {
+    /// The batch that ends in it, or nothing for the state at registration.
+    after: Option<Sequence>,
+    state: State,
+    block: u64,
+}
+
+impl Batcher {
+    /// Registers the rollup, or carries on with it.
+    pub async fn start(
+        options: Options,
+        node: Node,
+        signer: Signer,
+        report: impl FnMut(Report) + Send + 'static,
+    ) -> Result<Self> {
+        let chain = block_in_place(|| node.number("eth_chainId", json!([])))?;
+        ensure!(chain == CHAIN_ID, "the guest is for chain {CHAIN_ID}, and the node's is {chain}");
+        let Guest { system, backend, .. } = options.guest.clone();
+        let genesis = signer.client().genesis().await?;
+        let systems = genesis.start_systems(&[(system, backend)].into(), Purpose::Check)?;
+        register(&options, &node, &signer).await?;
+        fs::create_dir_all(&options.proofs)?;
+        let (sealed, waiting_since, last_status) = Default::default();
+        let (report, next_unverified) = (Box::new(report), Sequence(0));
+        Ok(Self {
+            options,
+            node,
+            signer,
+            systems,
+            report,
+            sealed,
+            next_unverified,
+            next_to_upload: Sequence(0),
+            waiting_since,
+            last_status,
+        })
+    }
+
+    /// Returns only with [`Options::once`].
+    pub async fn run(mut self) -> Result<()> {
+        let mut failures = 0;
+        loop {
+            match self.step().await {
+                Ok(is_all_proved) if is_all_proved && self.options.once => return Ok(()),
+                Ok(_) => failures = 0,
+                Err(error) if self.options.once && failures + 1 == MAX_FAILURES => {
+                    return Err(error);
+                }
+                Err(error) => {
+                    (self.report)(Report::Retrying(format!("{error:#}")));
+                    failures += 1;
+                }
+            }
+            let pause = POLL_INTERVAL.saturating_mul(2u32.saturating_pow(failures));
+            tokio::time::sleep(pause.min(MAX_BACKOFF)).await;
+        }
+    }
+
+    /// Returns whether every block is in a verified batch.
+    async fn step(&mut self) -> Result<bool> {
+        let rollup = self.signer.client().rollup(self.options.name).await?;
+        let mut operator = Operator::open(self.signer.clone(), self.options.name).await?;
+        if (operator.next_sequence(), operator.epoch()) != (rollup.next_sequence, rollup.epoch) {
+            // That coordinator is behind the majority, or an earlier order has just taken effect.
+            return Ok(false);
+        }
+        let anchor = self.anchor(&rollup).await?;
+        let first_stale = anchor.after.map_or(Sequence(0), Sequence::next).max(rollup.next_final);
+        if first_stale < rollup.next_sequence {
+            self.next_to_upload = self.next_to_upload.min(first_stale);
+            match operator.abandon(first_stale).await {
+                Ok(receipt) => (self.report)(Report::Abandoned(receipt)),
+                // The next step finds it final, and rewinds.
+                Err(error) if error.is(RefusalCode::AlreadyFinal) => {}
+                Err(error) => return Err(error.into()),
+            }
+            self.sealed.retain(|_, sealed| *sealed.blocks.end() <= anchor.block);
+            return Ok(false);
+        }
+
+        // A proof that cannot be verified here must not make later batches late.
+        let verified = self.verify_final_batches(&rollup, &operator).await;
+        self.tend_open_batches(&rollup).await?;
+        let is_chain_covered = self.submit_if_due(&rollup, &mut operator, &anchor).await?;
+        verified.map(|()| is_chain_covered && rollup.next_final == rollup.next_sequence)
+    }
+
+    async fn verify_final_batches(
+        &mut self,
+        rollup: &RollupView,
+        operator: &Operator,
+    ) -> Result<()> {
+        while self.next_unverified < rollup.next_final {
+            self.verify(operator, self.next_unverified).await?;
+            self.next_unverified = self.next_unverified.next();
+        }
+        Ok(())
+    }
+
+    async fn tend_open_batches(&mut self, rollup: &RollupView) -> Result<()> {
+        self.next_to_upload = self.next_to_upload.max(rollup.next_final);
+        while self.next_to_upload < rollup.next_sequence {
+            self.upload(self.next_to_upload).await?;
+            self.next_to_upload = self.next_to_upload.next();
+        }
+        if rollup.next_final < rollup.next_sequence {
+            self.watch(rollup.next_final).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether every block was in a batch already.
+    async fn submit_if_due(
+        &mut self,
+        rollup: &RollupView,
+        operator: &mut Operator,
+        anchor: &Anchor,
+    ) -> Result<bool> {
+        let height = block_in_place(|| self.node.height())?;
+        let Some(waiting) = NonZeroU64::new(height.saturating_sub(anchor.block)) else {
+            self.waiting_since = None;
+            return Ok(height == anchor.block);
+        };
+        let Options { shape, max_wait, once, .. } = self.options;
+        let waited = self.waiting_since.get_or_insert_with(Instant::now).elapsed();
+        let is_due = once || waited >= max_wait || waiting.get() >= shape.blocks();
+        let open = rollup.next_sequence.0 - rollup.next_final.0;
+        if is_due && open < rollup.registration.backlog_limit.into() {
+            self.submit(operator, anchor, waiting).await?;
+        }
+        Ok(false)
+    }
+
+    async fn anchor(&self, rollup: &RollupView) -> Result<Anchor> {
+        for sequence in (0..rollup.next_sequence.0).rev().map(Sequence) {
+            let state = self.admission(sequence).await?.end;
+            if let Some(block) = self.block_number(state)? {
+                return Ok(Anchor { after: Some(sequence), state, block });
+            }
+        }
+        let state = rollup.registration.start;
+        let block = self.block_number(state)?;
+        let block = block
+            .with_context(|| format!("the rollup's first state, {state}, is not on this chain"))?;
+        Ok(Anchor { after: None, state, block })
+    }
+
+    async fn submit(
+        &mut self,
+        operator: &mut Operator,
+        anchor: &Anchor,
+        waiting: NonZeroU64,
+    ) -> Result<()> {
+        let (count, tree) = self.options.shape.cut(waiting);
+        let last = block_in_place(|| self.node.header(anchor.block + count))?;
+        let end = state_of(last.context("the chain has reorganised")?.hash());
+        let sealed = self.seal(anchor.state, end, tree)?;
+        // Only final batches can lie between the anchor and the next batch.
+        let skips = anchor.after.map_or(Sequence(0), Sequence::next) < operator.next_sequence();
+        let rewind = skips.then_some(Rewind { after: anchor.after, state: anchor.state });
+        let options = BatchOptions { rewind, start: (!skips).then_some(anchor.state), tree: Some(tree) };
+        let plan = block_in_place(|| self.options.guest.plan(&sealed.leaves))?;
+        let cycles = plan.leaves.iter().map(|leaf| leaf.budget).sum();
+        let witnesses = Vec::from_iter(sealed.leaves.iter().map(|it| it.witness.clone().into()));
+        let planned = sealed.transactions.with_plan(plan)?;
+        let admission = operator.submit_with_witnesses(options, &planned, &witnesses).await?;
+
+        let blocks = sealed.leaves.iter().flat_map(|leaf| &leaf.blocks);
+        let blocks = blocks.filter_map(|block| alloy_rlp::decode_exact::<Block>(block).ok());
+        (self.report)(Report::Submitted {
+            admission,
+            blocks: sealed.blocks.clone(),
+            transactions: blocks.map(|block| block.transactions.len()).sum(),
+            cycles,
+            witness_bytes: sealed.leaves.iter().map(|leaf| leaf.witness.len()).sum(),
+        });
+        self.waiting_since = None;
+        Ok(())
+    }
+
+    /// Uploads the witnesses that an open batch still awaits, after a crash or an error.
+    async fn upload(&mut self, sequence: Sequence) -> Result<()> {
+        let Admission { batch, start, end, tree, .. } = self.admission(sequence).await?;
+        let Sealed { leaves, transactions, .. } = &*self.seal(start, end, tree)?;
+        // An upload reads only the witnesses' names in the plan, so nothing is executed again.
+        let names = leaves.iter().map(|leaf| Some(Blob::of(&leaf.witness)));
+        let planned = transactions.with_plan(Plan::even(transactions.count(), names))?;
+        let witness = |leaf| leaves[usize::from(leaf)].witness.clone().into();
+        Ok(self.signer.upload_witnesses(batch, &planned, witness, |_| ()).await?)
+    }
+
+    /// Checks a final proof against the node's blocks, and saves it.
+    async fn verify(&mut self, operator: &Operator, sequence: Sequence) -> Result<()> {
+        let file = self.options.proofs.join(format!("{}-{sequence}.proof", self.options.name));
+        if file.exists() {
+            return Ok(());
+        }
+        let Admission { batch, start, end, tree, .. } = self.admission(sequence).await?;
+        if self.block_number(end)?.is_none() {
+            self.sealed.remove(&(start, end, tree));
+            (self.report)(Report::Orphaned(batch));
+            return Ok(());
+        }
+        let (sealed, systems) = (self.seal(start, end, tree)?, self.systems.clone());
+        let proof = operator
+            .verified_proof_of_tree(systems, tree, sequence, start, &sealed.transactions)
+            .await?;
+        let proved = Box::new(sealed.leaves[sealed.leaves.len() - 1].header.clone());
+        ensure!(proof.end == state_of(proved.hash_slow()), "the proof ends in another state");
+        let mined = block_in_place(|| self.node.header(proved.number))?;
+        let mined = Box::new(mined.context("the chain has reorganised")?.into_inner());
+        ensure!(proved == mined, "the chain has reorganised");
+
+        let mut partial = tempfile::NamedTempFile::new_in(&self.options.proofs)?;
+        std::io::Write::write_all(&mut partial, &proof.bytes)?;
+        partial.as_file().sync_all()?;
+        partial.persist(&file)?;
+        self.sealed.retain(|_, other| other.blocks.end() > sealed.blocks.end());
+        (self.report)(Report::Verified { batch, file, proved, mined });
+        Ok(())
+    }
+
+    /// Reports how an open batch has changed.
+    async fn watch(&mut self, sequence: Sequence) -> Result<()> {
+        let view =
+            self.signer.client().batch(BatchQuery::latest(self.options.name, sequence)).await?;
+        let Admission { batch, tree, .. } = view.record.admission;
+        let proved = view.levels.iter().map(|level| usize::from(level.proved)).sum();
+        let status = match view.record.failing {
+            Some(failing) => Report::Failing(batch, failing),
+            None => Report::Progress(batch, proved, tree.jobs()),
+        };
+        if std::mem::replace(&mut self.last_status, status.to_string()) != self.last_status {
+            (self.report)(status);
+        }
+        Ok(())
+    }
+
+    /// The batch of the chain's blocks after `start`, up to `end`.
+    fn seal(&mut self, start: State, end: State, tree: Tree) -> Result<Arc<Sealed>> {
+        if let Some(sealed) = self.sealed.get(&(start, end, tree)) {
+            return Ok(sealed.clone());
+        }
+        let number = |state| self.block_number(state)?.context("the chain has reorganised");
+        let blocks = number(start)? + 1..=number(end)?;
+        let leaves = block_in_place(|| gather_leaves(&self.node, blocks.clone(), tree))?;
+        let ends = [leaves[0].before, leaves[leaves.len() - 1].header.hash_slow()];
+        ensure!(ends.map(state_of) == [start, end], "the chain has reorganised");
+        let transactions = Transactions::new(leaves.iter().flat_map(|leaf| &leaf.blocks))?;
+        let sealed = Arc::new(Sealed { blocks, leaves, transactions });
+        self.sealed.insert((start, end, tree), sealed.clone());
+        Ok(sealed)
+    }
+
+    async fn admission(&self, sequence: Sequence) -> Result<Admission> {
+        let query = BatchQuery::latest(self.options.name, sequence);
+        Ok(self.signer.client().batch(query).await?.record.admission)
+    }
+
+    /// The number of the block whose hash is `state`, if that is on the chain.
+    fn block_number(&self, state: State) -> Result<Option<u64>> {
+        Ok(block_in_place(|| self.node.canonical(state.0.0.into()))?.map(|header| header.number))
+    }
+}
+
+/// A rollup that exists keeps its start, window and backlog limit.
+async fn register(options: &Options, node: &Node, signer: &Signer) -> Result<()> {
+    let Options { name, guest, shape, start_block, window, backlog_limit, .. } = options.clone();
+    let (program, settings) = block_in_place(|| guest.load())?;
+    match signer.client().rollup(name).await {
+        Ok(rollup) => {
+            ensure!(rollup.operator == signer.account(), "{name} belongs to {}", rollup.operator);
+            let profile = rollup.next_profile();
+            ensure!(
+                (profile.system, profile.settings) == (guest.system, settings),
+                "{name} has another program; change that with `coppice rollup set-program`"
+            );
+        }
+        Err(error) if error.is(RefusalCode::UnknownRollup) => {
+            let header = block_in_place(|| node.header(start_block))?;
+            let header = header.with_context(|| format!("block {start_block} is not mined yet"))?;
+            let (start, window) = (state_of(header.hash()), window.into());
+            let profile = Profile { system: guest.system, depth: shape.tree.depth(), settings };
+            let terms = Registration { name, profile, start, window, backlog_limit, thrifty: false };
+            Operator::register(signer.clone(), terms).await?;
+        }
+        Err(error) => return Err(error.into()),
+    }
+    Ok(signer.upload_program(name, &program).await?)
+}
+
+fn state_of(block_hash: B256) -> State {
+    State(Digest(block_hash.0))
+}

@@ -1,0 +1,84 @@
+//! The batcher between a real anvil and a real network.
+
+use coppice_evm_batcher::Traffic;
+use serde_json::json;
+
+use crate::anvil::Anvil;
+use crate::network::{Network, Running};
+
+/// Mines a block that funds new senders, and then `blocks` blocks of their transactions.
+fn traffic(anvil: &Anvil, blocks: usize) {
+    let mut traffic = Traffic::start(anvil.node.clone()).unwrap();
+    (0..blocks).for_each(|_| _ = traffic.block(9).unwrap());
+}
+
+/// Waits until `batch` is verified, and requires it to end in anvil's block `number`.
+#[track_caller]
+fn assert_verified(batcher: &mut Running, anvil: &Anvil, batch: &str, number: u64) {
+    let line = batcher.wait_for("is verified");
+    assert!(line.starts_with(&format!("{batch} is verified up to block {number}:")), "{line}");
+    let header = anvil.header(number).unwrap().unwrap();
+    assert!(batcher.wait_for("block hash, proved").ends_with(&header.hash().to_string()));
+    assert!(batcher.wait_for("state root, proved").ends_with(&header.state_root.to_string()));
+}
+
+/// One story, since each network takes some seconds to start.
+#[test]
+fn the_rollup_follows_its_chain_through_restarts_and_reorgs() {
+    let (anvil, network) = (Anvil::start(), Network::start());
+
+    // Blocks 2 to 7 make a full batch and a smaller one.
+    traffic(&anvil, 6);
+    let mut batcher = network.batcher(&anvil, "--once");
+    assert_verified(&mut batcher, &anvil, "heron/0", 5);
+    assert_verified(&mut batcher, &anvil, "heron/1", 7);
+    assert!(batcher.finish(), "{:?}", batcher.seen);
+
+    // It is killed before it has uploaded a batch's witnesses, or soon after. The next run
+    // submits nothing, and verifies only that batch.
+    network.hold();
+    traffic(&anvil, 3);
+    let mut batcher = network.batcher(&anvil, "");
+    batcher.wait_for("heron/2 is submitted: blocks 8 to 11");
+    batcher.kill();
+    let mut batcher = network.batcher(&anvil, "--max-wait 1h");
+    network.release();
+    assert_verified(&mut batcher, &anvil, "heron/2", 11);
+    assert!(!batcher.seen.iter().any(|line| line.contains("submitted")), "{:?}", batcher.seen);
+
+    // A reorg reaches the second of two open batches. The first stays.
+    network.hold();
+    traffic(&anvil, 7);
+    batcher.wait_for("heron/4 is submitted: blocks 16 to 19");
+    anvil.tell("anvil_reorg", json!([2, []]));
+    batcher.wait_for("abandoned 1 open batches; the next is heron/4@1");
+    batcher.wait_for("heron/4@1 is submitted: blocks 16 to 19");
+    network.release();
+    assert_verified(&mut batcher, &anvil, "heron/3", 15);
+    assert_verified(&mut batcher, &anvil, "heron/4@1", 19);
+
+    // While it is down, the chain goes back past a final batch and an open one.
+    let snapshot = anvil.tell("evm_snapshot", json!([]));
+    traffic(&anvil, 3);
+    assert_verified(&mut batcher, &anvil, "heron/5@1", 23);
+    network.hold();
+    traffic(&anvil, 3);
+    batcher.wait_for("heron/6@1 is submitted");
+    batcher.kill();
+    anvil.tell("evm_revert", json!([snapshot]));
+    anvil.tell("anvil_mine", json!([1]));
+    traffic(&anvil, 2);
+    let mut batcher = network.batcher(&anvil, "--once");
+    batcher.wait_for("the next is heron/6@2");
+    network.release();
+    let line = batcher.wait_for("heron/6@2 is submitted: blocks 20 to 23");
+    assert!(line.ends_with(&format!("rewound to {}", anvil.hash(19))), "{line}");
+    assert_verified(&mut batcher, &anvil, "heron/6@2", 23);
+    assert!(batcher.finish(), "{:?}", batcher.seen);
+    assert!((0..=6).all(|sequence| network.has_proof(sequence)));
+
+    // Another chain is refused, and nothing of the rollup's is abandoned for it.
+    let other = Anvil::start();
+    other.tell("anvil_mine", json!([1]));
+    network.batcher(&other, "").wait_for("is not on this chain");
+}

@@ -1,0 +1,13 @@
+//! The state transition, the witnesses and the batcher against a real anvil.
+
+#![cfg(test)]
+
+mod anvil;
+mod batcher;
+mod blocks;
+mod ethereum;
+mod network;
+mod probe;
+mod random;
+mod refusals;
+mod zkvm;

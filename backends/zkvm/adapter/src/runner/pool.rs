@@ -1,0 +1,169 @@
+//! A bounded set of runners, each with one job at a time.
+
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_guest::Hash;
+use coppice_proof::{Cancelled, CheckError, ProveError};
+use parking_lot::{Condvar, Mutex};
+
+use super::Limits;
+use super::process::{Usage, POLL_INTERVAL, Process};
+use super::protocol::{Reply, Request};
+use crate::{ChildProof, Execution};
+
+/// What a leaf's budget adds to its CPU time. The executor is over ten times as fast.
+const SLOWEST_CYCLES_PER_SECOND: u64 = 2_000_000;
+/// The CPU time to load a program and compute its key. The EVM guest takes about 20 s.
+const LOAD_TIME: Duration = Duration::from_mins(3);
+
+pub(crate) struct Pool {
+    limits: Limits,
+    /// One entry for each job that may start now. `None` if its runner has yet to be spawned.
+    free: Mutex<Vec<Option<Process>>>,
+    freed: Condvar,
+}
+
+impl Pool {
+    pub(crate) fn new(limits: Limits) -> Self {
+        let free = (0..limits.jobs.get()).map(|_| None).collect();
+        Self { limits, free: Mutex::new(free), freed: Condvar::new() }
+    }
+
+    /// Starts every runner, and builds its proving keys.
+    pub(crate) fn warm_up(&self) -> Result<(), ProveError> {
+        let runners = (0..self.limits.jobs.get()).map(|_| self.take(&|| false));
+        let mut runners: Vec<_> = runners.collect::<Result<_, _>>()?;
+        thread::scope(|scope| {
+            let calls = runners.iter_mut().map(|it| scope.spawn(|| it.prove(&Request::WarmUp)));
+            let calls: Vec<_> = calls.collect();
+            calls.into_iter().try_for_each(|it| it.join().expect("a call never panics").map(drop))
+        })
+    }
+
+    /// Waits for a runner. One that was killed is replaced only now, so a cancel frees the CPU.
+    pub(crate) fn take<'a>(&'a self, cancelled: Cancelled<'a>) -> Result<Runner<'a>, ProveError> {
+        let mut free = self.free.lock();
+        let process = loop {
+            if cancelled() {
+                return Err(ProveError::Cancelled);
+            }
+            free.sort_by_key(Option::is_some);
+            if let Some(process) = free.pop() {
+                break process.and_then(|mut it| it.is_reusable().then_some(it));
+            }
+            self.freed.wait_for(&mut free, POLL_INTERVAL);
+        };
+        drop(free);
+        let mut runner = Runner { pool: self, process, cancelled };
+        if runner.process.is_none() {
+            let failure = |error| ProveError::Unable(format!("no runner can be started: {error}"));
+            runner.process = Some(Process::spawn(&self.limits).map_err(failure)?);
+            runner.prove(&Request::Start)?;
+        }
+        Ok(runner)
+    }
+}
+
+/// A runner for the length of one job.
+pub(crate) struct Runner<'a> {
+    pool: &'a Pool,
+    process: Option<Process>,
+    cancelled: Cancelled<'a>,
+}
+
+impl Runner<'_> {
+    /// Loads the program, unless the runner has it already.
+    pub(crate) fn key(&mut self, elf: &Bytes) -> Result<Hash, ProveError> {
+        match self.examine(&Request::Key { elf: elf.clone() }, LOAD_TIME)? {
+            Reply::Key(key) => Ok(key),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    /// Call [`Runner::key`] first, since this call is allowed no time for loading.
+    pub(crate) fn execute(
+        &mut self,
+        elf: &Bytes,
+        inputs: &[Bytes],
+        budget: u64,
+    ) -> Result<Execution, ProveError> {
+        let request = Request::Execute { elf: elf.clone(), inputs: inputs.into(), budget };
+        let allowance = Duration::from_secs(budget / SLOWEST_CYCLES_PER_SECOND);
+        match self.examine(&request, self.pool.limits.execution_time + allowance)? {
+            Reply::Executed(execution) => Ok(execution),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    pub(crate) fn prove_leaf(
+        &mut self,
+        elf: &Bytes,
+        inputs: Vec<Bytes>,
+    ) -> Result<Bytes, ProveError> {
+        match self.call(&Request::ProveLeaf { elf: elf.clone(), inputs }, None)? {
+            Reply::Proof(proof) => Ok(proof),
+            Reply::Error(reason) => {
+                self.process = None;
+                Err(unprovable(reason).into())
+            }
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    pub(crate) fn prove_merge(
+        &mut self,
+        inputs: Vec<Bytes>,
+        children: [ChildProof; 2],
+    ) -> Result<Bytes, ProveError> {
+        match self.prove(&Request::ProveMerge { inputs, children: children.into() })? {
+            Reply::Proof(proof) => Ok(proof),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    /// A call that needs little time and memory for any sound program. So a failure is the job's
+    /// fault, and a rejection, unless the host has stopped the runner.
+    fn examine(&mut self, request: &Request, cpu_time: Duration) -> Result<Reply, ProveError> {
+        let memory_bytes = self.pool.limits.execution_memory_bytes;
+        match self.call(request, Some(Usage { cpu_time, memory_bytes }))? {
+            Reply::Error(reason) => Err(CheckError::Rejected(reason).into()),
+            reply => Ok(reply),
+        }
+    }
+
+    /// A call whose error is the runner's own, after which the runner is not used again.
+    fn prove(&mut self, request: &Request) -> Result<Reply, ProveError> {
+        match self.call(request, None) {
+            Ok(Reply::Error(reason)) | Err(ProveError::Failed(CheckError::Rejected(reason))) => {
+                self.process = None;
+                Err(ProveError::Unable(reason))
+            }
+            reply => reply,
+        }
+    }
+
+    fn call(&mut self, request: &Request, allowance: Option<Usage>) -> Result<Reply, ProveError> {
+        let mut process = self.process.take().expect("a job ends at its first failed call");
+        let reply = process.call(request, allowance, self.cancelled)?;
+        self.process = Some(process);
+        Ok(reply)
+    }
+}
+
+impl Drop for Runner<'_> {
+    fn drop(&mut self) {
+        self.pool.free.lock().push(self.process.take());
+        self.pool.freed.notify_one();
+    }
+}
+
+/// The interpreter accepts some executions that the circuits do not. Only a program can cause one.
+pub(crate) fn unprovable(reason: impl std::fmt::Display) -> CheckError {
+    CheckError::Rejected(format!("the program runs, but the zkVM cannot prove it: {reason}"))
+}
+
+fn wrong_reply() -> ProveError {
+    ProveError::Unable("the runner's reply is of the wrong kind".into())
+}

@@ -1,0 +1,57 @@
+//! The messages between the backend and a runner: postcard, after a length of four bytes.
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use coppice_guest::Hash;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{ChildProof, Execution};
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Answered once the runner can execute.
+    Start,
+    /// Answered once it can prove without delay.
+    WarmUp,
+    Key {
+        elf: Bytes,
+    },
+    Execute {
+        elf: Bytes,
+        inputs: Vec<Bytes>,
+        budget: u64,
+    },
+    ProveLeaf {
+        elf: Bytes,
+        inputs: Vec<Bytes>,
+    },
+    ProveMerge {
+        inputs: Vec<Bytes>,
+        children: Box<[ChildProof; 2]>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Reply {
+    Ready,
+    Key(Hash),
+    Executed(Execution),
+    Proof(Bytes),
+    /// The vendor's code returned an error, or panicked.
+    Error(String),
+}
+
+pub(super) fn write(mut socket: impl Write, message: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
+    socket.write_all(&u32::try_from(bytes.len()).map_err(io::Error::other)?.to_be_bytes())?;
+    socket.write_all(&bytes)
+}
+
+pub(super) fn read<Message: DeserializeOwned>(mut socket: impl Read) -> io::Result<Message> {
+    let (mut length, mut bytes) = ([0; 4], Vec::new());
+    socket.read_exact(&mut length)?;
+    socket.take(u32::from_be_bytes(length).into()).read_to_end(&mut bytes)?;
+    postcard::from_bytes(&bytes).map_err(io::Error::other)
+}

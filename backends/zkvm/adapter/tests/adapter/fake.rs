@@ -1,0 +1,123 @@
+//! A "zkVM" that does what its program's bytes say. Its proofs are their key and public values.
+
+use std::hint::black_box;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use coppice_guest::{Claim, Hash, State, keccak256, leaf_claim, merge_claim};
+use coppice_proof::{Digest, Work};
+use coppice_zkvm::{ChildProof, Costs, Execution, Prover, Verifier, Zkvm};
+use nix::sys::signal::{Signal, raise};
+
+pub(crate) const FLOOD_BYTES: usize = 8 << 20;
+const MERGE_KEY: Hash = [1; 32];
+
+pub(crate) struct Fake;
+
+/// Every program's transition.
+pub(crate) fn chain(before: State, transactions: &[&[u8]], _: &[u8]) -> State {
+    transactions.iter().fold(before, |state, next| keccak256(&[&state, *next].concat()))
+}
+
+impl Zkvm for Fake {
+    const NAME: &str = "fake";
+    const VERSION: &str = "0";
+    const COSTS: Costs = Costs {
+        leaf_work: Work(1_000),
+        work_per_million_cycles: Work(10),
+        merge_work: Work(2_000),
+        max_leaf_cycles: 5_000_000,
+        proof_bytes: 500,
+        max_proof_bytes: 5_000,
+        check_micros: 1,
+        memory_gib: 1,
+    };
+    const SAMPLE_ELF: &[u8] = b"behave";
+
+    type Verifier = Self;
+    type Prover = Self;
+
+    fn derive_keys() -> Result<Vec<u8>> {
+        bail!("it has no keys")
+    }
+}
+
+impl Verifier for Fake {
+    fn load() -> Self {
+        Self
+    }
+
+    fn identity(&self) -> Digest {
+        Digest::ZERO
+    }
+
+    fn vm_key(&self) -> Hash {
+        Hash::default()
+    }
+
+    fn merge_key(&self) -> Hash {
+        MERGE_KEY
+    }
+
+    fn is_program_key(&self, _: &Hash) -> bool {
+        true
+    }
+
+    fn verify(&self, key: &Hash, output: &[u8], proof: &[u8]) -> Result<()> {
+        let (is_valid, ()) = rayon_core::join(|| proof == [key, output].concat(), || ());
+        ensure!(is_valid, "it proves another claim");
+        Ok(())
+    }
+}
+
+impl Prover for Fake {
+    type Program = Vec<u8>;
+
+    fn start() -> Result<Self> {
+        Ok(Self)
+    }
+
+    fn warm_up(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn load(&self, elf: &[u8]) -> Result<(Vec<u8>, Hash)> {
+        Ok((elf.into(), keccak256(elf)))
+    }
+
+    fn execute(&self, program: &Vec<u8>, inputs: &[Bytes], _: u64) -> Result<Execution> {
+        let task = Claim::decode(&inputs[0]).context("no claim")?;
+        let mut output = leaf_claim(task, &inputs[1], &inputs[2], chain).output().to_vec();
+        match &program[..] {
+            b"print" => eprintln!("{}", "x".repeat(FLOOD_BYTES)),
+            b"publish" => output.resize(FLOOD_BYTES, 0),
+            b"spin" => while black_box(true) {},
+            b"allocate" => {
+                let _held = black_box(vec![1_u8; 256 << 20]);
+                loop {
+                    std::thread::park();
+                }
+            }
+            b"be killed" => raise(Signal::SIGKILL)?,
+            _ => {}
+        }
+        Ok(Execution { output, cycles: 1 })
+    }
+
+    fn prove_leaf(&self, program: &Vec<u8>, inputs: &[Bytes]) -> Result<Vec<u8>> {
+        match &program[..] {
+            b"fail late" => panic!("a constraint does not hold"),
+            b"spoil the proof" => Ok(Vec::new()),
+            _ => Ok([&keccak256(program), &self.execute(program, inputs, 0)?.output[..]].concat()),
+        }
+    }
+
+    fn prove_merge(&self, inputs: &[Bytes], children: &[ChildProof; 2]) -> Result<Vec<u8>> {
+        let claims = [0, 1].map(|side| Claim::decode(&inputs[side]).unwrap());
+        for (claim, child) in claims.iter().zip(children) {
+            self.verify(&child.key, &claim.output(), &child.proof)?;
+        }
+        let claim = merge_claim(&claims[0], &claims[1], inputs[2][..].try_into()?).unwrap();
+        Ok([&MERGE_KEY[..], &claim.output()].concat())
+    }
+}

@@ -1,0 +1,77 @@
+# Functions for scripts that run the OpenVM backend on a local network. Source it from bash.
+# Set COPPICE to use a `coppice` that is already built, and COPPICE_ZKVM_PROGRAM for the backend.
+# COPPICE_DEV_PORT is the first port to try.
+set -euo pipefail
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)
+first_port=${COPPICE_DEV_PORT:-18400}
+
+stamp() { printf '[%d:%02d] %s\n' $((SECONDS / 60)) $((SECONDS % 60)) "$*"; }
+say() { echo && stamp "$*"; }
+run() { say "\$ $*" && "$@"; }
+
+# Copies its input with the time on each line. A job takes minutes, so it also fills long silences.
+with_times() {
+  local line status
+  while true; do
+    IFS= read -r -t 60 line && status=0 || status=$?
+    ((status == 0 || status > 128)) || return 0
+    stamp "${line:-  still working}"
+  done
+}
+
+# build FOLDER [ARGUMENTS]: an optimised build of one of the repository's workspaces.
+build() { (cd "$root/$1" && cargo build --release --locked --target-dir target "${@:2}"); }
+
+# Builds the programs, and moves to a scratch folder with both on the PATH.
+enter() {
+  [[ ${COPPICE:-} ]] || build . --package coppice
+  [[ ${COPPICE_ZKVM_PROGRAM:-} ]] || build backends/openvm
+  work=$(mktemp -d)
+  ln -s "$(realpath "${COPPICE:-$root/target/release/coppice}")" "$work/coppice"
+  local built=$root/backends/openvm/target/release/coppice-openvm name
+  ln -s "$(realpath "${COPPICE_ZKVM_PROGRAM:-$built}")" "$work/coppice-openvm"
+  PATH=$work:$PATH
+  cd "$work"
+  for name in "${!COPPICE_@}"; do [[ $name == COPPICE_ZKVM_* ]] || unset "$name"; done
+  export COPPICE_HOME=$work COPPICE_PASSWORD=play-money COPPICE_BACKEND=openvm=coppice-openvm
+  trap finish EXIT
+}
+
+# Stops all that the script started. The folder is kept after a failure, for its logs.
+finish() {
+  local status=$?
+  jobs -p | xargs --no-run-if-empty kill 2> /dev/null || true
+  wait
+  if ((status)); then echo "It failed. The logs are in $work." >&2; else rm -r "$work"; fi
+}
+
+# wait_for PID TEXT FILE: until the process has written TEXT to its log. Fails if it exits first.
+wait_for() {
+  until grep -qs "$2" "$3"; do
+    kill -0 "$1" 2> /dev/null || grep -qs "$2" "$3" || return 1
+    sleep 0.2
+  done
+}
+
+# Five coordinators, on the first ten ports that no other network has, and a funded wallet.
+start_network() {
+  say "\$ coppice dev --scenario network.toml --backend $COPPICE_BACKEND &"
+  local port scenario=$root/backends/zkvm/network.toml
+  for ((port = first_port; port < first_port + 100; port += 10)); do
+    coppice dev --scenario "$scenario" --data-dir network --port "$port" &> dev.log &
+    wait_for $! 'is running [0-9]' dev.log || ! grep -q 'cannot listen' dev.log || continue
+    break
+  done
+  grep 'is running [0-9]' dev.log
+  export COPPICE_RPC_URL=https://127.0.0.1:$port
+  coppice wallet new > /dev/null
+  coppice wallet faucet > /dev/null
+}
+
+# start_prover NAME [ARGUMENTS]: a prover with its own account. Its log is NAME.log.
+start_prover() {
+  coppice wallet new --account "$1" > /dev/null
+  coppice wallet faucet --account "$1" > /dev/null
+  say "\$ coppice prover run --account $* &"
+  coppice prover run --stake 10000000 --account "$@" &> "$1.log" &
+}
