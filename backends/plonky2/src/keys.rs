@@ -12,7 +12,7 @@ use crate::circuit::Key;
 use crate::circuit::leaf::LeafCircuit;
 use crate::circuit::merge::MergeCircuit;
 
-pub(crate) const LEVELS: usize = Depth::FULL.get() as usize + 1;
+pub(crate) const LEVELS: usize = Depth::DEFAULT.get() as usize + 1;
 pub(crate) const PINNED: &[u8] = include_bytes!("../keys.bin");
 
 /// The key for `level`. Panics if no tree is so deep.

@@ -178,12 +178,11 @@ impl<S: Source> Auditor<'_, S> {
         for batches in batches.chunks(READS_AT_ONCE) {
             let records = join_all(batches.iter().map(|jobs| source.batch(jobs[0].batch))).await;
             for (jobs, record) in batches.iter().zip(records) {
-                let depth = match record {
+                let tree = match record {
                     Err(error) if error.is(ErrorCode::NotFound) => None,
-                    record => Some(record?.admission.depth),
+                    record => Some(record?.admission.tree),
                 };
-                let is_outside =
-                    |job: &&JobId| depth.and_then(|it| it.slot(job.position)).is_none();
+                let is_outside = |job: &&JobId| tree.and_then(|it| it.slot(job.position)).is_none();
                 if let Some(job) = jobs.iter().find(is_outside) {
                     self.object(format!("{job} was paid for, and is in no accepted batch's tree"));
                 }

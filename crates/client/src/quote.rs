@@ -25,15 +25,15 @@ impl Client {
     ) -> Result<Quote, Error> {
         let rollup = self.rollup(query.rollup).await?;
         let transactions = sealed(transactions, &rollup.registration.profile)?;
-        let depth = query.depth.unwrap_or(rollup.registration.profile.depth);
-        let profile = rollup.registration.profile.with_depth(depth);
+        let tree = query.tree.unwrap_or(rollup.registration.profile.depth.tree());
+        let profile = rollup.registration.profile.for_tree(tree);
         let describe = tokio::task::spawn_blocking(move || {
             let system = systems.get(profile.system)?;
             system.wait_until_started();
-            system.describe(&profile, start.unwrap_or(rollup.state), &transactions)
+            system.describe(&profile, tree, start.unwrap_or(rollup.state), &transactions)
         });
         match describe.await.expect("a proof system never panics") {
-            Ok(manifest) => self.quote(query.with_work(depth, &manifest)).await,
+            Ok(manifest) => self.quote(query.with_work(&manifest)).await,
             Err(CheckError::Unavailable(_)) => self.quote(query).await,
             Err(rejected) => Err(ApiError::from(rejected).into()),
         }

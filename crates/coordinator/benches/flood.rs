@@ -90,7 +90,7 @@ async fn populate(cluster: &Cluster, waits: &Arc<Waits>) -> Result<JoinSet<Resul
     }
     let registration = Registration {
         name: "kestrel".parse()?,
-        profile: StandInSettings::new(Work(10), Work(10)).profile(Depth::FULL),
+        profile: StandInSettings::new(Work(10), Work(10)).profile(Depth::DEFAULT),
         start: State(Digest::ZERO),
         window: Span::seconds(600),
         backlog_limit: 2,

@@ -5,7 +5,7 @@ use std::{fmt, iter, ops::Range, sync::Arc};
 use bytes::Bytes;
 
 use crate::plan::even_shares;
-use crate::{Depth, Digest, Plan, PlannedLeaf};
+use crate::{Digest, Plan, PlannedLeaf, Tree};
 
 const PREFIX: usize = size_of::<u32>();
 /// Stands between the transactions and their plan. No transaction is long enough to have this prefix.
@@ -115,8 +115,8 @@ impl Transactions {
 
     /// Each leaf's range of the encoding, from the left. Their counts of transactions differ by one
     /// at most, so with fewer transactions than leaves some ranges are empty.
-    pub fn split(&self, depth: Depth) -> impl Iterator<Item = Range<usize>> {
-        self.ranges(even_shares(self.count, depth.leaves().into()))
+    pub fn split(&self, tree: Tree) -> impl Iterator<Item = Range<usize>> {
+        self.ranges(even_shares(self.count, tree.leaves().into()))
     }
 
     /// The consecutive ranges of the encoding that hold so many transactions each.

@@ -5,23 +5,41 @@ use proptest::prelude::*;
 
 #[test]
 fn slots_number_the_positions_densely_with_children_first() {
-    for depth in (0..=8).filter_map(Depth::new) {
-        assert_eq!(depth.positions().count(), depth.jobs());
-        assert_eq!(depth.positions().last(), Some(depth.root()));
-        for (slot, position) in depth.positions().enumerate() {
-            assert_eq!(depth.slot(position), Some(slot));
-            for child in position.children().into_iter().flatten() {
-                assert_eq!(child.parent(), position);
-                assert!(depth.slot(child).unwrap() < slot);
-            }
+    for tree in (1..=1_024).map(|leaves| Tree::new(leaves).unwrap()) {
+        assert_eq!(tree.positions().count(), tree.jobs());
+        assert_eq!((tree.positions().last(), tree.parent(tree.root())), (Some(tree.root()), None));
+        assert_eq!(tree.leaves_under(tree.root()), 0..tree.leaves());
+        for (slot, position) in tree.positions().enumerate() {
+            assert_eq!(tree.slot(position), Some(slot));
+            assert_eq!(tree.children(position).is_none(), position.is_leaf());
+            let Some(children @ [left, right]) = tree.children(position) else { continue };
+            assert_eq!(children.map(|child| tree.parent(child)), [Some(position); 2]);
+            assert!(children.iter().all(|&child| tree.slot(child).unwrap() < slot));
+            assert_eq!(Position::merge(left, right), Some(position));
+            let [left, right, both] = [left, right, position].map(|it| tree.leaves_under(it));
+            assert_eq!((left.end, left.start..right.end), (right.start, both));
         }
     }
 }
 
 #[test]
+fn an_odd_node_moves_up_and_keeps_its_position() {
+    let (tree, at) = (Tree::new(5).unwrap(), |level, index| Position { level, index });
+    assert_eq!(tree.children(at(3, 0)), Some([at(2, 0), at(0, 4)]));
+    assert_eq!([at(0, 3), at(0, 4)].map(|leaf| tree.ancestors(leaf).count()), [3, 1]);
+    assert_eq!([at(1, 2), at(2, 1)].map(|place| tree.slot(place)), [None; 2]);
+    for (left, right) in
+        [(at(0, 4), at(2, 0)), (at(2, 0), at(0, 5)), (at(1, 1), at(0, 4)), (at(0, 1), at(0, 0))]
+    {
+        assert_eq!(Position::merge(left, right), None);
+    }
+}
+
+#[test]
 fn decoding_refuses_what_the_constructors_refuse() {
-    assert!(serde_json::from_str::<Depth>("9").is_err());
-    assert!(postcard::from_bytes::<Depth>(&[9]).is_err());
+    assert!(serde_json::from_str::<Depth>("11").is_err());
+    assert!(postcard::from_bytes::<Depth>(&[11]).is_err());
+    assert!(["0", "1025"].iter().all(|text| serde_json::from_str::<Tree>(text).is_err()));
     for name in ["", "a/b", "a\nb", "a\0", &"a".repeat(33)] {
         assert!(serde_json::from_value::<RollupName>(name.into()).is_err(), "{name:?}");
     }
@@ -37,7 +55,7 @@ fn a_task_is_hexadecimal_in_json_and_raw_in_binary() {
     let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(7));
     let (job, state) = (batch.job(Position::leaf(3)), State(Digest::ZERO));
     let task = Task {
-        profile: StandInSettings::new(Work(6000), Work(3000)).profile(Depth::FULL),
+        profile: StandInSettings::new(Work(6000), Work(3000)).profile(Depth::DEFAULT),
         statement: Statement { job, transactions: Digest::of(b""), before: state, after: state },
         children: None,
         prover: Address([0xab; 20]),
@@ -61,9 +79,11 @@ proptest! {
     #[test]
     fn no_position_causes_a_panic(level: u8, index: u16) {
         let position = Position { level, index };
-        let _ = (position.parent(), position.sibling(), position.children());
+        let tree = Tree::MAX;
+let _ = (tree.parent(position), tree.children(position), tree.leaves_under(position));
+let _ = Position::merge(position, position.sibling());
         let in_tree = level <= 8 && index < 256 >> level;
-        prop_assert_eq!(Depth::FULL.slot(position).is_some(), in_tree);
+        prop_assert_eq!(Depth::DEFAULT.tree().slot(position).is_some(), in_tree);
     }
 
     #[test]
@@ -73,10 +93,10 @@ proptest! {
     ) {
         let (transactions, depth) = (Transactions::new(&list)?, Depth::try_from(levels)?);
         let mut seen = Vec::new();
-        for range in transactions.split(depth) {
+        for range in transactions.split(depth.tree()) {
             let leaf = Transactions::decode(transactions.bytes().slice(range)).ok();
             let share: Vec<_> = leaf.iter().flat_map(Transactions::iter).map(Vec::from).collect();
-            prop_assert!(share.len() - list.len() / usize::from(depth.leaves()) <= 1);
+            prop_assert!(share.len() - list.len() / usize::from(depth.tree().leaves()) <= 1);
             seen.extend(share);
         }
         prop_assert_eq!(seen, list);

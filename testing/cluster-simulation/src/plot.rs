@@ -7,9 +7,9 @@ use coppice_coordinator::Settings;
 use coppice_lab::cast::{Draws, Seed};
 use coppice_lab::history::Timeline;
 use coppice_lab::live::{Pace, Stage};
-use coppice_lab::scenario::{Overrides, Scenario};
+use coppice_lab::scenario::{Leaves, Overrides, Scenario};
 use coppice_market::{Policy, Rules, Span, Timestamp};
-use coppice_proof::{Address, Depth, JobId};
+use coppice_proof::{Address, Depth, JobId, Tree};
 use coppice_protocol::{GenesisFile, Key, Member};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -33,6 +33,8 @@ const HOSTILE_SEEDS: Range<u64> = 20_000_000..30_000_000;
 const RESTORE_SEEDS: Range<u64> = 30_000_000..40_000_000;
 /// These add disks that fail reads and syncs for a while.
 const FAILING_DISK_SEEDS: Range<u64> = 40_000_000..50_000_000;
+/// In these runs each batch draws its number of leaves.
+const UNEVEN_SEEDS: Range<u64> = 70_000_000..80_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -88,7 +90,11 @@ impl Plot {
         (scenario.network.rtt, scenario.network.jitter) = (4 * tick + 2 * sync_time, 2 * jitter);
         let mut stage = Stage::new(scenario, Pace::REAL);
         let depth = Depth::new(draws.random_range(1..=3)).expect("that is not too deep");
-        stage.cast.rollups.iter_mut().for_each(|rollup| rollup.group.depth = depth);
+        stage.cast.rollups.iter_mut().for_each(|rollup| rollup.group.depth = Some(depth));
+        if UNEVEN_SEEDS.contains(&seed.0) {
+            let trees = [1, 11].map(|leaves| Tree::new(leaves).expect("that is a tree"));
+            stage.cast.rollups.iter_mut().for_each(|it| it.group.leaves = Some(Leaves(trees)));
+        }
 
         let key = |number| Key::from_seed(&seed.bytes("coordinator", number));
         let keys: Vec<_> = (0..size + spares).map(key).collect();

@@ -66,7 +66,7 @@ proptest! {
 
         let as_a_job = SYSTEM.check(task, &bytes);
         prop_assert!(matches!(as_a_job, Err(CheckError::Rejected(_))), "{as_a_job:?}");
-        let as_final = SYSTEM.check_final(&profile(2), batch(), START, &transactions(), &bytes);
+        let as_final = SYSTEM.check_final(&profile(2), profile(2).depth.tree(), batch(), START, &transactions(), &bytes);
         prop_assert!(matches!(as_final, Err(CheckError::Rejected(_))), "{as_final:?}");
     }
 }

@@ -52,7 +52,7 @@ fn transactions() -> Transactions {
 }
 
 fn manifest() -> Manifest {
-    SYSTEM.describe(&profile(2), START, &transactions()).unwrap()
+    SYSTEM.describe(&profile(2), profile(2).depth.tree(), START, &transactions()).unwrap()
 }
 
 fn task(statement: Statement) -> Task {

@@ -1,7 +1,7 @@
 //! How a rollup's batches are proved. Registering states it, and verifying states it again.
 
 use coppice_market::Span;
-use coppice_proof::{Depth, Profile, Settings, StandIn, StandInSettings, SystemName, Work};
+use coppice_proof::{Depth, Profile, Settings, StandIn, StandInSettings, SystemName, Tree, Work};
 
 use super::parse_span;
 use crate::shell;
@@ -15,7 +15,7 @@ pub(crate) struct ProfileOptions {
     /// A backend's own settings, in hexadecimal [default: none]
     #[arg(long, value_name = "HEX", requires = "system", value_parser = parse_settings)]
     settings: Option<Settings>,
-    /// Levels of merges above the leaves, from 0 to 8; depth 8 has 256 leaves
+    /// Levels of merges above the leaves, from 0 to 10; depth 8 has 256 leaves
     #[arg(long, value_name = "N", default_value = "8")]
     depth: Depth,
     /// What one of the stand-in's leaves takes on the reference prover
@@ -47,9 +47,12 @@ impl ProfileOptions {
         settings.profile(self.depth)
     }
 
-    /// The flags that spell `profile`.
-    pub(crate) fn flags(profile: &Profile) -> String {
-        let mut flags = format!("--depth {}", profile.depth);
+    /// The flags that spell `profile` and `tree`.
+    pub(crate) fn flags(profile: &Profile, tree: Tree) -> String {
+        let mut flags = match tree == profile.depth.tree() {
+            true => format!("--depth {}", profile.depth),
+            false => format!("--leaves {}", tree.leaves()),
+        };
         let Ok(settings) = StandInSettings::of(profile) else {
             flags += &format!(" --system {}", shell::quote(profile.system));
             if profile.settings != Settings::default() {

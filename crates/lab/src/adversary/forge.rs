@@ -151,7 +151,7 @@ impl Forgery {
             }
             Self::Premature => task.children = None,
             Self::Subtree => {
-                job.position = job.position.children().map_or(Position::leaf(0), |[left, _]| left);
+                job.position = job.position.left_child().unwrap_or(Position::leaf(0));
             }
         }
         task

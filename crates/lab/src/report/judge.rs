@@ -48,7 +48,7 @@ impl Judge {
     pub fn observe(&mut self, observation: Observation) {
         self.checker.observe(&observation, &self.story);
         self.gaps.observe(&observation, &self.story);
-        self.handovers.observe(&observation);
+        self.handovers.observe(&observation, &self.story);
         proofs::observe(&mut self.final_proofs, &observation);
         self.story.absorb(&observation);
         for job in self.story.take_settled_jobs() {
@@ -65,12 +65,7 @@ impl Judge {
         let Run { scenario, rules, timeline, burn } = &story.run;
         let rollups = story.rollups.values().map(|rollup| (rollup, Service::of([rollup], &story)));
         let rollups: Vec<_> = rollups.collect();
-        let needed_work: f64 = rollups
-            .iter()
-            .map(|(rollup, service)| {
-                rollup.work_per_batch().as_secs_f64() * service.accepted as f64
-            })
-            .sum();
+        let needed_work = batches::needed_work(&story).as_secs_f64();
         let mut report = Report {
             seed: scenario.seed,
             speedup: timeline.speedup,

@@ -81,7 +81,7 @@ impl Market {
     fn abandon_batch(&mut self, id: BatchId) -> BatchRecord {
         self.panels.close(id);
         self.scheduler.stop_batch(id);
-        for position in self.rollups.batch(id).depth().positions() {
+        for position in self.rollups.batch(id).tree().positions() {
             if self.rollups.batch(id).contest(position).is_some() {
                 self.void_waiting_slashes(id.job(position), |_, _| true);
                 self.release(id.job(position), |_| false);
@@ -90,7 +90,7 @@ impl Market {
         }
 
         let batch = self.rollups.batch(id);
-        let jobs = u64::from(batch.open_leases).min(batch.depth().jobs() as u64);
+        let jobs = u64::from(batch.open_leases).min(batch.tree().jobs() as u64);
         let reserved =
             batch.most_rewards_owed() + self.rules.deposit(&batch.profile, batch.declaration, jobs);
         let refund = self.refund_all_but(id, reserved);

@@ -142,9 +142,9 @@ proptest! {
         let depth = coppice_proof::Depth::new(levels).unwrap();
         let [leaf, merge] = [leaf, merge].map(|work| coppice_proof::Work(work.into()));
         let settings = coppice_proof::StandInSettings::new(leaf, merge);
-        let works = depth.positions().map(|position| settings.work(position));
+        let works = depth.tree().positions().map(|position| settings.work(position));
         let most: Amount = works.map(|work| rules.reward(work) + rules.premium(work)).sum();
-        let fees = rules.fees(&settings.profile(depth), None, |job| settings.work(job), 0);
+        let fees = rules.fees(&settings.profile(depth), depth.tree(), None, |job| settings.work(job), 0);
         prop_assert_eq!(fees.fee, most);
     }
 }

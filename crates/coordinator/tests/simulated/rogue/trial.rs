@@ -70,11 +70,7 @@ impl<R: Rogue> Court<R> {
 
         let offer = stage.assignments(&forger).await.remove(0);
         let systems = node.genesis().systems().names().collect();
-        self.send(
-            &forger,
-            Announcement { serial: 2, slots: 0, systems, machine: None, instance: 0 },
-        )
-        .await;
+        self.send(&forger, Announcement::new(2, 0, systems)).await;
         let outcome = self.work(&forger, &offer, "trust me".into()).await;
         assert!(matches!(outcome, Some(LeaseOutcome::Forged { .. })), "{outcome:?}");
 
@@ -142,7 +138,16 @@ impl<R: Rogue> Court<R> {
         let (systems, proof) =
             (node.genesis().systems(), node.reads.final_proof(batch).await.unwrap());
         let system = systems.get(profile.system).unwrap();
-        system.check_final(&profile, batch, State(Digest::ZERO), &transactions(), &proof).unwrap();
+        system
+            .check_final(
+                &profile,
+                profile.depth.tree(),
+                batch,
+                State(Digest::ZERO),
+                &transactions(),
+                &proof,
+            )
+            .unwrap();
     }
 
     /// Money has moved as the clients ordered and earned, and in no other way.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppice_market::{BatchChange, BatchRecord, RollupEvent};
-use coppice_proof::{Depth, Position};
+use coppice_proof::{Position, Tree};
 
 use crate::history::Submitted;
 
@@ -22,7 +22,7 @@ pub(crate) struct BatchStory {
     pub(crate) seen_final: Option<Duration>,
     pub(crate) seen_abandoned: Option<Duration>,
     /// A bit for each job whose story was settled and forgotten.
-    closed: [u64; Depth::FULL.jobs().div_ceil(64)],
+    closed: [u64; Tree::MAX.jobs().div_ceil(64)],
 }
 
 impl BatchStory {
@@ -65,12 +65,12 @@ impl BatchStory {
     }
 
     pub(super) fn close(&mut self, job: Position) {
-        if let Some(slot) = Depth::FULL.slot(job) {
+        if let Some(slot) = Tree::MAX.slot(job) {
             self.closed[slot / 64] |= 1 << (slot % 64);
         }
     }
 
     pub(super) fn is_closed(&self, job: Position) -> bool {
-        Depth::FULL.slot(job).is_some_and(|slot| self.closed[slot / 64] & 1 << (slot % 64) != 0)
+        Tree::MAX.slot(job).is_some_and(|slot| self.closed[slot / 64] & 1 << (slot % 64) != 0)
     }
 }
