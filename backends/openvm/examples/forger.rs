@@ -42,7 +42,12 @@ fn only_leaves() -> CheckError {
 }
 
 impl ProofSystem for Forger {
-    fn prove_leaf(&self, task: &Task, input: &LeafInput, _: Cancelled<'_>) -> Result<Bytes, ProveError> {
+    fn prove_leaf(
+        &self,
+        task: &Task,
+        input: &LeafInput,
+        _: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
         let forged = self.forge(task, Coverage::leaf(&input.transactions));
         forged.map_err(|error| ProveError::Unable(error.to_string()))
     }
@@ -76,11 +81,25 @@ impl ProofSystem for Forger {
         Err(only_leaves().into())
     }
 
-    fn describe(&self, _: &Profile, _: Tree, _: State, _: &Transactions) -> Result<Manifest, CheckError> {
+    fn describe(
+        &self,
+        _: &Profile,
+        _: Tree,
+        _: State,
+        _: &Transactions,
+    ) -> Result<Manifest, CheckError> {
         Err(only_leaves())
     }
 
-    fn check_final(&self, _: &Profile, _: Tree, _: BatchId, _: State, _: &Transactions, _: &[u8]) -> Result<State, CheckError> {
+    fn check_final(
+        &self,
+        _: &Profile,
+        _: Tree,
+        _: BatchId,
+        _: State,
+        _: &Transactions,
+        _: &[u8],
+    ) -> Result<State, CheckError> {
         Err(only_leaves())
     }
 }

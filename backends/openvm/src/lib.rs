@@ -33,7 +33,7 @@ impl Zkvm for OpenVm {
         proof_bytes: 274_000,
         max_proof_bytes: 1 << 20,
         check_micros: 20_000,
-        memory_gib: 20,
+        memory_gib: 24,
     };
     const SAMPLE_ELF: &[u8] = include_bytes!("../sample.elf");
 

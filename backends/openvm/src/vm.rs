@@ -35,7 +35,7 @@ b = "7"
 
 /// OpenVM cuts an execution into segments by this estimate of their memory. On a CPU the real use
 /// is about three times as much, so its default of 15 GiB takes over 47. No key depends on it.
-const SEGMENT_MEMORY_BYTES: usize = 4 << 30;
+pub(crate) const SEGMENT_MEMORY_BYTES: usize = 4 << 30;
 
 /// What the VM knows of the *deferral circuit*, which verifies a merge's children. With these
 /// commitments a process executes programs and proves leaves without building that circuit.

@@ -51,7 +51,7 @@ fn scattered_writes_count_as_cycles() {
 #[test]
 fn a_segment_that_would_not_fit_the_provers_memory_is_rejected() {
     let leaf = Stated { budget: LARGEST_BUDGET, ..stated("read hints fast", START) };
-    assert_rejected(&HOSTILE, leaf, "too much input in too few instructions");
+    assert_rejected(&HOSTILE, leaf, "would not fit a prover's memory");
 }
 
 #[test]
@@ -97,21 +97,25 @@ fn a_program_that_takes_the_hosts_time_is_killed() {
 
 #[test]
 fn a_cancel_ends_the_process_that_proves() {
-    // Each thread has its own list of children, and this thread's starts empty.
+    // Each thread has its own list of children, and the shared system's runner may be on this one's.
     let list = fs::canonicalize("/proc/thread-self").unwrap().join("children");
-    let children = || fs::read_to_string(&list).unwrap();
-    let (rollup, system) = (Rollup::counter(1), ZkvmSystem::new(limits()));
+    let children = || Vec::from_iter(fs::read_to_string(&list).unwrap().split(' ').map(String::from));
+    let (rollup, system) = (Rollup::counter(1), ZkvmSystem::<OpenVm>::new(limits()));
     let (is_cancelled, was_running) = (AtomicBool::new(false), AtomicBool::new(false));
+    let others = children();
     system.warm_up().unwrap();
+    let runner = children().into_iter().find(|child| !others.contains(child)).unwrap();
     let answer = thread::scope(|scope| {
         scope.spawn(|| {
             thread::sleep(Duration::from_secs(1));
-            was_running.store(!children().is_empty(), Ordering::Relaxed);
+            was_running.store(children().contains(&runner), Ordering::Relaxed);
             is_cancelled.store(true, Ordering::Relaxed);
         });
-        system.prove_leaf(&rollup.task(0, 0), &rollup.input(0), &|| is_cancelled.load(Ordering::Relaxed))
+        system.prove_leaf(&rollup.task(0, 0), &rollup.input(0), &|| {
+            is_cancelled.load(Ordering::Relaxed)
+        })
     });
     assert_eq!(answer, Err(ProveError::Cancelled));
     assert!(was_running.into_inner());
-    assert_eq!(children(), "");
+    assert!(!children().contains(&runner));
 }

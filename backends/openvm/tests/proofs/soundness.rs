@@ -140,7 +140,8 @@ fn a_merge_under_another_merge_key_is_rejected() {
     assert_proves(&rollup.claim(&root).keys.merge, &made, &proof);
     assert_rejected(&rollup, &root, &proof, "another claim");
     for claim in [rollup.claim(&root), made] {
-        let answer = rollup.check_final(&Envelope { claim, ..rollup.envelope(&root, &proof) }.encode());
+        let answer =
+            rollup.check_final(&Envelope { claim, ..rollup.envelope(&root, &proof) }.encode());
         assert!(matches!(answer, Err(CheckError::Rejected(_))));
     }
 }
@@ -229,7 +230,8 @@ fn no_merge_can_be_proved_over_an_unfinished_execution() {
 #[test]
 fn a_finished_execution_passes_and_merges_without_its_last_recursion() {
     let (rollup, child) = (Rollup::counter(4), shortened_leaf(0));
-    let passes = |task: Task, proof: &[u8]| SYSTEM.check(&task, &rollup.envelope(&task, proof).encode());
+    let passes =
+        |task: Task, proof: &[u8]| SYSTEM.check(&task, &rollup.envelope(&task, proof).encode());
     passes(rollup.task(0, 0), &child.proof).unwrap();
     passes(rollup.task(1, 0), &merge_over(&[child, leaf(1)])).unwrap();
 }

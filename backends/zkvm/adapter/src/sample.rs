@@ -17,11 +17,19 @@ pub(crate) fn of_counter<Vendor: Zkvm>(system: &ZkvmSystem<Vendor>, leaves: u16)
     for number in &numbers {
         let transactions = Transactions::new([number])?.bytes().clone();
         let (after, budget) = system.measure(&program, state, transactions, Bytes::new())?;
-        plan.leaves.push(PlannedLeaf { transactions: 1, after: Some(after), budget, witness: None });
+        plan.leaves.push(PlannedLeaf {
+            transactions: 1,
+            after: Some(after),
+            budget,
+            witness: None,
+        });
         state = after;
     }
     Ok(Sample {
-        settings: Settings::with_program(program.blob(), &system.program_key(&program, &|| false)?)?,
+        settings: Settings::with_program(
+            program.blob(),
+            &system.program_key(&program, &|| false)?,
+        )?,
         program: Some(program),
         start,
         transactions: Transactions::new(numbers)?.with_plan(plan)?,

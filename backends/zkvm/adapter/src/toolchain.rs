@@ -4,11 +4,11 @@
 //! (`-Zbuild-std`, which `RUSTC_BOOTSTRAP` allows on a stable compiler). The user's toolchain is
 //! never changed.
 
+use std::env;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::env;
 
 use anyhow::{Context, Result, bail, ensure};
 use coppice_proof::Digest;

@@ -80,7 +80,9 @@ fn siblings(leaves: u16) -> Vec<[(u8, u16); 2]> {
     for level in 1..=leaves.next_power_of_two().ilog2() as u8 {
         pairs.extend_from_slice(row.as_chunks().0);
         let parents = row.chunks(2).zip(0..);
-        row = parents.map(|(jobs, index)| if let [odd] = jobs { *odd } else { (level, index) }).collect();
+        row = parents
+            .map(|(jobs, index)| if let [odd] = jobs { *odd } else { (level, index) })
+            .collect();
     }
     pairs
 }

@@ -9,7 +9,7 @@ use coppice_proof::{Cancelled, CheckError, ProveError};
 use parking_lot::{Condvar, Mutex};
 
 use super::Limits;
-use super::process::{Usage, POLL_INTERVAL, Process};
+use super::process::{POLL_INTERVAL, Process, Usage};
 use super::protocol::{Reply, Request};
 use crate::{ChildProof, Execution};
 

@@ -112,7 +112,9 @@ impl Process {
     fn check_usage(&mut self, before: Usage, allowance: Option<Usage>) -> Result<(), ProveError> {
         let now = self.usage();
         let reason = match allowance {
-            Some(Usage { memory_bytes, .. }) if now.memory_bytes > before.memory_bytes + memory_bytes => {
+            Some(Usage { memory_bytes, .. })
+                if now.memory_bytes > before.memory_bytes + memory_bytes =>
+            {
                 format!("the program takes over {} MiB of its host's memory", memory_bytes >> 20)
             }
             Some(Usage { cpu_time, .. }) if now.cpu_time > before.cpu_time + cpu_time => {
@@ -120,7 +122,9 @@ impl Process {
             }
             _ if now.memory_bytes > self.memory_limit => {
                 let limit = self.memory_limit >> 20;
-                return Err(ProveError::Unable(format!("out of memory: the job passed {limit} MiB")));
+                return Err(ProveError::Unable(format!(
+                    "out of memory: the job passed {limit} MiB"
+                )));
             }
             _ => return Ok(()),
         };

@@ -32,7 +32,12 @@ impl Rollup {
                 state = State(Digest(chain(state.0.0, &[next.as_bytes()], &[])));
                 all.push(next);
             }
-            plan.leaves.push(PlannedLeaf { transactions, after: Some(state), budget: 1, witness: None });
+            plan.leaves.push(PlannedLeaf {
+                transactions,
+                after: Some(state),
+                budget: 1,
+                witness: None,
+            });
         }
         let program = GuestProgram::new(program.into());
         let batch = Sample {
@@ -71,7 +76,11 @@ impl Rollup {
         self.prove(&self.manifest()?, self.tree.root())
     }
 
-    pub(crate) fn check_final(&self, transactions: &Transactions, proof: &[u8]) -> Result<State, CheckError> {
+    pub(crate) fn check_final(
+        &self,
+        transactions: &Transactions,
+        proof: &[u8],
+    ) -> Result<State, CheckError> {
         let (start, transactions) = (self.batch.start, transactions.without_plan());
         self.system.check_final(&self.profile(), self.tree, id(), start, &transactions, proof)
     }
