@@ -10,8 +10,14 @@ use crate::{beside, cargo, plonky2, run, simulate, tidy, upgrade};
 /// How many seeds of the simulation every check runs.
 pub(crate) const SEEDS_PER_CHECK: u32 = 200;
 /// The first seed of each other kind that it runs, and how many. See the simulation's `plot`.
-pub(crate) const OTHER_SEEDS: &[(u32, u32)] =
-    &[(9_000_000, 100), (20_000_000, 20), (30_000_000, 40), (40_000_000, 30), (80_000_000, 20)];
+pub(crate) const OTHER_SEEDS: &[(u32, u32)] = &[
+    (9_000_000, 100),
+    (20_000_000, 20),
+    (30_000_000, 40),
+    (40_000_000, 30),
+    (80_000_000, 20),
+    (70_000_000, 30),
+];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.
 const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[
@@ -26,13 +32,12 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
     install_if_missing("fmt", "rustfmt")?;
     install_if_missing("clippy", "clippy")?;
     cargo(root, "fmt --all --check")?;
-    let clippy = "clippy --workspace --all-targets --locked -- --deny warnings";
-    beside(|| plonky2::check_alone(root), || cargo(root, clippy))?;
-    // Naming no target is what makes cargo run the documentation's examples too.
-    cargo(root, "test --workspace --locked --no-fail-fast")?;
-    let real_processes =
-        || beside(|| upgrade::check(root, &[]), || plonky2::check_plugged_in(root));
-    beside(real_processes, || simulate_each_kind(root))?;
+    let on_idle_cores = || {
+        // On Linux this lowers only the present thread, and the programs that the thread starts.
+        rustix::process::nice(19)?;
+        simulate_each_kind(root)
+    };
+    beside(on_idle_cores, || lint_and_test(root))?;
     eprintln!("==> every check passed");
     for (program, probe, subject) in OPTIONAL_PROGRAMS {
         // A variable of the same name, in capitals, may say where the program is.
@@ -42,6 +47,16 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn lint_and_test(root: &Path) -> Result<()> {
+    let clippy = "clippy --workspace --all-targets --locked -- --deny warnings";
+    let build =
+        || cargo(root, clippy).and_then(|()| cargo(root, "test --workspace --locked --no-run"));
+    beside(|| plonky2::check_alone(root), build)?;
+    // Naming no target is what makes cargo run the documentation's examples too.
+    cargo(root, "test --workspace --locked --no-fail-fast")?;
+    beside(|| upgrade::check(root, &[]), || plonky2::check_plugged_in(root))
 }
 
 fn simulate_each_kind(root: &Path) -> Result<()> {

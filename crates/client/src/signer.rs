@@ -283,7 +283,7 @@ impl Signer {
             let profile = self.client.agreed_rollup(batch.rollup).await?.registration.profile;
             transactions = sealed(&transactions, &profile)?;
         }
-        let data = transactions.bytes();
+        let (data, tree) = (transactions.bytes(), tree.or(transactions.planned_tree()));
         let submission = Submission { batch, data: Blob::of(data), sealed_at, rewind, start, tree };
         match self.settle(submission.into(), Some(data)).await? {
             Receipt::Admitted(admission) => {

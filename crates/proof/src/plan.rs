@@ -4,10 +4,10 @@
 //! states it. Coordinators still hash the transactions and chain the states, and so a false
 //! statement can never be proved.
 
-use crate::{Blob, Digest, InvalidTransactions, MAX_WITNESS_BYTES, State};
+use crate::{Blob, Digest, InvalidTransactions, MAX_WITNESS_BYTES, State, Tree};
 
 /// The most leaves of any tree.
-const MOST_LEAVES: usize = 1_024;
+const MOST_LEAVES: usize = Tree::MAX.leaves() as usize;
 /// One leaf's record: see [`Plan::encode`].
 const RECORD_BYTES: usize = 4 + 8 + Blob::ENCODED_BYTES + 1 + size_of::<State>();
 const NO_WITNESS: Blob = Blob { digest: Digest::ZERO, size: 0 };

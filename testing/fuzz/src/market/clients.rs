@@ -134,7 +134,7 @@ impl Clients {
         let leaf = Leaf {
             transactions: data.digest,
             after: State(data.digest),
-            input_end: 0,
+            input_end: 200_000,
             work: leaf_work,
         };
         let leaves = vec![leaf; profile.depth.tree().leaves().into()];
@@ -156,7 +156,7 @@ impl Clients {
         };
         Vetted {
             signed: signed(rollup.operator, submission),
-            finding: BatchFinding { profile, manifest },
+            finding: BatchFinding { profile, manifest, plans: Default::default() },
             verdicts: self.verdicts(),
         }
     }

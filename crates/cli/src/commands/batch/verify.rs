@@ -71,7 +71,7 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { batch, proof, transactions, format, start, previous, .. } = &arguments;
-    let profile = arguments.profile.profile();
+    let (profile, _) = arguments.profile.resolve(&arguments.backends)?;
     let tree = arguments.leaves.unwrap_or(profile.depth.tree());
     let profile = profile.for_tree(tree);
     let standard = match (&arguments.genesis, arguments.hash_rate, arguments.identity) {
