@@ -25,7 +25,9 @@ type Step = fn(&Path) -> Result<()>;
 const STEPS: &[(&str, Step)] = &[
     ("lints", lint),
     ("adapter", |root| run(&mut cargo(root, SHARED, "test --locked --no-fail-fast"))),
-    ("evm", |root| run(cargo(root, EVM, "test --locked --no-fail-fast").env("COPPICE", coppice(root)?))),
+    ("evm", |root| {
+        run(cargo(root, EVM, "test --locked --no-fail-fast").env("COPPICE", coppice(root)?))
+    }),
     ("hostile", |root| test_openvm(root, "--skip soundness::")),
     ("evm-guest", execute_evm_guest),
     ("guide", |root| script(root, "backends/openvm/tests/guide")),
@@ -41,7 +43,8 @@ pub(crate) fn check(root: &Path, chosen: &[&str]) -> Result<()> {
     if let Some(unknown) = chosen.iter().find(|name| !names.contains(name)) {
         bail!("there is no step `{unknown}`; the steps are {}", names.join(", "));
     }
-    for (name, step) in STEPS.iter().filter(|(name, _)| chosen.is_empty() || chosen.contains(name)) {
+    for (name, step) in STEPS.iter().filter(|(name, _)| chosen.is_empty() || chosen.contains(name))
+    {
         eprintln!("==> zkvm: {name}");
         step(root).with_context(|| format!("`cargo xtask zkvm {name}` failed"))?;
     }
@@ -63,8 +66,9 @@ fn lint(root: &Path) -> Result<()> {
     // The last two compile only for the zkVM.
     for home in [SHARED, MERGE, COUNTER, OPENVM, EVM] {
         let clippy = "clippy --all-targets --locked -- --deny warnings";
-        run(&mut cargo(root, home, clippy))
-            .with_context(|| format!("{home}; if its lock file is stale, run `cargo xtask locks`"))?;
+        run(&mut cargo(root, home, clippy)).with_context(|| {
+            format!("{home}; if its lock file is stale, run `cargo xtask locks`")
+        })?;
     }
     let tools = root.join(EVM).join("tools");
     run(&mut Command::new(tools.join("install")))?;
@@ -73,7 +77,11 @@ fn lint(root: &Path) -> Result<()> {
 }
 
 fn test_openvm(root: &Path, filter: &str) -> Result<()> {
-    run(&mut cargo(root, OPENVM, &format!("test --release --locked --lib --test proofs -- {filter}")))
+    run(&mut cargo(
+        root,
+        OPENVM,
+        &format!("test --release --locked --lib --test proofs -- {filter}"),
+    ))
 }
 
 /// The EVM rollup's tests, with each leaf also executed in the zkVM. Nothing is proved.
@@ -81,7 +89,8 @@ fn execute_evm_guest(root: &Path) -> Result<()> {
     let target = root.join(OPENVM).join("target");
     let build = "run --release --locked -- build ../evm-rollup/guest --out target/evm.elf";
     run(&mut cargo(root, OPENVM, build))?;
-    let mut tests = cargo(root, EVM, "test --locked --test rollup -- --skip batcher:: --test-threads 4");
+    let mut tests =
+        cargo(root, EVM, "test --locked --test rollup -- --skip batcher:: --test-threads 4");
     tests.env("EVM_TEST_BACKEND", target.join("release/coppice-openvm"));
     run(tests.env("EVM_TEST_GUEST", target.join("evm.elf")))
 }

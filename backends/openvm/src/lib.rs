@@ -27,8 +27,8 @@ impl Zkvm for OpenVm {
     /// The README has the measurements.
     const COSTS: Costs = Costs {
         leaf_work: Work(200_000),
-        work_per_million_cycles: Work(170_000),
-        merge_work: Work(480_000),
+        work_per_million_cycles: Work(70_000),
+        merge_work: Work(500_000),
         max_leaf_cycles: 50_000_000,
         proof_bytes: 274_000,
         max_proof_bytes: 1 << 20,

@@ -11,16 +11,17 @@ use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use alloy_primitives::B256;
 use anyhow::{Context, Result, ensure};
 use coppice_backend::Purpose;
 use coppice_client::{BatchOptions, Operator, Signer};
 use coppice_evm::{Block, CHAIN_ID};
-use coppice_market::{Admission, RefusalCode, Registration, Rewind, RollupView};
+use coppice_market::{Admission, RefusalCode, Registration, Rewind, RollupView, Span, Timestamp};
 use coppice_proof::{
-    BatchQuery, Blob, Tree, Digest, Plan, Profile, RollupName, Sequence, State, Systems, Transactions,
+    BatchQuery, Blob, Digest, Plan, Profile, RollupName, Sequence, State, Systems, Transactions,
+    Tree,
 };
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -168,7 +169,7 @@ impl Batcher {
         // A proof that cannot be verified here must not make later batches late.
         let verified = self.verify_final_batches(&rollup, &operator).await;
         self.tend_open_batches(&rollup).await?;
-        let is_chain_covered = self.submit_if_due(&rollup, &mut operator, &anchor).await?;
+        let is_chain_covered = self.submit_if_due(&rollup, &anchor).await?;
         verified.map(|()| is_chain_covered && rollup.next_final == rollup.next_sequence)
     }
 
@@ -197,12 +198,7 @@ impl Batcher {
     }
 
     /// Returns whether every block was in a batch already.
-    async fn submit_if_due(
-        &mut self,
-        rollup: &RollupView,
-        operator: &mut Operator,
-        anchor: &Anchor,
-    ) -> Result<bool> {
+    async fn submit_if_due(&mut self, rollup: &RollupView, anchor: &Anchor) -> Result<bool> {
         let height = block_in_place(|| self.node.height())?;
         let Some(waiting) = NonZeroU64::new(height.saturating_sub(anchor.block)) else {
             self.waiting_since = None;
@@ -213,7 +209,7 @@ impl Batcher {
         let is_due = once || waited >= max_wait || waiting.get() >= shape.blocks();
         let open = rollup.next_sequence.0 - rollup.next_final.0;
         if is_due && open < rollup.registration.backlog_limit.into() {
-            self.submit(operator, anchor, waiting).await?;
+            self.submit(rollup, anchor, waiting).await?;
         }
         Ok(false)
     }
@@ -234,7 +230,7 @@ impl Batcher {
 
     async fn submit(
         &mut self,
-        operator: &mut Operator,
+        rollup: &RollupView,
         anchor: &Anchor,
         waiting: NonZeroU64,
     ) -> Result<()> {
@@ -243,14 +239,16 @@ impl Batcher {
         let end = state_of(last.context("the chain has reorganised")?.hash());
         let sealed = self.seal(anchor.state, end, tree)?;
         // Only final batches can lie between the anchor and the next batch.
-        let skips = anchor.after.map_or(Sequence(0), Sequence::next) < operator.next_sequence();
+        let skips = anchor.after.map_or(Sequence(0), Sequence::next) < rollup.next_sequence;
         let rewind = skips.then_some(Rewind { after: anchor.after, state: anchor.state });
-        let options = BatchOptions { rewind, start: (!skips).then_some(anchor.state), tree: Some(tree) };
+        let options =
+            BatchOptions { rewind, start: (!skips).then_some(anchor.state), tree: Some(tree) };
         let plan = block_in_place(|| self.options.guest.plan(&sealed.leaves))?;
         let cycles = plan.leaves.iter().map(|leaf| leaf.budget).sum();
-        let witnesses = Vec::from_iter(sealed.leaves.iter().map(|it| it.witness.clone().into()));
-        let planned = sealed.transactions.with_plan(plan)?;
-        let admission = operator.submit_with_witnesses(options, &planned, &witnesses).await?;
+        let (batch, planned) = (rollup.next_batch(), sealed.transactions.with_plan(plan)?);
+        let now = Timestamp(0) + Span::from(SystemTime::UNIX_EPOCH.elapsed()?);
+        // The next step uploads the witnesses, exactly as it would after a crash here.
+        let admission = self.signer.submit_with(options, batch, &planned, now).await?;
 
         let blocks = sealed.leaves.iter().flat_map(|leaf| &leaf.blocks);
         let blocks = blocks.filter_map(|block| alloy_rlp::decode_exact::<Block>(block).ok());
@@ -265,7 +263,7 @@ impl Batcher {
         Ok(())
     }
 
-    /// Uploads the witnesses that an open batch still awaits, after a crash or an error.
+    /// Uploads the witnesses that an open batch still awaits.
     async fn upload(&mut self, sequence: Sequence) -> Result<()> {
         let Admission { batch, start, end, tree, .. } = self.admission(sequence).await?;
         let Sealed { leaves, transactions, .. } = &*self.seal(start, end, tree)?;
@@ -368,7 +366,8 @@ async fn register(options: &Options, node: &Node, signer: &Signer) -> Result<()>
             let header = header.with_context(|| format!("block {start_block} is not mined yet"))?;
             let (start, window) = (state_of(header.hash()), window.into());
             let profile = Profile { system: guest.system, depth: shape.tree.depth(), settings };
-            let terms = Registration { name, profile, start, window, backlog_limit, thrifty: false };
+            let terms =
+                Registration { name, profile, start, window, backlog_limit, thrifty: false };
             Operator::register(signer.clone(), terms).await?;
         }
         Err(error) => return Err(error.into()),

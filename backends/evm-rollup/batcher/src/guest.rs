@@ -55,7 +55,10 @@ impl Guest {
         self.output(command.args(write_leaves(leaves, folder.path())?))?;
         let executed = serde_json::from_slice::<PlanFile>(&fs::read(plan)?)?.leaves;
         ensure!(
-            executed.iter().map(|it| it.after.0.0).eq(leaves.iter().map(|it| it.header.hash_slow().0)),
+            executed
+                .iter()
+                .map(|it| it.after.0.0)
+                .eq(leaves.iter().map(|it| it.header.hash_slow().0)),
             "{} does not end in the node's block hashes; is it this rollup's guest?",
             self.elf.display()
         );

@@ -95,8 +95,8 @@ impl Prover for Native {
         let claim =
             leaf_claim(task, &inputs[1], &inputs[2], |before, blocks: &[&[u8]], witness: &[u8]| {
                 if *key == keccak256(Self::SAMPLE_ELF) {
- return before;
- }
+                    return before;
+                }
                 coppice_evm::run(before, blocks, witness).expect("the blocks are valid")
             });
         Ok(Execution { output: claim.output().into(), cycles: inputs[1].len() as u64 })

@@ -1,6 +1,6 @@
 //! Real programs and real proofs. Use `--release`.
 //!
-//! The first run takes about an hour of CPU time. Proofs are kept in `target/tmp/proofs` under a
+//! The first run takes about two hours of CPU time. Proofs are kept in `target/tmp/proofs` under a
 //! digest of their inputs and of the keys, so a later run only checks them.
 
 #![cfg(test)]

@@ -77,6 +77,13 @@ fn the_rollup_follows_its_chain_through_restarts_and_reorgs() {
     assert!(batcher.finish(), "{:?}", batcher.seen);
     assert!((0..=6).all(|sequence| network.has_proof(sequence)));
 
+    // Three blocks make an uneven tree.
+    traffic(&anvil, 2);
+    let mut batcher = network.batcher(&anvil, "--once");
+    assert!(batcher.wait_for("heron/7@2 is submitted").contains(" 3 leaves"));
+    assert_verified(&mut batcher, &anvil, "heron/7@2", 26);
+    assert!(batcher.finish(), "{:?}", batcher.seen);
+
     // Another chain is refused, and nothing of the rollup's is abandoned for it.
     let other = Anvil::start();
     other.tell("anvil_mine", json!([1]));
