@@ -105,7 +105,11 @@ impl Coordinator for Linked {
         &self,
         demand: Option<String>,
         job: JobId,
+        has_room: bool,
     ) -> Result<Answer<LocatedInputs>, ApiError> {
-        self.answer(demand, self.node.reads.locate_inputs(job)).await
+        let Answer { era, outcome } =
+            self.answer(demand, self.node.reads.locate_inputs(job, has_room)).await?;
+        let too_long = || ApiError::unavailable("this leaf is too long for a link");
+        Ok(Answer { era, outcome: outcome.transpose().ok_or_else(too_long)? })
     }
 }

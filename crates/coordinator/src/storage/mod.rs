@@ -32,8 +32,11 @@ use futures::future::ready;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
 
 pub(crate) use self::history::missing_from_history;
+pub(crate) use self::workers::Body;
+pub(crate) use self::workers::Referral;
 use self::{
     archive::Pin,
     history::{History, first_page},
@@ -49,8 +52,8 @@ pub use self::{
     repair::{Health, Needs, Upkeep},
     workers::{Attachment, Directory, WorkerHandle, Workers},
 };
-pub(crate) use self::{repair::is_long, workers::Body};
 use crate::machine::disk::{Disk, DiskFailure};
+pub(crate) use coppice_market::is_long;
 use coppice_worker::blobs::{self, Blobs, WHOLE};
 pub use coppice_worker::blobs::{Content, Stopped};
 use coppice_worker::{Abstention, Backends, Checkers, LocalWorker, Parts, ThreadPool, Worker};
@@ -109,6 +112,8 @@ pub struct Storage {
     downloads: Semaphore,
     mends: Semaphore,
     restores: Semaphore,
+    /// When a fetch of each of these blobs last found no copy.
+    not_found: Mutex<BTreeMap<Blob, Instant>>,
     repair: Mutex<Progress>,
     surveyed: Notify,
 }
@@ -158,6 +163,7 @@ impl Storage {
             downloads: Semaphore::new(DOWNLOAD_BUDGET as usize),
             mends: Semaphore::new(MENDING_BUDGET as usize),
             restores: Semaphore::new(RESTORING_BUDGET as usize),
+            not_found: Mutex::default(),
             repair: Mutex::default(),
             surveyed: Notify::new(),
         });

@@ -134,12 +134,13 @@ impl Server for CoordinatorServer {
                 let answer = coordinator.received(demand, request, blob).await;
                 codec::encode(&Relayed::new(answer, |receipt| receipt))
             }
-            CoordinatorCall::Inputs(demand, job) => {
+            CoordinatorCall::Inputs(demand, job, has_room) => {
                 let pack = |LocatedInputs { inputs, blobs, size }| {
-                    attachment = Wire::<proto::JobInputs>::to_wire(inputs).encode_to_vec().into();
+                    let inputs = inputs.map(Wire::<proto::JobInputs>::to_wire);
+                    attachment = inputs.unwrap_or_default().encode_to_vec().into();
                     (blobs, size)
                 };
-                codec::encode(&Relayed::new(coordinator.inputs(demand, job).await, pack))
+                codec::encode(&Relayed::new(coordinator.inputs(demand, job, has_room).await, pack))
             }
         };
         (reply, attachment)

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_market::{Blob, FarmSize, Receipt};
 use coppice_proof::{Address, JobId};
-use coppice_protocol::{ApiError, NetworkId, SignedRequest, Wire, codec, proto};
+use coppice_protocol::{ApiError, JobInputs, NetworkId, SignedRequest, Wire, codec, proto};
 use parking_lot::Mutex;
 use prost::Message;
 use serde::de::DeserializeOwned;
@@ -116,10 +116,15 @@ impl Coordinator for Uplink {
         &self,
         demand: Option<String>,
         job: JobId,
+        has_room: bool,
     ) -> Result<Answer<LocatedInputs>, ApiError> {
-        let (reply, inputs) = self.call::<Relayed<_>>(CoordinatorCall::Inputs(demand, job)).await?;
+        let (reply, inputs) =
+            self.call::<Relayed<_>>(CoordinatorCall::Inputs(demand, job, has_room)).await?;
         reply.open(|(blobs, size)| {
-            let inputs = Wire::from_wire(proto::JobInputs::decode(inputs).ok()?).ok()?;
+            let inputs = match inputs.is_empty() {
+                true => None,
+                false => Some(JobInputs::from_wire(proto::JobInputs::decode(inputs).ok()?).ok()?),
+            };
             Some(LocatedInputs { inputs, blobs, size })
         })
     }

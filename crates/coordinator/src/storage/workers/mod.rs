@@ -30,6 +30,7 @@ use tokio::time::timeout;
 
 use self::capacity::Shares;
 pub use self::directory::Directory;
+pub(crate) use self::status::Referral;
 pub(super) use self::sweep::Memory;
 pub(super) use self::transport::BuiltInTransport;
 
@@ -81,6 +82,8 @@ struct State {
     last_number: u64,
     /// Counts the blobs that were placed, so that the workers take turns.
     turn: usize,
+    /// Counts the work streams, for the same reason.
+    streams: usize,
     places: BTreeMap<Digest, Place>,
     /// The blobs of workers that are gone, until each is stored again or is not needed.
     lost: BTreeSet<Blob>,
@@ -126,6 +129,14 @@ impl Drop for Attachment {
 }
 
 impl Body {
+    /// Whether this body is as safe as `other`, which has the same bytes. Another worker may be gone.
+    pub(crate) fn can_stand_for(&self, other: &Body) -> bool {
+        match (self, other) {
+            (Body::At(own, _), Body::At(others, _)) => own.number == others.number,
+            (own, _) => matches!(own, Body::Here(_)),
+        }
+    }
+
     /// The bytes, if they are in this process.
     pub(crate) fn bytes(&self) -> Option<&Bytes> {
         match self {

@@ -9,7 +9,9 @@ mod capabilities;
 mod declarations;
 mod difference;
 mod extra_time;
+mod holders;
 mod leaves;
+mod objections;
 mod programs;
 mod receipts;
 mod tree;
@@ -32,6 +34,8 @@ const STEPS: &[Step] = &[
     programs::step,
     extra_time::step,
     receipts::step,
+    objections::step,
+    holders::step,
 ];
 
 /// The previous release's state, as this release's.
