@@ -32,10 +32,10 @@ An execution's time limit is now CPU time, and a runner that its host has killed
 |---|--:|--:|--:|
 | The counter, twice | 0.61 million | 247 and 244 s | 242 s |
 | 60 EVM transactions, in five segments | 10.9 million | 949 s | 961 s |
-SCATTERROW
 | A merge | | 503 s | 500 s |
 
 The line goes through the first two rows. The half million cycles for each segment are an estimate, and were not measured apart.
+No leaf that is all Keccak or all memory has been timed, so its price may be off.
 
 ## Where the leaves are cut
 

@@ -311,9 +311,10 @@ impl Batcher {
             self.signer.client().batch(BatchQuery::latest(self.options.name, sequence)).await?;
         let Admission { batch, tree, .. } = view.record.admission;
         let proved = view.levels.iter().map(|level| usize::from(level.proved)).sum();
-        let status = match view.record.failing {
-            Some(failing) => Report::Failing(batch, failing),
-            None => Report::Progress(batch, proved, tree.jobs()),
+        let status = match (view.objection, view.record.failing) {
+            (Some(objection), _) => Report::Objection(batch, objection),
+            (None, Some(failing)) => Report::Failing(batch, failing),
+            (None, None) => Report::Progress(batch, proved, tree.jobs()),
         };
         if std::mem::replace(&mut self.last_status, status.to_string()) != self.last_status {
             (self.report)(status);

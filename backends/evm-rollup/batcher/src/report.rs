@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use alloy_consensus::Header;
-use coppice_market::{AbandonReceipt, Admission, Failing};
+use coppice_market::{AbandonReceipt, Admission, Failing, ObjectionSummary};
 use coppice_proof::BatchId;
 
 /// One step in a batch's life.
@@ -26,6 +26,8 @@ pub enum Report {
     },
     /// So many of the oldest open batch's jobs are proved, out of so many.
     Progress(BatchId, usize, usize),
+    /// Provers have executed one of a batch's leaves, and say why it cannot be proved.
+    Objection(BatchId, ObjectionSummary),
     /// No prover can prove one of a batch's jobs.
     Failing(BatchId, Failing),
     /// A reorg has removed blocks of open batches.
@@ -59,6 +61,9 @@ impl fmt::Display for Report {
             }
             Self::Progress(batch, proved, jobs) => {
                 write!(f, "{batch}: {proved} of {jobs} jobs are proved")
+            }
+            Self::Objection(batch, ObjectionSummary { position, reason, .. }) => {
+                write!(f, "{batch}: provers object to leaf {position}: {reason}")
             }
             Self::Failing(batch, Failing { position, cause }) => {
                 write!(f, "{batch}: provers keep giving back job {position} ({cause:?})")

@@ -99,7 +99,8 @@ fn a_program_that_takes_the_hosts_time_is_killed() {
 fn a_cancel_ends_the_process_that_proves() {
     // Each thread has its own list of children, and the shared system's runner may be on this one's.
     let list = fs::canonicalize("/proc/thread-self").unwrap().join("children");
-    let children = || Vec::from_iter(fs::read_to_string(&list).unwrap().split(' ').map(String::from));
+    let children =
+        || Vec::from_iter(fs::read_to_string(&list).unwrap().split(' ').map(String::from));
     let (rollup, system) = (Rollup::counter(1), ZkvmSystem::<OpenVm>::new(limits()));
     let (is_cancelled, was_running) = (AtomicBool::new(false), AtomicBool::new(false));
     let others = children();
