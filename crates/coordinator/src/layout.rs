@@ -2,4 +2,4 @@
 
 /// `cargo xtask layout` raises it when a stored type has changed, and notes their fingerprint here.
 /// For any other change to what is on disk, raise it by hand.
-pub(crate) const LAYOUT: u32 = 27; // 63d1cfaf8a7ab0b8
+pub(crate) const LAYOUT: u32 = 28; // 1e34415de924ae7f

@@ -3,7 +3,6 @@
 //! A path is names joined by dots, such as `snapshot.market.rules.order_fee`. `*` stands for every
 //! item of a list or value of a map. A name with a capital is an enum's variant, and passes over the
 //! other variants. Every path passes over `None`. Any other name that is missing is an error.
-#![allow(dead_code)]
 
 use ciborium::Value;
 use serde::Serialize;
