@@ -52,6 +52,19 @@ Only the chosen options were built. The others were rejected by argument, or by 
 These are one run of the old code and two of the new, not in turn. They show the cause, and no rate. The gains of the copies and of the rule on races were not measured apart.
 On those cores an acknowledgement took up to 11 s, so some proofs came within 5 s of expiry and went to all five.
 
+Then `e6bbcdb7` was timed in turn with 0.1.0 on 32 cores, with `--seconds 10`, in three pairs. The host was noisy, and its disk wrote about 1.1 GB/s.
+
+| jobs a second | 0.1.0 | `e6bbcdb7` | bytes written for each byte won | coordinators' CPU a job |
+|---|---|---|---|---|
+| Tiny proofs | 6,747, 7,248, 7,359 | 6,497, 6,400, 4,595 | | 3.0 ms, against 2.7 to 2.9 |
+| 250 kB | 301, 398 | 586, 712, with a p99 of 2.5 to 3.3 s | 3.4 to 4.1 | 15 ms |
+| 1.3 MB | unfinished after 75 s | 156, 241, 204 | 3.4 to 3.6 | 48 to 57 ms |
+
+**The collapse is gone, but the targets are missed.** They were 320 jobs a second at 1.3 MB, 2.3 times 0.1.0 with a p99 under 1 s at 250 kB, at most 3.6 bytes written, and tiny proofs no slower.
+That disk allows about 280 jobs a second for three copies of 1.3 MB. The commit has other changes too, and the loss on tiny proofs has not been traced.
+Nor has the CPU at 1.3 MB. The first suspect is the copies that clients send to other gateways once an answer takes a second.
+Runs with `--check 20ms --worker-cores 1`, with one worker and with four, did not finish in 75 s, so growth with workers is not shown.
+
 ## Wrong guesses
 
 - **That a simulated check takes its time before it has a result.** The result was there at once, and only the core stayed busy. A test of junk passed because of that.
