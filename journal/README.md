@@ -14,6 +14,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Attacking the market's money and records](economics.md) · `56f0070`
 - [A prover gives a job back, and a panel says whether the job is failing](give-back.md) · `d5db04a`
 - [Each leaf has its own work, and each batch its own tree](uneven-batches.md) · `89595c8`
+- [Any number of leaves, and machines that say what they can do](any-number-of-leaves.md)
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
 - [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222`
 - [A wrong slash: proofs that cannot get through at all](congestion.md) · `aa36e7a`
@@ -23,16 +24,24 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [What a command costs the market](market-cost.md) · `f86bbd8`
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
+- [A majority's copies, and why long proofs collapsed](majority-copies.md)
 - [A worker has one link, and a credential that is not a coordinator's](worker-link.md)
 - [A drill's provers wait out their own checks](load-for-workers.md) · `d660bdf`
 
 ## Proofs, clients and the command line
 
 - [Proof systems declare their costs, and a majority signs them](declarations.md)
+- [A prover runs a leaf first, and an objection costs only that rollup's offers](objections.md)
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
 - [When a checker gives no answer](backend-failures.md) · `95fa13f`
 - [A real proof system, and what it showed to be wrong with the interface](plonky2.md) · `87bde6c`
+- [OpenVM in a child process](openvm.md)
+- [A rollup's program is untrusted, so the checker does the binding](zkvm-binding.md)
+- [An independent reading of the zkVM guests and checkers](zkvm-review.md)
+- [A zkVM's budget counts all that a prover does, and its final proof needs no plan](zkvm-port.md)
+- [The EVM rollup's state is a block hash](evm-state.md)
+- [The EVM batcher has no database](evm-batcher.md)
 - [What a client signs, and how errors travel](signed-requests.md) · `cce2f08`
 - [Addresses have a checksum for people, and stay in lower case for programs](address-checksums.md)
 - [The client hedges, and does not time out and retry](client-hedging.md) · `7f541f1`
@@ -53,6 +62,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [The boot gate asks everybody twice](boot-gate.md) · `f20e3ec`
 - [A restart need not wait for everybody](watermark.md)
 - [Receipts in the log, in place of an inquiry](receipts.md)
+- [A proof that only waits for its check is not raced](check-queue.md)
 - [Batching, pipelining and failover in the replicated log](consensus-speed.md) · `f20e3ec`
 - [The coordinator's shell: one pulse, one lock, four lanes](coordinator-shell.md) · `03b53eb`
 - [A coordinator is layers of small parts, and no longer one `Node`](coordinator-layers.md) · `6814c67`
@@ -81,6 +91,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Can the tests fail? Fifteen planted bugs](planted-bugs.md) · `2756fbe`
 - [Real power cuts, partitions and full disks](power-cuts.md)
 - [Failover under load, and two things that made it slow](failover.md) · `977a0f6`
+- [A failover that follows the round trip](election-timeout.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
@@ -385,6 +396,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [An outage of the coordinators made offers lapse](bug-outage-lapses-offers.md)
 - [After one renewal, each lease of a large job was three times as long as the last](bug-renewal-lengthens-leases.md)
 - [The market inferred the time for a second download, so a gateway could hide it and a staller feign it](bug-inferred-download-time.md)
+- [A daemon went on claiming jobs for which it had too little memory](bug-small-machine-never-learns.md)
+- [A prover with an unfit backend was told to start](bug-running-prover-told-to-start.md)
 
 ## Tests and tools
 
@@ -396,5 +409,6 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A test of late inputs failed now and then (no bug in this code)](bug-late-inputs-test.md)
 - [A test of a lying coordinator failed now and then, because its own observer was lied to](bug-onlooker-heard-the-liar.md)
 - [A flipped bit in cached history gave a wrong page](bug-cached-history.md)
+- [A worker is a process with one link](worker-process.md)
 - [Formats that never change again](frozen-formats.md)
 - [Programs, plans and witnesses](programs-and-witnesses.md)

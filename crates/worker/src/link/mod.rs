@@ -107,8 +107,8 @@ enum CoordinatorCall {
         signer: Address,
     },
     Received(Option<String>, SignedRequest, Blob),
-    /// The reply has the blobs and the size. Its attachment is the inputs, as protobuf.
-    Inputs(Option<String>, JobId),
+    /// The reply has the blobs and the size. Its attachment is the inputs, as protobuf, if any.
+    Inputs(Option<String>, JobId, bool),
 }
 
 /// An [`Answer`], or why there is none.

@@ -6,10 +6,13 @@
 //! are deleted when the next release begins, as this release then runs them itself.
 
 mod capabilities;
+mod check_queue;
 mod declarations;
 mod difference;
 mod extra_time;
+mod holders;
 mod leaves;
+mod objections;
 mod programs;
 mod receipts;
 mod tree;
@@ -32,6 +35,9 @@ const STEPS: &[Step] = &[
     programs::step,
     extra_time::step,
     receipts::step,
+    objections::step,
+    holders::step,
+    check_queue::step,
 ];
 
 /// The previous release's state, as this release's.
