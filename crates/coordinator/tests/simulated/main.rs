@@ -30,6 +30,7 @@ mod overload;
 mod programs;
 mod punctual;
 mod rates;
+mod receipts;
 mod recollection;
 mod removed_keys;
 mod rogue;

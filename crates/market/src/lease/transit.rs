@@ -3,7 +3,6 @@
 //! A copy's proof must cross the same links, disks and checkers as the proof that it races, and behind it.
 //! Idle provers cost nothing, but those are shared. So each race lengthens the queue that caused it.
 
-use coppice_proof::Digest;
 use coppice_scheduler::LeaseEvent;
 
 use crate::{LeaseId, Market};
@@ -23,15 +22,6 @@ impl Market {
             let time_left = batch.record.admission.deadline - self.clock.now();
             let wait = time_left.scaled(1, SLACK_DIVISOR * levels).min(lease.time_allowed);
             self.scheduler.lease_changed(id, LeaseEvent::InTransit(lease.offered_at + wait));
-        }
-    }
-
-    /// Spares a lease whose `delivery` a majority has received, for as long as a queue of checks may be.
-    pub(crate) fn spare_if_delivered(&mut self, id: LeaseId, delivery: Digest) {
-        let Ok((_, lease)) = self.rollups.find_lease(id) else { return };
-        if let Some(received_at) = lease.received_by_majority_at(delivery, &self.clock) {
-            let until = received_at + self.rules.check_backlog_limit();
-            self.scheduler.lease_changed(id, LeaseEvent::InTransit(until));
         }
     }
 }
