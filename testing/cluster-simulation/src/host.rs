@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::network::{Caller, Listener, Network, Place};
 use crate::plot::{Plot, TIMELINE};
 use crate::process::Process;
+use crate::worker_host::{WorkerHost, serve_workers, transport};
 
 /// How long the supervisor waits before it restarts a node that has stopped by itself.
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
@@ -87,6 +88,8 @@ pub(crate) struct Host {
     pub(crate) number: usize,
     pub(crate) duty: Duty,
     pub(crate) disks: Disks,
+    /// The machines of its remote workers, which no fault of this machine touches.
+    pub(crate) workers: Vec<WorkerHost>,
     /// Holds the watermark, until the power is cut.
     tmpfs: SimulatedMemory,
     pub(crate) memory: Memory,
@@ -131,6 +134,7 @@ impl Host {
             number,
             duty: if is_founder { Duty::Enlisted } else { Duty::Spare },
             disks: Disks::default(),
+            workers: WorkerHost::all_of(number, plot, network),
             memory: if is_founder { Memory::Whole } else { Memory::Lost },
             has_rot: false,
             is_casualty: false,
@@ -168,12 +172,19 @@ impl Host {
     }
 
     pub(crate) fn has_everything(&self) -> bool {
-        self.memory == Memory::Whole && !self.has_rot
+        self.memory == Memory::Whole
+            && !self.has_rot
+            && !self.workers.iter().any(WorkerHost::has_lost_blobs)
     }
 
     /// Whether it counts towards the majority that has not failed.
     pub(crate) fn is_reliable(&self) -> bool {
-        self.has_everything() && !self.is_casualty
+        self.has_everything() && !self.is_casualty && !self.has_lost_worker()
+    }
+
+    /// Whether it has lost a worker, and has not repaired since.
+    pub(crate) fn has_lost_worker(&self) -> bool {
+        self.workers.iter().any(WorkerHost::is_lost)
     }
 
     /// Whether its process has started, and is not frozen.
@@ -199,6 +210,7 @@ impl Host {
 
     /// Runs for one tick. It is an error for the node to stop without good reason.
     pub(crate) fn run(&mut self, now: Duration) -> Result<(), NodeError> {
+        self.run_workers(now);
         if self.ailments.outages + self.ailments.pauses > 0 || now < self.restarts_at {
             return Ok(());
         }
@@ -216,6 +228,13 @@ impl Host {
                     && is_caused_by(error, "a failing disk", io::Error::from_raw_os_error(EIO))
         };
         exit.or_else(|error| is_excused(&error).then_some(()).ok_or(error))
+    }
+
+    fn run_workers(&mut self, now: Duration) {
+        let node = self.node();
+        for worker in &mut self.workers {
+            worker.run(now, || node.as_ref().map(|node| node.status()));
+        }
     }
 
     /// Starts or ends a fault.
@@ -349,6 +368,8 @@ impl Host {
                 Node::found(&plot.genesis, key.address(), log.open()).await?;
             }
             let directory = plot.keys.iter().map(|key| key.address()).collect();
+            let peers =
+                plot.has_workers().then(|| transport(&network, place, (key.address(), None)));
             let machine = Machine {
                 boot,
                 network: Arc::new(Caller {
@@ -356,6 +377,7 @@ impl Host {
                     place,
                     address: key.address(),
                     directory,
+                    transport: peers.clone().map(|peers| peers as _),
                 }),
                 log_disk: log.open_with_watermark(&tmpfs),
                 disk: storage.open(),
@@ -368,6 +390,9 @@ impl Host {
                 backends: Default::default(),
             };
             let node = Node::start(plot.genesis.clone(), key, plot.settings, machine).await?;
+            if let Some(peers) = peers {
+                serve_workers(node.clone(), peers, &network, place);
+            }
             serve(node, &network, place, stop).await
         })
     }

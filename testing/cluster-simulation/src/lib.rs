@@ -19,6 +19,7 @@ mod network;
 mod plot;
 mod process;
 mod system_clock;
+mod worker_host;
 mod world;
 
 use std::cell::RefCell;

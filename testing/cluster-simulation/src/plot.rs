@@ -22,6 +22,8 @@ pub(crate) const TIMELINE: Timeline = Timeline { epoch: Timestamp(1_800_000_000_
 
 /// Too few to replace every founder, whose addresses are all that the provers know.
 const SPARES: u64 = 2;
+/// A blob of this length is stored by the workers of a majority only.
+const PLACED_BYTES: u32 = 10_000;
 
 /// These seeds also draw a [`Widening`], and check how long clients wait.
 const WIDE_SEEDS: Range<u64> = 8_000_000..20_000_000;
@@ -33,6 +35,8 @@ const HOSTILE_SEEDS: Range<u64> = 20_000_000..30_000_000;
 const RESTORE_SEEDS: Range<u64> = 30_000_000..40_000_000;
 /// These add disks that fail reads and syncs for a while.
 const FAILING_DISK_SEEDS: Range<u64> = 40_000_000..50_000_000;
+/// These give each coordinator remote workers, which fail too, and check who loses stake.
+const WORKER_SEEDS: Range<u64> = 50_000_000..60_000_000;
 /// In these runs each batch draws its number of leaves.
 const UNEVEN_SEEDS: Range<u64> = 80_000_000..90_000_000;
 /// These add witnesses, and a rollup that changes its program.
@@ -93,6 +97,10 @@ impl Plot {
         if PROGRAM_SEEDS.contains(&seed.0) {
             scenario.work.witness_bytes = pick(extra, [0, 1_000, 10_000]);
         }
+        if WORKER_SEEDS.contains(&seed.0) {
+            scenario.work.proof_bytes = PLACED_BYTES;
+            scenario.work.witness_bytes = pick(extra, [0, 0, PLACED_BYTES]);
+        }
         let mut stage = Stage::new(scenario, Pace::REAL);
         let depth = Depth::new(draws.random_range(1..=3)).expect("that is not too deep");
         stage.cast.rollups.iter_mut().for_each(|rollup| rollup.group.depth = Some(depth));
@@ -104,7 +112,7 @@ impl Plot {
         let key = |number| Key::from_seed(&seed.bytes("coordinator", number));
         let keys: Vec<_> = (0..size + spares).map(key).collect();
         let mut rules = rules(draws);
-        if HOSTILE_SEEDS.contains(&seed.0) {
+        if HOSTILE_SEEDS.contains(&seed.0) || WORKER_SEEDS.contains(&seed.0) {
             // A daemon needs the usual times to get past a failed coordinator.
             let lease_allowance = Rules::default().lease_allowance;
             rules = Rules { lease_allowance, ..rules };
@@ -130,6 +138,10 @@ impl Plot {
 
     pub(crate) fn has_failing_disks(&self) -> bool {
         FAILING_DISK_SEEDS.contains(&self.seed.0)
+    }
+
+    pub(crate) fn has_workers(&self) -> bool {
+        WORKER_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn has_programs(&self) -> bool {

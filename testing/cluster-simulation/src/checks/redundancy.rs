@@ -2,7 +2,8 @@
 //! the log entry, and the bytes of every open batch and accepted proof.
 //!
 //! A node whose disks were taken away is given the benefit of the doubt, but only until it says
-//! that it has caught up. That is what holds the boot gate and repair to their word.
+//! that it has caught up. That is what holds the boot gate and repair to their word. The same goes for
+//! the disk of a worker. A node and all its workers count as one copy.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use coppice_consensus::LogIndex;
 use coppice_market::{Blob, Market, Proposal};
+use coppice_testbed::MemoryDisk;
 use memchr::memmem;
 
 use crate::host::{Host, Memory};
@@ -17,6 +19,8 @@ use crate::world::World;
 
 /// How long a blob that was found on a majority is trusted to stay there.
 const RECOUNT_AFTER: Duration = Duration::from_secs(2);
+/// The same where there are workers, whose blobs are repaired in less than that.
+const RECOUNT_WORKERS_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Redundancy {
@@ -44,7 +48,9 @@ impl Redundancy {
 
         if world.now() >= self.recount_at {
             self.counted.clear();
-            self.recount_at = world.now() + RECOUNT_AFTER;
+            let pause =
+                if world.plot.has_workers() { RECOUNT_WORKERS_AFTER } else { RECOUNT_AFTER };
+            self.recount_at = world.now() + pause;
         }
         for (batch, blob) in market.open_blobs().filter(|(_, blob)| self.counted.insert(*blob)) {
             let is_safe = is_majority(world, membership.present(), |host| may_hold(host, blob));
@@ -75,5 +81,8 @@ fn majority_has_entry(world: &World, voters: &Proposal, index: LogIndex) -> bool
 fn may_hold(host: &Host, blob: Blob) -> bool {
     let header = [&(blob.size as u32).to_le_bytes()[..], blob.digest.as_bytes()].concat();
     let is_in = |segment: &[u8]| memmem::find(segment, &header).is_some();
-    !host.has_everything() || host.disks.storage.with(|disk| disk.synced_segments().any(is_in))
+    let is_on = |disk: &MemoryDisk| disk.with(|disk| disk.synced_segments().any(is_in));
+    !host.has_everything()
+        || is_on(&host.disks.storage)
+        || host.workers.iter().any(|worker| is_on(&worker.disk) && !worker.disowns(blob))
 }

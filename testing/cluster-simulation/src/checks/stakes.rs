@@ -77,12 +77,15 @@ struct Deeds {
 impl Stakes {
     pub(super) fn inspect(&mut self, world: &World) {
         let now = world.now();
-        if !world.plot.is_hostile() || now < self.next_glance {
+        if !(world.plot.is_hostile() || world.plot.has_workers()) || now < self.next_glance {
             return;
         }
         self.next_glance = now + GLANCE;
         let (network, censor) = (&world.network, world.network.censor());
-        let is_sound = |it: &usize| world.host(*it).is_sound() && Some(Place::Node(*it)) != censor;
+        let is_sound = |it: &usize| {
+            let host = world.host(*it);
+            host.is_sound() && !host.has_lost_worker() && Some(host.place()) != censor
+        };
         let majorities = sound_majorities(world).filter(|nodes| nodes.iter().all(is_sound));
         let majorities: Vec<_> = majorities.collect();
         for (site, cut_off) in self.cut_off.iter_mut().enumerate() {

@@ -36,6 +36,7 @@ mod slow_disk;
 mod strike;
 pub(crate) mod theft;
 mod wipe;
+mod worker;
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -118,7 +119,7 @@ impl<'a> Faults<'a> {
             fault.boxed_local()
         });
         let restore = world.plot.has_restores().then(|| restore_across_changes(world, record));
-        Self(faults.chain(restore).collect())
+        Self(faults.chain(restore).chain(worker::draw(world, record)).collect())
     }
 
     /// Starts and ends whatever is due, and says whether all is over.

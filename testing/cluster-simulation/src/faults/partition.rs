@@ -18,6 +18,7 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
     let side_of = |place| match place {
         Place::Node(node) if bridge == Some(&node) => None,
         Place::Node(node) => Some((place, apart.contains(&node))),
+        Place::Worker(..) => None,
         Place::Site(_) => Some((place, pick(draws, [Some(true), Some(false), None])?)),
     };
     let sides: BTreeMap<_, _> = world.places().filter_map(side_of).collect();

@@ -22,7 +22,13 @@ pub(crate) fn start(node: usize, plot: &Plot, network: &Network, now: Duration) 
         (plot.genesis.id(), Membership::founded_by(plot.genesis.coordinators.clone()));
     let network = network.clone();
     Process::start(now, plot.seed.0, async move {
-        let caller = Arc::new(Caller { network: network.clone(), place, address, directory });
+        let caller = Arc::new(Caller {
+            network: network.clone(),
+            place,
+            address,
+            directory,
+            transport: None,
+        });
         let thief = Arc::new(Thief::start(id, address, &victims, founders, caller).await);
         network.lurk(place, Arc::downgrade(&thief), Handle::current());
         tracing::info!("a removed key is stolen");

@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::machine::{self, Lane, Unreachable};
 use coppice_proof::Address;
+use coppice_worker::Transport;
 use rand::Rng;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -24,6 +25,8 @@ pub(crate) struct Caller {
     pub(crate) address: Address,
     /// The address of the node at each place.
     pub(crate) directory: Arc<[Address]>,
+    /// How the built-in worker reaches remote workers, in a run that has them.
+    pub(crate) transport: Option<Arc<dyn Transport>>,
 }
 
 #[async_trait]
@@ -41,6 +44,10 @@ impl machine::Network for Caller {
         let answer = answer.recv().await.expect("a sender is still here");
         waiting.call = None;
         answer
+    }
+
+    fn transport(&self) -> Option<Arc<dyn Transport>> {
+        self.transport.clone()
     }
 }
 

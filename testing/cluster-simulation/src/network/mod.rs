@@ -2,11 +2,12 @@
 //!
 //! A packet is something that happens at its destination, between two ticks. Packets overtake each
 //! other freely. `calls` makes the coordinators' requests and answers out of them, and `streams`
-//! makes the clients' connections.
+//! makes the connections of clients and of `workers`.
 
 mod calls;
 mod censor;
 mod streams;
+mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -23,6 +24,7 @@ use tokio::sync::mpsc;
 pub(crate) use self::calls::Caller;
 pub(crate) use self::censor::Censor;
 pub(crate) use self::streams::{Dialer, Stream};
+pub(crate) use self::workers::{Visitor, WorkerDialer, worker_address};
 
 /// The clients are spread over this many sites, which can be cut off separately.
 pub(crate) const SITES: usize = 3;
@@ -32,6 +34,18 @@ const RETRANSMISSION: Duration = Duration::from_millis(200);
 pub(crate) enum Place {
     Node(usize),
     Site(usize),
+    /// The number of a node, and a seat among that node's remote workers.
+    Worker(usize, usize),
+}
+
+impl Place {
+    /// A worker is in its coordinator's rack, so a fault of the network strikes both alike.
+    fn rack(self) -> Place {
+        match self {
+            Place::Worker(node, _) => Place::Node(node),
+            place => place,
+        }
+    }
 }
 
 /// From one place to another.
@@ -83,6 +97,8 @@ struct Wires {
     sent: u64,
     impairments: BTreeMap<usize, Impairment>,
     listeners: BTreeMap<Place, Listener>,
+    /// Where the connections to and from workers are accepted.
+    worker_ports: BTreeMap<Place, mpsc::UnboundedSender<(Visitor, Stream)>>,
     thieves: BTreeMap<Place, (Weak<Thief>, Handle)>,
     censor: Option<Censor>,
     /// Machines that are off. Where only the process has died, callers are refused at once.
@@ -101,6 +117,7 @@ impl Network {
             sent: 0,
             impairments: BTreeMap::new(),
             listeners: BTreeMap::new(),
+            worker_ports: BTreeMap::new(),
             thieves: BTreeMap::new(),
             censor: None,
             dark: BTreeSet::new(),
@@ -185,7 +202,8 @@ impl Network {
         self.0.lock().dark.insert(place);
         // A node may send as it is dropped, so that must happen outside the lock.
         let listener = self.0.lock().listeners.remove(&place);
-        drop(listener);
+        let port = self.0.lock().worker_ports.remove(&place);
+        drop((listener, port));
     }
 
     pub(crate) fn switch_on(&self, place: Place) {
@@ -205,6 +223,7 @@ impl Network {
 
 impl Wires {
     fn on(&self, link: Link) -> impl Iterator<Item = &Impairment> {
+        let link = (link.0.rack(), link.1.rack());
         self.impairments.values().filter(move |impairment| impairment.links.contains(&link))
     }
 

@@ -1,4 +1,4 @@
-//! A client's connection to a coordinator, over which the real SDK speaks real gRPC.
+//! A connection, over which the real SDK speaks real gRPC, or a real worker speaks its link.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,9 +12,9 @@ use coppice_client::{Connection, Dial};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::{Kind, Link, Network, Place};
+use super::{Kind, Link, Network, Place, Visitor};
 
-/// Dials `node-N:PORT` from one site.
+/// Dials a coordinator or a worker from one site.
 pub(crate) struct Dialer {
     pub(crate) network: Network,
     pub(crate) place: Place,
@@ -23,16 +23,41 @@ pub(crate) struct Dialer {
 #[async_trait]
 impl Dial for Dialer {
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        let number = address.split(['-', ':']).nth(1).and_then(|number| number.parse().ok());
-        let link = (self.place, Place::Node(number.ok_or(io::ErrorKind::HostUnreachable)?));
+        let link = (self.place, Place::at(address)?);
+        Ok(Box::new(match link.1 {
+            Place::Worker(..) => self.network.visit(link, Visitor::Prover),
+            _ => self.network.connect(link, move |network, accepted| {
+                network.listener(link.1).map(|listener| listener.connections.send(accepted));
+            }),
+        }))
+    }
+}
+
+impl Place {
+    /// Resolves `node-N:PORT` or `worker-N-SEAT:PORT`.
+    pub(super) fn at(address: &str) -> io::Result<Place> {
+        let numbers = address.split(['-', ':']).filter_map(|number| number.parse().ok());
+        match Vec::from_iter(numbers)[..] {
+            [node, _] => Ok(Place::Node(node)),
+            [node, seat, _] => Ok(Place::Worker(node, seat)),
+            _ => Err(io::ErrorKind::HostUnreachable.into()),
+        }
+    }
+}
+
+impl Network {
+    /// Opens a connection. If `accept` drops the far end, the connection is closed.
+    pub(super) fn connect(
+        &self,
+        link: Link,
+        accept: impl FnOnce(&Network, Stream) + Send + 'static,
+    ) -> Stream {
         let (near, far) = (Arc::<Mutex<Inbox>>::default(), Arc::<Mutex<Inbox>>::default());
-        let stream = Stream::new(&self.network, link, near.clone(), far.clone());
-        self.network.send(link, Kind::Segment, move |network| {
-            // If nobody accepts it, it is dropped, and so closed.
-            let accepted = Stream::new(network, (link.1, link.0), far, near);
-            network.listener(link.1).map(|listener| listener.connections.send(accepted));
+        let stream = Stream::new(self, link, near.clone(), far.clone());
+        self.send(link, Kind::Segment, move |network| {
+            accept(network, Stream::new(network, (link.1, link.0), far, near));
         });
-        Ok(Box::new(stream))
+        stream
     }
 }
 
