@@ -40,7 +40,7 @@ fn fee_reward_bond_and_time_follow_each_leafs_work() {
 }
 
 #[test]
-fn a_smaller_tree_pays_and_reserves_what_a_rollup_of_thwith_leaves_would() {
+fn a_smaller_tree_pays_and_reserves_what_a_rollup_of_that_depth_would() {
     let (mut deep, mut shallow) = (World::new(Policy::Timeout, 8), World::new(Policy::Timeout, 1));
     assert_eq!(deep.apply(with_leaves(&deep, 2)), shallow.apply(with_leaves(&shallow, 2)));
     assert_eq!(deep.market.account(OPERATOR), shallow.market.account(OPERATOR));
