@@ -8,7 +8,13 @@ use crate::failure::Outcome;
 use crate::output::Output;
 use crate::runtime::block_on_threads;
 
+const EXAMPLES: &str = "\
+Examples:
+  coppice worker init oak --host oak.example.org --config north/node.toml
+  coppice worker run --config oak/worker.toml";
+
 #[derive(clap::Subcommand)]
+#[command(after_help = EXAMPLES)]
 pub(crate) enum Command {
     /// Make the folder of a new worker, on its coordinator's machine
     Init(init::Arguments),
