@@ -411,5 +411,6 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A test of a lying coordinator failed now and then, because its own observer was lied to](bug-onlooker-heard-the-liar.md)
 - [A flipped bit in cached history gave a wrong page](bug-cached-history.md)
 - [A worker is a process with one link](worker-process.md)
+- [Workers in the seeded simulation](worker-seeds.md)
 - [Formats that never change again](frozen-formats.md)
 - [Programs, plans and witnesses](programs-and-witnesses.md)
