@@ -15,12 +15,14 @@ pub(crate) async fn keep_storage(upkeep: Upkeep, replica: Arc<Replica>) -> DiskF
     let needs = move || {
         replica.is_in_service().then(|| {
             let market = replica.market();
-            let (blobs, placed) = replica.blobs_to_hold(&market);
+            let (blobs, mut placed) = replica.blobs_to_hold(&market);
+            let holdings = replica.holdings.lock();
+            placed.extend(holdings.recalled_proofs(&market));
             Needs {
                 now: market.lease_time(),
                 blobs,
                 placed,
-                vouched: replica.holdings.lock().vouched(market.lease_time()),
+                vouched: holdings.vouched(market.lease_time()),
             }
         })
     };

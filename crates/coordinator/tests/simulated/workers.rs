@@ -9,7 +9,7 @@ use coppice_protocol::Key;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use crate::stage::{PROOF_BYTES, Stage, proof_for};
+use crate::stage::{PROOF_BYTES, Stage, first_batch, proof_for};
 use crate::vetting::has_won;
 use crate::worker_host::WorkerHost;
 
@@ -100,6 +100,56 @@ async fn a_coordinator_is_repairing_from_the_loss_of_a_worker_until_the_blobs_ar
     sleep(10 * SECOND).await;
     assert!(!farm.is_repairing());
     assert_eq!(farm.stage.nodes[0].workers().built_in.blobs.doubtful(&proofs), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_is_repairing_while_a_lost_root_is_in_no_archive() {
+    let (stage, mut hosts) = (Stage::new(3, 0, |_| {}).await, Vec::new());
+    for node in 0..3 {
+        hosts.push(stage.add_worker(node, "oak").await);
+    }
+    sleep(5 * SECOND).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let root = proof_for(&leases[0]);
+    assert!(has_won(&stage.deliver_at(&hosts[0], &prover, leases[0].lease, root).await));
+    let disks = Vec::from_iter(hosts.drain(..).map(|host| host.disk.clone()));
+    for _ in 0..200 {
+        assert!(stage.nodes[0].status().repairing.is_some());
+        sleep(SECOND / 10).await;
+    }
+
+    for (node, disk) in disks.into_iter().enumerate().skip(1) {
+        hosts.push(stage.start_worker(node, "oak", disk).await);
+    }
+    sleep(30 * SECOND).await;
+    assert!(stage.nodes.iter().all(|node| node.status().repairing.is_none()));
+    hosts.clear();
+    stage.nodes[0].reads.final_proof(first_batch()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undecided_proof_is_restored_if_its_worker_is_lost_during_or_after_a_restart() {
+    for is_lost_after in [true, false] {
+        let mut stage = Stage::with_checks_of(600 * SECOND, 3, 0, |_| {}).await;
+        let host = stage.add_worker(stage.follower(), "oak").await;
+        sleep(5 * SECOND).await;
+        let (prover, leases) = stage.lease_leaves("prover").await;
+        let (node, disk, proof) = (host.node, host.disk.clone(), proof_for(&leases[0]));
+        let delivery = stage.deliver_at(&host, &prover, leases[0].lease, proof.clone());
+        timeout(SECOND, delivery).await.unwrap_err();
+        drop(host);
+        stage.restart(node, false).await;
+        if is_lost_after {
+            let host = stage.start_worker(node, "oak", disk).await;
+            sleep(15 * SECOND).await;
+            assert!(stage.nodes[node].status().repairing.is_none());
+            drop(host);
+            assert!(stage.nodes[node].status().repairing.is_some());
+        }
+        sleep(15 * SECOND).await;
+        assert!(stage.nodes[node].status().repairing.is_none());
+        assert_eq!(stage.nodes[node].workers().built_in.blobs.doubtful(&[Blob::of(&proof)]), []);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | one member | every member becomes a holder of the inputs, and so tries to get them |
 //! | a majority | the inputs are *missing*: no lease of the job is slashed for its time |
-//! | a majority again, [`SLASH_DELAYS_TO_LOSE`] slash delays later | they are *lost*: the batch is failing |
+//! | a majority, for [`SLASH_DELAYS_TO_LOSE`] slash delays without a break | they are *lost*: the batch is failing |
 //!
 //! Leases stay open, and the job is still offered. A prover may have read the inputs already, and a
 //! worker may yet come back with them.
@@ -29,12 +29,12 @@ const SLASH_DELAYS_TO_LOSE: u64 = 6;
 pub(crate) struct MissingInputs {
     /// When each member last signed a report.
     reports: BTreeMap<Address, LeaseTime>,
-    /// When a majority first agreed.
+    /// When a majority's latest unbroken run of reports began.
     since: Option<LeaseTime>,
 }
 
 impl Market {
-    /// The unproved jobs with an input among `blobs`, for which a report by `member` would be news.
+    /// The jobs with an input among `blobs`, for which a report by `member` would be news.
     /// This looks at every open blob.
     pub fn jobs_to_report(&self, member: Address, blobs: &BTreeSet<Blob>) -> BTreeSet<JobId> {
         let jobs = self.rollups.batches().flat_map(|batch| {
@@ -45,16 +45,18 @@ impl Market {
             let batch = self.rollups.batch(job.batch);
             batch.missing_inputs.get(&job.position).is_none_or(|missing| {
                 let is_due = |at: &LeaseTime| *at + REPORT_INTERVAL <= self.lease_time();
-                (missing.since.is_none() || batch.record.failing.is_none())
+                (missing.since.is_none() || batch.may_become_failing(job.position))
                     && missing.reports.get(&member).is_none_or(is_due)
             })
         };
         jobs.filter(|job| self.takes_report(*job)).filter(is_news).collect()
     }
 
+    /// An overdue lease outlasts a rival's win or an abandon, and its bond is still at stake.
     fn takes_report(&self, JobId { batch, position }: JobId) -> bool {
         self.rollups.find_batch(batch).is_some_and(|batch| {
-            batch.long_inputs(position).next().is_some() && batch.needs_proof(position)
+            batch.long_inputs(position).next().is_some()
+                && (batch.needs_proof(position) || batch.has_leases(position))
         })
     }
 
@@ -77,15 +79,20 @@ impl Market {
         batch.give_inputs_to_all(job.position);
         let MissingInputs { reports, since } =
             batch.missing_inputs.entry(job.position).or_default();
+        let has_majority = |reports: &mut BTreeMap<Address, LeaseTime>| {
+            reports.retain(|_, at| now < *at + REPORT_INTERVAL.scaled(3, 1));
+            self.clock.quorum().is_met(|member| reports.contains_key(&member))
+        };
+        let is_unbroken = has_majority(reports);
         let latest = reports.entry(member).or_default();
         *latest = signed_at.min(now).max(*latest);
-        reports.retain(|_, at| now < *at + REPORT_INTERVAL.scaled(3, 1));
-        if !self.clock.quorum().is_met(|member| reports.contains_key(&member)) {
+        if !has_majority(reports) {
             return;
         }
+        since.take_if(|_| !is_unbroken);
         let lost_at =
             *since.get_or_insert(now) + self.rules.slash_delay.scaled(SLASH_DELAYS_TO_LOSE, 1);
-        if lost_at <= now && batch.record.failing.is_none() {
+        if lost_at <= now && batch.may_become_failing(job.position) {
             let cause = FailureCause::InputsLost;
             batch.record.failing = Some(Failing { position: job.position, cause });
             self.panels.close(job.batch);

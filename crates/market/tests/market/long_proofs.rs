@@ -92,11 +92,55 @@ fn only_a_majority_that_lacks_the_inputs_at_one_time_saves_a_bond() {
 #[test]
 fn a_batch_is_failing_only_if_its_inputs_are_still_missing_a_minute_later() {
     let (mut world, merge) = held_merge();
-    for (pause, is_failing) in [(0, false), (50, false), (20, true)] {
-        world.wait(Span::seconds(pause));
+    for seconds in (0..=70).step_by(5) {
         report_missing(&mut world, &COORDINATORS[2..], merge.lease.job);
-        assert_eq!(world.story().contains(&(BatchChange::Failing, 0)), is_failing);
+        assert_eq!(world.story().contains(&(BatchChange::Failing, 0)), seconds >= 60);
+        world.wait(Span::seconds(5));
     }
+}
+
+#[test]
+fn two_short_outages_a_minute_apart_make_no_batch_failing() {
+    let (mut world, merge) = held_merge();
+    for pause in [0, 5, 60, 5] {
+        world.wait(Span::seconds(pause));
+        report_missing(&mut world, &COORDINATORS, merge.lease.job);
+    }
+    wait_for_the_slash(&mut world, &merge);
+    assert!(!world.story().contains(&(BatchChange::Failing, 0)));
+    assert_eq!(world.outcome(&merge), Some(LeaseOutcome::Excused));
+}
+
+#[test]
+fn missing_inputs_save_the_bond_of_a_lease_that_outlasts_a_rival_s_win() {
+    let (mut world, merge) = held_merge();
+    world.join(BEN, 1);
+    world.wait(merge.time_allowed + Span::seconds(1));
+    let rival = world.take(BEN);
+    world.deliver(&rival).unwrap();
+    assert_eq!(world.outcome(&merge), None);
+
+    let blobs = BTreeSet::from_iter(world.market.open_blobs().map(|(_, blob)| blob));
+    for member in COORDINATORS {
+        for job in world.market.jobs_to_report(member, &blobs) {
+            report_missing(&mut world, &[member], job);
+        }
+    }
+    wait_for_the_slash(&mut world, &merge);
+    assert_eq!(world.outcome(&merge), Some(LeaseOutcome::Excused));
+}
+
+#[test]
+fn missing_inputs_make_no_abandoned_batch_failing() {
+    let (mut world, merge) = held_merge();
+    world.abandon(0).unwrap();
+    // A proof that awaits its verdict keeps the lease open.
+    receive_delivery(&mut world, 3, &merge);
+    for _ in 0..15 {
+        report_missing(&mut world, &COORDINATORS, merge.lease.job);
+        world.wait(Span::seconds(5));
+    }
+    assert_eq!(world.market.batch(kestrel(0)).unwrap().record.failing, None);
 }
 
 #[test]

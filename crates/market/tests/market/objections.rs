@@ -223,3 +223,19 @@ fn a_reason_is_short_and_safe_to_print() {
     assert_eq!(FailureReason::new("a\u{1b}[2J\r\nb\u{202e}é").to_string(), "a?[2J  b??");
     assert_eq!(FailureReason::new(&"é".repeat(2_000)).to_string().len(), FailureReason::MAX_BYTES);
 }
+
+#[test]
+fn a_proof_that_overrules_an_objection_starts_no_panel_in_an_abandoned_batch() {
+    let mut world = with_a_program(1);
+    [ADA, BEN].into_iter().for_each(|prover| join(&mut world, prover));
+    world.submit(kestrel(0)).unwrap();
+    let offers = [ADA, BEN].map(|prover| world.offer_to(prover));
+    assert_ne!(offers[0].lease.job, offers[1].lease.job);
+    offers.iter().for_each(|offer| _ = object(&mut world, offer, InvalidInput).unwrap());
+    join(&mut world, address(9));
+    let lease = world.take(address(9));
+    world.abandon(0).unwrap();
+    world.deliver(&lease).unwrap();
+    world.wait(STEP);
+    assert!(matches!(world.outcome(&lease), Some(LeaseOutcome::Won { .. })));
+}

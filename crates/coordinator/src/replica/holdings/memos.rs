@@ -35,7 +35,7 @@ impl Holdings {
             Request::GiveBack(signed) => _ = self.admit_give_back(signed, market),
             _ => _ = self.admit(request, blob, market),
         }
-        self.find_mut(request)?.received.as_ref().map(drop)
+        self.find_mut(request)?.received.as_mut().map(|it| it.is_recalled = true)
     }
 
     /// If the request came in time, keeps the blob that `make` makes of its lease, envelope, time

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coppice_market::{
     Abstention, Blob, GiveBack, LeaseOutcome, LeaseRecord, LeaseRequest, LeaseTime, Market, Rules,
-    Signed,
+    Signed, is_long,
 };
 use coppice_proof::{Address, Digest};
 use coppice_protocol::log::Request;
@@ -27,6 +27,8 @@ pub(crate) struct Received {
     pub(crate) docket: Arc<Docket>,
     /// The blob from which the next run would learn of it, and that memo's serial.
     pub(super) memo: Option<(Digest, u64)>,
+    /// Whether an earlier run received it.
+    pub(super) is_recalled: bool,
 }
 
 /// A backend's check of a proof whose lease has been given back meanwhile.
@@ -83,6 +85,7 @@ impl Holding {
             seen_at,
             docket: self.docket.clone(),
             memo: None,
+            is_recalled: false,
         });
     }
 
@@ -121,6 +124,12 @@ impl Holdings {
 
     pub(crate) fn received(&self) -> impl Iterator<Item = &Received> {
         self.all().filter_map(|held| held.received.as_ref())
+    }
+
+    /// The long, undecided proofs of earlier runs. This run has not seen which workers took them.
+    pub(crate) fn recalled_proofs(&self, market: &Market) -> impl Iterator<Item = Blob> {
+        let recalled = self.received().filter(|it| it.is_recalled && it.counts(market));
+        recalled.filter_map(|it| it.proof).filter(|proof| is_long(*proof))
     }
 
     /// Those that deserve a receipt, which the log lacks.

@@ -34,6 +34,7 @@ pub struct Needs {
     /// The blobs of open work that every coordinator keeps on its own disk.
     pub blobs: Vec<Blob>,
     /// The blobs of open work that a majority keeps on any workers, if this node is in that majority.
+    /// The long, undecided proofs of an earlier run are among them, so that repair looks for those too.
     pub placed: Vec<Blob>,
     /// What this node's verdicts vouch for, if they have neither expired nor done their work.
     pub vouched: Vec<Digest>,
