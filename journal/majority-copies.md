@@ -69,7 +69,7 @@ Runs with `--check 20ms --worker-cores 1`, with one worker and with four, did no
 
 - **That a simulated check takes its time before it has a result.** The result was there at once, and only the core stayed busy. A test of junk passed because of that.
   A worker's answer now comes when the check ends.
-- **That a stranded proof stays stranded.** Two tests left a proof with nodes that could not log it. Its holders now offer it to everybody before the expiry, and it is paid. Those tests use short proofs.
+- **That a stranded proof stays stranded.** Two tests left a proof with nodes that could not log it. Its holders now offer it to everybody before the expiry, and it is paid. Those tests use short proofs, and each has a twin with long proofs that requires the payment.
 
 ## What it costs
 

@@ -51,13 +51,16 @@ async fn lose_the_leader(cluster: &mut Cluster, attempt: u64) {
     lose(cluster, leader, attempt);
 }
 
+/// The longest that the loss of a leader may stop acknowledgements.
+fn failover_bound(round_trip: Duration) -> Duration {
+    SECOND * 7 / 20 + 7 * round_trip
+}
+
 #[test]
 fn losing_the_leader_costs_a_third_of_a_second_and_seven_round_trips() {
     simulate(async {
         for round_trip in [LAN, Duration::from_millis(30), WAN] {
-            assert!(
-                worst_gap(round_trip, lose_the_leader).await < SECOND * 7 / 20 + 7 * round_trip
-            );
+            assert!(worst_gap(round_trip, lose_the_leader).await < failover_bound(round_trip));
         }
     });
 }
@@ -118,6 +121,28 @@ fn stalls_slow_disks_and_returning_nodes_cause_no_election() {
         (1..=5).for_each(|id| cluster.disk(id).set_sync_time(SECOND * 3 / 2));
         sleep(10 * SECOND).await;
         assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
+    });
+}
+
+#[test]
+fn a_leader_that_is_isolated_for_three_quarters_of_a_second_costs_one_failover_at_most() {
+    simulate(async {
+        for seed in 0..tries() {
+            let cluster = busy(LAN, seed).await;
+            let leader = cluster.leader().await;
+            let (term, start) = (cluster.status(leader).term, Instant::now());
+            cluster.isolate(leader);
+            sleep(SECOND * 3 / 4).await;
+            cluster.heal();
+            sleep(3 * SECOND).await;
+
+            let gap = cluster.record.lock().longest_gap(start);
+            assert!(gap < failover_bound(LAN), "try {seed}: {gap:?}");
+            // A term has one leader at most.
+            let terms = Vec::from_iter((1..=5).map(|id| cluster.status(id).term));
+            assert!(terms.iter().all(|it| *it <= term + 1), "try {seed}: {term} became {terms:?}");
+            cluster.settle().await;
+        }
     });
 }
 

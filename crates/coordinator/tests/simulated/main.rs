@@ -22,6 +22,7 @@ mod introductions;
 mod last_report;
 mod later_eras;
 mod lying_gateway;
+mod lying_holder;
 mod membership;
 mod network;
 mod new_disk;

@@ -34,10 +34,22 @@ async fn verdicts_that_waited_in_a_backlog_are_not_thrown_away() {
     (1..5).for_each(|node| stage.behave(node, Manner::Backlogged));
     stage.network.traffic();
 
-    stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await.unwrap();
+    let proof = proof_for(&leases[0]);
+    let delivery = stage.deliver(0, &prover, leases[0].lease, proof.clone());
+    let until_the_verdicts = async {
+        sleep(Duration::from_millis(11_999)).await;
+        stage.network.traffic()[&Lane::Proofs]
+    };
+    let (answer, (calls, sent)) =
+        tokio::join!(timeout(Duration::from_millis(12_100), delivery), until_the_verdicts);
 
-    let (_, sent) = stage.network.traffic()[&Lane::Proofs];
-    assert_eq!(sent / proof_for(&leases[0]).len(), 4, "the proof went to each peer once");
+    assert!(has_won(&answer.expect("the first verdicts decide it")));
+    // A parcel that asks again carries no proof, so only the count of calls shows it.
+    assert_eq!(calls, 4 + 4, "each peer got one parcel and one push");
+    // The acceptance ends the pushes to the two peers that were not on duty, and a parcel tells each so.
+    let (later_calls, sent_later) = stage.network.traffic()[&Lane::Proofs];
+    assert_eq!(later_calls, 2);
+    assert_eq!((sent + sent_later) / proof.len(), 4, "the proof went to each peer once");
 }
 
 #[tokio::test(start_paused = true)]

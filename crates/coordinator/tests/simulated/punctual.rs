@@ -54,6 +54,18 @@ async fn a_proof_in_another_guise_at_each_node_puts_off_no_slash() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_proof_in_another_guise_at_each_node_is_paid_once_and_puts_off_no_slash() {
+    let (stage, prover, leases) = two_leases().await;
+    strand(&stage, |node| guise(&stage, &prover, &leases[0], node)).await;
+
+    sleep(Duration::from(leases[0].time_allowed.max(leases[1].time_allowed)) + 5 * SECOND).await;
+
+    assert!(is_slashed(&stage, &leases[1]).await && !is_slashed(&stage, &leases[0]).await);
+    let tally = stage.nodes[0].reads.prover(prover.address()).await.unwrap().tally;
+    assert_eq!((tally.won, tally.rewards, tally.slashed), (1, leases[0].reward, leases[1].bond));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_proof_that_all_had_in_time_and_that_never_reaches_the_log_costs_no_bond() {
     let (stage, prover, leases) = two_leases().await;
     strand(&stage, |_| guise(&stage, &prover, &leases[0], 0)).await;

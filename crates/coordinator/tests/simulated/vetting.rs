@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
-use coppice_market::{Blob, Claim, LeaseOutcome, Receipt, RefusalCode, Rules, Span};
+use coppice_market::{Amount, Blob, Claim, LeaseOutcome, Receipt, RefusalCode, Rules, Span};
 use coppice_proof::{Address, BatchId, Sequence};
 use coppice_protocol::{ApiError, ErrorCode, Key, ProofUpload};
 use coppice_testbed::eventually;
@@ -52,7 +52,7 @@ async fn a_frozen_minority_delays_no_short_proof_and_gets_its_copies_later() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_frozen_member_delays_one_long_proof_by_half_a_second() {
+async fn two_frozen_members_delay_at_most_two_long_proofs_and_each_has_a_majority_s_copies() {
     let stage = Stage::new(5, 4, |_| {}).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
     [1, 2].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
@@ -61,6 +61,8 @@ async fn a_frozen_member_delays_one_long_proof_by_half_a_second() {
     for held in &leases {
         let sent = Instant::now();
         assert!(has_won(&stage.deliver(0, &prover, held.lease, proof_for(held)).await));
+        let holders = holders(&stage, &proof_for(held));
+        assert!(holders.len() >= 3, "it was acknowledged with copies at {holders:?}");
         delays.extend(Some(sent.elapsed().as_millis()).filter(|millis| *millis >= 50));
     }
     assert!(delays.len() <= 2 && delays.iter().all(|millis| *millis < 600), "{delays:?}");
@@ -95,10 +97,9 @@ async fn a_slow_coordinator_is_waited_for_when_there_is_no_majority_without_it()
     assert!(has_won(&stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_proof_that_came_in_time_costs_no_bond_though_its_gateway_failed() {
-    // The holders of a long proof would have it accepted before the gateway gave up.
-    let stage = Stage::with_short_proofs(5, 0, |rules| rules.speedup = 60).await;
+/// Delivers just before the expiry to a gateway that can gather no majority. Requires that a second
+/// delivery wins after the expiry, and that nothing is slashed. Gives the first answer.
+async fn deliver_through_a_failing_gateway(stage: &Stage) -> Result<Receipt, ApiError> {
     let (prover, leases) = stage.lease_leaves("prover").await;
     let deliver = |node| stage.deliver(node, &prover, leases[0].lease, proof_for(&leases[0]));
     sleep(Duration::from(leases[0].time_allowed) - Duration::from_secs(1)).await;
@@ -106,12 +107,31 @@ async fn a_proof_that_came_in_time_costs_no_bond_though_its_gateway_failed() {
     // Three nodes get the bytes before expiry, but the gateway cannot show it.
     [3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
     stage.behave(2, Manner::QuickAndFalse);
-    let error = deliver(0).await.unwrap_err();
-    assert!(error.retryable, "{error}");
+    let first = deliver(0).await;
 
     [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
     sleep(Duration::from_secs(3)).await;
     assert!(has_won(&deliver(1).await));
+
+    sleep(stage.nodes[0].genesis().rules.slash_delay.scaled(2, 1).into()).await;
+    let tally = stage.nodes[0].reads.prover(prover.address()).await.unwrap().tally;
+    assert_eq!((tally.won, tally.rewards, tally.slashed), (1, leases[0].reward, Amount::ZERO));
+    first
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_came_in_time_costs_no_bond_though_its_gateway_failed() {
+    let stage = Stage::with_short_proofs(5, 0, |rules| rules.speedup = 60).await;
+    let error = deliver_through_a_failing_gateway(&stage).await.unwrap_err();
+    assert!(error.retryable, "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_proof_that_came_in_time_costs_no_bond_though_its_gateway_failed() {
+    let stage = Stage::new(5, 0, |rules| rules.speedup = 60).await;
+    let first = deliver_through_a_failing_gateway(&stage).await;
+    // Another holder may have the proof accepted before the gateway gives up.
+    assert!(has_won(&first) || first.as_ref().is_err_and(|it| it.retryable), "{first:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -155,9 +155,13 @@ fn a_claim_gets_the_extra_time_that_it_states_but_only_for_a_real_line() {
 #[test]
 fn a_daemon_of_the_first_release_has_time_for_two_downloads_whether_or_not_its_renewal_came() {
     for delay in [STEP, Span::seconds(5)] {
-        let mut world = with_a_leaf_for_ada(900_000);
-        let offer = ask_for_more_time(&mut world, delay, Span::seconds(30));
-        assert!(claim_with(&mut world, &offer, None) >= (delay + Span::seconds(30)).scaled(2, 1));
+        let granted = [900_000, 80_000].map(|bytes| {
+            let mut world = with_a_leaf_for_ada(bytes);
+            let offer = ask_for_more_time(&mut world, delay, Span::seconds(30));
+            claim_with(&mut world, &offer, None)
+        });
+        // Two downloads at 16 kB a second, however long the daemon says that it fetched.
+        assert_eq!(granted, [112, 10].map(Span::seconds));
     }
 }
 

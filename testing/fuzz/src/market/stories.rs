@@ -20,8 +20,8 @@ pub(super) struct Stories {
     paid: BTreeSet<JobId>,
     abstained_on: BTreeSet<LeaseId>,
     receipts: BTreeMap<LeaseId, Receipts>,
-    /// The coordinators that have ever reported a loss of their journal.
-    with_gaps: BTreeSet<Address>,
+    claimed_at: BTreeMap<LeaseId, LeaseTime>,
+    boots: BTreeMap<Address, Boots>,
     /// For each lease that was given back, whether that was early enough to be free.
     given_back: BTreeMap<LeaseId, bool>,
     /// Those that were given back for lack of time, which a slow winner excuses.
@@ -35,6 +35,27 @@ pub(super) struct Stories {
     abandoned: BTreeMap<BatchId, LeaseTime>,
     /// What abandoned batches kept in escrow, until they are closed.
     reserved: BTreeMap<BatchId, Amount>,
+}
+
+/// What a coordinator's readings have said of its restarts.
+#[derive(Default)]
+struct Boots {
+    latest: Option<BootId>,
+    /// The lease clock at the first reading after its latest restart.
+    restarted_at: Option<LeaseTime>,
+    /// The end of its latest gap: a restart after which it reported a loss of its journal.
+    gap_end: Option<LeaseTime>,
+}
+
+impl Boots {
+    fn note(&mut self, reading: &Reading, now: LeaseTime) {
+        if self.latest.replace(reading.boot).is_some_and(|last| last != reading.boot) {
+            self.restarted_at = Some(now);
+        }
+        if reading.workload.journal_loss.is_some() {
+            self.gap_end = self.restarted_at;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -52,7 +73,7 @@ impl Stories {
             self.abstained_on.extend(checkup.abstentions.iter().map(|it| it.lease));
         }
         if let Command::Reading(reading) = command {
-            self.with_gaps.extend(reading.workload.journal_loss.map(|_| reading.coordinator));
+            self.boots.entry(reading.coordinator).or_default().note(reading, market.lease_time());
         }
         if let Command::Receipts(batch) = command {
             self.received(batch, market);
@@ -82,6 +103,7 @@ impl Stories {
                     let extra_time = claim.request.extra_time.unwrap_or_default().min(most);
                     assert_eq!(*expires_at, market.lease_time() + offer.time_allowed + extra_time);
                     offer.expires_at = Some(*expires_at);
+                    self.claimed_at.insert(*lease, market.lease_time());
                 }
                 Event::Ended(record) => self.ended(record, command, market),
                 Event::Entry(entry) => self.moved(entry),
@@ -188,10 +210,16 @@ impl Stories {
         deliveries.any(|holders| market.membership().quorum().is_met(|it| holders.contains(&it)))
     }
 
-    /// Whether some request of this `kind` has a receipt, and no majority that has never restarted denies it.
+    /// Whether `member` may have lost a request for this `lease`: it was claimed by the end of a gap.
+    fn may_have_lost(&self, member: Address, lease: LeaseId) -> bool {
+        let gap_end = self.boots.get(&member).and_then(|it| it.gap_end);
+        self.claimed_at.get(&lease).is_some_and(|&claimed_at| Some(claimed_at) <= gap_end)
+    }
+
+    /// Whether some request of this `kind` has a receipt, and no majority denies it.
     fn is_in_doubt(&self, lease: &Assignment, kind: RequestKind, market: &Market) -> bool {
         self.holders(lease.lease, kind).any(|holders| {
-            let denies = |it| !holders.contains(&it) && !self.with_gaps.contains(&it);
+            let denies = |it| !holders.contains(&it) && !self.may_have_lost(it, lease.lease);
             !holders.is_empty() && !is_cleared_by(denies, lease, kind, market)
         })
     }
