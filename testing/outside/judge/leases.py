@@ -111,7 +111,7 @@ def lease_records(r, want):
         if winner:
             want(all(lease.term.claimed_at <= winner.ended_at for lease in held), "P14 a proved job gets no new lease", job)
             want(all(lease.offered_at <= winner.ended_at for lease in leases), "P12 accepted work is never offered again", job)
-        for child in [(*job[:2], job[2] - 1, 2 * job[3] + side) for side in (0, 1)] if job[2] else []:
+        for child in [(*job[:2], *position) for position in tree(leaves_of(batch.admission))[job[2:]]]:
             want(child in r.winners and r.winners[child].ended_at <= min(lease.offered_at for lease in leases), "P11 a merge is offered only over accepted children", job)
         for lease in held:
             key, outcome = lease_key(lease.lease), kind(lease.outcome)

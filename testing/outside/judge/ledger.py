@@ -81,7 +81,7 @@ def rewards(r, want):
         for c in calls:
             if c.answer is None or kind(c.answer.delivered) != "won": continue
             batch = r.batches.get(key[:2], pb.Batch())
-            place = 2 * 2**batch.admission.depth - 2 * 2**(batch.admission.depth - key[2]) + key[3]
+            place = sum(position < key[2:4] for position in tree(leaves_of(batch.admission)))
             kept = batch.HasField("abandonment") or r.proofs.get((rollup_of(key), key[1]), b"")[place * SEAL:][:SEAL] == c.data[:SEAL]
             want(kept and [lease_key(e.reason.reward) for e in paid[key[:4]]] == [key], "P4 an acknowledged proof is paid and kept", key)
 

@@ -62,7 +62,7 @@ def batches(r, want):
     for (name, n), b in r.finals.items():
         key, profile = key_of(b), pb.Profile(system="stand-in", depth=b.admission.depth, settings=r.rollups[name].registration.profile.settings)
         if (name, n) not in r.proofs: continue
-        checked = (key, b.data.digest) in r.sent and check_final(profile, key, b.admission.start, r.sent[key, b.data.digest], r.proofs[name, n])
+        checked = (key, b.data.digest) in r.sent and check_final(profile, key, b.admission.start, r.sent[key, b.data.digest], r.proofs[name, n], leaves_of(b.admission))
         want(checked and checked[0] == b.admission.end, "P1 the proof covers exactly the batch", key)
     for c, now in sightings(r):
         if not (b := r.batches.get(key := key_of(now))): continue
@@ -85,17 +85,17 @@ def batches(r, want):
 
 @check
 def fees(r, want):
-    def price(name, depth, size, works):
+    def price(name, leaves, size, works):
         """What is escrowed and what is burnt, by docs/economics.md."""
-        (_, padding, _, _, work, *_), leaves = ROLLUPS[name], 2**depth
+        _, padding, _, _, work, *_ = ROLLUPS[name]
         escrow = sum(max(each, 200) * 3 // 2 for each in [*(works or [work] * leaves), *[work // 2] * (leaves - 1)])
         return escrow, 10_000 * (size + (2 * leaves - 1) * max(padding, 1024)) // 2**20
     for c in r.good("GetQuote"):
-        depth = c.request.depth if c.request.HasField("depth") else ROLLUPS[c.request.rollup][0]
-        want((c.answer.fee, c.answer.handling_fee) == price(c.request.rollup, depth, c.request.data_bytes, c.request.leaves), "P31 a quote is exact", c.request.rollup, depth)
+        leaves = c.request.leaf_count or 2**(c.request.depth if c.request.HasField("depth") else ROLLUPS[c.request.rollup][0])
+        want((c.answer.fee, c.answer.handling_fee) == price(c.request.rollup, leaves, c.request.data_bytes + c.request.witness_bytes, c.request.leaves), "P31 a quote is exact", c.request.rollup, leaves)
     for key, b in r.batches.items():
-        works = declared(r.sent.get((key, b.data.digest), [b""]))
-        want((b.admission.fee, b.admission.handling_fee) == price(rollup_of(key), b.admission.depth, b.data.size, works), "P31 the fees follow the formula", key)
+        works, size = declared(r.transactions(key)), b.data.size + witness_bytes(r.transactions(key))
+        want((b.admission.fee, b.admission.handling_fee) == price(rollup_of(key), leaves_of(b.admission), size, works), "P31 the fees follow the formula", key)
     if not r.rested: return
     def charges(e, batch): return batch_key(batch), source(e).balance, e.amount
     for found, field in ([charges(e, e.to.escrow) for e in r.entries["fee"]], "fee"), ([charges(e, e.reason.handling_fee) for e in r.entries["handling_fee"]], "handling_fee"):

@@ -44,7 +44,7 @@ def faults(r, want):
             pause = max(longest_pause(fault.start, upheaval.start), longest_pause(resumed, fault.end))
             want(pause < LONGEST_PAUSE, "P21 the majority keeps serving", name, f"before or after the {upheaval.request}, nothing was acknowledged for {pause:.1f} s")
             continue
-        pause, wait = longest_pause(fault.start, fault.end, [n for n in plan if plan[n] != "restart"]), resumption(fault.end) - fault.end
+        pause, wait = longest_pause(fault.start, fault.end, [n for n in plan if plan[n] != "restart" and "worker" not in plan[n]]), resumption(fault.end) - fault.end
         if name == "power-all": want(wait < LONGEST_REBOOT, "P23 service resumes once every member has rebooted", name, wait)
         elif name in ("kill-all", "stop-three") or "restart" in plan.values(): want((wait if outage else pause) < 10, "P22 restarted processes resume within 10 s", name, pause, wait)
         elif not outage: want(pause < LONGEST_PAUSE, "P21 the majority keeps serving", name, plan, f"the sound nodes acknowledged nothing for {pause:.1f} s")
@@ -63,6 +63,7 @@ def recoveries(r, want):
         if not lease.HasField("term"): continue
         may_wait = key in r.in_doubt and lease.ended_at <= lease.term.expires_at + 1000 * (LONGEST_DOUBT + CLOCK_SLACK)
         want(lease.ended_at <= then or may_wait, "P24 only a lease in doubt outlasts the rest, and for ten minutes at most", key)
+    for c in r.calls["drain"]: want(c.answer["status"] == 0, "P97 a worker drains when it is asked to", c.request, c.answer)
     for c in r.calls["damage"]: want(c.answer["repaired"], "P54 a node with a flipped bit repairs itself", c.request, c.answer)
     for c in r.calls["audit"]:
         if c.who == "inspector": want(not c.answer["missing"], "P54 a repaired node answers every read", c.node, c.answer["missing"])
