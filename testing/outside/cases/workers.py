@@ -6,6 +6,9 @@ Must hold (promises 95 and 97 to 101): the batch ends with a valid proof, no acc
     revoked   The same, but they are revoked and keep running. None gets its link back, even after its coordinator's restart.
     drained   All drain at once, and their disks are deleted.
     minority  The gateway and each other coordinator in turn lose all their disks as the last witness is acknowledged, and stay away.
+    hasty     Thirty times, two coordinators' workers come back with empty or old disks, the moment that nobody shows `repairing`.
+    grown     Three members become five. Two of the first three are then lost for good.
+    shrunk    Five members become three. The leavers' disks are deleted, and one more is lost for good.
     away      All are dead for longer than a lease that has been claimed, and come back with their disks.
     all       All lose their disks at once. The batch is shown as failing, and its operator abandons it and submits it again.
     bounds    Nothing fails. The trees have 1,023 and 1,024 leaves, and a witness has 64 MiB. Anything larger is refused.
@@ -15,7 +18,7 @@ from council import *
 
 FAULT, WORKERS = [*sys.argv[1:], "2"][:2]
 del sys.argv[1:]  # Council would take the first for a port.
-L, REPAIR_S, LEAVES = Council("workers", 18700, 5, links=True), 30, 21
+L, REPAIR_S, LEAVES = Council("workers", 18700, *[3, 2] if FAULT == "grown" else [5], links=True), 30, 21
 L.workers = int(WORKERS)
 RULES = actors.registration("osprey", 2, 0 if FAULT == "bounds" else 100_000, 900_000, 20, 200)
 broken = []
@@ -138,14 +141,58 @@ async def minority():
             return
 
 
+async def hasty():
+    batch, data = await half_proved()
+    late = (await admit(1, more := fresh([20_000] * 300))).answer.admitted.batch
+    rng = random.Random(0)
+    for turn in range(30):
+        uploads = asyncio.create_task(bring(late, more.witnesses[turn::30]))
+        await asyncio.sleep(rng.uniform(0, 0.1))
+        L.end(names := L.workers_of(*(nodes := rng.sample(L.nodes, 2))))
+        L.kill(*(restarted := nodes[: rng.randrange(3)]))
+        for name in names:
+            disk, old, spare = (L.folder / name / it for it in ("data", "old", "spare"))
+            disk.rename(spare)
+            old.rename(disk) if old.exists() and rng.random() < 0.3 else shutil.rmtree(old, ignore_errors=True)
+            spare.rename(old)
+        for n in restarted:
+            L.start(n)
+        for name in names:
+            L.start_worker(name)
+        if not want(await L.healthy(REPAIR_S) is not None, f"no repair in {REPAIR_S} s, in turn {turn}: {[L.status(n).get('repairing') for n in L.nodes]}"):
+            return
+        await uploads
+    await finish(batch, data)
+    await finish(late, more)
+
+
+async def resized():
+    batch, data = await half_proved()
+    if FAULT == "grown":
+        await L.renew_members(None, 3, 4)
+        L.add_workers(3), L.add_workers(4)
+    for leaver in (3, 4) if FAULT == "shrunk" else ():
+        for n in range(3):
+            assert (said := L.consent(n, "remove", L.addresses[leaver], *["--wait"] * (n == 2))).startswith("rc=0"), said
+        L.running[f"n{leaver}"].wait(60)
+        await lose_workers(leaver)
+        L.present = range(3)
+    assert await L.healthy() is not None
+    L.kill(*(lost := L.present[: len(L.present) // 2]))
+    await lose_workers(*lost)
+    operator.nodes = prover.nodes = L.present
+    await finish(batch, data)
+
+
 async def claim_one():
     """An honest prover's lease, which is claimed before its inputs are fetched."""
-    await prover.call("Send", prover.sign(announce=dict(serial=int(time.time() * 1000), slots=1, systems=["stand-in"], capabilities=["uneven_trees", "witnesses"])))
-    while True:
-        for offer in (await prover.call("GetProver", pb.AccountQuery(address=prover.address))).answer.assignments:
-            if (receipt := (await prover.call("Send", prover.sign(claim=dict(lease=offer.lease)))).answer) and kind(receipt) == "leased":
-                return offer
-        await asyncio.sleep(0.1)
+    machine, offers = actors.Prover(prover, fleet, [], 1), asyncio.Queue()
+    machine.work = offers.put
+    fleet.create_task(machine.run())
+    while offer := await offers.get():
+        if (receipt := (await prover.call("Send", prover.sign(claim=dict(lease=offer.lease)))).answer) and kind(receipt) == "leased":
+            await fleet.stop()
+            return offer
 
 
 async def starve(offer):
@@ -197,7 +244,8 @@ async def main():
     assert await L.up() is not None
     assert (await operator.order(register=RULES)).answer is not None
     await prover.order(stake=100 * actors.STAKE)
-    await dict(in_turn=in_turn, revoked=in_turn, drained=drained, minority=minority, away=away, all=every_copy, bounds=bounds)[FAULT]()
+    stages = dict(in_turn=in_turn, revoked=in_turn, drained=drained, minority=minority, hasty=hasty, grown=resized, shrunk=resized)
+    await dict(stages, away=away, all=every_copy, bounds=bounds)[FAULT]()
     entries = []
     while page := (await operator.call("GetLedger", pb.LedgerQuery(**{"from": len(entries)}))).answer.entries:
         entries += page
