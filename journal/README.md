@@ -410,6 +410,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A test of late inputs failed now and then (no bug in this code)](bug-late-inputs-test.md)
 - [A test of a lying coordinator failed now and then, because its own observer was lied to](bug-onlooker-heard-the-liar.md)
 - [A flipped bit in cached history gave a wrong page](bug-cached-history.md)
+- [`batch verify --program` accepted the proof of another program](bug-verify-trusted-the-key.md)
 - [A worker is a process with one link](worker-process.md)
 - [Formats that never change again](frozen-formats.md)
 - [Programs, plans and witnesses](programs-and-witnesses.md)

@@ -54,3 +54,25 @@ of the seven EVM leaves that were measured.
 - revm's and alloy's own rules, the batcher, the guest toolchain and the wrap for Ethereum.
 - No guest was run with false hints, and nothing was proved. SP1's prover was not built: its checker was compiled alone.
 - Whether an empty leaf's 200,000 cycles suffice in SP1 for a large program. The EVM batcher makes no empty leaf.
+
+## A second reading, after the port
+
+A model read the ported code for release 0.2.0. This too is no audit.
+
+| | finding | fate |
+|---|---|---|
+| 12 | `batch verify --program` kept a key that `--settings` gave, and so called another program's proof valid | [Fixed](bug-verify-trusted-the-key.md) |
+| 13 | `build` left overflow checks off. `balance - amount` panicked in the author's native test, and wrapped in the zkVM | Fixed: they are on unless the manifest sets them. `overflow_panics_unless_the_guest_chooses_otherwise`. The merge program and the counter had them on. The EVM guest now says that they are off, so no key changes |
+| 14 | A crash while a leaf is proved, such as a failed allocation, is a rejection, which blames a sound leaf | **Still a rejection.** Its reason now says that the leaf may be sound. `a_crash_while_proving_names_the_host_as_a_possible_cause` |
+| 15 | A proof names no network | Documented. What it states is true on any network, and it names its prover |
+
+For finding 13, `--config` alone would have overridden the guest's own choice, and so would a flag for rustc. So `build` reads the manifest.
+
+For finding 14 the proposal was `Unable`. We read the daemon and the market, and ran no experiment. With one job in hand the daemon objects at once to either answer, for no stake.
+With several, `Unable` makes it test its backend and prove the leaf again. An objection is free only until the lease is due. So a program that crashes the zkVM twice could
+take the lease past that time, and the prover would lose its bond once the operator's own prover had proved the leaf. A false rejection costs only offers of that rollup.
+
+**Traced, and found sound:** another merge key, a leaf passed as a merge, swapped children, uneven trees, the plan's trailer, the binding to task and prover,
+termination, the decoder's bounds, and the EVM's preimages and tries.
+
+**Not read:** OpenVM's verifier and circuits, and revm.

@@ -1,5 +1,6 @@
 //! An operator's whole job: submit batches in order, and read back proofs that it has checked.
 
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -8,8 +9,8 @@ use coppice_market::{
     RefusalCode, Registration, Rewind, Span, Timestamp,
 };
 use coppice_proof::{
-    BatchId, BatchQuery, Blob, Epoch, Profile, RollupName, Sequence, Settings, State, Systems,
-    Transactions, Tree,
+    BatchId, BatchQuery, Blob, Epoch, GuestProgram, Profile, RollupName, Sequence, Settings, State,
+    Systems, Transactions, Tree,
 };
 use coppice_protocol::ApiError;
 
@@ -23,6 +24,8 @@ pub struct Operator {
     registration: Registration,
     /// The name under which the next batch will be submitted.
     next: BatchId,
+    /// The caller's own settings for checking proofs, by the first batch to which they apply.
+    pinned: BTreeMap<Sequence, Settings>,
 }
 
 /// What an operator may choose for one batch. To give each of the stand-in's leaves its own work,
@@ -47,12 +50,17 @@ pub struct VerifiedProof {
     pub bytes: Bytes,
     /// The state after the batch, which is the next batch's start.
     pub end: State,
-    /// The settings under which it was checked. If the rollup has a program, a majority has said
-    /// which one this batch had. To trust no coordinator, compare them with your own records.
+    /// The settings under which it was checked. If the rollup has a program, they are a majority's
+    /// word unless you called [`Operator::pin_program`]. The proof binds their key, and does not show
+    /// that [`Settings::program`] has that key.
     pub settings: Settings,
 }
 
 impl Operator {
+    fn new(signer: Signer, registration: Registration, next: BatchId) -> Self {
+        Self { signer, registration, next, pinned: BTreeMap::new() }
+    }
+
     /// Registers a rollup, or carries on with it if this account already did so on these terms.
     pub async fn register(signer: Signer, registration: Registration) -> Result<Self, Error> {
         let name = registration.name;
@@ -61,7 +69,7 @@ impl Operator {
                 match signer.order(Instruction::Register(registration.clone())).await {
                     Ok(()) => {
                         let next = BatchId::new(name, Sequence(0));
-                        return Ok(Self { signer, registration, next });
+                        return Ok(Self::new(signer, registration, next));
                     }
                     // Another process of this account may have been quicker.
                     Err(taken) if taken.is(RefusalCode::RollupExists) => {
@@ -78,13 +86,13 @@ impl Operator {
         if rollup.operator != signer.account() || rollup.registration != registration {
             return Err(ApiError::from(Refusal::RollupExists(name)).into());
         }
-        Ok(Self { signer, registration, next: rollup.next })
+        Ok(Self::new(signer, registration, rollup.next))
     }
 
     /// Carries on with a registered rollup, taking a majority's word for its terms.
     pub async fn open(signer: Signer, name: RollupName) -> Result<Self, Error> {
         let AgreedRollup { registration, next, .. } = signer.client().agreed_rollup(name).await?;
-        Ok(Self { signer, registration, next })
+        Ok(Self::new(signer, registration, next))
     }
 
     /// The rollup's terms.
@@ -199,6 +207,22 @@ impl Operator {
         self.signer.client().wait_final(self.batch(sequence)).await
     }
 
+    /// Accepts only proofs of `program`, from the batch numbered `from` up to the next pin. It changes
+    /// nothing on the network.
+    ///
+    /// Derive the `key` yourself, with [`program_key`](coppice_proof::ProofSystem::program_key):
+    /// a rollup can register one program with the key of another.
+    pub fn pin_program(
+        &mut self,
+        from: Sequence,
+        program: &GuestProgram,
+        key: &[u8],
+    ) -> Result<(), Error> {
+        let settings = Settings::with_program(program.blob(), key).map_err(Error::malformed)?;
+        self.pinned.insert(from, settings);
+        Ok(())
+    }
+
     /// Fetches a final batch's proof, and checks that it covers `transactions` run from `start`.
     ///
     /// To trust no coordinator, take `start` from your own records, come by this operator through
@@ -238,7 +262,10 @@ impl Operator {
     ) -> Result<VerifiedProof, Error> {
         let (client, query) = (self.signer.client(), self.batch(sequence));
         let profile = self.registration.profile.for_tree(tree);
-        let settings = client.settings_of_batch(query, &profile.settings).await?;
+        let settings = match self.pinned.range(..=sequence).next_back() {
+            Some((_, pinned)) => pinned.clone(),
+            None => client.settings_of_batch(query, &profile.settings).await?,
+        };
         let profile = Profile { settings, ..profile };
         let transactions = &sealed(transactions, &profile)?;
         let check = async |batch: BatchId, bytes: Bytes| {

@@ -29,6 +29,7 @@ pub(crate) fn claim(keys: Keys, task: &Task, coverage: &Coverage) -> Result<Clai
     })
 }
 
+/// It names no network, since a task names none.
 fn batch_commitment(profile: &Profile, batch: BatchId) -> Hash {
     let (Profile { system, depth, settings }, BatchId { rollup, sequence, epoch }) =
         (profile, batch);

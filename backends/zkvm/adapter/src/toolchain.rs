@@ -32,10 +32,11 @@ const MAY_FETCH: &str = "COPPICE_ZKVM_FETCH_SOURCE";
 /// Builds the one binary of the package in the folder `guest`, and returns the ELF file.
 ///
 /// A lock file is obeyed if there is one, since the program's key depends on every version.
+/// Integer overflow panics, unless the guest's `[profile.release]` sets `overflow-checks`.
 pub fn build_guest(guest: &Path) -> Result<Vec<u8>> {
     ensure!(guest.join("Cargo.toml").exists(), "{} has no Cargo.toml", guest.display());
-    let mut cargo = tool("cargo", guest);
-    cargo.args(["build", "--release", "--target", TARGET]);
+    let mut cargo = release_build(guest)?;
+    cargo.args(["--target", TARGET]);
     cargo.args(guest.join("Cargo.lock").exists().then_some("--locked"));
     cargo.args(["-Zbuild-std=std,panic_abort", "-Zbuild-std-features=compiler-builtins-mem"]);
     // The program is published, so it should name no folder of this machine.
@@ -52,6 +53,24 @@ pub fn build_guest(guest: &Path) -> Result<Vec<u8>> {
         [program] => Ok(fs::read(program)?),
         programs => bail!("a guest's package has one binary, and this has {}", programs.len()),
     }
+}
+
+/// `cargo build --release`, with overflow checks by default. With Cargo's default, a subtraction that
+/// panics in the author's tests would wrap in the zkVM, and have a valid proof.
+fn release_build(guest: &Path) -> Result<Command> {
+    // Cargo reads profiles only from the workspace's root, and `--config` overrides them.
+    let locate = ["locate-project", "--workspace", "--message-format=plain"];
+    let root = output(tool("cargo", guest).args(locate))?;
+    let manifest: toml::Value = toml::from_str(&fs::read_to_string(&root)?).context(root)?;
+    let path = ["profile", "release", "overflow-checks"];
+    let choice = path.iter().try_fold(&manifest, |table, key| table.get(key));
+
+    let mut cargo = tool("cargo", guest);
+    cargo.args(["build", "--release"]);
+    if choice.is_none() {
+        cargo.args(["--config", "profile.release.overflow-checks=true"]);
+    }
+    Ok(cargo)
 }
 
 /// A tool of the toolchain that the guest's folder chooses, also under another toolchain's Cargo.
@@ -119,4 +138,35 @@ fn output(command: &mut Command) -> Result<String> {
     let output = output.with_context(|| format!("cannot run {name}"))?;
     ensure!(output.status.success(), "{name} failed ({})", output.status);
     Ok(String::from_utf8(output.stdout)?.trim().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether `1 - 2` panics in a member of a workspace with this release `profile`, built natively.
+    fn overflow_panics(profile: &str) -> bool {
+        let folder = tempfile::tempdir().unwrap();
+        let (root, guest) = (folder.path(), folder.path().join("guest"));
+        fs::create_dir_all(guest.join("src")).unwrap();
+        let workspace = format!(
+            "[workspace]\nmembers = ['guest']\nresolver = '3'\n[profile.release]\n{profile}"
+        );
+        fs::write(root.join("Cargo.toml"), workspace).unwrap();
+        fs::copy("../merge/rust-toolchain.toml", root.join("rust-toolchain.toml")).unwrap();
+        fs::write(guest.join("Cargo.toml"), "[package]\nname = 'guest'\nedition = '2024'").unwrap();
+        let source = "fn main() { std::hint::black_box(std::env::args().len() - 2); }";
+        fs::write(guest.join("src/main.rs"), source).unwrap();
+
+        output(release_build(&guest).unwrap().arg("--target-dir=target")).unwrap();
+        let run = Command::new(guest.join("target/release/guest")).output().unwrap();
+        !run.status.success()
+    }
+
+    #[test]
+    fn overflow_panics_unless_the_guest_chooses_otherwise() {
+        assert!(overflow_panics(""));
+        assert!(overflow_panics("overflow-checks = true"));
+        assert!(!overflow_panics("overflow-checks = false"));
+    }
 }

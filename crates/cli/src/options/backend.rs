@@ -39,7 +39,8 @@ impl BackendOptions {
         program: &GuestProgram,
     ) -> Outcome<Vec<u8>> {
         let advice = format!(
-            "give --backend {system}=PROGRAM to find the program's key, or the key as --settings"
+            "give --backend {system}=PROGRAM to find the program's key; `coppice rollup` also \
+             takes the key as --settings"
         );
         let process = self.start_for(system, Purpose::Prove)?;
         let key = process

@@ -9,7 +9,7 @@ use coppice_proof::{
 };
 
 use super::{BackendOptions, parse_span};
-use crate::failure::{Failure, Outcome};
+use crate::failure::{Exit, Failure, Outcome};
 use crate::{files, shell};
 
 #[derive(clap::Args)]
@@ -43,7 +43,7 @@ pub(crate) struct ProfileOptions {
 }
 
 impl ProfileOptions {
-    /// The profile, and the program that it names if that was given as a file.
+    /// The profile to register, and the program that it names if that was given as a file.
     pub(crate) fn resolve(
         &self,
         backends: &BackendOptions,
@@ -53,6 +53,28 @@ impl ProfileOptions {
         let key = Some(&profile.settings).filter(|it| **it != Settings::default());
         let (program, settings) = read_program(path, profile.system, key, backends)?;
         Ok((Profile { settings, ..profile }, Some(program)))
+    }
+
+    /// The profile for checking a proof, and whether its key was derived from `--program`.
+    ///
+    /// A proof binds only the key, and a rollup can register one program with the key of another.
+    /// So a stated key is never taken for the program's.
+    pub(crate) fn resolve_for_check(&self, backends: &BackendOptions) -> Outcome<(Profile, bool)> {
+        let profile = self.stated();
+        let Some(path) = &self.program else { return Ok((profile, false)) };
+        // The stand-in has no keys, and keeps its own settings.
+        let own = (self.system.as_str() == StandIn::NAME).then_some(&profile.settings);
+        let (_, settings) = read_program(path, self.system, own, backends)?;
+        let stated = profile.settings.as_bytes();
+        if !stated.is_empty() && stated != settings.own() && stated != settings.as_bytes() {
+            let message = format!(
+                "--settings has the key or the digest of another program than {}, whose settings \
+                 are {settings:?}",
+                path.display()
+            );
+            return Err(Failure::new(Exit::Failed, "wrong_program", message));
+        }
+        Ok((Profile { settings, ..profile }, own.is_none()))
     }
 
     fn stated(&self) -> Profile {

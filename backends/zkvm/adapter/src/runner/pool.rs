@@ -97,18 +97,25 @@ impl Runner<'_> {
         }
     }
 
+    /// A crash may be the host's fault or the program's. It is a rejection, to which the daemon objects
+    /// at once. After `Unable` a busy daemon tests its backend and tries again, which can cost the bond.
     pub(crate) fn prove_leaf(
         &mut self,
         elf: &Bytes,
         inputs: Vec<Bytes>,
     ) -> Result<Bytes, ProveError> {
-        match self.call(&Request::ProveLeaf { elf: elf.clone(), inputs }, None)? {
-            Reply::Proof(proof) => Ok(proof),
-            Reply::Error(reason) => {
+        match self.call(&Request::ProveLeaf { elf: elf.clone(), inputs }, None) {
+            Ok(Reply::Proof(proof)) => Ok(proof),
+            Ok(Reply::Error(reason)) => {
                 self.process = None;
                 Err(unprovable(reason).into())
             }
-            _ => Err(wrong_reply()),
+            Ok(_) => Err(wrong_reply()),
+            Err(ProveError::Failed(CheckError::Rejected(crash))) => {
+                let doubt = "the leaf may be sound, and this host short of memory";
+                Err(CheckError::Rejected(format!("{crash} while proving; {doubt}")).into())
+            }
+            Err(error) => Err(error),
         }
     }
 

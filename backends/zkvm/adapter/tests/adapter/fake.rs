@@ -107,6 +107,7 @@ impl Prover for Fake {
     fn prove_leaf(&self, program: &Vec<u8>, inputs: &[Bytes]) -> Result<Vec<u8>> {
         match &program[..] {
             b"fail late" => panic!("a constraint does not hold"),
+            b"abort late" => std::process::abort(),
             b"spoil the proof" => Ok(Vec::new()),
             _ => Ok([&keccak256(program), &self.execute(program, inputs, 0)?.output[..]].concat()),
         }

@@ -28,6 +28,7 @@ const TESTS: &[fn()] = &[
     a_program_beyond_its_allowance_is_rejected,
     a_runner_that_its_host_kills_blames_no_program,
     a_program_that_fails_only_when_proved_is_rejected,
+    a_crash_while_proving_names_the_host_as_a_possible_cause,
     a_program_cannot_fill_its_provers_log,
     a_checker_that_cannot_start_threads_gives_no_verdict,
     the_sample_can_be_proved,
@@ -125,6 +126,10 @@ fn a_program_that_fails_only_when_proved_is_rejected() {
         rollup.execute().unwrap();
         assert_rejected(rollup.final_proof(), "the zkVM cannot prove it");
     }
+}
+
+fn a_crash_while_proving_names_the_host_as_a_possible_cause() {
+    assert_rejected(Rollup::new("abort late", 1).final_proof(), "the leaf may be sound");
 }
 
 fn a_program_cannot_fill_its_provers_log() {

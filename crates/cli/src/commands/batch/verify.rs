@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use coppice_proof::{BatchId, Digest, State, Tree};
+use coppice_proof::{BatchId, Digest, Profile, StandIn, State, Tree};
 use coppice_protocol::GenesisFile;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::terms::{Standard, Terms};
 use crate::failure::Outcome;
@@ -19,6 +19,7 @@ const EXAMPLES: &str = "\
 This asks no coordinator, and believes nothing that the proof says of itself: the transactions, the
 starting state and the difficulty are all yours to give. `batch submit --wait` and `batch proof`
 print the whole command. --leaves or --depth, and --work-per-leaf, are as the batch was submitted.
+A zkVM's proof binds a program's key. Add --program to check that this is the key of your file.
 
 Examples:
   coppice batch verify demo/0 --proof demo-0.proof --transactions transactions.txt \\
@@ -71,7 +72,7 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { batch, proof, transactions, format, start, previous, .. } = &arguments;
-    let (profile, _) = arguments.profile.resolve(&arguments.backends)?;
+    let (profile, is_key_derived) = arguments.profile.resolve_for_check(&arguments.backends)?;
     let tree = arguments.leaves.unwrap_or(profile.depth.tree());
     let profile = profile.for_tree(tree);
     let standard = match (&arguments.genesis, arguments.hash_rate, arguments.identity) {
@@ -100,14 +101,33 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
         Some(true) => " (REWOUND: the batch before ends in another state)",
         Some(false) | None => "",
     };
-    let text = format!(
+    let mut text = format!(
         "Valid: the proof of {batch} covers exactly these {count} transactions.\n\
          Start state: {start}{continuity}\nEnd state: {end}"
     );
-    let data = json!({
+    let mut data = json!({
         "valid": true, "batch": batch, "transaction_count": count,
         "start": start, "rewound": rewound, "end": end,
     });
+    add_program(&terms.profile, is_key_derived, &mut text, &mut data);
     output.print(&data, text);
     Ok(())
+}
+
+/// Adds what the proof shows of the rollup's program, if it has one.
+fn add_program(profile: &Profile, is_key_derived: bool, text: &mut String, data: &mut Value) {
+    let Some(program) = profile.settings.program() else { return };
+    let has_key = profile.system.as_str() != StandIn::NAME;
+    let key = has_key.then(|| format!("0x{}", hex::encode(profile.settings.own())));
+    *text += &match &key {
+        Some(key) if is_key_derived => {
+            format!("\nProgram key: {key}\nProgram: {}, which has that key", program.digest)
+        }
+        Some(key) => format!(
+            "\nProgram key: {key}\nProgram: not checked; add --program to check that a file has that key"
+        ),
+        None => "\nProgram: not checked; the stand-in runs none".into(),
+    };
+    data["program_key"] = json!(key);
+    data["program"] = json!(is_key_derived.then_some(program.digest));
 }

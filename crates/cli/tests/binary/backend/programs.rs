@@ -1,8 +1,13 @@
 //! A rollup brings its own program to a running network, which knows only the mock zkVM.
 
 use bytes::Bytes;
+use coppice_client::{Client, Error, Operator, Signer};
 use coppice_lab::conformance::ExampleVm;
-use coppice_proof::{Digest, GuestProgram, MAX_WITNESS_BYTES, State, Transactions};
+use coppice_proof::{
+    Address, BatchId, Digest, GuestProgram, LeafInput, MAX_WITNESS_BYTES, Profile, ProofSystem,
+    Sequence, Settings, State, Statement, Systems, Task, Transactions, Tree,
+};
+use coppice_protocol::Key;
 use serde_json::{Value, json};
 
 use crate::network::{Network, VM_FLAG};
@@ -78,6 +83,83 @@ fn a_rollup_changes_its_program_and_the_proofs_of_both_verify_offline() {
     let unkeyed = first.split(" --settings").next().unwrap();
     operator.run(&format!("{unkeyed} --program first.guest"));
     operator.fails(&format!("{unkeyed} --program second.guest"), FAILED, "bad_proof");
+}
+
+/// The settings of a dishonest rollup: the first program's digest, and the second program's key.
+fn mismatched_settings() -> Settings {
+    let [named, keyed] = PROGRAMS.map(|text| GuestProgram::new(text.into()));
+    Settings::with_program(named.blob(), ExampleVm::settings(&keyed).own()).unwrap()
+}
+
+/// Proves `program` under `settings`, as a modified prover can. Returns the command that verifies it.
+fn prove_offline(user: &User, program: &'static str, settings: Settings) -> String {
+    let after = prepare(user, program, ZERO, &[Bytes::new()]);
+    let bytes = Transactions::new(["one", "two", "three"]).unwrap().bytes().clone();
+    let profile = Profile { system: ExampleVm.name(), depth: "0".parse().unwrap(), settings };
+    let job = "own/0".parse::<BatchId>().unwrap().job(profile.depth.tree().root());
+    let statement = Statement { job, transactions: Digest::of(&bytes), before: ZERO, after };
+    let task = Task { profile, statement, children: None, prover: Address([1; 20]) };
+    let program = Some(GuestProgram::new(program.into()));
+    let input = LeafInput { program, budget: u64::MAX, ..bytes.into() };
+    user.write("own.proof", ExampleVm.prove_leaf(&task, &input, &|| false).unwrap());
+    format!(
+        "coppice batch verify own/0 --proof own.proof --transactions batch.txt --start {ZERO} \
+         --identity {}{VM_FLAG} --depth 0 --system example-vm --settings {:?}",
+        ExampleVm.identity(),
+        task.profile.settings
+    )
+}
+
+#[test]
+fn a_proof_under_another_program_s_key_is_not_valid_for_the_registered_program() {
+    let (auditor, settings) = (User::new(), mismatched_settings());
+    auditor.write("first.guest", PROGRAMS[0]);
+    auditor.write("second.guest", PROGRAMS[1]);
+    let key = format!("0x{}", hex::encode(settings.own()));
+    let printed = prove_offline(&auditor, PROGRAMS[1], settings);
+    let unkeyed = printed.split(" --settings").next().unwrap();
+    for verify in [
+        format!("{printed} --program first.guest"),
+        format!("{printed} --program second.guest"),
+        format!("{unkeyed} --program first.guest --settings {key}"),
+    ] {
+        auditor.fails(&verify, FAILED, "wrong_program");
+    }
+    auditor.fails(&format!("{unkeyed} --program first.guest"), FAILED, "bad_proof");
+    let verdict = auditor.json(&printed);
+    assert_eq!((&verdict["program_key"], &verdict["program"]), (&json!(key), &Value::Null));
+    assert!(auditor.run(&printed).contains("Program: not checked"));
+
+    let program = GuestProgram::new(PROGRAMS[0].into());
+    let honest = prove_offline(&auditor, PROGRAMS[0], ExampleVm::settings(&program));
+    let verdict = auditor.json(&format!("{honest} --program first.guest"));
+    assert_eq!(verdict["program"], json!(program.blob().digest));
+}
+
+#[test]
+fn a_pinned_program_overrules_the_registered_one() {
+    let network = Network::with_vm(1, &[ENDLESS]);
+    let (operator, _prover) = (operator(&network), prover(&network));
+    let end = prepare(&operator, PROGRAMS[0], ZERO, &["witness".into()]);
+    prove(&operator, "");
+
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let signer = Signer::new(Client::new(&network.urls).unwrap(), Key::random());
+        let mut auditor = Operator::open(signer, "own".parse().unwrap()).await.unwrap();
+        let verify = async |auditor: &Operator| {
+            let (systems, tree) =
+                (Systems::default().with(ExampleVm), "1".parse::<Tree>().unwrap());
+            let batch = Transactions::new(["one", "two", "three"]).unwrap();
+            auditor.verified_proof_of_tree(systems, tree, Sequence(0), ZERO, &batch).await
+        };
+        let program = GuestProgram::new(PROGRAMS[0].into());
+        let (own, other) = (ExampleVm::settings(&program), mismatched_settings());
+        auditor.pin_program(Sequence(0), &program, own.own()).unwrap();
+        auditor.pin_program(Sequence(1), &program, other.own()).unwrap();
+        assert_eq!(verify(&auditor).await.unwrap().end, end);
+        auditor.pin_program(Sequence(0), &program, other.own()).unwrap();
+        assert!(matches!(verify(&auditor).await, Err(Error::BadProof { .. })));
+    });
 }
 
 #[test]
