@@ -399,6 +399,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [The market inferred the time for a second download, so a gateway could hide it and a staller feign it](bug-inferred-download-time.md)
 - [A daemon went on claiming jobs for which it had too little memory](bug-small-machine-never-learns.md)
 - [A prover with an unfit backend was told to start](bug-running-prover-told-to-start.md)
+- [State that outlived its batch, its outage or its process](bug-state-that-outlives.md)
 
 ## Tests and tools
 
@@ -410,6 +411,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A test of late inputs failed now and then (no bug in this code)](bug-late-inputs-test.md)
 - [A test of a lying coordinator failed now and then, because its own observer was lied to](bug-onlooker-heard-the-liar.md)
 - [A flipped bit in cached history gave a wrong page](bug-cached-history.md)
+- [`batch verify --program` accepted the proof of another program](bug-verify-trusted-the-key.md)
 - [A worker is a process with one link](worker-process.md)
 - [Workers in the seeded simulation](worker-seeds.md)
 - [Formats that never change again](frozen-formats.md)
