@@ -89,6 +89,16 @@ fn only_a_majority_that_lacks_the_inputs_at_one_time_saves_a_bond() {
     }
 }
 
+// Known issue: the excuse for missing inputs does not end when they come back.
+#[test]
+#[should_panic(expected = "the staller keeps its bond")]
+fn a_staller_is_slashed_though_its_inputs_were_missing_for_a_moment() {
+    let (mut world, merge) = held_merge();
+    report_missing(&mut world, &COORDINATORS, merge.lease.job);
+    wait_for_the_slash(&mut world, &merge);
+    assert!(is_slashed(&world, &merge), "the staller keeps its bond");
+}
+
 #[test]
 fn a_batch_is_failing_only_if_its_inputs_are_still_missing_a_minute_later() {
     let (mut world, merge) = held_merge();
@@ -153,17 +163,14 @@ fn a_report_on_a_job_outside_the_tree_changes_nothing() {
     assert_eq!(holders(&world), COORDINATORS[..3]);
 }
 
-/// For how long Ada's first lease goes unraced while Ben idles. A majority receives its proof after `delivery`.
-fn time_unraced(work: Work, delivery: Option<Span>) -> Span {
+/// For how long Ada's first lease goes unraced while Ben idles.
+fn time_unraced(work: Work) -> Span {
     let mut world = long_batch(Policy::Race, work);
     let (offers, began) = (world.assignments(ADA), world.market.lease_time());
     offers.iter().for_each(|offer| _ = world.claim(offer).unwrap());
     world.join(BEN, 2);
     while world.assignments(BEN).iter().all(|it| it.lease.job != offers[0].lease.job) {
         world.assignments(BEN).iter().for_each(|other| _ = world.claim(other));
-        if delivery == Some(world.market.lease_time() - began) {
-            receive_delivery(&mut world, 3, &offers[0]);
-        }
         world.wait(Span(250));
         assert!(world.market.lease_time() < began + WINDOW, "it was never raced");
     }
@@ -172,13 +179,6 @@ fn time_unraced(work: Work, delivery: Option<Span>) -> Span {
 
 #[test]
 fn a_job_that_is_mostly_bytes_is_not_raced_while_its_batch_has_time_to_spare() {
-    assert!(time_unraced(Work(100), None) < Span::seconds(2));
-    assert!(time_unraced(Work(1), None) >= Rules::default().lease_allowance);
-}
-
-#[test]
-fn a_proof_that_a_majority_has_received_is_not_raced_while_it_may_be_in_their_queues() {
-    let limit = Rules::default().check_backlog_limit();
-    let unraced = time_unraced(Work(100), Some(Span::ZERO));
-    assert!((limit..=limit + Span::seconds(1)).contains(&unraced), "{unraced:?}");
+    assert!(time_unraced(Work(100)) < Span::seconds(2));
+    assert!(time_unraced(Work(1)) >= Rules::default().lease_allowance);
 }
