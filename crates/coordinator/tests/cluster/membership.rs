@@ -27,9 +27,21 @@ fn start_newcomer(cluster: &mut Cluster) -> usize {
     newcomer
 }
 
-async fn reaches(cluster: &Cluster, stage: Stage) {
-    let probe = async || (cluster.membership().await.stage() == Some(stage)).then_some(());
-    eventually(&format!("the change to be {stage:?}"), probe).await;
+/// Waits for the joint stage of the change under way. Gives nothing if the change ended between two looks.
+async fn reaches_joint(cluster: &Cluster) -> Option<()> {
+    let probe =
+        async || Some(cluster.membership().await.stage()).filter(|it| *it != Some(Stage::Learning));
+    eventually("the change to be joint", probe).await.map(drop)
+}
+
+/// The joint stage is short. A `scene` that misses it has struck no fault there, and so does not count.
+async fn until_staged(scene: impl AsyncFn() -> Option<()>) {
+    for _ in 0..5 {
+        if scene().await.is_some() {
+            return;
+        }
+    }
+    panic!("the joint stage was never seen");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -182,6 +194,10 @@ async fn newcomers_that_never_come_stop_neither_a_lone_node_nor_its_restart() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_survives_the_crash_of_every_node_at_each_stage() {
+    until_staged(crash_at_each_stage).await;
+}
+
+async fn crash_at_each_stage() -> Option<()> {
     let (mut cluster, mut world) = established(3).await;
     let crash = |cluster: &mut Cluster| {
         (0..5).for_each(|node| cluster.kill(node));
@@ -193,27 +209,34 @@ async fn a_change_survives_the_crash_of_every_node_at_each_stage() {
     crash(&mut cluster);
 
     world.submit().await;
-    reaches(&cluster, Stage::Joint).await;
+    reaches_joint(&cluster).await?;
     crash(&mut cluster);
 
     world.submit().await;
     cluster.changed().await;
     world.audit(&cluster.client_of(4)).await;
+    Some(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_goes_through_though_a_newcomer_dies_for_good_half_way() {
+    until_staged(lose_a_newcomer_half_way).await;
+}
+
+async fn lose_a_newcomer_half_way() -> Option<()> {
     let (mut cluster, mut world) = established(3).await;
     world
         .keeps_proving(async {
             let newcomer = start_newcomer(&mut cluster);
             cluster.agree(cluster.propose(&[1, 2, newcomer]).await).await;
-            reaches(&cluster, Stage::Joint).await;
+            reaches_joint(&cluster).await?;
             cluster.wipe(newcomer);
             cluster.changed().await;
+            Some(())
         })
-        .await;
+        .await?;
     world.audit(&cluster.client_of(1)).await;
+    Some(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -90,7 +90,7 @@ impl World {
     }
 
     /// Proves one batch after another while `events` happen, and one more afterwards.
-    pub(crate) async fn keeps_proving(&mut self, events: impl Future<Output = ()>) {
+    pub(crate) async fn keeps_proving<T>(&mut self, events: impl Future<Output = T>) -> T {
         let is_over = Cell::new(false);
         let load = async {
             while !is_over.get() {
@@ -98,10 +98,12 @@ impl World {
             }
             self.prove().await;
         };
-        tokio::join!(load, async {
-            events.await;
+        let events = async {
+            let outcome = events.await;
             is_over.set(true);
-        });
+            outcome
+        };
+        tokio::join!(load, events).1
     }
 
     /// Demands of one node a valid proof of each of the first `count` batches.
