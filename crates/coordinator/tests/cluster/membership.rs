@@ -27,11 +27,15 @@ fn start_newcomer(cluster: &mut Cluster) -> usize {
     newcomer
 }
 
-/// Waits for the joint stage of the change under way. Gives nothing if the change ended between two looks.
+/// Waits for the joint stage of a change that adds node 3. Gives nothing if the change ended between two looks.
 async fn reaches_joint(cluster: &Cluster) -> Option<()> {
     let probe =
         async || Some(cluster.membership().await.stage()).filter(|it| *it != Some(Stage::Learning));
-    eventually("the change to be joint", probe).await.map(drop)
+    let stage = eventually("the change to be joint", probe).await;
+    let is_complete =
+        async || cluster.membership().await.present().includes(cluster.key(3).address());
+    assert!(stage.is_some() || is_complete().await, "the agreed change was lost");
+    stage.map(drop)
 }
 
 /// The joint stage is short. A `scene` that misses it has struck no fault there, and so does not count.
@@ -209,13 +213,12 @@ async fn crash_at_each_stage() -> Option<()> {
     crash(&mut cluster);
 
     world.submit().await;
-    reaches_joint(&cluster).await?;
-    crash(&mut cluster);
+    let staged = reaches_joint(&cluster).await.map(|()| crash(&mut cluster));
 
     world.submit().await;
     cluster.changed().await;
     world.audit(&cluster.client_of(4)).await;
-    Some(())
+    staged
 }
 
 #[tokio::test(flavor = "multi_thread")]
