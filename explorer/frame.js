@@ -5,7 +5,7 @@ import { h, patch } from './lib/dom.js';
 import { timeOfDay } from './lib/format.js';
 import { explorerOf, searchFor } from './lib/links.js';
 
-const SECTIONS = { Overview: '', Rollups: 'rollups', Provers: 'provers', Slashes: 'slashes', Cluster: 'cluster' };
+const SECTIONS = { Overview: '', Rollups: 'rollups', Provers: 'provers', Slashes: 'slashes', Rules: 'rules', Cluster: 'cluster' };
 const part = id => document.getElementById(id);
 
 let heardAt = null;

@@ -8,6 +8,7 @@ import { proverPage } from './pages/prover.js';
 import { proversPage } from './pages/provers.js';
 import { rollupPage } from './pages/rollup.js';
 import { rollupsPage } from './pages/rollups.js';
+import { rulesPage } from './pages/rules.js';
 import { slashPage } from './pages/slash.js';
 import { slashesPage } from './pages/slashes.js';
 import { empty } from './parts/states.js';
@@ -25,6 +26,7 @@ const ROUTES = [
   ['prover/(?<address>0x[0-9a-fA-F]{40})', 'Provers', proverPage],
   ['slashes', 'Slashes', slashesPage],
   [String.raw`slash/${JOB}/(?<attempt>\d+)`, 'Slashes', slashPage],
+  ['rules', 'Rules', rulesPage],
   ['cluster', 'Cluster', clusterPage],
 ];
 

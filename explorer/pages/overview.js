@@ -5,6 +5,7 @@ import { assess, batchesAtRisk, latestBatches } from '../lib/batches.js';
 import { h } from '../lib/dom.js';
 import { count, percent, plural } from '../lib/format.js';
 import { to } from '../lib/links.js';
+import { amendmentsOf, amendmentTable } from '../parts/amendments.js';
 import { BATCH_STATES, deadlineChart, progress, timing } from '../parts/batches.js';
 import { card, figures, heading, link, meter } from '../parts/layout.js';
 import { badge, mark } from '../parts/marks.js';
@@ -14,10 +15,13 @@ import { empty } from '../parts/states.js';
 import { backlogOf } from './rollups.js';
 
 const [ROLLUPS, COLUMNS, ROWS, SLASHES] = [6, 24, 4, 6];
+/** How often the rules are read again. */
+const RULES_MS = 10000;
 
 export async function overviewPage(_, { signal, draw }) {
   const latest = latestBatches(COLUMNS);
   const recentSlashes = untilChanged(() => read('slashes', { limit: SLASHES }));
+  const rules = untilChanged(() => read('rules'));
   await every(1000, signal, async () => {
     const [market, { rollups }, statusesAtRisk] = await Promise.all([read('market'), read('rollups'), batchesAtRisk()]);
     const atRisk = statusesAtRisk.map(status => assess(status, market.time));
@@ -30,13 +34,16 @@ export async function overviewPage(_, { signal, draw }) {
       const statuses = await withOldestOpen(rollup, await latest(rollup));
       return { rollup, batches: statuses.map(status => assess(status, market.time)) };
     };
-    const [{ slashes }, ...surveys] = await Promise.all([
+    const [rulebook, { slashes }, ...surveys] = await Promise.all([
+      rules(Math.floor(market.lease_time / RULES_MS)),
       recentSlashes(market.supply.burnt),
       ...rollups.filter(rollup => shown.includes(rollup)).map(survey),
     ]);
+    const coming = amendmentsOf(rulebook).filter(amendment => amendment.isOpen);
     draw('Overview',
-      heading({ title: 'Overview', ...verdict(market.headroom, [...atRisk, ...surveys.flatMap(it => it.batches)]) }),
+      heading({ title: 'Overview', ...verdict(market.headroom, rulebook, [...atRisk, ...surveys.flatMap(it => it.batches)]) }),
       capacity(market),
+      coming.length > 0 && card('Coming amendments', link('#/rules', 'All rules'), amendmentTable(coming)),
       surveys.length
         ? h('div.tiles', {}, surveys.map(tile))
         : h('section.card', {}, empty('No rollups yet', 'Register one with `coppice rollup register NAME`.')),
@@ -56,9 +63,11 @@ async function withOldestOpen(rollup, statuses) {
   return [...statuses.slice(0, -1), oldest];
 }
 
-function verdict(headroom, batches) {
+function verdict(headroom, { systems }, batches) {
   const [late, atRisk] = [batches.find(batch => batch.state === 'late'), batches.find(batch => batch.isAtRisk)];
   const say = (text, tone, lead) => ({ badge: badge([text, tone]), lead });
+  const suspended = systems.find(system => system.is_suspended && !system.is_retired);
+  if (suspended) return say('Suspended', 'forged', ['The coordinators have suspended the proof system ', link('#/rules', suspended.name), ', so its batches wait.']);
   if (headroom.provers === '0') return say('No provers', 'stalled', 'Nothing can be proved until one joins.');
   const failing = batches.find(batch => batch.state === 'failing');
   if (failing) return say('Failing', 'forged', ['Some batches have a job that no prover can prove, such as ', batchLink(failing.id), '.']);

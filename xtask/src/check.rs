@@ -18,6 +18,7 @@ pub(crate) const OTHER_SEEDS: &[(u32, u32)] = &[
     (50_000_000, 20),
     (80_000_000, 20),
     (70_000_000, 30),
+    (100_000_000, 20),
 ];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.

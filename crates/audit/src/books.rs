@@ -1,11 +1,14 @@
 //! The auditor's own books. They share no code with the market's ledger, and so none of its bugs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use coppice_market::{
     AccountView, Amount, Entry, Genesis, LeaseId, Pot, Reason, Slash, Supply, Timestamp,
 };
 use coppice_proof::{Address, BatchId, JobId};
+
+use crate::RuleHistory;
 
 /// Why an entry should not have been made.
 type Flaw = &'static str;
@@ -37,17 +40,17 @@ pub(crate) struct Books {
     /// The opening balances that have yet to be entered.
     opening: VecDeque<(Address, Amount)>,
     faucet: Amount,
-    registration_fee: Amount,
-    order_fee: Amount,
     last: Option<Entry>,
     /// Wider than an amount, so that no doctored entry can overflow them.
     pots: BTreeMap<Pot, i128>,
-    payers: BTreeMap<BatchId, Address>,
+    /// Who paid each fee, and the serial of that entry.
+    payers: BTreeMap<BatchId, (Address, u64)>,
     /// Each first refund that left money in escrow, which only abandoning a batch may do.
     partial_refunds: BTreeMap<BatchId, PartialRefund>,
     /// The attempt that won each job.
     winners: BTreeMap<JobId, u32>,
-    burns: BTreeMap<LeaseId, Burn>,
+    /// Each with the serial of its first entry.
+    burns: BTreeMap<LeaseId, (Burn, u64)>,
 }
 
 fn require(holds: bool, flaw: Flaw) -> Result<(), Flaw> {
@@ -64,8 +67,6 @@ impl Books {
         Books {
             opening: opening.filter(|(_, amount)| *amount > Amount::ZERO).collect(),
             faucet: genesis.faucet.unwrap_or_default(),
-            registration_fee: genesis.rules.registration_fee,
-            order_fee: genesis.rules.order_fee,
             ..Books::default()
         }
     }
@@ -75,26 +76,32 @@ impl Books {
     }
 
     /// Enters `entry`, even if it is flawed.
-    pub(crate) fn post(&mut self, entry: &Entry) -> Result<(), Flaw> {
+    pub(crate) fn post(&mut self, entry: &Entry, history: &RuleHistory) -> Result<(), Flaw> {
         *self.pots.entry(entry.from).or_default() -= i128::from(entry.amount.0);
         *self.pots.entry(entry.to).or_default() += i128::from(entry.amount.0);
         let previous = self.last.replace(*entry);
-        self.justify(entry, previous)?;
+        self.justify(entry, previous, history)?;
         require(previous.is_none_or(|previous| previous.time <= entry.time), "goes back in time")?;
         require(entry.from == Pot::Mint || self.pots[&entry.from] >= 0, "overdraws its source")
     }
 
-    fn justify(&mut self, entry: &Entry, previous: Option<Entry>) -> Result<(), Flaw> {
+    fn justify(
+        &mut self,
+        entry: &Entry,
+        previous: Option<Entry>,
+        history: &RuleHistory,
+    ) -> Result<(), Flaw> {
         use Pot::*;
 
-        let &Entry { from, to, amount, reason, .. } = entry;
+        let &Entry { serial, from, to, amount, reason, .. } = entry;
         if let Some((account, opening)) = self.opening.pop_front() {
             let expected = (Reason::Genesis, Mint, Balance(account), opening);
             return require((reason, from, to, amount) == expected, "is not the opening balance");
         }
         if let Some(transfer) = previous.filter(|it| it.reason == Reason::Transfer) {
             let is_its_fee = (reason, from) == (Reason::OrderFee, transfer.from);
-            require(is_its_fee || self.order_fee == Amount::ZERO, "follows an unpaid transfer")?;
+            let was_free = history.at(transfer.serial).order_fee == Amount::ZERO;
+            require(is_its_fee || was_free, "follows an unpaid transfer")?;
         }
         match (reason, from, to) {
             (Reason::Faucet, Mint, Balance(_)) => {
@@ -106,15 +113,17 @@ impl Books {
             | (Reason::Withdrawal, Unbonding(owner), Balance(payee)) => {
                 require(owner == payee, "gives one account's stake to another")
             }
-            (Reason::Registration(_), Balance(_), Burnt) => {
-                require(amount == self.registration_fee, "is not the registration fee")
-            }
+            (Reason::Registration(_), Balance(_), Burnt) => require(
+                amount == history.at(serial).registration_fee,
+                "is not the registration fee",
+            ),
             (Reason::ProgramFee(_), Balance(_), Burnt) => Ok(()),
             (Reason::Fee, Balance(operator), Escrow(batch)) => {
-                require(self.payers.insert(batch, operator).is_none(), "charges for a batch again")
+                let earlier = self.payers.insert(batch, (operator, serial));
+                require(earlier.is_none(), "charges for a batch again")
             }
             (Reason::OrderFee, Balance(_), Burnt) => {
-                require(amount == self.order_fee, "is not the order fee")
+                require(amount == history.at(serial).order_fee, "is not the order fee")
             }
             (Reason::HandlingFee(batch), Balance(_), Burnt) => {
                 let fee = previous.map(|it| (it.reason, it.from, it.to));
@@ -122,10 +131,8 @@ impl Books {
                 require(follows, "does not come with its batch's fee")
             }
             (Reason::Refund, Escrow(batch), Balance(payee)) => {
-                require(
-                    self.payers.get(&batch) == Some(&payee),
-                    "refunds someone who did not pay",
-                )?;
+                let payer = self.payers.get(&batch).map(|it| it.0);
+                require(payer == Some(payee), "refunds someone who did not pay")?;
                 let refund = PartialRefund { time: entry.time, serial: entry.serial };
                 let is_whole = self.holds(from) == Amount::ZERO;
                 let is_allowed = is_whole || self.partial_refunds.insert(batch, refund).is_none();
@@ -142,7 +149,7 @@ impl Books {
                     && previous.is_some_and(|it| (it.reason, it.from) == (reason, Stake(prover)));
                 let is_new = !self.burns.contains_key(&lease);
                 let burn = Burn { prover, amount: Amount::ZERO, time: entry.made_at() };
-                let burn = self.burns.entry(lease).or_insert(burn);
+                let (burn, _) = self.burns.entry(lease).or_insert((burn, serial));
                 burn.amount = Amount(burn.amount.0.saturating_add(amount.0));
                 require(is_new || spills, "slashes a lease again")?;
                 require(self.winners.get(&lease.job) != Some(&lease.attempt), "slashes a winner")
@@ -193,7 +200,9 @@ impl Books {
         self.partial_refunds.clone()
     }
 
-    pub(crate) fn burns(&self) -> BTreeMap<LeaseId, Burn> {
-        self.burns.clone()
+    /// Each slash, with the entries from its batch's fee to itself. The lease was offered among those.
+    pub(crate) fn burns(&self) -> Vec<(LeaseId, Burn, RangeInclusive<u64>)> {
+        let fee = |lease: LeaseId| self.payers.get(&lease.job.batch).map_or(0, |it| it.1);
+        self.burns.iter().map(|(&lease, &(burn, end))| (lease, burn, fee(lease)..=end)).collect()
     }
 }

@@ -1,10 +1,14 @@
 //! Whether a slash was deserved, taking no coordinator's word for it.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Context, Result, bail, ensure};
 use coppice_market::{Blob, Claim, Delivery, Evidence, Membership, Span};
 use coppice_proof::{Address, CheckError, SystemName, Systems};
 use coppice_protocol::log::accusers;
-use coppice_protocol::{GenesisFile, SignedRequest, SlashReport};
+use coppice_protocol::{SignedRequest, SlashReport};
+
+use crate::RuleHistory;
 
 /// What a slash's evidence shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,14 +38,16 @@ pub enum Grounds {
     },
 }
 
-/// Checks a slash's evidence, and says what it shows or why it does not hold.
+/// Checks a slash's evidence, and says what it shows or why it does not hold. The lease was offered
+/// while these `entries` of the ledger were made, so the rules of that time bound the amount.
 pub fn check_slash(
     report: &SlashReport,
-    genesis: &GenesisFile,
+    history: &RuleHistory,
+    entries: RangeInclusive<u64>,
     systems: &Systems,
     membership: &Membership,
 ) -> Result<Grounds> {
-    let (SlashReport { slash, proof, .. }, rules) = (report, &genesis.rules);
+    let (SlashReport { slash, proof, .. }, rules) = (report, history.harshest_during(entries));
     ensure!(
         slash.made_at() == slash.time
             || slash.made_at() < slash.time
@@ -51,7 +57,7 @@ pub fn check_slash(
     let largest_bond = rules.working_stake();
     match &slash.evidence {
         Evidence::Expiry { claim, term, settled_at } => {
-            let claim = SignedRequest::open_stored::<Claim>(claim, genesis.id())?;
+            let claim = SignedRequest::open_stored::<Claim>(claim, history.network)?;
             let claimed = (claim.account, claim.request.lease);
             ensure!(claimed == (slash.prover, slash.lease), "the claim is for another lease");
             ensure!(!claim.request.is_renewal, "the claim only renews the offer");
@@ -61,21 +67,22 @@ pub fn check_slash(
         }
         Evidence::Forgery { delivery, task, .. } => {
             let proof = proof.as_ref().context("the bad proof is missing")?;
-            let signed = SignedRequest::open_stored::<Delivery>(delivery, genesis.id())?;
+            let signed = SignedRequest::open_stored::<Delivery>(delivery, history.network)?;
             let delivered = (signed.account, signed.request.lease, signed.request.proof);
             let expected = (slash.prover, slash.lease, Blob::of(proof));
             ensure!(delivered == expected, "the delivery is of another proof");
             let is_its_task = (task.prover, task.statement.job) == (slash.prover, slash.lease.job);
             ensure!(is_its_task, "the proof was checked against another task");
             let (signer, system) = (signed.signer, task.profile.system);
-            let grounds = match systems.get(system)?.check(task, proof) {
-                Ok(_) => bail!("the proof is valid"),
-                Err(CheckError::Rejected(flaw)) => Grounds::Forgery { signer, flaw },
-                Err(CheckError::Unavailable(reason)) => {
-                    Grounds::Verdicts { signer, system, reason }
-                }
-            };
-            let accusers = accusers(report, genesis.id());
+            let grounds =
+                match systems.get(system).or(history.systems.get(system))?.check(task, proof) {
+                    Ok(_) => bail!("the proof is valid"),
+                    Err(CheckError::Rejected(flaw)) => Grounds::Forgery { signer, flaw },
+                    Err(CheckError::Unavailable(reason)) => {
+                        Grounds::Verdicts { signer, system, reason }
+                    }
+                };
+            let accusers = accusers(report, history.network);
             let is_majority = membership.was_majority(slash.time, &accusers);
             ensure!(is_majority, "no majority of the coordinators of the time signed verdicts");
             ensure!(slash.amount <= rules.forgery_slash(largest_bond), "it took more than it may");

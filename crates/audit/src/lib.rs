@@ -2,7 +2,7 @@
 //!
 //! [`audit`] replays the ledger from genesis into its own `books`, which know what each kind of
 //! entry may do. It holds them against the totals and the balances that the network reports, and
-//! then every slash against its `evidence`.
+//! then every slash against its `evidence`. Each is judged by the rules of its time: see `rule_history`.
 //!
 //! The ledger does not hold the signed orders behind its entries, so a false one can be consistent.
 //! Each page is therefore also held against that of a majority of the coordinators.
@@ -13,9 +13,11 @@
 
 mod books;
 mod evidence;
+mod rule_history;
 mod source;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use coppice_client::Error;
 use coppice_market::{AccountView, LeaseId, Membership, Supply};
@@ -27,6 +29,7 @@ use serde::Serialize;
 
 use crate::books::{Books, Burn};
 pub use crate::evidence::{Grounds, check_slash};
+pub use crate::rule_history::RuleHistory;
 pub use crate::source::Source;
 
 const READS_AT_ONCE: usize = 64;
@@ -45,6 +48,8 @@ pub struct Audit {
     pub rewards: usize,
     /// How many slashes were checked.
     pub slashes: usize,
+    /// How many amendments of the rules are in force. The consents to each were checked.
+    pub amendments: usize,
     /// Slashes for expiry whose claim was signed by neither the prover nor its present hot key.
     /// The network does not publish past hot keys, so only the prover can say if it was one.
     pub unconfirmed: Vec<String>,
@@ -64,19 +69,26 @@ pub async fn audit(source: &impl Source) -> Result<Audit, Error> {
 pub async fn audit_with(source: &impl Source, systems: &Systems) -> Result<Audit, Error> {
     let genesis = source.genesis().await?;
     let books = Books::new(&genesis.market());
-    let mut auditor = Auditor { source, books, found: Audit::default() };
+    let history = RuleHistory::new(&genesis, Vec::new());
+    let mut auditor = Auditor { source, genesis, history, books, found: Audit::default() };
     if auditor.read_the_past().await? && auditor.compare_accounts().await? {
         auditor.check_partial_refunds().await?;
         auditor.check_trees().await?;
-        // Asked for last, so that it covers the time of every slash.
-        auditor.check_slashes(&genesis, systems, &source.membership().await?).await?;
+        // Asked for last, so that it covers the time of every slash and amendment.
+        let membership = source.membership().await?;
+        auditor.history.flaws(&membership).into_iter().for_each(|flaw| auditor.object(flaw));
+        auditor.check_slashes(systems, &membership).await?;
     }
-    let Auditor { books, found, .. } = auditor;
-    Ok(Audit { supply: books.supply(), rewards: books.rewards(), ..found })
+    let Auditor { books, history, found, .. } = auditor;
+    let amendments = history.amendments_in_force();
+    Ok(Audit { supply: books.supply(), rewards: books.rewards(), amendments, ..found })
 }
 
 struct Auditor<'a, S> {
     source: &'a S,
+    genesis: GenesisFile,
+    /// It covers every entry in the books.
+    history: RuleHistory,
     books: Books,
     found: Audit,
 }
@@ -105,6 +117,9 @@ impl<S: Source> Auditor<'_, S> {
     /// Replays up to the present totals and compares them. Says whether the ledger went that far.
     async fn catch_up(&mut self, unmatched: &mut Unmatched) -> Result<bool, Error> {
         let reported = self.source.supply().await?;
+        if self.books.next_serial() < reported.next_serial {
+            self.history = RuleHistory::new(&self.genesis, self.source.amendments().await?);
+        }
         while self.books.next_serial() < reported.next_serial {
             let from = self.books.next_serial();
             let entries = self.source.ledger(from).await?;
@@ -117,7 +132,7 @@ impl<S: Source> Auditor<'_, S> {
                 return Ok(false);
             }
             for entry in entries.iter().take_while(|entry| entry.serial < reported.next_serial) {
-                if let Err(flaw) = self.books.post(entry) {
+                if let Err(flaw) = self.books.post(entry, &self.history) {
                     self.object(format!("entry {} ({}) {flaw}", entry.serial, entry.reason));
                 }
                 for account in [entry.from, entry.to].iter().filter_map(|pot| pot.account()) {
@@ -193,12 +208,11 @@ impl<S: Source> Auditor<'_, S> {
 
     async fn check_slashes(
         &mut self,
-        genesis: &GenesisFile,
         systems: &Systems,
         membership: &Membership,
     ) -> Result<(), Error> {
-        let source = self.source;
-        let judge = |(lease, burn)| judge(source, genesis, systems, membership, lease, burn);
+        let (source, history) = (self.source, &self.history.clone());
+        let judge = |slash| judge(source, history, systems, membership, slash);
         let mut rulings = stream::iter(self.books.burns()).map(judge).buffered(SLASHES_AT_ONCE);
         while let Some((lease, ruling)) = rulings.try_next().await? {
             self.found.slashes += 1;
@@ -222,11 +236,10 @@ enum Ruling {
 
 async fn judge(
     source: &impl Source,
-    genesis: &GenesisFile,
+    history: &RuleHistory,
     systems: &Systems,
     membership: &Membership,
-    lease: LeaseId,
-    burn: Burn,
+    (lease, burn, entries): (LeaseId, Burn, RangeInclusive<u64>),
 ) -> Result<(LeaseId, Ruling), Error> {
     let report = match source.slash(lease).await {
         Err(error) if error.is(ErrorCode::NotFound) => {
@@ -237,7 +250,7 @@ async fn judge(
     if (report.slash.lease, Burn::of(&report.slash)) != (lease, burn) {
         return Ok((lease, Ruling::Unfounded("its evidence is for another slash".into())));
     }
-    let ruling = match check_slash(&report, genesis, systems, membership) {
+    let ruling = match check_slash(&report, history, entries, systems, membership) {
         Err(flaw) => Ruling::Unfounded(format!("{flaw:#}")),
         // A majority vets a delivery only if its signer may act for the account.
         Ok(Grounds::Forgery { .. }) => Ruling::Deserved,

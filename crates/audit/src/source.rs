@@ -1,20 +1,25 @@
 //! Where an audit gets its answers.
 
 use coppice_client::{Client, Error};
-use coppice_market::{AccountView, BatchRecord, Entry, LeaseId, Membership, Supply};
+use coppice_market::{
+    AccountView, AgreedAmendment, BatchRecord, Entry, LeaseId, Membership, Supply,
+};
 use coppice_proof::{Address, BatchId};
 use coppice_protocol::{GenesisFile, LedgerQuery, SlashReport};
 
 type Answer<T> = Result<T, Error>;
 
 /// The reads that an audit makes. One coordinator may give all but the agreed ones. Those and the
-/// first two are taken on trust.
+/// first three are taken on trust.
 pub trait Source {
     /// The genesis file, checked against the network's id.
     fn genesis(&self) -> impl Future<Output = Answer<GenesisFile>>;
 
     /// The coordinators past and present, checked back to the genesis file.
     fn membership(&self) -> impl Future<Output = Answer<Membership>>;
+
+    /// Every amendment of the rules, as a majority has them.
+    fn amendments(&self) -> impl Future<Output = Answer<Vec<AgreedAmendment>>>;
 
     /// The ledger's totals.
     fn supply(&self) -> impl Future<Output = Answer<Supply>>;
@@ -50,6 +55,10 @@ impl Source for Client {
 
     async fn membership(&self) -> Answer<Membership> {
         self.agreed_membership().await
+    }
+
+    async fn amendments(&self) -> Answer<Vec<AgreedAmendment>> {
+        Ok(self.agreed_rulebook().await?.amendments)
     }
 
     async fn supply(&self) -> Answer<Supply> {

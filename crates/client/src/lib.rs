@@ -49,6 +49,7 @@ mod orders;
 mod programs;
 mod quote;
 mod read;
+mod rules;
 mod settle;
 mod signer;
 mod start;

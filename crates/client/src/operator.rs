@@ -181,7 +181,7 @@ impl Operator {
         let transactions = &sealed(transactions, &self.registration.profile)?;
         let (client, bytes) = (self.signer.client(), transactions.bytes().len() as u64);
         let query = QuoteQuery { tree, ..QuoteQuery::new(self.registration.name, bytes) };
-        let (systems, start) = (client.genesis().await?.systems(), rewind.map(|it| it.state));
+        let (systems, start) = (self.systems().await?, rewind.map(|it| it.state));
         let quote = client.quote_transactions(query, systems, start, transactions).await?;
         let refusal = client.start_refusal(quote.batch, options).await?.or(quote.refusal);
         Ok(Quote { refusal, ..quote })
@@ -233,12 +233,12 @@ impl Operator {
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
-        let systems = self.signer.client().genesis().await?.systems();
+        let systems = self.systems().await?;
         self.verified_proof_with(systems, sequence, start, transactions).await
     }
 
     /// Does as [`Operator::verified_proof`] for a rollup whose proof system is a backend, which
-    /// [`GenesisFile::start_systems`](coppice_protocol::GenesisFile::start_systems) starts.
+    /// the [catalog](crate::Client::catalog) starts.
     pub async fn verified_proof_with(
         &self,
         systems: Systems,
@@ -296,6 +296,11 @@ impl Operator {
             }
             answer => answer,
         }
+    }
+
+    /// The proof systems, with no backend's program.
+    async fn systems(&self) -> Result<Systems, Error> {
+        Ok(self.signer.client().catalog(&[self.registration.profile.system]).await?.systems())
     }
 
     fn batch(&self, sequence: Sequence) -> BatchQuery {

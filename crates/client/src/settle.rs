@@ -17,7 +17,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use coppice_market::{Abandon, Consent, LeaseTime, Receipt, RefusalCode, Submission};
+use coppice_market::{
+    Abandon, AmendmentConsent, Consent, LeaseTime, Receipt, RefusalCode, Submission,
+};
 use coppice_protocol::{AccountQuery, Action, ApiError, Draft, ErrorCode, SignedRequest, Wire};
 
 use crate::majority::batch_view;
@@ -63,6 +65,7 @@ fn undated(action: &Action) -> Action {
     match action.clone() {
         Action::Submit(submission) => Submission { sealed_at: date, ..submission }.into(),
         Action::Consent(consent) => Consent { signed_at: date, lease_time, ..consent }.into(),
+        Action::Amend(consent) => AmendmentConsent { signed_at: lease_time, ..consent }.into(),
         Action::Abandon(abandon) => Abandon { data: None, ..abandon }.into(),
         other => other,
     }
@@ -81,6 +84,7 @@ fn is_final(refusal: &ApiError) -> bool {
         // Its chance has gone for good.
         Refused(NonceConflict | OrderAltered | BatchConflict | WrongEpoch | AlreadyFinal) => true,
         Refused(RollupExists | NotYourRollup | StaleConsent | StaleAbandon | Retired) => true,
+        Refused(SystemRetired) => true,
         // The reason has always held, so no look has ever let the request be signed.
         Refused(NonceGap | SequenceGap | NothingToAbandon | UnknownRollup | BadRewind) => true,
         Refused(NotCoordinator) => true,

@@ -59,6 +59,8 @@ pub enum Event {
     Ended(Box<LeaseRecord>),
     /// A prover lost stake.
     Slashed(Box<Slash>),
+    /// The amendment with this serial has come into force.
+    Amended(u64),
 }
 
 /// One step in a rollup's story, as its readers follow it.

@@ -17,7 +17,7 @@ const LONGEST_SPAN: Span = Span::seconds(366 * 24 * 60 * 60);
 /// Everything that two markets must share in order to stay identical.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
-    /// The network's constants.
+    /// The rules until the first amendment.
     pub rules: Rules,
     /// The founding coordinators.
     pub coordinators: Vec<Member>,
@@ -52,10 +52,28 @@ pub enum GenesisError {
 impl Genesis {
     /// Checks what the market will take for granted.
     pub fn validate(&self) -> Result<(), GenesisError> {
-        let rules = &self.rules;
+        if self.coordinators.is_empty() {
+            return Err(GenesisError::Missing("coordinators"));
+        }
+        if self.systems.is_empty() {
+            return Err(GenesisError::Missing("systems"));
+        }
+        self.rules.validate()?;
+        let supply = self.balances.values().try_fold(0u64, |sum, amount| sum.checked_add(amount.0));
+        supply.map(drop).ok_or(GenesisError::TooMuchMoney)
+    }
+}
+
+impl Rules {
+    /// The highest `max_batch_bytes`. A job's inputs may be a whole batch, in one response.
+    pub const MOST_BATCH_BYTES: u64 = (256 << 20) - (64 << 10);
+    /// The highest `max_proof_bytes`. A merge's inputs are two proofs, in one response.
+    pub const MOST_PROOF_BYTES: u64 = Self::MOST_BATCH_BYTES / 2;
+
+    /// Checks what the market takes for granted, of a genesis file's rules and of amended ones.
+    pub(crate) fn validate(&self) -> Result<(), GenesisError> {
+        let rules = self;
         let required = [
-            ("coordinators", !self.coordinators.is_empty()),
-            ("systems", !self.systems.is_empty()),
             ("max_slots", rules.max_slots > 0),
             ("max_backlog_limit", rules.max_backlog_limit > 0),
             ("max_batch_bytes", rules.max_batch_bytes > 0),
@@ -79,8 +97,7 @@ impl Genesis {
         if rules.largest_leaf_bond() == Amount::ZERO {
             return Err(GenesisError::NothingAtStake);
         }
-        let supply = self.balances.values().try_fold(0u64, |sum, amount| sum.checked_add(amount.0));
-        supply.map(drop).ok_or(GenesisError::TooMuchMoney)
+        Ok(())
     }
 }
 
@@ -88,6 +105,8 @@ impl Genesis {
 /// that a new one cannot be forgotten.
 fn limits(rules: &Rules) -> Vec<(&'static str, u64, u64)> {
     let Rules {
+        max_batch_bytes,
+        max_proof_bytes,
         max_slots,
         reading_interval,
         heartbeat_interval,
@@ -108,9 +127,7 @@ fn limits(rules: &Rules) -> Vec<(&'static str, u64, u64)> {
         max_backlog_limit: _,
         speedup: _,
         policy: _,
-        // The genesis file fits these to its messages, and the scheduler checks its own.
-        max_batch_bytes: _,
-        max_proof_bytes: _,
+        // The scheduler checks its own.
         scheduler: _,
     } = *rules;
     let spans = [
@@ -124,5 +141,10 @@ fn limits(rules: &Rules) -> Vec<(&'static str, u64, u64)> {
         ("unbonding_delay", unbonding_delay),
     ];
     let spans = spans.into_iter().map(|(name, span)| (name, span.0, LONGEST_SPAN.0));
-    spans.chain([("max_slots", max_slots.into(), MAX_SLOTS.into())]).collect()
+    let counts = [
+        ("max_slots", max_slots.into(), MAX_SLOTS.into()),
+        ("max_batch_bytes", max_batch_bytes, Rules::MOST_BATCH_BYTES),
+        ("max_proof_bytes", max_proof_bytes, Rules::MOST_PROOF_BYTES),
+    ];
+    spans.chain(counts).collect()
 }

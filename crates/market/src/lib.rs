@@ -45,6 +45,7 @@
 //! | `backpressure/` | how many offers, slashes and batches the coordinators can keep up with |
 //! | `clock/` | the time, and how far each coordinator has logged its receipts |
 //! | `membership/` | the coordinators, with the commands that change them |
+//! | `governance/` | the amendments to the rules and the proof systems, with the command that makes them |
 
 mod account;
 mod amount;
@@ -57,6 +58,7 @@ mod consistency;
 mod event;
 mod finality;
 mod genesis;
+mod governance;
 mod holders;
 mod lease;
 mod ledger;
@@ -85,6 +87,7 @@ pub use coppice_proof::{Blob, InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime,
 pub use coppice_scheduler::{Params, Policy, Ratio};
 pub use event::*;
 pub use genesis::{Genesis, GenesisError, MAX_SLOTS};
+pub use governance::*;
 pub use holders::{Copies, Holders, is_long};
 pub use lease::assignment::*;
 pub use lease::claim::Claim;

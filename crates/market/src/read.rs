@@ -11,7 +11,7 @@ use crate::{
 };
 
 impl Market {
-    /// The network's constants.
+    /// The rules in force.
     pub fn rules(&self) -> &Rules {
         &self.rules
     }
@@ -164,7 +164,10 @@ impl Market {
 
     /// A batch's progress. Once it has been closed, only history knows it.
     pub fn batch(&self, id: BatchId) -> Option<BatchView> {
-        Some(self.rollups.find_batch(id)?.view(&self.scheduler, self.now()))
+        let batch = self.rollups.find_batch(id)?;
+        let view = batch.view(&self.scheduler, self.now());
+        let is_suspended = self.governance.is_suspended(batch.profile.system);
+        Some(BatchView { estimate: view.estimate.filter(|_| !is_suspended), ..view })
     }
 
     /// The batches at risk, in a page of the rollups whose names come `after`.
@@ -247,6 +250,7 @@ impl Market {
         };
         self.supply().next_serial >= earlier.supply().next_serial
             && self.membership.eras.starts_with(&earlier.membership.eras)
+            && self.governance.could_follow(&earlier.governance)
             && earlier.rollups.iter().all(keeps_batches)
             && self.accounts.could_follow(&earlier.accounts)
     }

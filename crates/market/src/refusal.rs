@@ -52,7 +52,7 @@ pub enum Refusal {
     UnknownRollup(RollupName),
     #[error("{0} belongs to another account; sign with its operator's key")]
     NotYourRollup(RollupName),
-    #[error("this network does not run the proof system {0}; pick one from its genesis file")]
+    #[error("this network does not run the proof system {0}; see `coppice rules show`")]
     UnknownSystem(SystemName),
     #[error("the rollup's next batch is number {}; submit that one first", expected.0)]
     SequenceGap { expected: Sequence },
@@ -113,7 +113,7 @@ pub enum Refusal {
     NotCoordinator(Address),
     #[error("the coordinator's next reading is number {expected}; catch up and sign that one")]
     StaleReading { expected: u64 },
-    #[error("the membership or the time has moved on since this was signed; look and sign again")]
+    #[error("the members, rules or time have moved on since this was signed; look and sign again")]
     StaleConsent,
     #[error("a change of members is too far on to be altered; wait until it is complete")]
     ChangeUnderWay,
@@ -144,6 +144,15 @@ pub enum Refusal {
     TooManyPrograms { limit: u64 },
     #[error("no program and no open batch of the rollup names these bytes; check the file")]
     NotAwaited,
+    #[error("{0}")]
+    BadAmendment(String),
+    #[error("the proof system {0} is retired, and takes no new work; use another")]
+    SystemRetired(SystemName),
+    #[error(
+        "the coordinators have suspended the proof system {0}; wait until they resume it, or use \
+         another"
+    )]
+    SystemSuspended(SystemName),
 }
 
 /// How bonds keep stake from leaving.

@@ -1,12 +1,13 @@
-//! The constants of one network, and the prices and times that follow from them.
+//! The rules of one network, and the prices and times that follow from them.
 
 use coppice_proof::{Declaration, Manifest, Position, Profile, Tree, Work};
+use coppice_scheduler::Network;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::MAX_LEAD;
 use crate::{Amount, Params, Policy, Span};
 
-/// What the genesis file fixes about the market.
+/// The market's numbers. The genesis file gives the first values, and amendments change them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Rules {
@@ -93,6 +94,14 @@ pub struct BatchFees {
     pub handling_fee: Amount,
 }
 
+/// The rules by which a batch's escrow was worked out. The batch keeps them through any amendment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tariff {
+    pub price: Amount,
+    storage_price: Amount,
+    max_proof_bytes: u64,
+}
+
 /// The share of a job's reward that is escrowed on top of it, in case it earns the premium.
 const PREMIUM_DIVISOR: u64 = 2;
 /// The least work that a job is billed as. However small, it holds a slot for a few round trips.
@@ -121,6 +130,21 @@ impl Rules {
             scheduler: self.scheduler.sped_up(factor),
             ..self
         }
+    }
+
+    pub(crate) fn tariff(&self) -> Tariff {
+        let &Rules { price, storage_price, max_proof_bytes, .. } = self;
+        Tariff { price, storage_price, max_proof_bytes }
+    }
+
+    /// The rules for the rewards, bonds and deposit of a batch with this `tariff`.
+    pub(crate) fn at(&self, Tariff { price, storage_price, max_proof_bytes }: Tariff) -> Rules {
+        Rules { price, storage_price, max_proof_bytes, ..*self }
+    }
+
+    pub(crate) fn for_scheduler(&self) -> Network {
+        let &Rules { policy, reading_interval: tick, lease_allowance, .. } = self;
+        Network { policy, tick, lease_allowance }
     }
 
     /// For how long after a give-back abstentions on its lease count. It outlasts a check that hangs.

@@ -308,8 +308,7 @@ impl Systems {
         self.0.values()
     }
 
-    /// The system called `name`. The genesis file lists a network's systems, so asking for any
-    /// other is bad input.
+    /// The system called `name`. Asking for one that the network lacks is bad input.
     pub fn get(&self, name: SystemName) -> Result<&Arc<dyn ProofSystem>, CheckError> {
         self.0.get(&name).ok_or_else(|| {
             CheckError::Rejected(format!("this network has no proof system called \"{name}\""))

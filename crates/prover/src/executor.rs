@@ -339,10 +339,17 @@ impl Job {
         self.taken_at.elapsed()
     }
 
-    /// The longest proof that the network takes.
-    pub(crate) async fn max_proof_bytes(&self) -> u64 {
-        let genesis = until_answered(|| self.client.genesis()).await;
-        genesis.map_or(u64::MAX, |genesis| genesis.rules.max_proof_bytes)
+    /// The limit by which to judge a proof of this `size`. The limit only rises, so a majority is asked
+    /// only about a proof that is over the genesis file's.
+    pub(crate) async fn max_proof_bytes(&self, size: usize) -> u64 {
+        let limit = || async {
+            let first = self.client.genesis().await?.rules.max_proof_bytes;
+            if size as u64 <= first {
+                return Ok(first);
+            }
+            Ok(Box::pin(self.client.agreed_rules()).await?.max_proof_bytes)
+        };
+        until_answered(limit).await.unwrap_or(u64::MAX)
     }
 
     /// Throws away inputs that failed their check, so that the next come from another coordinator.

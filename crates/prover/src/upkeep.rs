@@ -252,7 +252,7 @@ impl Upkeep {
         }
         let is_wrong_serial = match &answer {
             Err(error) if error.is(RefusalCode::OutOfRange) => {
-                slots <= client.genesis().await?.rules.max_slots
+                slots <= client.agreed_rules().await?.max_slots
             }
             answer => answer.as_ref().is_err_and(|error| error.is(RefusalCode::StaleAnnouncement)),
         };
@@ -291,7 +291,7 @@ impl Upkeep {
                 Err(error) if error.is(RefusalCode::NonceConflict) => {}
                 // The owner spent the balance meanwhile, or has given so many orders that this has a fee.
                 Err(error) if error.is(RefusalCode::InsufficientFunds) => {
-                    fee = client.genesis().await?.rules.order_fee;
+                    fee = client.agreed_rules().await?.order_fee;
                 }
                 Err(error) => return Err(error),
             }

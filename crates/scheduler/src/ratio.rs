@@ -9,7 +9,7 @@ const MILLION: u64 = 1_000_000;
 
 /// A number that is not negative, in millionths. All its arithmetic saturates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ratio(u64);
+pub struct Ratio(pub(crate) u64);
 
 impl Ratio {
     pub(crate) const ZERO: Ratio = Ratio(0);

@@ -151,6 +151,8 @@ pub struct Sweep {
     pub releases: bool,
     /// This worker's share of the space that open work has reserved.
     pub duty: Option<Duty>,
+    /// What amendments have changed.
+    pub amended: crate::Amended,
 }
 
 /// Why a worker has no result. A worker's failure is never a verdict.

@@ -25,7 +25,7 @@ pub use self::api::{
     Abstention, Answer, Checked, Coordinator, Lane, LocatedInputs, Origin, Source, Sweep,
     Transport, Worker, WorkerStatus,
 };
-pub use self::check::{Backends, CheckLoad, Checker, Checkers};
+pub use self::check::{Amended, Backends, CheckLoad, Checker, Checkers};
 pub use self::gauge::{Claim, Duty, Gauge, Watermark};
 pub use self::local::{LocalWorker, Parts};
 pub use self::port::Port;

@@ -208,7 +208,8 @@ impl LocalWorker {
         mut orders: mpsc::Receiver<(Sweep, oneshot::Sender<Vec<bool>>)>,
     ) -> Result<(), DiskFailure> {
         while let Some((sweep, reply)) = orders.recv().await {
-            let Sweep { needs, retained, inherits, releases, duty } = sweep;
+            let Sweep { needs, retained, inherits, releases, duty, amended } = sweep;
+            self.checkers.follow(amended);
             duty.into_iter().for_each(|duty| self.gauge.note_duty(duty));
             retained.iter().for_each(|(blobs, until)| self.blobs.keep(blobs, *until));
             inherits.into_iter().for_each(|retention| self.blobs.inherit_all(needs.now, retention));

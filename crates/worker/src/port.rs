@@ -79,7 +79,7 @@ impl Handler for Port {
             outbox,
         });
         let limit = match request.uri().path().ends_with("/Deliver") && call.is_regular() {
-            true => self.process.genesis.max_request_bytes(),
+            true => self.process.max_request_bytes(),
             false => SMALL_MESSAGE_BYTES,
         };
         let request = request.map(|body| Intake::timed(body, call.outbox.visitor.clone()));

@@ -47,6 +47,12 @@ impl Process {
         self.uplink.run(self.worker.clone(), self.genesis.id(), connect).await
     }
 
+    /// The largest delivery under the rules in force, as far as this worker has been told.
+    pub(crate) fn max_request_bytes(&self) -> usize {
+        let amended = self.worker.checkers.amended().max_proof_bytes;
+        coppice_protocol::max_request_bytes(amended.max(self.genesis.rules.max_proof_bytes))
+    }
+
     /// What the public port answers.
     pub fn port(self: &Arc<Self>) -> Port {
         Port::new(self.clone())

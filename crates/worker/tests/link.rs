@@ -166,7 +166,14 @@ impl Scene {
 
 fn needs(blobs: Vec<Blob>) -> Sweep {
     let needs = Needs { now: LeaseTime(0), blobs, vouched: Vec::new() };
-    Sweep { needs, retained: Vec::new(), inherits: None, releases: false, duty: None }
+    Sweep {
+        needs,
+        retained: Vec::new(),
+        inherits: None,
+        releases: false,
+        duty: None,
+        amended: Default::default(),
+    }
 }
 
 #[tokio::test(start_paused = true)]

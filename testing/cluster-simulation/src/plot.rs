@@ -41,6 +41,8 @@ const WORKER_SEEDS: Range<u64> = 50_000_000..60_000_000;
 const UNEVEN_SEEDS: Range<u64> = 80_000_000..90_000_000;
 /// These add witnesses, and a rollup that changes its program.
 const PROGRAM_SEEDS: Range<u64> = 70_000_000..80_000_000;
+/// In these the coordinators amend the rules, add a proof system, and may suspend the stand-in.
+const AMENDMENT_SEEDS: Range<u64> = 100_000_000..110_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -117,6 +119,11 @@ impl Plot {
             let lease_allowance = Rules::default().lease_allowance;
             rules = Rules { lease_allowance, ..rules };
         }
+        if AMENDMENT_SEEDS.contains(&seed.0) {
+            // A notice period outlasts every open lease, and should end while the faults go on.
+            rules.unbonding_delay = Span::seconds(2);
+            rules.scheduler.first_expiry = rules.scheduler.expiry;
+        }
         let mut genesis = stage.genesis("simulation", rules);
         genesis.coordinators = (0..size as usize).map(|it| member(it, &keys[it])).collect();
         genesis.old_disks = has_old_disks.then(|| extra.random_range(0..=(size as u8 - 1) / 2));
@@ -146,6 +153,10 @@ impl Plot {
 
     pub(crate) fn has_programs(&self) -> bool {
         PROGRAM_SEEDS.contains(&self.seed.0)
+    }
+
+    pub(crate) fn has_amendments(&self) -> bool {
+        AMENDMENT_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn is_wide(&self) -> bool {

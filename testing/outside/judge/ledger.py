@@ -131,3 +131,21 @@ def evidence(r, want):
         found, ends = accusers(r.setup["network"], report.verdicts, signed, forgery.task), [era.since for era in eras[1:]] + [math.inf]
         councils = [{m.address for m in era.agreement.proposal.members} for era, end in zip(eras, ends) if era.since <= slash.time <= end]
         want(named.proof == blob(report.proof) and any(2 * len(found & members) > len(members) for members in councils), "P55 a majority of that time signed the verdict", key, len(found))
+
+
+@check
+def amendments(r, want):
+    eras = max((c.answer.eras for c in r.good("GetMembership")), key=len, default=[])
+    for c in r.good("GetRules"):
+        for it in c.answer.amendments:
+            want.same("P130 all nodes give the same amendments", it.amendment.serial, (it.amendment, list(it.consents), it.due_at), c.node)
+            if not it.status.HasField("in_force"): continue
+            want.same("P130 all nodes give the same amendments", (it.amendment.serial, "status"), it.status, c.node)
+            unagreed = max((read.start for read in r.good("GetRules") if not read.answer.amendments), default=0)
+            want(c.end - unagreed > 2 * r.setup["unbonding"] / 1000, "P131 an amendment waits out its notice period", c.node)
+    for c in r.audited("GetRules") if eras else []:
+        for it in c.answer.amendments:
+            signed = [each for each in map(pb.SignedRequest.FromString, it.consents) if parse(each.payload).action.amend.amendment == it.amendment]
+            found = {signer_of(b"Coppice request v1\n", r.setup["network"], each.payload, each.signature) for each in signed}
+            members = {m.address for era in eras if era.agreement.proposal.serial == it.era for m in era.agreement.proposal.members}
+            want(2 * len(found & members) > len(members), "P130 a majority signed each amendment", it.amendment.serial)

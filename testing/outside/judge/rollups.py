@@ -85,17 +85,20 @@ def batches(r, want):
 
 @check
 def fees(r, want):
-    def price(name, leaves, size, works):
+    def price(rate, name, leaves, size, works):
         """What is escrowed and what is burnt, by docs/economics.md."""
         _, padding, _, _, work, *_ = ROLLUPS[name]
-        escrow = sum(max(each, 200) * 3 // 2 for each in [*(works or [work] * leaves), *[work // 2] * (leaves - 1)])
+        escrow = sum(max(each, 200) * rate // 1000 * 3 // 2 for each in [*(works or [work] * leaves), *[work // 2] * (leaves - 1)])
         return escrow, 10_000 * (size + (2 * leaves - 1) * max(padding, 1024)) // 2**20
     for c in r.good("GetQuote"):
         leaves = c.request.leaf_count or 2**(c.request.depth if c.request.HasField("depth") else ROLLUPS[c.request.rollup][0])
-        want((c.answer.fee, c.answer.handling_fee) == price(c.request.rollup, leaves, c.request.data_bytes + c.request.witness_bytes, c.request.leaves), "P31 a quote is exact", c.request.rollup, leaves)
+        want((c.answer.fee, c.answer.handling_fee) in [price(rate, c.request.rollup, leaves, c.request.data_bytes + c.request.witness_bytes, c.request.leaves) for rate in r.prices_during(c.start, c.end)],
+             "P31 a quote is exact", c.request.rollup, leaves)
+    charged = {batch_key(e.to.escrow): [r.price_at(e.serial)] for e in r.entries["fee"]}
     for key, b in r.batches.items():
         works, size = declared(r.transactions(key)), b.data.size + witness_bytes(r.transactions(key))
-        want((b.admission.fee, b.admission.handling_fee) == price(rollup_of(key), leaves_of(b.admission), size, works), "P31 the fees follow the formula", key)
+        want((b.admission.fee, b.admission.handling_fee) in [price(rate, rollup_of(key), leaves_of(b.admission), size, works) for rate in charged.get(key, r.prices.values())],
+             "P31 the fees follow the formula", key)
     if not r.rested: return
     def charges(e, batch): return batch_key(batch), source(e).balance, e.amount
     for found, field in ([charges(e, e.to.escrow) for e in r.entries["fee"]], "fee"), ([charges(e, e.reason.handling_fee) for e in r.entries["handling_fee"]], "handling_fee"):

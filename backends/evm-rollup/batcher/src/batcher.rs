@@ -104,8 +104,8 @@ impl Batcher {
         let chain = block_in_place(|| node.number("eth_chainId", json!([])))?;
         ensure!(chain == CHAIN_ID, "the guest is for chain {CHAIN_ID}, and the node's is {chain}");
         let Guest { system, backend, .. } = options.guest.clone();
-        let genesis = signer.client().genesis().await?;
-        let systems = genesis.start_systems(&[(system, backend)].into(), Purpose::Check)?;
+        let catalog = signer.client().catalog(&[system]).await?;
+        let systems = catalog.start_systems(&[(system, backend)].into(), Purpose::Check)?;
         register(&options, &node, &signer).await?;
         fs::create_dir_all(&options.proofs)?;
         let (sealed, waiting_since, last_status) = Default::default();

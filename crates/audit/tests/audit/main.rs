@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod amendments;
 mod network;
 mod transcript;
 

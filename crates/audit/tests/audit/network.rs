@@ -19,12 +19,23 @@ pub(crate) struct Network {
     operator: Option<Operator>,
 }
 
-fn payments() -> Transactions {
+pub(crate) fn registration() -> Registration {
+    Registration {
+        name: "kestrel".parse().unwrap(),
+        profile: StandInSettings::new(Work(1_000), Work(1_000)).profile(Depth::new(0).unwrap()),
+        start: State(Digest::ZERO),
+        window: Span::seconds(3_600),
+        backlog_limit: 1,
+        thrifty: false,
+    }
+}
+
+pub(crate) fn payments() -> Transactions {
     Transactions::new(["alice pays bob", "bob pays carol"]).unwrap()
 }
 
 /// A prover that claims the one job, and wants no other.
-async fn lease(cluster: &Cluster) -> (Signer, Assignment) {
+pub(crate) async fn lease(cluster: &Cluster) -> (Signer, Assignment) {
     let (prover, systems) = (cluster.signer().await, cluster.genesis().systems());
     prover.order(Instruction::Stake(STAKE)).await.unwrap();
     prover.announce(1, systems.names().collect()).await.unwrap();
@@ -45,15 +56,8 @@ impl Network {
             rules.slash_delay = Span::seconds(2);
         });
         let cluster = cluster.start().await;
-        let registration = Registration {
-            name: "kestrel".parse().unwrap(),
-            profile: StandInSettings::new(Work(1_000), Work(1_000)).profile(Depth::new(0).unwrap()),
-            start: State(Digest::ZERO),
-            window: Span::seconds(3_600),
-            backlog_limit: 1,
-            thrifty: false,
-        };
-        let mut operator = Operator::register(cluster.signer().await, registration).await.unwrap();
+        let mut operator =
+            Operator::register(cluster.signer().await, registration()).await.unwrap();
         operator.submit(&payments()).await.unwrap();
         let (holder, offer) = lease(&cluster).await;
         operator.abandon(Sequence(0)).await.unwrap();

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use coppice_audit::Source;
 use coppice_client::Error;
 use coppice_market::{
-    AccountView, Amount, BatchRecord, Entry, LeaseId, Membership, Pot, Reason, Supply,
+    AccountView, AgreedAmendment, Amount, BatchRecord, Entry, LeaseId, Membership, Pot, Reason,
+    Supply,
 };
 use coppice_proof::{Address, BatchId};
 use coppice_protocol::{ApiError, GenesisFile, SlashReport};
@@ -14,6 +15,7 @@ use coppice_protocol::{ApiError, GenesisFile, SlashReport};
 pub(crate) struct Transcript {
     pub(crate) genesis: GenesisFile,
     pub(crate) membership: Membership,
+    pub(crate) amendments: Vec<AgreedAmendment>,
     pub(crate) supply: Supply,
     pub(crate) entries: Vec<Entry>,
     pub(crate) accounts: BTreeMap<Address, AccountView>,
@@ -39,7 +41,8 @@ impl Transcript {
         }
         let (genesis, supply) = (source.genesis().await.unwrap(), source.supply().await.unwrap());
         let membership = source.membership().await.unwrap();
-        Transcript { genesis, membership, supply, entries, accounts, batches, slashes }
+        let amendments = source.amendments().await.unwrap();
+        Transcript { genesis, membership, amendments, supply, entries, accounts, batches, slashes }
     }
 
     pub(crate) fn entry(&mut self, is_wanted: fn(&Entry) -> bool) -> &mut Entry {
@@ -72,6 +75,10 @@ impl Source for Transcript {
 
     async fn membership(&self) -> Result<Membership, Error> {
         Ok(self.membership.clone())
+    }
+
+    async fn amendments(&self) -> Result<Vec<AgreedAmendment>, Error> {
+        Ok(self.amendments.clone())
     }
 
     async fn supply(&self) -> Result<Supply, Error> {

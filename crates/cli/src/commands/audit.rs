@@ -23,7 +23,7 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { network, backends }: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
-    let found = audit_with(&client, &backends.checkers(&*client.genesis().await?)?).await?;
+    let found = audit_with(&client, &backends.checkers(&client, &[]).await?).await?;
     output.print(&found, summary(&found));
     if found.objections.is_empty() {
         return Ok(());
@@ -41,7 +41,8 @@ fn summary(found: &Audit) -> Table {
         .field("money", format!("{minted} = {held} held + {escrowed} in escrow + {burnt} burnt"))
         .field("accounts", found.accounts)
         .field("jobs paid", found.rewards)
-        .field("slashes", found.slashes);
+        .field("slashes", found.slashes)
+        .field("amendments", found.amendments);
     for lease in &found.unconfirmed {
         table.field(
             "unconfirmed",

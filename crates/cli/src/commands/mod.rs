@@ -14,6 +14,7 @@ mod ledger;
 mod node;
 mod prover;
 mod rollup;
+mod rules;
 mod sim;
 mod stake;
 mod status;
@@ -63,6 +64,9 @@ pub(crate) enum Command {
     /// List, add, remove and replace coordinators
     #[command(subcommand)]
     Coordinator(coordinator::Command),
+    /// Show the fees, limits and proof systems, or consent to changing them
+    #[command(subcommand)]
+    Rules(rules::Command),
     /// Add a machine that stores and checks proofs for your coordinator
     #[command(subcommand)]
     Worker(worker::Command),
@@ -105,6 +109,7 @@ impl Command {
             Self::Genesis(command) => block_on(command.run(output)),
             Self::Node(arguments) => block_on_threads(node::THREADS, node::run(arguments, output)),
             Self::Coordinator(command) => block_on(command.run(output)),
+            Self::Rules(command) => block_on(command.run(output)),
             Self::Worker(command) => command.run(output),
             Self::Status(arguments) => block_on(status::run(arguments, output)),
             Self::Completions(arguments) => completions::run(&arguments, output),

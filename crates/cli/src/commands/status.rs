@@ -49,7 +49,8 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
         let split = lasting_split(&client, &nodes).await;
         (nodes, split)
     };
-    let (market, (nodes, split)) = tokio::join!(client.market(), statuses);
+    let (market, rulebook, (nodes, split)) =
+        tokio::join!(client.market(), client.rulebook(), statuses);
     drop(progress);
 
     let mut table = Table::with_header(&[
@@ -89,9 +90,11 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
             .push(json!({ "url": url, "condition": condition, "status": status.as_ref().ok() }));
     }
     let summary = market.as_ref().map(summary).unwrap_or_default();
-    let data = json!({ "coordinators": coordinators, "market": market.as_ref().ok() });
+    let news = rulebook.as_ref().map(super::rules::news).unwrap_or_default();
+    let data =
+        json!({ "coordinators": coordinators, "market": market.as_ref().ok(), "rules": news });
     let notes = [workers(&nodes), forks(&nodes), abstentions(&nodes), shortages(&nodes)].concat();
-    output.print(&data, format!("{table}\n{notes}{summary}"));
+    output.print(&data, format!("{table}\n{notes}{summary}\n{}", news.join("\n")));
     if let Some(split) = split {
         let advice = "a coordinator may have been restored from a backup. Stop the side that lacks \
                       acknowledged writes, and follow the runbook's part on forks";

@@ -1,9 +1,9 @@
 //! The programs that this machine runs for a network's proof systems.
 
 use coppice_backend::{Deadlines, Greeting, Process, Program, Programs, Purpose};
+use coppice_client::Client;
 use coppice_lab::live::Backends;
 use coppice_proof::{GuestProgram, ProofSystem, SystemName, Systems};
-use coppice_protocol::GenesisFile;
 
 use crate::failure::{Failure, Outcome};
 
@@ -21,8 +21,15 @@ impl BackendOptions {
     }
 
     /// The network's proof systems, once each of these programs has started or failed to.
-    pub(crate) fn checkers(&self, genesis: &GenesisFile) -> Outcome<Systems> {
-        let systems = genesis.start_systems(&self.programs(), Purpose::Check)?;
+    /// They include any that are `wanted` without a program.
+    pub(crate) async fn checkers(
+        &self,
+        client: &Client,
+        wanted: &[SystemName],
+    ) -> Outcome<Systems> {
+        let names = Vec::from_iter(self.programs().into_keys().chain(wanted.iter().copied()));
+        let systems =
+            client.catalog(&names).await?.start_systems(&self.programs(), Purpose::Check)?;
         systems.wait_until_started();
         Ok(systems)
     }

@@ -15,16 +15,23 @@ const PORTS: [&str; 10] =
 /// Stops at the first failure, and leaves nothing running.
 const PREAMBLE: &str = "set -ex; trap 'jobs -p | xargs -r kill -KILL 2> /dev/null || true' EXIT\n";
 
+fn blocks(guide: &str) -> Vec<String> {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(guide);
+    let text = fs::read_to_string(path).unwrap();
+    let blocks = text.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    // The shell forgives a failure on the left of `&&`.
+    blocks.map(|block| block.replace(" && ", "; ")).collect()
+}
+
 #[track_caller]
 fn follow(user: &User, guides: &[&str]) {
+    play(user, guides.iter().flat_map(|guide| blocks(guide)));
+}
+
+#[track_caller]
+fn play(user: &User, blocks: impl IntoIterator<Item = String>) {
     let mut script = PREAMBLE.to_owned();
-    for guide in guides {
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(guide);
-        let text = fs::read_to_string(path).unwrap();
-        let blocks = text.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
-        // The shell forgives a failure on the left of `&&`.
-        script.extend(blocks.map(|block| block.replace(" && ", "; ")));
-    }
+    script.extend(blocks);
     let ports = PortBlock::reserve(PORTS.len()).unwrap();
     // By way of a placeholder, since one new port may contain another old one.
     for (index, port) in PORTS.iter().enumerate() {
@@ -61,4 +68,28 @@ fn the_coordinator_s_guide_and_then_the_runbook() {
 #[test]
 fn the_coordinator_s_guide_and_then_the_worker_s() {
     follow(&User::new(), &["docs/guides/coordinator.md", "docs/guides/worker.md"]);
+}
+
+#[test]
+fn a_new_network_and_then_the_guide_to_its_rules() {
+    const SHORT_NOTICE: &str =
+        r"sed -i -E 's/^(unbonding_delay|slash_delay) = [0-9]+/\1 = 300/' genesis.toml";
+    const ENDLESS_LEASES: &str =
+        r"sed -i -E 's/^(lease_allowance) = [0-9]+/\1 = 3600000/' genesis.toml";
+    /// South never had the added system's program, and must learn of the system again.
+    const AFTER_A_LOST_DISK: &str = "
+        stop south; rm -r south/data; start south; coppice status --wait
+        coppice status | grep '7413 abstains on example'
+        curl --fail --retry 60 --retry-delay 1 --retry-all-errors --output again.proof \
+            127.0.0.1:7413/v1/batches/real/0/proof
+        cmp again.proof real-0.proof
+        coppice batch submit batch.txt 2>&1 | grep system_suspended
+        coppice rules set prize=1 --keystore north/key.json 2>&1 | grep 'bad_amendment.*prize'
+    ";
+    let brisk = format!("{SHORT_NOTICE}; {ENDLESS_LEASES}; id=$(");
+    let founding = blocks("docs/guides/coordinator.md").into_iter();
+    let founding =
+        founding.take_while(|it| !it.contains("west")).map(|it| it.replace("id=$(", &brisk));
+    let amending = blocks("docs/guides/rules.md").into_iter().chain([AFTER_A_LOST_DISK.into()]);
+    play(&User::new(), founding.chain(amending));
 }

@@ -23,9 +23,11 @@ impl Writes {
             Role::Prover
         };
         let is_working = match signed.request {
-            Action::Order(_) | Action::Announce(_) | Action::Consent(_) | Action::Abandon(_) => {
-                false
-            }
+            Action::Order(_)
+            | Action::Announce(_)
+            | Action::Consent(_)
+            | Action::Amend(_)
+            | Action::Abandon(_) => false,
             Action::Hello(hello) => {
                 let money = market.account(account);
                 hello.is_for(self.coordinator)

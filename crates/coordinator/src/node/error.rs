@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use coppice_consensus::Fatal;
 use coppice_market::VERSION;
 use coppice_proof::Address;
-use coppice_protocol::{GenesisFileError, UnlistedBackend};
+use coppice_protocol::GenesisFileError;
 use tokio::sync::mpsc::Receiver;
 
 use crate::chores::Divergence;
@@ -23,8 +23,6 @@ use crate::upgrade::PREVIOUS;
 pub enum NodeError {
     #[error(transparent)]
     Genesis(#[from] GenesisFileError),
-    #[error(transparent)]
-    Backend(#[from] UnlistedBackend),
     #[error("{0} is not a founder of this network; check the key, or start it as a newcomer")]
     NotCoordinator(Address),
     #[error("{0} has been removed from the network; its data directory may be deleted")]
@@ -120,7 +118,6 @@ impl NodeError {
         matches!(
             self,
             NodeError::Genesis(_)
-                | NodeError::Backend(_)
                 | NodeError::NotCoordinator(_)
                 | NodeError::BadPeerAddress { .. }
                 | NodeError::Certificate(..)

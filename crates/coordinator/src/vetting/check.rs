@@ -42,7 +42,7 @@ impl Examiner {
             return Some(opinion);
         }
         let backend = self.checkers.backend_for(&terms).inspect(|_| docket.refer_to_backend());
-        let checker = backend.unwrap_or(&self.checkers.built_in);
+        let checker = backend.as_ref().unwrap_or(&self.checkers.built_in);
         let task = match terms {
             Terms::Proof(_) if role.stands_by && checker.stand_by(&docket.accepted).await => {
                 return None;
@@ -51,7 +51,7 @@ impl Examiner {
             Terms::Batch(task) => task,
             Terms::NoBytes | Terms::Upload => return None,
         };
-        let (systems, meter) = (self.checkers.systems.clone(), checker.clone());
+        let (systems, meter) = (self.checkers.systems(), checker.clone());
         let data = body.bytes()?.clone();
         let check = move || match describe(&systems, task, data) {
             Ok(finding) => Some(Opinion::Found(finding)),

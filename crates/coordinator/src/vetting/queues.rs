@@ -31,9 +31,11 @@ const COMMIT_PATIENCE: Duration = Duration::from_millis(500);
 pub(crate) struct Queues {
     replica: Arc<Replica>,
     pub(super) examiner: Arc<Examiner>,
-    built_in: Lines,
+    built_in: Arc<Lines>,
     uploads: mpsc::Sender<Waiting>,
-    backends: BTreeMap<SystemName, Lines>,
+    /// Each is made when first needed, since an amendment may add a backend.
+    backends: parking_lot::Mutex<BTreeMap<SystemName, Arc<Lines>>>,
+    gatherer: Arc<Gatherer>,
 }
 
 struct Lines {
@@ -42,26 +44,31 @@ struct Lines {
     long_proofs: mpsc::Sender<Waiting>,
 }
 
+fn queue(gatherer: &Arc<Gatherer>, lane: Lane, most: usize) -> mpsc::Sender<Waiting> {
+    let (queue, waiting) = mpsc::channel(QUEUE);
+    gatherer.tasks.spawn(gatherer.clone().form_groups(waiting, lane, most));
+    queue
+}
+
+fn lines(gatherer: &Arc<Gatherer>) -> Arc<Lines> {
+    Arc::new(Lines {
+        batches: queue(gatherer, Lane::Bulk, MAX_BATCHES),
+        proofs: queue(gatherer, Lane::Proofs, MAX_GROUP),
+        long_proofs: queue(gatherer, Lane::Proofs, MAX_GROUP),
+    })
+}
+
 impl Queues {
     /// Sets the `gatherer` to empty each queue.
-    pub(crate) fn start(gatherer: Gatherer, backends: impl Iterator<Item = SystemName>) -> Queues {
+    pub(crate) fn start(gatherer: Gatherer) -> Queues {
         let gatherer = Arc::new(gatherer);
-        let queue = |lane, most| {
-            let (queue, waiting) = mpsc::channel(QUEUE);
-            gatherer.tasks.spawn(gatherer.clone().form_groups(waiting, lane, most));
-            queue
-        };
-        let lines = || Lines {
-            batches: queue(Lane::Bulk, MAX_BATCHES),
-            proofs: queue(Lane::Proofs, MAX_GROUP),
-            long_proofs: queue(Lane::Proofs, MAX_GROUP),
-        };
         Queues {
             replica: gatherer.replica.clone(),
             examiner: gatherer.examiner.clone(),
-            built_in: lines(),
-            uploads: queue(Lane::Bulk, MAX_GROUP),
-            backends: backends.map(|system| (system, lines())).collect(),
+            built_in: lines(&gatherer),
+            uploads: queue(&gatherer, Lane::Bulk, MAX_GROUP),
+            backends: Default::default(),
+            gatherer,
         }
     }
 
@@ -86,7 +93,7 @@ impl Queues {
         spare: usize,
         turn: Option<Arc<Turn>>,
     ) -> Result<oneshot::Receiver<Result<Ruling, ApiError>>, ApiError> {
-        let Lines { batches, proofs, long_proofs } = self.lines_for(&case.request).await;
+        let Lines { batches, proofs, long_proofs } = &*self.lines_for(&case.request).await;
         let (queue, holders) = match &case.request {
             Request::Submit(_) => (batches, Vec::new()),
             Request::Upload(_) => (&self.uploads, Vec::new()),
@@ -126,14 +133,16 @@ impl Queues {
         true
     }
 
-    async fn lines_for(&self, request: &Request) -> &Lines {
-        if !self.backends.is_empty()
+    async fn lines_for(&self, request: &Request) -> Arc<Lines> {
+        let backends = Vec::from_iter(self.examiner.checkers.backends());
+        if !backends.is_empty()
             && let Ok(Preview::Vet(terms)) =
                 self.replica.look(|market| request.preview(market)).await
-            && let Some(lines) = terms.system().and_then(|system| self.backends.get(&system))
+            && let Some(system) = terms.system().filter(|system| backends.contains(system))
         {
-            return lines;
+            let mut made = self.backends.lock();
+            return made.entry(system).or_insert_with(|| lines(&self.gatherer)).clone();
         }
-        &self.built_in
+        self.built_in.clone()
     }
 }

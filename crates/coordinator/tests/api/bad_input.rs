@@ -124,7 +124,8 @@ async fn an_oversized_proof() -> Result<()> {
 
     // The first is far more than this rollup's proofs take, and as a forgery would be kept for good.
     // The second is more than any rollup's, and the third does not even fit in a message.
-    let largest_request = scene.cluster.genesis().max_request_bytes();
+    let largest_request =
+        coppice_protocol::max_request_bytes(scene.cluster.genesis().rules.max_proof_bytes);
     for size in [20_000, MAX_PROOF_BYTES as usize + 1, 2 * largest_request] {
         scene.refuses(TooLarge, scene.prover.deliver(lease, vec![0; size].into())).await;
     }

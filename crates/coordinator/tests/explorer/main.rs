@@ -323,3 +323,23 @@ async fn an_odd_leaf_is_drawn_as_a_child_of_the_merge_that_takes_it() {
     browser.sees(".lead", "part 5 of 5").await;
     browser.sees(".lead a", "3.0").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pending_amendment_and_a_suspension_show_on_the_overview() {
+    use coppice_market::{Change, RuleValue};
+
+    let Some(mut browser) = Browser::open().await else { return };
+    let for_an_hour = |it: &mut GenesisFile| it.rules.unbonding_delay = Span::seconds(3_600);
+    let cluster = Cluster::builder(1).genesis(for_an_hour).start().await;
+    cluster.agree_to(vec![Change::Set(RuleValue { name: "price".into(), value: 2_000 })]).await;
+    cluster.agree_to(vec![Change::SuspendSystem("stand-in".parse().unwrap())]).await;
+
+    browser.go(&first_coordinator(&cluster).explorer()).await;
+    browser.sees(".badge", "Suspended").await;
+    browser.sees("td", "Set price to 2,000").await;
+    browser.follows("main a", "All rules").await;
+    browser.sees("td", "In force since").await;
+    browser.sees("td", "Pending, due in").await;
+    browser.sees("td", "scheduler.budget").await;
+    browser.close().await;
+}

@@ -23,6 +23,7 @@ impl Market {
         self.scheduler.tick(Now { time, lease, queue_delay: self.backpressure.queue_delay() });
         self.ring_alarms();
         self.end_rests();
+        self.enact_due_amendments();
         let Market { panels, rollups, provers, rules, .. } = self;
         for (id, failing) in panels.advance(&reading, lease, rollups, provers, rules) {
             self.rollups.batch_mut(id).record.failing = Some(failing);

@@ -49,8 +49,8 @@ impl Market {
         Ok(Preview::Vet(BatchTask { rollup: id.rollup, profile, tree, start }))
     }
 
-    /// Refuses the rollup's next batch if its `size` or the backlog is beyond a limit, or its
-    /// program has not come.
+    /// Refuses the rollup's next batch if its `size` or the backlog is beyond a limit, its
+    /// program has not come, or its proof system is closed.
     pub(crate) fn check_size_and_backlog(&self, rollup: &Rollup, size: u64) -> Result<(), Refusal> {
         if size == 0 {
             return Err(Refusal::EmptyBatch);
@@ -58,6 +58,7 @@ impl Market {
         if size > self.rules.max_batch_bytes {
             return Err(Refusal::TooLarge { size, limit: self.rules.max_batch_bytes });
         }
+        self.check_takes_work(rollup.registration.profile.system)?;
         if rollup.next_program().is_some_and(|version| !version.is_stored) {
             return Err(Refusal::ProgramMissing(rollup.registration.name));
         }
@@ -167,7 +168,7 @@ impl Market {
             failing: None,
         };
         let declaration = self.rollups.get(id.rollup).next_declaration();
-        self.rollups.admit(Batch::new(record, finding, declaration));
+        self.rollups.admit(Batch::new(record, finding, declaration, self.rules.tariff()));
 
         self.pay(Pot::Balance(signed.account), Pot::Escrow(id), fee, Reason::Fee);
         self.pay(Pot::Balance(signed.account), Pot::Burnt, handling_fee, Reason::HandlingFee(id));

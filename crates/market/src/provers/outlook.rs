@@ -124,7 +124,10 @@ impl Market {
         let usual = self.scheduler.usual_pace(system).thousandths().max(1);
         let horizon = self.lease_time() + self.rules.check_burst();
         let can_check = self.backpressure.has_time_for(system, horizon);
-        if !prover.is_idle(index, system) {
+        if self.governance.is_suspended(system) {
+            let text = format!("The coordinators have suspended {system}, so its jobs wait.");
+            (Outlook::HeldBack, text)
+        } else if !prover.is_idle(index, system) {
             let text = format!(
                 "The coordinators cannot check one of its {system} proofs. It gets no more such \
                  jobs until they can, or that lease is excused. Its bond is safe."

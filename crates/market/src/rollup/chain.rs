@@ -47,6 +47,7 @@ impl Rollups {
         rollup.final_state = batch.record.admission.end;
 
         let refund = ledger.amount(Pot::Escrow(batch.id()));
+        let rules = rules.at(batch.tariff);
         let deposit = rules.deposit(&batch.profile, batch.declaration, batch.tree().jobs() as u64);
         let for_provers = batch.record.admission.fee - deposit;
         rollup.recent.add(&batch.manifest, for_provers, refund - deposit);

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod abandoning;
+mod amendments;
 mod batches;
 mod bounds;
 mod check_queue;

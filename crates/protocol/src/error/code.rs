@@ -85,9 +85,9 @@ impl ErrorCode {
             Self::Malformed
             | Self::DigestMismatch
             | Self::Unprovable
-            | Self::Refused(OutOfRange | EmptyBatch | TooLarge | UnknownSystem | BadMembers) => {
-                Code::InvalidArgument
-            }
+            | Self::Refused(
+                OutOfRange | EmptyBatch | TooLarge | UnknownSystem | BadMembers | BadAmendment,
+            ) => Code::InvalidArgument,
             Self::NotFound | Self::Pruned | Self::Refused(UnknownRollup | UnknownLease) => {
                 Code::NotFound
             }

@@ -8,13 +8,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use coppice_backend::{Backend, Deadlines, Pin, Programs, Purpose};
+use coppice_backend::{Pin, Programs, Purpose};
 use coppice_market::{Amount, FIRST_VERSION, Genesis, Member, Proposal, Rules, VERSION};
 use coppice_proof::{Address, Digest, ProofSystem, StandIn, StandInConfig, SystemName, Systems};
 use serde::{Deserialize, Serialize};
 
 use self::v1::GenesisV1;
-use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId, RpcUrl};
+use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId, RpcUrl, UnlistedBackend};
 
 /// The format that this program writes. All formats have the same keys. They differ only in the
 /// rules under which the log begins: version 5 for format 1, version 6 for format 2, and so on.
@@ -22,6 +22,7 @@ const FORMAT: u32 = VERSION - FIRST_VERSION + 1;
 
 /// Room in a message for all that is not a proof or a batch's data.
 const OVERHEAD_BYTES: usize = 64 << 10;
+const _: () = assert!(Rules::MOST_BATCH_BYTES as usize + OVERHEAD_BYTES <= MAX_RESPONSE_BYTES);
 
 /// A network's founding document.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +36,7 @@ pub struct GenesisFile {
     pub faucet: Option<Amount>,
     /// The founding coordinators.
     pub coordinators: Vec<Member>,
-    /// The market's constants.
+    /// The market's rules until the first amendment.
     pub rules: Rules,
     /// The stand-in proof system's constants.
     pub stand_in: StandInConfig,
@@ -60,16 +61,11 @@ pub enum GenesisFileError {
     Invalid(String),
 }
 
-/// A program is named for a proof system that the network does not have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the genesis file lists no backend called {0}; check the name, or leave it out")]
-pub struct UnlistedBackend(pub SystemName);
-
 impl GenesisFile {
     /// The highest `max_batch_bytes`. A job's inputs may be a whole batch, in one response.
-    pub const MOST_BATCH_BYTES: u64 = (MAX_RESPONSE_BYTES - OVERHEAD_BYTES) as u64;
+    pub const MOST_BATCH_BYTES: u64 = Rules::MOST_BATCH_BYTES;
     /// The highest `max_proof_bytes`. A merge's inputs are two proofs, in one response.
-    pub const MOST_PROOF_BYTES: u64 = Self::MOST_BATCH_BYTES / 2;
+    pub const MOST_PROOF_BYTES: u64 = Rules::MOST_PROOF_BYTES;
 
     /// A network with the default rules, no money and no faucet.
     pub fn new(name: impl Into<String>, coordinators: Vec<Member>) -> Self {
@@ -140,15 +136,6 @@ impl GenesisFile {
         if self.backends.contains_key(&StandIn::new(self.stand_in).name()) {
             return Err(invalid("the stand-in is built in; give that backend another name"));
         }
-
-        for (name, value, most) in [
-            ("max_batch_bytes", self.rules.max_batch_bytes, Self::MOST_BATCH_BYTES),
-            ("max_proof_bytes", self.rules.max_proof_bytes, Self::MOST_PROOF_BYTES),
-        ] {
-            if value > most {
-                return Err(invalid(format!("lower `{name}` to at most {most}")));
-            }
-        }
         self.market().validate().map_err(invalid)
     }
 
@@ -184,34 +171,25 @@ impl GenesisFile {
         self.coordinators.iter().map(|member| RpcUrl::of(member).to_string()).collect()
     }
 
-    /// The network's proof systems, of which only the stand-in can prove or check.
+    /// The proof systems that the network began with, of which only the stand-in can prove or check.
     pub fn systems(&self) -> Systems {
-        // A rollup that asked for proofs too large to deliver would have its provers slashed.
-        let deliverable = self.rules.max_proof_bytes.try_into().unwrap_or(u32::MAX);
-        let max_padding_bytes = self.stand_in.max_padding_bytes.min(deliverable);
-        let stand_in = StandIn::new(StandInConfig { max_padding_bytes, ..self.stand_in });
-        let built_in = Systems::default().with(stand_in);
-        let missing = self.backends.iter().map(|(&name, &pin)| Backend::missing(name, pin));
-        missing.fold(built_in, Systems::with)
+        self.catalog().systems()
     }
 
-    /// The network's proof systems, with `programs` started in the background for theirs.
+    /// The same, with `programs` started in the background for theirs. A client's
+    /// [`Catalog`](crate::Catalog) also has those that were added later.
     pub fn start_systems(
         &self,
         programs: &Programs,
         purpose: Purpose,
     ) -> Result<Systems, UnlistedBackend> {
-        programs.iter().try_fold(self.systems(), |systems, (&name, program)| {
-            let pin = *self.backends.get(&name).ok_or(UnlistedBackend(name))?;
-            let deadlines = Deadlines::default();
-            Ok(systems.with(Backend::start(name, pin, program.clone(), purpose, deadlines)))
-        })
+        self.catalog().start_systems(programs, purpose)
     }
+}
 
-    /// The largest message that a coordinator of this network needs to accept.
-    pub fn max_request_bytes(&self) -> usize {
-        MAX_CHUNK_BYTES.max(self.rules.max_proof_bytes as usize) + OVERHEAD_BYTES
-    }
+/// The largest message that a server needs to accept, under this `max_proof_bytes`.
+pub fn max_request_bytes(max_proof_bytes: u64) -> usize {
+    MAX_CHUNK_BYTES.max(max_proof_bytes as usize) + OVERHEAD_BYTES
 }
 
 fn check_version(version: u32) -> Result<(), GenesisFileError> {

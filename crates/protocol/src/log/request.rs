@@ -1,8 +1,9 @@
 //! A client's write, once its signature has been checked.
 
 use coppice_market::{
-    Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, GiveBack,
-    LeaseRequest, Market, Order, Preview, Refusal, Signed, Submission, Upload, Verdict, Vetted,
+    Abandon, AmendmentConsent, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery,
+    GiveBack, LeaseRequest, Market, Order, Preview, Refusal, Signed, Submission, Upload, Verdict,
+    Vetted,
 };
 use coppice_proof::{Address, Digest, SystemName, Task};
 
@@ -22,6 +23,7 @@ pub enum Request {
     Abandon(Signed<Abandon>),
     GiveBack(Signed<GiveBack>),
     Upload(Signed<Upload>),
+    Amend(Signed<AmendmentConsent>),
 }
 
 /// What a request's bytes have to be checked against.
@@ -57,6 +59,7 @@ macro_rules! on_signed {
             Request::Submit($signed) => $body,
             Request::Deliver($signed) => $body,
             Request::Consent($signed) => $body,
+            Request::Amend($signed) => $body,
             Request::Abandon($signed) => $body,
             Request::GiveBack($signed) => $body,
             Request::Upload($signed) => $body,
@@ -85,6 +88,7 @@ impl Request {
             Action::Submit(submission) => Request::Submit(signed!(submission)),
             Action::Deliver(delivery) => Request::Deliver(signed!(delivery)),
             Action::Consent(consent) => Request::Consent(signed!(consent)),
+            Action::Amend(consent) => Request::Amend(signed!(consent)),
             Action::Abandon(abandon) => Request::Abandon(signed!(abandon)),
             Action::GiveBack(report) => Request::GiveBack(signed!(report)),
             Action::Upload(upload) => Request::Upload(signed!(upload)),
@@ -113,6 +117,7 @@ impl Request {
             | Request::Claim(_)
             | Request::GiveBack(_)
             | Request::Consent(_)
+            | Request::Amend(_)
             | Request::Abandon(_) => None,
         }
     }
@@ -141,6 +146,7 @@ impl Request {
             Request::Claim(signed) => map(market.preview_claim(signed)?, no_bytes),
             Request::GiveBack(signed) => map(market.preview_give_back(signed)?, no_bytes),
             Request::Consent(signed) => map(market.preview_consent(signed)?, no_bytes),
+            Request::Amend(signed) => map(market.preview_amendment(signed)?, no_bytes),
             Request::Abandon(signed) => map(market.preview_abandon(signed)?, no_bytes),
             Request::Submit(signed) => map(market.preview_submission(signed)?, Terms::Batch),
             Request::Upload(signed) => map(market.preview_upload(signed)?, |()| Terms::Upload),
@@ -158,6 +164,7 @@ impl Request {
             Request::Claim(signed) => Some(Command::Claim(signed)),
             Request::GiveBack(signed) => Some(Command::GiveBack(signed)),
             Request::Consent(signed) => Some(Command::Consent(signed)),
+            Request::Amend(signed) => Some(Command::Amend(signed)),
             Request::Abandon(signed) => Some(Command::Abandon(signed)),
             Request::Submit(_) | Request::Deliver(_) | Request::Upload(_) => None,
         }

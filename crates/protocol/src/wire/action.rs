@@ -24,6 +24,7 @@ impl Wire<proto::Action> for Action {
             Action::Upload(upload) => Kind::Upload(upload.to_wire()),
             Action::Hello(hello) => Kind::Hello(hello.to_wire()),
             Action::Consent(consent) => Kind::Consent(consent.to_wire()),
+            Action::Amend(consent) => Kind::Amend(consent.to_wire()),
             Action::Abandon(abandon) => Kind::Abandon(abandon.to_wire()),
             Action::GiveBack(report) => Kind::GiveBack(report.to_wire()),
         };
@@ -45,6 +46,7 @@ impl Wire<proto::Action> for Action {
             Kind::Upload(upload) => field("upload", upload).map(Action::Upload),
             Kind::Hello(hello) => field("hello", hello).map(Action::Hello),
             Kind::Consent(consent) => field("consent", consent).map(Action::Consent),
+            Kind::Amend(consent) => field("amend", consent).map(Action::Amend),
             Kind::Abandon(abandon) => field("abandon", abandon).map(Action::Abandon),
             Kind::GiveBack(report) => field("give_back", report).map(Action::GiveBack),
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use coppice_backend::Programs;
+use coppice_backend::{Backend, Deadlines, Pin, Program, Programs, Purpose};
 use coppice_proof::{SystemName, Systems};
 use coppice_protocol::GenesisFile;
 
@@ -11,27 +11,35 @@ use super::ThreadPool;
 
 /// Each backend has threads of its own, so that one that hangs holds up no other system's checks.
 /// The default is to run no program at all.
-#[derive(Debug, Default)]
-pub struct Backends {
-    systems: Option<Systems>,
-    pools: BTreeMap<SystemName, ThreadPool>,
-}
+#[derive(Clone, Debug, Default)]
+pub struct Backends(BTreeMap<SystemName, (Program, ThreadPool)>);
 
 impl Backends {
-    /// Gives each of the `programs` behind these `systems` so many `threads`, one for each check.
-    pub fn new(systems: Systems, programs: &Programs, threads: usize) -> io::Result<Backends> {
-        let pool = |&name| Ok((name, ThreadPool::pool("backend", threads)?));
-        let pools = programs.keys().map(pool).collect::<io::Result<_>>()?;
-        Ok(Backends { systems: Some(systems), pools })
+    /// Gives each of the `programs` so many `threads`, one for each check. It starts no program.
+    pub fn new(programs: &Programs, threads: usize) -> io::Result<Backends> {
+        let with_pool = |(&name, program): (_, &Program)| {
+            Ok((name, (program.clone(), ThreadPool::pool("backend", threads)?)))
+        };
+        programs.iter().map(with_pool).collect::<io::Result<_>>().map(Backends)
     }
 
-    /// The proof systems of `genesis`, connected to their programs.
+    /// The proof systems of `genesis`, with their programs started in the background. Any other
+    /// program starts when an amendment adds its proof system.
     pub fn systems(&self, genesis: &GenesisFile) -> Systems {
-        self.systems.clone().unwrap_or_else(|| genesis.systems())
+        for system in self.0.keys().filter(|name| !genesis.backends.contains_key(name)) {
+            tracing::info!(%system, "a backend is not in the genesis file, and needs an amendment");
+        }
+        let started = genesis.backends.iter().map(|(&name, &pin)| self.start(name, pin));
+        started.fold(genesis.systems(), Systems::with)
+    }
+
+    pub(super) fn start(&self, name: SystemName, pin: Pin) -> Backend {
+        let Some((program, _)) = self.0.get(&name) else { return Backend::missing(name, pin) };
+        Backend::start(name, pin, program.clone(), Purpose::Check, Deadlines::default())
     }
 
     /// A backend without a program answers at once, and needs no thread.
-    pub fn pool(&self, system: SystemName) -> ThreadPool {
-        self.pools.get(&system).cloned().unwrap_or_else(ThreadPool::inline)
+    pub(super) fn pool(&self, system: SystemName) -> ThreadPool {
+        self.0.get(&system).map_or_else(ThreadPool::inline, |(_, pool)| pool.clone())
     }
 }

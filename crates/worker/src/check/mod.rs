@@ -3,6 +3,7 @@
 //! Those that are built in share one. Each that is a separate program has its own, with its own
 //! threads, so a backend that is slow, hung or down delays no other system's proofs.
 
+mod amended;
 mod backends;
 mod checker;
 
@@ -15,47 +16,70 @@ use coppice_proof::{
 };
 use coppice_protocol::BackendStatus;
 use coppice_protocol::log::Terms;
+use parking_lot::RwLock;
 use tokio::sync::Mutex;
 
+pub use self::amended::Amended;
 pub use self::backends::Backends;
 pub use self::checker::{CheckLoad, Checker};
 use crate::{Abstention, Checked, ThreadPool};
 
 /// The checkers of every proof system.
 pub struct Checkers {
-    /// The proof systems.
-    pub systems: Systems,
     /// The checker that the built-in systems share.
     pub built_in: Checker,
-    /// One for each that the genesis file lists.
-    backends: BTreeMap<SystemName, Backend>,
+    known: RwLock<Known>,
+    programs: Backends,
 }
 
+/// The network's proof systems. An amendment may add one, and none is ever removed.
+struct Known {
+    systems: Systems,
+    /// One for each system that is a separate program.
+    backends: BTreeMap<SystemName, Backend>,
+    amended: Amended,
+}
+
+#[derive(Clone)]
 struct Backend {
     system: Arc<dyn ProofSystem>,
     checker: Checker,
     validating: Arc<Mutex<()>>,
 }
 
+impl Backend {
+    fn new(system: Arc<dyn ProofSystem>, programs: &Backends) -> Backend {
+        let checker = Checker::new(programs.pool(system.name()));
+        Backend { system, checker, validating: Arc::default() }
+    }
+}
+
 impl Checkers {
     /// Runs the built-in systems on `pool`, and each backend on its own threads.
     pub fn new(systems: Systems, pool: ThreadPool, programs: &Backends) -> Checkers {
-        let backend = |system: Arc<dyn ProofSystem>| {
-            let checker = Checker::new(programs.pool(system.name()));
-            (system.name(), Backend { system, checker, validating: Arc::default() })
-        };
-        let backends = systems.iter().filter(|it| it.is_remote()).cloned().map(backend).collect();
-        Checkers { systems, built_in: Checker::new(pool), backends }
+        let remote = systems.iter().filter(|it| it.is_remote());
+        let backends = remote.map(|it| (it.name(), Backend::new(it.clone(), programs))).collect();
+        let known = RwLock::new(Known { systems, backends, amended: Amended::default() });
+        Checkers { built_in: Checker::new(pool), known, programs: programs.clone() }
+    }
+
+    /// The proof systems.
+    pub fn systems(&self) -> Systems {
+        self.known.read().systems.clone()
     }
 
     /// The systems that are separate programs.
-    pub fn backends(&self) -> impl Iterator<Item = SystemName> {
-        self.backends.keys().copied()
+    pub fn backends(&self) -> impl Iterator<Item = SystemName> + use<> {
+        Vec::from_iter(self.known.read().backends.keys().copied()).into_iter()
+    }
+
+    fn backend(&self, name: SystemName) -> Option<Backend> {
+        self.known.read().backends.get(&name).cloned()
     }
 
     /// The checker for these `terms`, if it is a backend's.
-    pub fn backend_for(&self, terms: &Terms) -> Option<&Checker> {
-        Some(&self.backends.get(&terms.system()?)?.checker)
+    pub fn backend_for(&self, terms: &Terms) -> Option<Checker> {
+        Some(self.backend(terms.system()?)?.checker)
     }
 
     /// Whether a rollup may take `profile`, and register with this `start` if it has one.
@@ -78,8 +102,8 @@ impl Checkers {
         name: SystemName,
         question: impl FnOnce(&dyn ProofSystem) -> Result<T, CheckError> + Send + 'static,
     ) -> Result<T, CheckError> {
-        let system = self.systems.get(name)?.clone();
-        let Some(backend) = self.backends.get(&name) else { return question(&*system) };
+        let system = self.systems().get(name)?.clone();
+        let Some(backend) = self.backend(name) else { return question(&*system) };
         let turn = backend.validating.clone().lock_owned().await;
         let in_turn = move || {
             let _turn = turn;
@@ -90,9 +114,9 @@ impl Checkers {
 
     /// Checks a proof in its turn. Dropping the future skips a check that is still queued.
     pub(crate) async fn check(&self, task: Box<Task>, proof: Bytes) -> Checked {
-        let backend = self.backends.get(&task.profile.system).map(|it| &it.checker);
-        let checker = backend.unwrap_or(&self.built_in);
-        let (system, meter) = (self.systems.get(task.profile.system).cloned(), checker.clone());
+        let backend = self.backend(task.profile.system).map(|it| it.checker);
+        let checker = backend.as_ref().unwrap_or(&self.built_in);
+        let (system, meter) = (self.systems().get(task.profile.system).cloned(), checker.clone());
         let system = system.map_err(|unknown| Abstention::Checker(unknown.to_string()))?;
         let interest = Arc::new(());
         let caller = Arc::downgrade(&interest);
@@ -118,7 +142,8 @@ impl Checkers {
     }
 
     pub(crate) fn loads(&self) -> Vec<CheckLoad> {
-        let backends = self.backends.iter().map(|(&system, it)| it.checker.load(Some(system)));
+        let known = self.known.read();
+        let backends = known.backends.iter().map(|(&system, it)| it.checker.load(Some(system)));
         backends.chain([self.built_in.load(None)]).collect()
     }
 
@@ -129,6 +154,6 @@ impl Checkers {
             outage: backend.system.outage(),
             abstentions: backend.checker.abstentions(),
         };
-        self.backends.iter().map(status).collect()
+        self.known.read().backends.iter().map(status).collect()
     }
 }

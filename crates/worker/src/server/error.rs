@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use coppice_protocol::{GenesisFileError, UnlistedBackend};
+use coppice_protocol::GenesisFileError;
 
 use crate::disk::{DiskFailure, RunError};
 
@@ -14,8 +14,6 @@ use crate::disk::{DiskFailure, RunError};
 pub enum WorkerError {
     #[error(transparent)]
     Genesis(#[from] GenesisFileError),
-    #[error(transparent)]
-    Backend(#[from] UnlistedBackend),
     #[error("cannot use the credential {}: {reason}; make one with `coppice worker init`", path.display())]
     Credential { path: PathBuf, reason: String },
     #[error("cannot use the config file {}: {reason}", path.display())]
@@ -39,8 +37,8 @@ pub enum WorkerError {
 impl WorkerError {
     /// Whether the settings or the files that they name are at fault, rather than the machine.
     pub fn is_bad_input(&self) -> bool {
-        use WorkerError::{Backend, Config, Credential, ForeignData, Genesis};
-        matches!(self, Genesis(_) | Backend(_) | Credential { .. } | Config { .. } | ForeignData(_))
+        use WorkerError::{Config, Credential, ForeignData, Genesis};
+        matches!(self, Genesis(_) | Credential { .. } | Config { .. } | ForeignData(_))
     }
 }
 

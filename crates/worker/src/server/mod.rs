@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use coppice_admission::http::{self, Secured};
 use coppice_admission::{Threads, Visitor, cores, listen, move_socket, trim_when_quiet};
-use coppice_backend::{Purpose, checking_threads};
+use coppice_backend::checking_threads;
 use coppice_proof::{Address, MachineName};
 use coppice_protocol::GenesisFile;
 use coppice_protocol::tls::{self, Certificate, Verifier};
@@ -127,10 +127,10 @@ fn open_blobs(data_dir: &Path, ballast: Arc<Ballast>) -> Result<SegmentFiles, Di
 }
 
 fn start_checkers(config: &Config, genesis: &GenesisFile) -> Result<Checkers, WorkerError> {
-    let systems = genesis.start_systems(&config.backends, Purpose::Check)?;
-    let backends = Backends::new(systems.clone(), &config.backends, checking_threads());
+    let backends =
+        Backends::new(&config.backends, checking_threads()).map_err(WorkerError::Threads)?;
     let pool = ThreadPool::yielding_pool("check", cores()).map_err(WorkerError::Threads)?;
-    Ok(Checkers::new(systems, pool, &backends.map_err(WorkerError::Threads)?))
+    Ok(Checkers::new(backends.systems(genesis), pool, &backends))
 }
 
 /// Provers show no certificate, and other workers show theirs.

@@ -227,7 +227,8 @@ impl<'a> Operator<'a> {
 }
 
 fn says_to_wait(error: &Error) -> bool {
-    error.is(RefusalCode::BacklogFull) || error.is(RefusalCode::OutOfSpace)
+    use RefusalCode::{BacklogFull, OutOfSpace, SystemSuspended};
+    [BacklogFull, OutOfSpace, SystemSuspended].into_iter().any(|code| error.is(code))
 }
 
 /// The same in every epoch, so that only the epoch tells a batch from the one that it replaces.

@@ -2,6 +2,7 @@
 
 pub(crate) mod abandons;
 pub(crate) mod administrator;
+mod amendments;
 pub(crate) mod monitor;
 pub(crate) mod pauper;
 pub(crate) mod programs;
@@ -92,6 +93,7 @@ impl Play {
         provers.shutdown().await;
         // An order that a prover sent as it was stopped may still be on its way.
         sleep(SETTLING_INTERVAL).await;
+        amendments::audit(plot, &readers[0]).await?;
         auditor.close(plot.genesis.balances.keys().copied()).await.context("the audit failed")
     }
 
@@ -109,6 +111,7 @@ impl Play {
             try_join_all(rollups),
             transfers::pay_around(plot, readers, recorder),
             abandons::operate(plot, readers, recorder.clock),
+            amendments::amend(plot, readers),
             pauper::submit_unpaid(plot, &readers[0], recorder),
             programs::operate(plot, readers, recorder.clock)
         )?;
@@ -141,14 +144,17 @@ impl Play {
     }
 }
 
-/// Sends a request again for as long as the coordinators have no disk space for it.
+/// Sends a request again for as long as the coordinators have no disk space for it, or have
+/// suspended its proof system.
 async fn until_there_is_space<T, E: Into<anyhow::Error>, Answer: Future<Output = Result<T, E>>>(
     send: impl Fn() -> Answer,
 ) -> Result<T> {
-    let lacks_space = |refusal: &Error| refusal.is(RefusalCode::OutOfSpace);
+    let must_wait = |refusal: &Error| {
+        refusal.is(RefusalCode::OutOfSpace) || refusal.is(RefusalCode::SystemSuspended)
+    };
     loop {
         match send().await.map_err(Into::into) {
-            Err(error) if error.downcast_ref().is_some_and(lacks_space) => {
+            Err(error) if error.downcast_ref().is_some_and(must_wait) => {
                 sleep(SETTLING_INTERVAL).await
             }
             answer => return answer,

@@ -15,7 +15,7 @@ pub(crate) fn genesis(input: &[u8]) {
     let Ok(file) = GenesisFile::from_toml(&String::from_utf8_lossy(input)) else { return };
     let copy = GenesisFile::from_toml(&file.to_toml()).expect("we wrote it");
     assert_eq!(copy.id(), file.id());
-    file.max_request_bytes();
+    coppice_protocol::max_request_bytes(file.rules.max_proof_bytes);
     Market::new(&file.market(), &mut Vec::new()).assert_consistent();
 }
 

@@ -9,7 +9,7 @@ use coppice_proof::{
     Work,
 };
 
-use super::genesis::{ACCOUNTS, RESCUER, account, systems};
+use super::genesis::{ACCOUNTS, RESCUER, account};
 use super::referee::Referee;
 
 pub(super) struct Clients {
@@ -95,7 +95,7 @@ impl Clients {
         Announcement {
             serial: latest.saturating_add(1),
             slots,
-            systems: systems().into(),
+            systems: self.systems(),
             machine: None,
             instance: 0,
             capabilities: Capabilities::ALL,
@@ -206,8 +206,10 @@ impl Clients {
         }
         // The market rightly offers nothing while a majority says that its checkers are out.
         for coordinator in self.coordinators() {
-            let (signed_at, rates) =
-                (self.market().lease_time(), systems().map(|it| (it, 1_000)).into());
+            let (signed_at, rates) = (
+                self.market().lease_time(),
+                self.systems().into_iter().map(|it| (it, 1_000)).collect(),
+            );
             let checkup = Checkup {
                 coordinator,
                 signed_at,

@@ -39,7 +39,7 @@ impl Clients {
         }
     }
 
-    fn most_coordinators(&self, dice: &mut Dice) -> Vec<coppice_proof::Address> {
+    pub(super) fn most_coordinators(&self, dice: &mut Dice) -> Vec<coppice_proof::Address> {
         self.coordinators().into_iter().filter(|_| !dice.one_in(6)).collect()
     }
 }

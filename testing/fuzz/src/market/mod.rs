@@ -5,6 +5,7 @@
 //! lease that is held*. The `referee` holds the market to its promises after every command, with
 //! `books` and `stories` that it keeps from the events alone.
 
+mod amendments;
 mod books;
 mod clients;
 mod genesis;
@@ -30,7 +31,8 @@ pub(crate) fn commands(input: &[u8]) {
     check_handover(clients.market());
     let rules = clients.market().rules();
     // Wild rules may rightly stop all work, with leases that last for ever or proofs of no bytes.
-    if *rules == (Rules { policy: rules.policy, ..Rules::default() }) {
+    if *rules == (Rules { policy: rules.policy, ..Rules::default() }) && clients.settle_amendments()
+    {
         clients.finish_every_batch();
     }
 }

@@ -7,7 +7,7 @@ use coppice_proof::{
 };
 
 use super::clients::{Clients, data_of, signed};
-use super::genesis::{ACCOUNTS, account, systems};
+use super::genesis::{ACCOUNTS, account};
 use super::programs::plans;
 use crate::dice::Dice;
 
@@ -42,6 +42,7 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::hint,
     Clients::report_on_checkers,
     Clients::consent_to_a_change,
+    Clients::consent_to_an_amendment,
     Clients::report_readiness,
     |clients, dice| clients.referee.replay(dice),
     |clients, _| clients.referee.take_a_snapshot(),
@@ -120,7 +121,7 @@ impl Clients {
         }
         announcement.serial = dice.or_edge(announcement.serial, 16);
         if dice.one_in(3) {
-            announcement.systems = (0..dice.below(4)).map(|_| dice.pick(&systems())).collect();
+            announcement.systems = (0..dice.below(4)).map(|_| dice.pick(&self.systems())).collect();
         }
         let announcement = self.limit(signed(prover, announcement), dice);
         self.referee.apply(Command::Announce(impersonate(announcement, dice)));
@@ -157,7 +158,7 @@ impl Clients {
         let registration = Registration {
             name: dice.pick(&["kestrel", "heron", "wren"]).parse().expect("a valid name"),
             profile: Profile {
-                system: dice.pick(&systems()),
+                system: dice.pick(&self.systems()),
                 depth,
                 settings: program
                     .and_then(|it| Settings::with_program(it, &[]).ok())
@@ -400,7 +401,8 @@ impl Clients {
         let leases = (0..3).filter_map(|_| Some(self.any_offer(dice)?.lease));
         let abstentions: Vec<_> = leases.map(abstain).collect();
         let rate = dice.or_edge(1_000, 8) as u32;
-        let (rates, signed_at) = (vec![(dice.pick(&systems()), rate)], self.market().lease_time());
+        let (rates, signed_at) =
+            (vec![(dice.pick(&self.systems()), rate)], self.market().lease_time());
         for coordinator in self.coordinators().into_iter().skip(dice.below(3)) {
             let (rates, abstentions) = (rates.clone(), abstentions.clone());
             let checkup =

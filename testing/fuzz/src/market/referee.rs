@@ -19,6 +19,7 @@ pub(super) struct Referee {
     /// Commits to what the market has made of every command.
     pub(super) outcomes: Digest,
     books: Books,
+    first_rules: Rules,
     /// A replica that was restored from the latest snapshot, and has had every command since.
     restored: Option<Market>,
     accepted: Vec<Command>,
@@ -38,6 +39,7 @@ impl Referee {
             commands: 0,
             outcomes: Digest::ZERO,
             books,
+            first_rules: genesis.rules.clone(),
             restored: None,
             accepted,
             void,
@@ -52,6 +54,7 @@ impl Referee {
             Err(refusal) => assert!(before == self.market, "\"{refusal}\" changed the market"),
             Ok(receipt) => {
                 check_authority(&command, &before, &events);
+                check_consents(&command, &before, &self.market);
                 let has_expired = expiry(&command).is_some_and(|it| it <= before.lease_time());
                 assert!(!has_expired || before == self.market, "it applied after its expiry");
                 self.check_abandon(&command, receipt, &before);
@@ -121,6 +124,9 @@ impl Referee {
 
     fn follow(&mut self, command: &Command, before: Clocks, events: &[Event]) {
         check_clocks(before, &self.market);
+        if events.iter().any(|event| matches!(event, Event::Amended(_))) {
+            super::amendments::check(&self.first_rules, &self.market);
+        }
         self.books.follow(events, &self.market);
         self.stories.follow(command, events, &self.market);
     }
@@ -174,6 +180,7 @@ fn expiry(command: &Command) -> Option<LeaseTime> {
         Command::Order(signed) | Command::Declared(signed, _) => signed.expires_at,
         Command::Announce(signed) => signed.expires_at,
         Command::Consent(signed) => signed.expires_at,
+        Command::Amend(signed) => signed.expires_at,
         Command::Submit(vetted) => vetted.signed.expires_at,
         Command::Abandon(signed) | Command::VoidAbandon(signed) => signed.expires_at,
         _ => None,
@@ -204,6 +211,18 @@ fn check_authority(command: &Command, before: &Market, events: &[Event]) {
     };
     let vouches = |member| verdicts.iter().filter(is_live).any(|it| it.coordinator == member);
     assert!(is_majority(before, vouches), "a minority's word was enough");
+}
+
+/// Only a majority agrees an amendment, and only an urgent one gives provers no time to leave.
+fn check_consents(command: &Command, before: &Market, after: &Market) {
+    let Some(agreed) = after.amendments().get(before.amendments().len()) else { return };
+    let Command::Amend(last) = command else { panic!("only a consent agrees an amendment") };
+    let mut pledges = before.rulebook().pledges;
+    pledges.retain(|it| it.consent.amendment == agreed.amendment);
+    let consents = |it| it == last.signer || pledges.iter().any(|pledge| pledge.coordinator == it);
+    assert!(is_majority(before, consents), "a minority amended the rules");
+    let has_notice = agreed.due_at >= before.lease_time() + before.rules().unbonding_delay;
+    assert!(has_notice || agreed.amendment.changes.iter().all(Change::is_urgent));
 }
 
 #[derive(Clone, Copy)]

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use coppice_market::*;
 use coppice_proof::{Address, BatchId, Epoch, JobId, RollupName, Sequence};
 
+use super::amendments::is_suspended;
+
 const KINDS: [RequestKind; 3] =
     [RequestKind::Delivery, RequestKind::GiveBack, RequestKind::OutOfTime];
 
@@ -91,7 +93,7 @@ impl Stories {
         }
         for event in events {
             match event {
-                Event::Offered(offer) => self.offered(offer),
+                Event::Offered(offer) => self.offered(offer, market),
                 Event::Claimed { lease, prover, machine, expires_at } => {
                     let offer = self.open.get_mut(lease).expect("only an open offer is claimed");
                     assert_eq!((offer.prover(), offer.expires_at), (*prover, None));
@@ -105,6 +107,9 @@ impl Stories {
                     offer.expires_at = Some(*expires_at);
                     self.claimed_at.insert(*lease, market.lease_time());
                 }
+                Event::Ended(record)
+                    if matches!(command, Command::Amend(_))
+                        && self.end_if_suspended(record, market) => {}
                 Event::Ended(record) => self.ended(record, command, market),
                 Event::Entry(entry) => self.moved(entry),
                 Event::Rollup(event) => self.told(event, command, market),
@@ -177,7 +182,8 @@ impl Stories {
         market.open_blobs().for_each(drop);
     }
 
-    fn offered(&mut self, offer: &Assignment) {
+    fn offered(&mut self, offer: &Assignment, market: &Market) {
+        assert!(!is_suspended(market, offer.task.profile.system), "its system is suspended");
         assert!(!self.paid.contains(&offer.lease.job), "a job that was won is offered again");
         assert!(!self.abandoned.contains_key(&offer.lease.job.batch), "its batch is abandoned");
         assert!(offer.bond > Amount::ZERO, "a lease puts nothing at risk");
@@ -231,6 +237,14 @@ impl Stories {
         matches!(command, Command::Claim(it) if it.request.lease == offer.lease)
             && offer.expires_at.is_none()
             && held >= market.rules().policy.most_live_leases()
+    }
+
+    /// Ends the lease if its proof system has been suspended, which must cost its prover nothing.
+    fn end_if_suspended(&mut self, record: &LeaseRecord, market: &Market) -> bool {
+        use LeaseOutcome::{Cancelled, Excused, GivenBack, Lapsed};
+        is_suspended(market, self.open[&record.lease].task.profile.system)
+            && matches!(record.outcome, Cancelled | Excused | GivenBack | Lapsed)
+            && self.open.remove(&record.lease).is_some()
     }
 
     fn ended(&mut self, record: &LeaseRecord, command: &Command, market: &Market) {

@@ -2,6 +2,7 @@
 //!
 //! Anything that goes wrong here panics, and fails the test. Set `RUST_LOG` to see the nodes' logs.
 
+mod amendments;
 mod host;
 mod membership;
 mod web;

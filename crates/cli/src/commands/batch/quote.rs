@@ -29,9 +29,9 @@ impl DryRun<'_> {
     /// Prints the quote, and then fails as the submission would.
     pub(super) async fn run(self, signer: &Signer, output: Output) -> Outcome {
         let (client, name) = (signer.client(), self.query.rollup);
-        let (rollup, genesis) = (client.rollup(name).await?, client.genesis().await?);
-        let (systems, system) =
-            (self.backends.checkers(&genesis)?, rollup.registration.profile.system);
+        let rollup = client.rollup(name).await?;
+        let system = rollup.registration.profile.system;
+        let systems = self.backends.checkers(client, &[system]).await?;
         if let Some(reason) = systems.get(system).ok().and_then(|it| it.outage()) {
             if self.backends.programs().contains_key(&system) {
                 return Err(Failure::bad_backend(system, reason));

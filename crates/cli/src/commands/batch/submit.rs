@@ -117,8 +117,7 @@ struct Proved {
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let plan = arguments.plan.as_deref().map(PlanFile::read).transpose()?;
-    let limit =
-        async { Ok(arguments.signing.network.client()?.genesis().await?.rules.max_batch_bytes) };
+    let limit = async { Ok(arguments.signing.network.client()?.rules().await?.max_batch_bytes) };
     let transactions = arguments.format.read_within(&arguments.file, limit).await?;
     let signer = arguments.signing.connect(arguments.sequence.is_some()).await?;
     let rollup = match arguments.rollup {

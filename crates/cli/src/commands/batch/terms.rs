@@ -7,7 +7,7 @@ use coppice_proof::{
     BatchId, BatchQuery, CheckError, Digest, Profile, ProofSystem, Sequence, StandIn,
     StandInConfig, State, Transactions, Tree,
 };
-use coppice_protocol::GenesisFile;
+use coppice_protocol::Catalog;
 
 use crate::failure::{Exit, Failure, Outcome};
 use crate::options::{BackendOptions, Format, ProfileOptions};
@@ -24,7 +24,7 @@ pub(super) struct Terms {
     pub(super) standard: Standard,
 }
 
-/// What the genesis file says that a proof system must be.
+/// What the network says that a proof system must be.
 #[derive(Clone, Copy)]
 pub(super) enum Standard {
     HashRate(u64),
@@ -32,9 +32,9 @@ pub(super) enum Standard {
 }
 
 impl Standard {
-    pub(super) fn of(genesis: &GenesisFile, profile: &Profile) -> Self {
-        let pin = genesis.backends.get(&profile.system);
-        pin.map_or(Self::HashRate(genesis.stand_in.hashes_per_second), |it| {
+    pub(super) fn of(catalog: &Catalog, profile: &Profile) -> Self {
+        let pin = catalog.backends.get(&profile.system);
+        pin.map_or(Self::HashRate(catalog.stand_in.hashes_per_second), |it| {
             Self::Identity(it.identity)
         })
     }
@@ -48,7 +48,7 @@ impl Terms {
             client.agreed_rollup(batch.rollup).await?.registration.profile.for_tree(admission.tree);
         let settings = client.settings_of_batch(batch, &profile.settings).await?;
         let profile = Profile { settings, ..profile };
-        let standard = Standard::of(&*client.genesis().await?, &profile);
+        let standard = Standard::of(&client.catalog(&[profile.system]).await?, &profile);
         let previous = match admission.rewind.and(batch.sequence.0.checked_sub(1)) {
             Some(number) => {
                 let before = BatchQuery::latest(batch.rollup, Sequence(number));

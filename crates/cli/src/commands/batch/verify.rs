@@ -56,7 +56,7 @@ pub(crate) struct Arguments {
     /// The difficulty itself: that file's `hashes_per_second`
     #[arg(long, value_name = "N", conflicts_with = "genesis")]
     hash_rate: Option<u64>,
-    /// The pin itself: that file's `identity` for the backend
+    /// The pin itself: the backend's identity, from that file or from `coppice rules show`
     #[arg(long, value_name = "HASH", conflicts_with_all = ["genesis", "hash_rate"])]
     identity: Option<Digest>,
     #[command(flatten)]
@@ -76,7 +76,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     let tree = arguments.leaves.unwrap_or(profile.depth.tree());
     let profile = profile.for_tree(tree);
     let standard = match (&arguments.genesis, arguments.hash_rate, arguments.identity) {
-        (Some(path), ..) => Standard::of(&GenesisFile::load(path)?, &profile),
+        (Some(path), ..) => Standard::of(&GenesisFile::load(path)?.catalog(), &profile),
         (_, Some(rate), _) => Standard::HashRate(rate),
         (.., identity) => Standard::Identity(identity.expect("clap asks for one of the three")),
     };

@@ -1,4 +1,4 @@
-//! A genesis file for people. Founders must agree to every value, once and for good.
+//! A genesis file for people. Founders must agree to every value.
 
 use coppice_market::Params;
 use coppice_protocol::GenesisFile;

@@ -1,7 +1,7 @@
 //! `coppice ledger slash`
 
 use bytes::Bytes;
-use coppice_audit::{Grounds, check_slash};
+use coppice_audit::{Grounds, RuleHistory, check_slash};
 use coppice_market::{Evidence, LeaseId, Slash};
 use coppice_protocol::SlashReport;
 use serde_json::{Value, json};
@@ -31,9 +31,12 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { lease, network, backends } = arguments;
     let client = network.client()?;
     let (report, genesis) = (client.slash(lease).await?, client.genesis().await?);
-    let (membership, systems) = (client.membership().await?, backends.checkers(&genesis)?);
-    let grounds =
-        check_slash(&report, &genesis, &systems, &membership).map(describe).map_err(|error| {
+    let (membership, systems) =
+        (client.membership().await?, backends.checkers(&client, &[]).await?);
+    let history = RuleHistory::new(&genesis, client.rulebook().await?.amendments);
+    let grounds = check_slash(&report, &history, 0..=u64::MAX, &systems, &membership)
+        .map(describe)
+        .map_err(|error| {
             let message = format!("the evidence does not hold: {error:#}; tell the coordinators");
             Failure::new(Exit::Failed, "bad_evidence", message)
         })?;

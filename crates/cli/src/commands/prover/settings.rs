@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use coppice_backend::{Programs, Purpose};
+use coppice_client::{Client, Error};
 use coppice_market::Amount;
 use coppice_proof::{Address, MachineName, StandIn, SystemName, Systems};
-use coppice_protocol::{GenesisFile, NetworkId};
+use coppice_protocol::{Catalog, NetworkId};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::{Failure, Outcome};
@@ -134,13 +135,18 @@ impl WorkOptions {
 }
 
 impl Settings {
-    /// Starts the proof systems that this prover runs.
-    pub(super) fn systems(&self, genesis: &GenesisFile) -> Outcome<Systems> {
+    /// What the network requires of the proof systems that this prover runs.
+    pub(super) async fn catalog(&self, client: &Client) -> Result<Catalog, Error> {
+        client.catalog(&Vec::from_iter(self.backends.keys().copied())).await
+    }
+
+    /// Starts those proof systems.
+    pub(super) fn systems(&self, catalog: &Catalog) -> Outcome<Systems> {
         let is_wanted = |name: SystemName| match name.as_str() {
             StandIn::NAME => self.stand_in || self.backends.is_empty(),
             _ => self.backends.contains_key(&name),
         };
-        Ok(genesis.start_systems(&self.backends, Purpose::Prove)?.only(is_wanted))
+        Ok(catalog.start_systems(&self.backends, Purpose::Prove)?.only(is_wanted))
     }
 
     /// The template, with each example that has a value here replaced by it.

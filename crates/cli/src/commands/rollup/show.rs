@@ -41,12 +41,12 @@ struct Rollup {
 }
 
 pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> Outcome {
-    let (view, genesis) = (client.rollup(name).await?, client.genesis().await?);
+    let (view, rules) = (client.rollup(name).await?, client.rules().await?);
     let Registration { window, backlog_limit, thrifty, .. } = &view.registration;
     let profile = &view.next_profile();
     let fee = StandInSettings::of(profile)
         .map(|settings| {
-            genesis.rules.fees(profile, profile.depth.tree(), None, |job| settings.work(job), 0).fee
+            rules.fees(profile, profile.depth.tree(), None, |job| settings.work(job), 0).fee
         })
         .ok();
 
@@ -82,8 +82,8 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
         table.field("fee", format!("{fee} a batch of the registered tree and work; what provers do not earn is refunded"));
     }
     let (least_handling_fee, storage_price) = (
-        genesis.rules.handling_fee(profile, profile.depth.tree(), view.declaration, 0),
-        genesis.rules.storage_price,
+        rules.handling_fee(profile, profile.depth.tree(), view.declaration, 0),
+        rules.storage_price,
     );
     let handling = format!("{least_handling_fee} a batch and {storage_price} a MiB of data, burnt");
     table.field("handling fee", handling);

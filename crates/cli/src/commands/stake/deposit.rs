@@ -26,7 +26,7 @@ pub(crate) async fn run(Arguments { amount, order }: Arguments, output: Output) 
     let signer = order.signer().await?;
     let amount = match amount {
         Some(amount) => amount,
-        None => signer.client().genesis().await?.rules.minimum_stake,
+        None => signer.client().agreed_rules().await?.minimum_stake,
     };
     order.conclude(&signer, Instruction::Stake(amount), &format!("Staked {amount}."), output).await
 }

@@ -33,7 +33,7 @@ struct Stake {
 pub(crate) async fn run(Arguments { whose, network }: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
     let account = Account::read(&client, whose.address()?).await?;
-    let Rules { minimum_stake, unbonding_delay, .. } = client.genesis().await?.rules;
+    let Rules { minimum_stake, unbonding_delay, .. } = client.rules().await?;
 
     let mut table = account.table();
     if account.view.stake == Amount::ZERO {

@@ -26,7 +26,7 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { to, amount, order }: Arguments, output: Output) -> Outcome {
     let to = order.signing.keystore.resolve(&to)?;
     let signer = order.signer().await?;
-    let fee = signer.client().genesis().await?.rules.order_fee;
+    let fee = signer.client().rules().await?.order_fee;
     let done = format!("Paid {amount} to {to}. A fee of {fee} was burnt.");
     order.conclude(&signer, Instruction::Transfer { to, amount }, &done, output).await
 }

@@ -68,7 +68,8 @@ async fn route(
     let (head, body) = request.into_parts();
     let demand = head.headers.get(era_header::NAME);
     service.node.check_era(demand.map(|it| it.to_str().unwrap_or_default()))?;
-    let (genesis, visitor) = (service.node.genesis(), service.visitor.clone());
+    let (rules, visitor) = (*service.node.core.replica.call_limits.lock(), service.visitor.clone());
+    let largest = coppice_protocol::max_request_bytes(rules.max_proof_bytes);
     let (limit, intake) = match head.uri.path().rsplit('/').next() {
         Some("Check" | "Watch") => {
             let request = Request::from_parts(head, Intake::timed(body, visitor));
@@ -79,7 +80,7 @@ async fn route(
             return Ok(reflection::answer(request).await);
         }
         Some("Work") => {
-            let leases = genesis.rules.max_slots as usize * LEASE_BYTES;
+            let leases = rules.max_slots as usize * LEASE_BYTES;
             (
                 SMALL_MESSAGE_BYTES + leases.max(MAX_ERRAND_PROOF_BYTES),
                 Intake::endless(body, visitor),
@@ -87,11 +88,9 @@ async fn route(
         }
         Some("Deliver") if visitor.class() == Class::Stranger => {
             let intake = screen_delivery(&service, Intake::timed(body, visitor)).await?;
-            (genesis.max_request_bytes(), intake)
+            (largest, intake)
         }
-        Some("Deliver" | "SubmitBatch" | "UploadBlob") => {
-            (genesis.max_request_bytes(), Intake::timed(body, visitor))
-        }
+        Some("Deliver" | "SubmitBatch" | "UploadBlob") => (largest, Intake::timed(body, visitor)),
         _ => (SMALL_MESSAGE_BYTES, Intake::timed(body, visitor)),
     };
     let server = CoordinatorServer::from_arc(service).max_decoding_message_size(limit);

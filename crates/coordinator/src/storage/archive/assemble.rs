@@ -44,7 +44,7 @@ impl Storage {
             tracing::error!(%batch, %cause, "could not assemble a final proof");
             Unavailable::Assembly(batch, cause)
         };
-        let system = self.settings.systems.get(proved.profile.system).map_err(failed)?.clone();
+        let system = self.systems().get(proved.profile.system).map_err(failed)?.clone();
         let blob_at =
             |position| proved.proofs[tree.slot(position).expect("it is in the tree")].blob;
         let parts = system.parts(tree).into_iter().map(|it| (blob_at(it.position), it.prefix));

@@ -72,10 +72,14 @@ impl Storage {
         Ok(self.finality(batch).await?.map(|(proved, _)| self.final_proof_bytes(&proved)))
     }
 
+    pub(super) fn systems(&self) -> coppice_proof::Systems {
+        self.workers.built_in.checkers.systems()
+    }
+
     /// The length of a batch's final proof, which sets the timeout for a peer to send it.
     fn final_proof_bytes(&self, proved: &ProvedBatch) -> u64 {
         let (ProvedBatch { profile, proofs, .. }, tree) = (proved, proved.tree());
-        let system = self.settings.systems.get(profile.system);
+        let system = self.systems().get(profile.system).cloned();
         let parts = system.map(|system| system.parts(tree)).unwrap_or_default();
         let bytes = |part: &Part| {
             let slot = tree.slot(part.position).expect("a part is in the tree");
@@ -87,7 +91,7 @@ impl Storage {
     /// A peer's copy of a final proof. The batch's data may be gone, and with it the means to check it
     /// as its reader will. But history has the digest of each part.
     async fn copy(&self, proved: &ProvedBatch) -> Option<Bytes> {
-        let system = self.settings.systems.get(proved.profile.system).ok()?.clone();
+        let system = self.systems().get(proved.profile.system).ok()?.clone();
         let (keepsake, size) = (Keepsake::FinalProof(proved.batch), self.final_proof_bytes(proved));
         let (peers, request) = (self.peers.all(), Request::Keepsake(keepsake));
         if system.seal_bytes() > 0 && system.padding(proved.proofs.first()?.id, 0).is_none() {

@@ -43,7 +43,9 @@ impl Storage {
             Request::Deliver(signed) => {
                 Some(lease(signed.request.lease).await?.answer_delivery(signed))
             }
-            Request::Announce(_) | Request::Consent(_) | Request::Upload(_) => None,
+            Request::Announce(_) | Request::Consent(_) | Request::Amend(_) | Request::Upload(_) => {
+                None
+            }
         };
         Ok(answer.ok_or_else(missing_from_history)??)
     }

@@ -92,6 +92,7 @@ impl Workers {
     }
 }
 
+/// Whether a worker cannot check this backend's proofs. It may not have heard of the backend yet.
 pub(super) fn is_out(status: &WorkerStatus, system: SystemName) -> bool {
-    status.backends.iter().any(|backend| backend.system == system && backend.outage.is_some())
+    !status.backends.iter().any(|backend| backend.system == system && backend.outage.is_none())
 }

@@ -298,11 +298,15 @@ impl Workers {
     /// all such proofs. See [`Worker::check`].
     pub(crate) async fn check(&self, body: &Body, task: Box<Task>, share: f64) -> Checked {
         let system = task.profile.system;
+        let backend = self.built_in.checkers.backends().find(|backend| *backend == system);
         let remote = match body {
-            Body::At(at, _) if !capacity::is_out(&at.worker.status(), system) => Some(at),
+            Body::At(at, _)
+                if backend.is_none() || !capacity::is_out(&at.worker.status(), system) =>
+            {
+                Some(at)
+            }
             _ => None,
         };
-        let backend = self.built_in.checkers.backends().find(|backend| *backend == system);
         self.shares.lock().note(backend, remote.is_some(), share);
         if let Some(at) = remote {
             return at.worker.check(body.blob(), Origin::NONE, task).await;

@@ -80,6 +80,7 @@ impl Workers {
                 inherits: (skips != Some(memory.skips)).then_some(memory.retention),
                 releases: memory.is_whole,
                 duty,
+                amended: self.built_in.checkers.amended(),
             }
         };
         let blobs = sweep.needs.blobs.clone();

@@ -5,6 +5,7 @@
 //! A step must be a pure function, since every coordinator must come to the same state. The steps
 //! are deleted when the next release begins, as this release then runs them itself.
 
+mod amendments;
 mod capabilities;
 mod check_queue;
 mod declarations;
@@ -36,6 +37,7 @@ const STEPS: &[Step] = &[
     extra_time::step,
     receipts::step,
     objections::step,
+    amendments::step,
     holders::step,
     check_queue::step,
 ];

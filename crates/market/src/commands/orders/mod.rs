@@ -76,8 +76,7 @@ impl Market {
                 self.accounts.check_authorize(account, &self.ledger).map(|()| None)
             }
             Instruction::Register(registration) => {
-                let Market { rollups, systems, rules, ledger, .. } = self;
-                register::check(account, registration, rollups, systems, rules, ledger).map(Some)
+                register::check(account, registration, self).map(Some)
             }
             Instruction::SetProgram(change) => {
                 self.check_program_change(account, change).map(|()| None)

@@ -1,33 +1,25 @@
 //! Registering a rollup.
 
-use std::collections::BTreeSet;
-
-use coppice_proof::{Address, SystemName};
+use coppice_proof::Address;
 use coppice_scheduler::RollupTerms;
 
 use super::Movement;
 use super::set_program::program_fee;
-use crate::ledger::Ledger;
-use crate::rollup::Rollups;
-use crate::{Pot, Reason, Refusal, Registration, Rules, Span};
+use crate::{Market, Pot, Reason, Refusal, Registration, Span};
 
 const MAX_WINDOW: Span = Span::seconds(30 * 24 * 60 * 60);
 
 pub(super) fn check(
     operator: Address,
     registration: &Registration,
-    rollups: &Rollups,
-    systems: &BTreeSet<SystemName>,
-    rules: &Rules,
-    ledger: &Ledger,
+    market: &Market,
 ) -> Result<Movement, Refusal> {
+    let Market { rollups, rules, ledger, .. } = market;
     let Registration { name, profile, window, backlog_limit, .. } = registration;
     if let Some(taken) = rollups.namesake(*name) {
         return Err(Refusal::RollupExists(taken));
     }
-    if !systems.contains(&profile.system) {
-        return Err(Refusal::UnknownSystem(profile.system));
-    }
+    market.check_takes_work(profile.system)?;
     Refusal::check_range("the window, in milliseconds,", window.0, 1, MAX_WINDOW.0)?;
     let most = rules.max_backlog_limit.into();
     Refusal::check_range("the backlog limit", (*backlog_limit).into(), 1, most)?;

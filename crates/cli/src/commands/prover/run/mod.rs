@@ -69,12 +69,13 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let start = async {
         let genesis = until_answered(|| client.genesis()).await?;
         tokio::spawn(client.clone().follow_membership());
+        let catalog = until_answered(|| settings.catalog(&client)).await?;
         Outcome::Ok(match settings.machine {
-            Some(machine) => (genesis, Name::given(account, machine)?),
-            None => (genesis, Name::at_start(&client, account).await?),
+            Some(machine) => (genesis, catalog, Name::given(account, machine)?),
+            None => (genesis, catalog, Name::at_start(&client, account).await?),
         })
     };
-    let (genesis, mut name) = tokio::select! {
+    let (genesis, catalog, mut name) = tokio::select! {
         started = start => started?,
         () = signals.next() => return sign_off("before the network answered", &diary, output),
     };
@@ -88,7 +89,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         interval = WATCHED_INTERVAL;
     }
 
-    let systems = settings.systems(&genesis)?;
+    let systems = settings.systems(&catalog)?;
     diary.watch(&systems);
     let executor = Arc::new(HonestExecutor::new(systems));
     let shutdown = CancellationToken::new();

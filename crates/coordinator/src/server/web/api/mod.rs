@@ -34,6 +34,7 @@ const READS: &[(&str, &str, Form)] = &[
     ("/v1/cluster", "GetCluster", Object),
     ("/v1/market", "GetMarket", Object),
     ("/v1/membership", "GetMembership", Object),
+    ("/v1/rules", "GetRules", Object),
     ("/v1/accounts/{address}", "GetAccount", Object),
     ("/v1/provers", "ListProvers", Object),
     ("/v1/provers/{address}", "GetProver", Object),

@@ -1,0 +1,95 @@
+//! The rules at each entry of the ledger, and whether a majority consented to each change of them.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use coppice_market::{
+    AgreedAmendment, AmendmentConsent, Change, Membership, NewSystem, Quorum, Rules,
+};
+use coppice_proof::Systems;
+use coppice_protocol::{GenesisFile, NetworkId, SignedRequest};
+
+/// A network's rules through time.
+#[derive(Clone, Debug)]
+pub struct RuleHistory {
+    pub(crate) network: NetworkId,
+    /// The genesis file's rules and then each amendment's, with the first entry that they govern.
+    periods: Vec<(u64, Rules)>,
+    amendments: Vec<AgreedAmendment>,
+    /// Every proof system that the network has had, with no backend's program.
+    pub(crate) systems: Systems,
+}
+
+impl RuleHistory {
+    /// The history that these `amendments` make of a genesis file's rules.
+    pub fn new(genesis: &GenesisFile, amendments: Vec<AgreedAmendment>) -> RuleHistory {
+        let (mut rules, mut catalog) = (genesis.rules.clone(), genesis.catalog());
+        let mut periods = vec![(0, rules.clone())];
+        // An urgent amendment overtakes pending ones, and sets no rule.
+        for agreed in amendments.iter().filter(|it| !is_urgent(it)) {
+            rules = rules.amended_by(std::slice::from_ref(agreed));
+            periods.extend(agreed.first_entry().map(|entry| (entry, rules.clone())));
+        }
+        NewSystem::added_by(&amendments).into_iter().for_each(|system| catalog.add(system));
+        RuleHistory { network: genesis.id(), periods, amendments, systems: catalog.systems() }
+    }
+
+    /// The rules under which the entry with this `serial` was made.
+    pub(crate) fn at(&self, serial: u64) -> &Rules {
+        let period = self.periods.iter().rfind(|(first_entry, _)| *first_entry <= serial);
+        &period.expect("the first period starts at entry 0").1
+    }
+
+    /// Of all the rules that were in force during these `entries`, those that allow the largest slash.
+    pub(crate) fn harshest_during(&self, entries: RangeInclusive<u64>) -> &Rules {
+        let later = self.periods.iter().filter(|(first_entry, _)| entries.contains(first_entry));
+        let all = later.map(|(_, rules)| rules).chain([self.at(*entries.start())]);
+        all.max_by_key(|rules| rules.minimum_stake).expect("some rules were in force")
+    }
+
+    /// How many amendments have come into force.
+    pub(crate) fn amendments_in_force(&self) -> usize {
+        self.amendments.iter().filter_map(AgreedAmendment::first_entry).count()
+    }
+
+    /// What is wrong with the amendments.
+    pub(crate) fn flaws(&self, membership: &Membership) -> Vec<String> {
+        let mut flaws = Vec::new();
+        // An amendment does not say at which entry it was agreed, so any earlier delay may apply.
+        let (mut rules, mut least_delay) = (self.periods[0].1.clone(), None);
+        for (serial, agreed) in (1..).zip(&self.amendments) {
+            let delay = least_delay.unwrap_or(rules.unbonding_delay).min(rules.unbonding_delay);
+            let checks = [
+                (agreed.amendment.serial == serial, "has another serial"),
+                (self.is_signed(agreed, membership), "lacks the consents of a majority"),
+                (
+                    is_urgent(agreed) || agreed.due_at >= agreed.agreed_at + delay.scaled(2, 1),
+                    "gave provers no time to leave",
+                ),
+            ];
+            let failed = checks.into_iter().filter(|(holds, _)| !holds);
+            flaws.extend(failed.map(|(_, flaw)| format!("amendment {serial} {flaw}")));
+            (rules, least_delay) = (rules.amended_by(std::slice::from_ref(agreed)), Some(delay));
+        }
+        if !self.periods.is_sorted_by_key(|(first_entry, _)| *first_entry) {
+            flaws.push("the amendments came into force out of order".into());
+        }
+        flaws
+    }
+
+    fn is_signed(&self, agreed: &AgreedAmendment, membership: &Membership) -> bool {
+        let signers = BTreeSet::from_iter(agreed.consents.iter().filter_map(|envelope| {
+            let sealed = SignedRequest::decode(envelope.clone()).ok()?;
+            let signed = sealed.open::<AmendmentConsent>(self.network).ok()?;
+            (signed.request.amendment == agreed.amendment).then_some(signed.signer)
+        }));
+        let mut eras = membership.eras.iter().map(|era| &era.agreement.proposal);
+        eras.find(|era| era.serial == agreed.era).is_some_and(|era| {
+            Quorum::of([era.addresses()]).is_met(|member| signers.contains(&member))
+        })
+    }
+}
+
+fn is_urgent(agreed: &AgreedAmendment) -> bool {
+    agreed.amendment.changes.iter().all(Change::is_urgent)
+}

@@ -1,0 +1,98 @@
+//! A coordinator consents to an amendment. A majority of matching consents starts its notice period.
+
+use crate::{
+    AgreedAmendment, AmendmentConsent, AmendmentPledge, AmendmentStatus, Change, LeaseTime, Market,
+    Preview, Receipt, Refusal, Signed, Span,
+};
+
+/// A consent cannot be taken back from whoever has seen it, so it must not last for ever.
+const LIFETIME: Span = Span::seconds(24 * 3_600);
+/// The longest that an amendment waits for open leases. An operator chooses how long its jobs are, and
+/// must not be able to put an amendment off for good.
+const LONGEST_WAIT_FOR_LEASES: Span = Span::seconds(24 * 3_600);
+
+impl Market {
+    /// What applying this consent would do.
+    pub fn preview_amendment(
+        &self,
+        signed: &Signed<AmendmentConsent>,
+    ) -> Result<Preview<()>, Refusal> {
+        let (AmendmentConsent { amendment, signed_at }, now) = (&signed.request, self.lease_time());
+        if signed.signer != signed.account {
+            return Err(Refusal::OwnerOnly);
+        }
+        let earlier = self.governance.pledges.iter().find(|it| it.coordinator == signed.signer);
+        let is_pledged =
+            earlier.is_some_and(|it| it.consent == signed.request && self.still_counts(it));
+        if is_pledged || self.amendments().iter().any(|agreed| agreed.amendment == *amendment) {
+            return Ok(Preview::Answered(Receipt::Applied));
+        }
+        if !self.membership.quorum().members().contains(&signed.signer) {
+            return Err(Refusal::NotCoordinator(signed.signer));
+        }
+        signed.check_expiry(now)?;
+        let is_overtaken = earlier.is_some_and(|it| it.consent.signed_at >= *signed_at);
+        let is_next = amendment.serial == self.amendments().len() as u64 + 1;
+        if is_overtaken || !is_next || *signed_at > now || *signed_at + LIFETIME <= now {
+            return Err(Refusal::StaleConsent);
+        }
+        self.check_changes(&amendment.changes).map_err(Refusal::BadAmendment)?;
+        Ok(Preview::Vet(()))
+    }
+
+    pub(crate) fn amend(&mut self, signed: Signed<AmendmentConsent>) -> Result<Receipt, Refusal> {
+        if let Preview::Answered(receipt) = self.preview_amendment(&signed)? {
+            return Ok(receipt);
+        }
+        let Signed { signer: coordinator, envelope, request: consent, .. } = signed;
+        let amendment = consent.amendment.clone();
+        let mut pledges = std::mem::take(&mut self.governance.pledges);
+        pledges.retain(|it| it.coordinator != coordinator && self.still_counts(it));
+        pledges.push(AmendmentPledge { coordinator, consent, envelope });
+
+        let matching = || pledges.iter().filter(|it| it.consent.amendment == amendment);
+        if !self.membership.quorum().is_met(|member| matching().any(|it| it.coordinator == member))
+        {
+            self.governance.pledges = pledges;
+            return Ok(Receipt::Applied);
+        }
+        let (serial, now) = (amendment.serial, self.lease_time());
+        let is_urgent = amendment.changes.iter().all(Change::is_urgent);
+        let agreed = AgreedAmendment {
+            consents: matching().map(|it| it.envelope.clone()).collect(),
+            amendment,
+            era: self.membership.present().serial,
+            agreed_at: now,
+            due_at: if is_urgent { now } else { self.end_of_notice_period() },
+            status: AmendmentStatus::Pending,
+        };
+        self.governance.amendments.push(agreed);
+        if is_urgent {
+            self.enact(serial);
+        }
+        Ok(Receipt::Applied)
+    }
+
+    pub(super) fn still_counts(&self, pledge: &AmendmentPledge) -> bool {
+        pledge.consent.signed_at + LIFETIME > self.lease_time()
+            && self.membership.is_enrolled(pledge.coordinator)
+    }
+
+    /// To leave, a prover finishes its leases and waits out the unbonding delay. A second such delay is
+    /// its time to hear of the amendment, and to decide.
+    fn end_of_notice_period(&self) -> LeaseTime {
+        let now = self.lease_time();
+        let leases = self.rollups.batches().filter(|it| it.open_leases > 0).flat_map(|batch| {
+            let contests = batch.tree().positions().filter_map(|job| batch.contest(job));
+            contests.flat_map(|contest| &contest.leases)
+        });
+        let expiries = leases.filter(|it| it.phase.locks_a_bond()).map(|lease| {
+            lease.phase.term().map_or(lease.lapses_at + lease.time_allowed, |term| term.expires_at)
+        });
+        let leases_end = expiries.fold(now, LeaseTime::max).min(now + LONGEST_WAIT_FOR_LEASES);
+        let next_delay = self.after_pending_amendments().rules.unbonding_delay;
+        let unbonding = self.rules.unbonding_delay.max(next_delay);
+        let end = leases_end + self.rules.slash_delay + unbonding.scaled(2, 1);
+        self.governance.pending().map(|it| it.due_at).fold(end, LeaseTime::max)
+    }
+}

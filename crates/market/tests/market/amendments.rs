@@ -1,0 +1,294 @@
+//! A majority changes the rules and the proof systems, and nobody's open terms change with them.
+
+use coppice_market::*;
+use coppice_proof::{Address, BatchId, Digest, Sequence, SystemName};
+
+use crate::world::*;
+
+pub(crate) fn set(name: &str, value: u64) -> Change {
+    Change::Set(RuleValue { name: name.into(), value })
+}
+
+fn new_system() -> SystemName {
+    "omega".parse().unwrap()
+}
+
+fn add(name: SystemName) -> Change {
+    Change::AddSystem(NewSystem { name, identity: Digest::of(b"keys"), seal_bytes: 0 })
+}
+
+fn tern(sequence: u64) -> BatchId {
+    BatchId::new("tern".parse().unwrap(), Sequence(sequence))
+}
+
+impl World {
+    fn consent_to(&self, coordinator: Address, changes: &[Change]) -> Command {
+        let amendment = self.market.rulebook().propose(changes.into());
+        let consent = AmendmentConsent { amendment, signed_at: self.market.lease_time() };
+        Command::Amend(signed(coordinator, consent))
+    }
+
+    fn agree_to(&mut self, changes: &[Change]) {
+        for coordinator in &COORDINATORS[..3] {
+            self.apply(self.consent_to(*coordinator, changes)).unwrap();
+        }
+    }
+
+    fn last_amendment(&self) -> &AgreedAmendment {
+        self.market.amendments().last().unwrap()
+    }
+
+    /// Waits until the last amendment is due in so much `time`.
+    fn wait_until_due_in(&mut self, time: Span) {
+        let left = self.last_amendment().due_at - self.market.lease_time();
+        self.wait_in_steps(left - time, Span::seconds(1));
+    }
+
+    pub(crate) fn amend(&mut self, changes: &[Change]) {
+        self.agree_to(changes);
+        self.wait_until_due_in(Span::ZERO);
+        assert!(self.last_amendment().first_entry().is_some());
+        self.market.assert_consistent();
+    }
+
+    fn register_tern(&mut self, system: SystemName) -> Answer {
+        let mut terms = registration(tern(0).rollup, 1);
+        terms.profile.system = system;
+        self.order(OPERATOR, Instruction::Register(terms))
+    }
+
+    fn is_final(&self, batch: BatchId) -> bool {
+        self.market.rollup(batch.rollup).unwrap().next_final > batch.sequence
+    }
+}
+
+#[test]
+fn it_takes_a_majority_of_matching_consents_and_then_the_notice_period() {
+    let (mut world, double) = (World::new(Policy::Race, 0), [set("price", 2_000)]);
+    assert_eq!(refused(world.apply(world.consent_to(ADA, &double))), RefusalCode::NotCoordinator);
+    for (number, price) in [(0, 2_000), (0, 2_000), (1, 2_000), (2, 3_000), (3, 3_000)] {
+        world.apply(world.consent_to(COORDINATORS[number], &[set("price", price)])).unwrap();
+    }
+    assert_eq!((world.market.amendments().len(), world.market.rulebook().pledges.len()), (0, 4));
+
+    world.apply(world.consent_to(COORDINATORS[4], &double)).unwrap();
+    assert_eq!(
+        (world.last_amendment().consents.len(), world.market.rulebook().pledges),
+        (3, vec![])
+    );
+    world.wait_until_due_in(Span(1));
+    assert_eq!(world.market.rules().price, Amount(1_000));
+    world.wait(Span(1));
+    assert_eq!(world.market.rules().price, Amount(2_000));
+    assert_eq!(world.last_amendment().first_entry(), Some(world.market.supply().next_serial));
+    assert_eq!(Rules::default().amended_by(world.market.amendments()), *world.market.rules());
+}
+
+#[test]
+fn a_consent_that_is_replaced_used_or_a_day_old_counts_no_more() {
+    let mut world = World::new(Policy::Race, 0);
+    let replaced = world.consent_to(COORDINATORS[0], &[set("price", 5)]);
+    let withheld = world.consent_to(COORDINATORS[4], &[set("price", 5)]);
+    world.apply(replaced.clone()).unwrap();
+    world.wait(Span::seconds(1));
+    world.apply(world.consent_to(COORDINATORS[0], &[set("price", 6)])).unwrap();
+    assert_eq!(refused(world.apply(replaced)), RefusalCode::StaleConsent);
+    world.agree_to(&[set("price", 6)]);
+    assert_eq!(refused(world.apply(withheld)), RefusalCode::StaleConsent);
+
+    let old = world.consent_to(COORDINATORS[0], &[set("price", 7)]);
+    world.apply(old.clone()).unwrap();
+    world.wait_in_steps(Span::seconds(24 * 3_600), Span::seconds(1));
+    assert_eq!(refused(world.apply(old)), RefusalCode::StaleConsent);
+    for coordinator in &COORDINATORS[1..3] {
+        world.apply(world.consent_to(*coordinator, &[set("price", 7)])).unwrap();
+    }
+    assert_eq!(world.market.amendments().len(), 1);
+}
+
+#[test]
+fn a_prover_that_uses_all_of_its_lease_can_still_leave_before_an_amendment() {
+    let mut genesis = genesis(Policy::Race);
+    genesis.rules.unbonding_delay = Span::seconds(5);
+    let mut world = World::starting_from(&genesis, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    world.agree_to(&[set("unbonding_delay", 1_000_000_000)]);
+
+    world.wait(lease.time_allowed - Span(1));
+    world.deliver(&lease).unwrap();
+    world.order(ADA, Instruction::Unbond(STAKE)).unwrap();
+    world.wait(Span::seconds(5));
+    world.order(ADA, Instruction::Withdraw(STAKE)).unwrap();
+    assert_eq!(world.last_amendment().status, AmendmentStatus::Pending);
+}
+
+#[test]
+fn a_value_that_makes_no_sense_is_refused_by_name() {
+    let mut world = World::new(Policy::Race, 0);
+    let values = [
+        ("prize", 1),
+        ("price", 0),
+        ("price", 1_000),
+        ("order_fee", u64::MAX),
+        ("minimum_stake", 3),
+        ("max_batch_bytes", 0),
+        ("max_batch_bytes", 1 << 30),
+        ("max_proof_bytes", 1 << 20),
+        ("max_slots", 1 << 40),
+        ("unbonding_delay", u64::MAX),
+        ("slash_delay", 1),
+        ("scheduler.expiry", 2),
+        ("scheduler.most_copies", 0),
+        ("scheduler.ignore_silence", 256),
+        ("scheduler.lend_until", 900_000),
+    ];
+    let others = [
+        ("nothing", vec![]),
+        ("zeta", vec![add(other_system())]),
+        ("omega", vec![Change::RetireSystem(new_system())]),
+        ("omega", vec![Change::SuspendSystem(new_system())]),
+        ("zeta", vec![Change::ResumeSystem(other_system())]),
+        ("last", [system(), other_system()].map(Change::RetireSystem).into()),
+        ("pending", vec![Change::CancelPending]),
+        ("at once", vec![Change::SuspendSystem(system()), set("price", 5)]),
+    ];
+    let values = values.map(|(name, value)| (name, vec![set(name, value)]));
+    for (name, changes) in values.into_iter().chain(others) {
+        match world.apply(world.consent_to(COORDINATORS[0], &changes)) {
+            Err(Refusal::BadAmendment(advice)) => assert!(advice.contains(name), "{advice}"),
+            answer => panic!("{changes:?} got {answer:?}"),
+        }
+    }
+}
+
+#[test]
+fn amendments_queue_up_in_order_and_are_cancelled_together() {
+    let mut world = World::new(Policy::Race, 0);
+    world.agree_to(&[add(new_system())]);
+    world.agree_to(&[Change::RetireSystem(new_system()), set("price", 5)]);
+    let again = world.consent_to(COORDINATORS[0], &[add(new_system())]);
+    assert_eq!(refused(world.apply(again)), RefusalCode::BadAmendment);
+    world.agree_to(&[Change::CancelPending]);
+
+    world.agree_to(&[set("order_fee", 7)]);
+    world.amend(&[set("order_fee", 8)]);
+    assert_eq!(*world.market.rules(), Rules { order_fee: Amount(8), ..Rules::default() });
+    assert_eq!(refused(world.register_tern(new_system())), RefusalCode::UnknownSystem);
+}
+
+/// What a batch of tern's pays and refunds, if these `changes` come into force after its admission.
+fn accounts_of_an_open_batch(changes: &[Change], is_abandoned: bool) -> Vec<(Reason, Amount)> {
+    let mut world = World::new(Policy::Race, 0);
+    world.register_tern(other_system()).unwrap();
+    world.submit(tern(0)).unwrap();
+    world.amend(changes);
+    world.join(ADA, 1);
+    if is_abandoned {
+        world.take(ADA);
+        let BatchId { rollup, sequence: from, epoch } = tern(0);
+        let abandon = Abandon { rollup, from, epoch, data: None };
+        world.apply(Command::Abandon(signed(OPERATOR, abandon))).unwrap();
+    }
+    world.prove_everything(ADA);
+    assert_eq!(world.market.supply().escrowed, Amount::ZERO);
+    let paid = world.events.iter().filter_map(|event| match event {
+        Event::Entry(it) if it.from == Pot::Escrow(tern(0)) => Some((it.reason, it.amount)),
+        _ => None,
+    });
+    paid.collect()
+}
+
+#[test]
+fn an_open_batch_keeps_its_price_and_its_deposit() {
+    let dearer =
+        [set("price", 9_000), set("storage_price", 90_000), set("max_proof_bytes", 1 << 24)];
+    let cheaper = [set("price", 1), set("storage_price", 0)];
+    for is_abandoned in [false, true] {
+        let unchanged = accounts_of_an_open_batch(&[set("registration_fee", 1)], is_abandoned);
+        assert_eq!(accounts_of_an_open_batch(&dearer, is_abandoned), unchanged);
+        assert_eq!(accounts_of_an_open_batch(&cheaper, is_abandoned), unchanged);
+    }
+}
+
+#[test]
+fn a_new_batch_has_the_new_price_limits_and_lease_times() {
+    let mut world = World::new(Policy::Race, 0);
+    world.amend(&[set("price", 2_000), set("scheduler.first_expiry", 15_000_000)]);
+    let mut unamended = World::new(Policy::Race, 0);
+    let [new, old] = [&mut world, &mut unamended].map(|world| {
+        world.join(ADA, 1);
+        world.submit(kestrel(0)).unwrap();
+        world.offer_to(ADA)
+    });
+    assert_eq!(new.reward, old.reward + old.reward);
+    assert!(new.time_allowed > old.time_allowed);
+    world.amend(&[set("max_batch_bytes", 1)]);
+    assert_eq!(refused(world.submit(kestrel(1))), RefusalCode::TooLarge);
+}
+
+#[test]
+fn a_lease_keeps_the_cost_of_a_forgery_and_a_prover_needs_the_new_stake_for_the_next() {
+    let mut world = World::new(Policy::Race, 1);
+    world.agree_to(&[set("minimum_stake", 100_000_000)]);
+    world.wait_until_due_in(Span::seconds(1));
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    world.wait(Span::seconds(1));
+    world.market.assert_consistent();
+    let slashed = Rules::default().minimum_stake;
+    assert_eq!(world.forge(&lease), Ok(Receipt::Delivered(LeaseOutcome::Forged { slashed })));
+    assert_eq!(world.market.prover(ADA).unwrap().standing, Standing::ShortOfStake);
+}
+
+#[test]
+fn an_added_system_takes_rollups_and_provers_and_a_retired_one_finishes_its_batches() {
+    let mut world = World::new(Policy::Race, 0);
+    world.agree_to(&[add(new_system())]);
+    assert_eq!(refused(world.register_tern(new_system())), RefusalCode::UnknownSystem);
+    world.wait_until_due_in(Span::ZERO);
+    world.register_tern(new_system()).unwrap();
+    world.submit(tern(0)).unwrap();
+
+    world.amend(&[Change::RetireSystem(new_system())]);
+    assert_eq!(refused(world.submit(tern(1))), RefusalCode::SystemRetired);
+    world.order(ADA, Instruction::Stake(STAKE)).unwrap();
+    world.announce_for(ADA, 1, &[new_system()]).unwrap();
+    world.prove_everything(ADA);
+    assert!(world.is_final(tern(0)));
+}
+
+#[test]
+fn a_suspension_excuses_every_lease_at_once_and_its_batches_wait_for_the_resumption() {
+    let mut world = World::new(Policy::Race, 1);
+    world.register_tern(other_system()).unwrap();
+    world.join(ADA, 1);
+    world.join(BEN, 1);
+    world.submit(kestrel(0)).unwrap();
+    let (held, offered) = (world.take(ADA), world.offer_to(BEN));
+    let records = |world: &World| [ADA, BEN].map(|it| world.market.prover_report(it).performance);
+    let before = records(&world);
+
+    world.agree_to(&[Change::SuspendSystem(system())]);
+    assert_eq!(world.outcome(&held), Some(LeaseOutcome::Excused));
+    assert_eq!(world.outcome(&offered), Some(LeaseOutcome::Cancelled));
+    assert_eq!(records(&world), before);
+    assert_eq!(refused(world.deliver(&held)), RefusalCode::Forgotten);
+    assert_eq!(refused(world.submit(kestrel(1))), RefusalCode::SystemSuspended);
+    assert_eq!(world.market.batch(kestrel(0)).unwrap().estimate, None);
+    assert!(world.market.prover_report(ADA).explanation.contains("suspended"));
+
+    world.announce_for(BEN, 1, &[other_system()]).unwrap();
+    world.submit(tern(0)).unwrap();
+    world.prove_everything(BEN);
+    assert!(world.is_final(tern(0)));
+
+    world.agree_to(&[Change::ResumeSystem(system())]);
+    world.wait_until_due_in(Span(1));
+    assert_eq!(world.market.prover(ADA).unwrap().standing, Standing::Ready);
+    world.wait(Span(1));
+    world.prove_everything(ADA);
+    assert!(world.is_final(kestrel(0)) && world.slashes().is_empty());
+}
