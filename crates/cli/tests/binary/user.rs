@@ -70,7 +70,9 @@ impl User {
     fn shell(&self, line: &str) -> Command {
         let binary = PathBuf::from(env!("CARGO_BIN_EXE_coppice"));
         let path = format!("{}:{}", binary.parent().unwrap().display(), env!("PATH"));
-        let mut command = Command::new("sh");
+        // A bare name with a changed PATH makes the standard library fork in place of spawning.
+        // Each fork stops every thread of this process, and so every cluster that a test runs here.
+        let mut command = Command::new("/bin/sh");
         command.args(["-c", line]).current_dir(&self.home).stdin(Stdio::null());
         command.env_clear().env("PATH", path).envs(&self.variables);
         command.env("HOME", self.home.path()).env("TMPDIR", self.home.path());
