@@ -185,6 +185,7 @@ fn accounts_of_an_open_batch(changes: &[Change], is_abandoned: bool) -> Vec<(Rea
     world.submit(tern(0)).unwrap();
     world.amend(changes);
     world.join(ADA, 1);
+    world.announce_for(ADA, 1, &[other_system()]).unwrap();
     if is_abandoned {
         world.take(ADA);
         let BatchId { rollup, sequence: from, epoch } = tern(0);
