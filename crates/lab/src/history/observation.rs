@@ -207,6 +207,8 @@ pub enum Step {
         conduct: Conduct,
         /// The time spent, multiplied by the prover's speed.
         work: Duration,
+        /// The time spent, which has just ended.
+        took: Duration,
     },
     /// A proof is about to be sent.
     Delivering {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use coppice_proof::{BatchId, Sequence};
 use serde::Serialize;
 
-use super::{Latency, QuoteAccuracy};
+use super::critical_path::CriticalPaths;
+use super::{CriticalPath, Latency, QuoteAccuracy};
 use crate::cast::Rollup;
 use crate::history::story::{BatchStory, Story};
 
@@ -27,6 +28,10 @@ pub struct Service {
     pub on_time: f64,
     /// From the seal until a reader saw the batch final.
     pub seal_to_final_s: Latency,
+    /// From the seal until the operator had the proof, checked.
+    pub seal_to_proof_s: Latency,
+    /// The mean seal-to-final time, in parts.
+    pub critical_path_s: Option<CriticalPath>,
     /// From the seal until a reader saw the batch abandoned.
     pub seal_to_abandoned_s: Latency,
     /// How well quotes foretold seal-to-final.
@@ -37,11 +42,19 @@ pub struct Service {
 }
 
 impl Service {
-    pub(super) fn of<'a>(rollups: impl IntoIterator<Item = &'a Rollup>, story: &Story) -> Self {
+    pub(super) fn of<'a>(
+        rollups: impl IntoIterator<Item = &'a Rollup>,
+        story: &Story,
+        paths: &CriticalPaths,
+    ) -> Self {
         let mut service = Self::default();
         let (mut on_time, mut seconds, mut until_abandoned) = (0, Vec::new(), Vec::new());
         let rollups = Vec::from_iter(rollups);
-        service.quotes = QuoteAccuracy::of(rollups.iter().flat_map(|it| batches_of(it, story)));
+        let batches = || rollups.iter().flat_map(|it| batches_of(it, story));
+        service.quotes = QuoteAccuracy::of(batches());
+        service.critical_path_s = paths.mean(batches(), story);
+        let until_proof = batches().filter_map(BatchStory::seal_to_proof);
+        service.seal_to_proof_s = Latency::of(until_proof.map(in_seconds));
         for rollup in rollups {
             for batch in batches_of(rollup, story) {
                 service.refused += batch.refusals;
@@ -51,11 +64,11 @@ impl Service {
                 let is_excused = abandoned.is_some_and(|taken| taken <= rollup.group.window);
                 service.abandoned += u64::from(abandoned.is_some());
                 service.counted += u64::from(batch.accepted.is_some() && !is_excused);
-                until_abandoned.extend(abandoned.map(|taken| taken.as_millis() as f64 / 1000.0));
+                until_abandoned.extend(abandoned.map(in_seconds));
                 if let Some(taken) = batch.seal_to_final() {
                     service.finalized += 1;
                     on_time += u64::from(taken <= rollup.group.window);
-                    seconds.push(taken.as_millis() as f64 / 1000.0);
+                    seconds.push(in_seconds(taken));
                 }
             }
         }
@@ -92,6 +105,11 @@ pub(super) fn needed_work(story: &Story) -> Duration {
 fn batches_of<'a>(rollup: &Rollup, story: &'a Story) -> impl Iterator<Item = &'a BatchStory> {
     let numbered = |number| BatchId::new(rollup.name, Sequence(number));
     story.batches.range(numbered(0)..=numbered(u64::MAX)).map(|(_, batch)| batch)
+}
+
+/// To three decimals.
+fn in_seconds(time: Duration) -> f64 {
+    time.as_millis() as f64 / 1000.0
 }
 
 /// Of nothing, nothing was missed.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::batches::{self, Service};
+use super::critical_path::CriticalPaths;
 use super::gaps::Gaps;
 use super::handover::Handovers;
 use super::provers::Payroll;
@@ -20,6 +21,7 @@ pub struct Judge {
     payroll: Payroll,
     gaps: Gaps,
     handovers: Handovers,
+    paths: CriticalPaths,
     final_proofs: BTreeMap<String, ProofCost>,
     course: Course,
     wasted_work: Duration,
@@ -36,6 +38,7 @@ impl Judge {
             payroll: Payroll::default(),
             gaps: Gaps::default(),
             handovers: Handovers::default(),
+            paths: CriticalPaths::default(),
             final_proofs: BTreeMap::new(),
             course: Course::default(),
             wasted_work: Duration::ZERO,
@@ -63,7 +66,10 @@ impl Judge {
         }
         let Self { story, checker, payroll, gaps, course, handovers, wasted_work, .. } = self;
         let Run { scenario, rules, timeline, burn } = &story.run;
-        let rollups = story.rollups.values().map(|rollup| (rollup, Service::of([rollup], &story)));
+        let rollups = story
+            .rollups
+            .values()
+            .map(|rollup| (rollup, Service::of([rollup], &story, &self.paths)));
         let rollups: Vec<_> = rollups.collect();
         let needed_work = batches::needed_work(&story).as_secs_f64();
         let mut report = Report {
@@ -71,7 +77,7 @@ impl Judge {
             speedup: timeline.speedup,
             burn: *burn,
             policy: rules.policy,
-            service: Service::of(story.rollups.values(), &story),
+            service: Service::of(story.rollups.values(), &story, &self.paths),
             on_time_worst: rollups.iter().map(|(_, it)| it.on_time_of_sealed()).fold(1.0, f64::min),
             stretch_p99: batches::stretch_p99(&story),
             extra_work: if needed_work > 0.0 {
@@ -102,6 +108,7 @@ impl Judge {
         self.checker.review(job, &self.story);
         self.payroll.review(job);
         self.handovers.settle(job.id);
+        self.paths.review(job, &self.story);
         self.course.review(job);
         let losers = job.leases.iter().filter(|lease| lease.won_at().is_none());
         self.wasted_work += losers.map(|lease| lease.honest_work).sum::<Duration>();

@@ -5,6 +5,7 @@
 
 mod batches;
 mod course;
+mod critical_path;
 mod expect;
 mod gaps;
 mod handover;
@@ -23,6 +24,7 @@ use serde::Serialize;
 
 pub use batches::Service;
 pub use course::{Course, Passage};
+pub use critical_path::CriticalPath;
 pub use expect::Unmet;
 pub use gaps::FaultReport;
 pub use judge::Judge;

@@ -103,6 +103,10 @@ fn refusals_count_against_the_worst_rollup_only() {
     let mut run = Transcript::new(limits, 1);
     run.submit(0, 0, Ok(admission(0)));
     run.tell(20.0, 0, BatchChange::Final);
+    for (at, result) in [(20, Err("junk".into())), (21, Ok(Digest::ZERO)), (25, Ok(Digest::ZERO))] {
+        let fact = Fact::ProofChecked { batch: admission(0).batch, result };
+        run.0.observe(Observation { at: Duration::from_secs(at), fact });
+    }
     run.submit(30, 1, Err("backlog_full".into()));
     run.submit(60, 1, Err("backlog_full".into()));
     run.submit(90, 1, Ok(admission(1)));
@@ -114,6 +118,8 @@ fn refusals_count_against_the_worst_rollup_only() {
     let service = json!({
         "accepted": 2, "finalized": 2, "late": 1, "refused": 2, "on_time": 0.5,
         "seal_to_final_s": { "p50": 20.0, "p99": 700.0, "max": 700.0 },
+        "seal_to_proof_s": { "p50": 21.0, "p99": 21.0, "max": 21.0 },
+        "critical_path_s": null,
         "abandoned": 0, "seal_to_abandoned_s": { "p50": 0.0, "p99": 0.0, "max": 0.0 },
         "quotes": { "batches": 2, "kept": 0.5, "quoted_over_true": 0.025 },
     });
@@ -130,9 +136,9 @@ fn extra_work_is_what_honest_losers_spent() {
     let mut run = Transcript::new("", 1);
     run.submit(0, 0, Ok(admission(0)));
     let work = Duration::from_millis(767);
-    run.step(0, Step::Worked { conduct: Conduct::Stall, work });
-    run.step(1, Step::Worked { conduct: Conduct::Honest, work });
-    run.step(2, Step::Worked { conduct: Conduct::Honest, work });
+    run.step(0, Step::Worked { conduct: Conduct::Stall, work, took: work });
+    run.step(1, Step::Worked { conduct: Conduct::Honest, work, took: work });
+    run.step(2, Step::Worked { conduct: Conduct::Honest, work, took: work });
     run.step(2, Step::Ended(LeaseOutcome::Won { reward: Amount(1) }));
     // One attempt at every job is 256 x 2 s + 255 x 1 s.
     assert!((run.0.finish().extra_work - 0.001).abs() < 1e-12);

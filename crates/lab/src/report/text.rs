@@ -4,7 +4,8 @@ use std::fmt::{self, Display, Formatter};
 
 use super::table::{Table, percent};
 use super::{
-    Earnings, FaultReport, Latency, ProofCost, QuoteAccuracy, Report, Service, Unmet, Violation,
+    CriticalPath, Earnings, FaultReport, Latency, ProofCost, QuoteAccuracy, Report, Service, Unmet,
+    Violation,
 };
 
 /// With more rollups than this, only the worst served are listed. `--json` has them all.
@@ -23,6 +24,10 @@ impl Display for Report {
         }
         writeln!(out, "on time, worst rollup  {}", percent(self.on_time_worst))?;
         writeln!(out, "stretch, p99           {:.3}", self.stretch_p99)?;
+        writeln!(out, "seal to proof, p99     {:.1} s", self.service.seal_to_proof_s.p99)?;
+        if let Some(path) = self.service.critical_path_s {
+            writeln!(out, "critical path, mean    {path}")?;
+        }
         writeln!(out, "delivery to offer, p99 {:.1} ms", self.delivery_to_offer_ms.p99)?;
         writeln!(out, "extra work             {}", percent(self.extra_work))?;
         let QuoteAccuracy { batches, kept, quoted_over_true } = self.service.quotes;
@@ -33,6 +38,14 @@ impl Display for Report {
         writeln!(out, "jobs redone            {}\n", self.redone_jobs)?;
         self.failures().try_for_each(|failure| writeln!(out, "{failure}"))?;
         writeln!(out, "{}", self.verdict())
+    }
+}
+
+impl Display for CriticalPath {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Self { proving, transfer, checks, consensus, waiting } = self;
+        write!(out, "proving {proving:.2} s, transfer {transfer:.2} s, checks {checks:.2} s, ")?;
+        write!(out, "consensus {consensus:.2} s, waiting {waiting:.2} s")
     }
 }
 

@@ -21,6 +21,8 @@ pub(crate) struct BatchStory {
     pub(crate) seen_failing: Option<Duration>,
     pub(crate) seen_final: Option<Duration>,
     pub(crate) seen_abandoned: Option<Duration>,
+    /// When its operator had a final proof that had passed its own check.
+    pub(crate) proof_checked: Option<Duration>,
     /// A bit for each job whose story was settled and forgotten.
     closed: [u64; Tree::MAX.jobs().div_ceil(64)],
 }
@@ -52,6 +54,12 @@ impl BatchStory {
     pub(crate) fn seal_to_final(&self) -> Option<Duration> {
         let (_, submitted) = self.accepted.as_ref()?;
         Some(self.seen_final?.saturating_sub(submitted.sealed))
+    }
+
+    /// From the seal until its operator had checked its proof.
+    pub(crate) fn seal_to_proof(&self) -> Option<Duration> {
+        let (_, submitted) = self.accepted.as_ref()?;
+        Some(self.proof_checked?.saturating_sub(submitted.sealed))
     }
 
     /// From the seal until a reader saw it abandoned.

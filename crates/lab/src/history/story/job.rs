@@ -25,6 +25,8 @@ pub(crate) struct LeaseStory {
     pub(crate) prover: Address,
     /// The machine that first knew of it, and another of the same prover if one did too.
     pub(crate) machines: [Option<u16>; 2],
+    pub(crate) offered: Option<Duration>,
+    pub(crate) proving: Option<Range<Duration>>,
     pub(crate) time_allowed: Option<Span>,
     pub(crate) claim_sent: Option<Duration>,
     /// When the claim was known to be granted, and the expiry that it stated.
@@ -102,6 +104,8 @@ impl LeaseStory {
             id,
             prover,
             machines: [None; 2],
+            offered: None,
+            proving: None,
             time_allowed: None,
             claim_sent: None,
             granted: None,
@@ -129,12 +133,19 @@ impl LeaseStory {
             first(&mut self.machines[1], machine);
         }
         match step {
-            Step::Offered { time_allowed } => first(&mut self.time_allowed, time_allowed),
+            Step::Offered { time_allowed } => {
+                first(&mut self.offered, at);
+                first(&mut self.time_allowed, time_allowed);
+            }
             Step::Claiming => first(&mut self.claim_sent, at),
             Step::Leased { expires_at } => first(&mut self.granted, (at, expires_at)),
             Step::Declined => self.declined = true,
-            Step::Worked { conduct: Conduct::Honest, work } => self.honest_work += work,
-            Step::Worked { .. } => {}
+            Step::Worked { conduct, work, took } => {
+                first(&mut self.proving, at.saturating_sub(took)..at);
+                if conduct == Conduct::Honest {
+                    self.honest_work += work;
+                }
+            }
             Step::Delivering { valid } => {
                 first(if valid { &mut self.valid_proof_sent } else { &mut self.forgery_sent }, at);
                 self.last_sent = at;

@@ -236,6 +236,7 @@ impl Drop for Effort<'_> {
     fn drop(&mut self) {
         let spent = self.actor.recorder.clock.now().saturating_sub(self.start);
         let work = spent.min(self.plan.proving).mul_f64(self.actor.speed);
-        self.actor.record(self.lease, Step::Worked { conduct: self.plan.conduct, work });
+        self.actor
+            .record(self.lease, Step::Worked { conduct: self.plan.conduct, work, took: spent });
     }
 }

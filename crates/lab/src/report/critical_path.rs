@@ -1,0 +1,89 @@
+//! Where batches spent their time, along their critical paths.
+//!
+//! Provers time their own proving and downloads. No client sees inside an upload, so its transfer is taken to
+//! be the scenario's two hops, and its check the scenario's `check`. The rest of an upload counts as consensus.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use coppice_market::Span;
+use coppice_proof::{BatchId, Position};
+use coppice_protocol::{StepTimes, TimeSplit};
+use serde::Serialize;
+
+use crate::history::story::{BatchStory, JobStory, Story};
+
+/// The mean of each part of [`TimeSplit`] over some final batches, in seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[expect(missing_docs, reason = "`TimeSplit` explains each field")]
+pub struct CriticalPath {
+    pub proving: f64,
+    pub transfer: f64,
+    pub checks: f64,
+    pub consensus: f64,
+    pub waiting: f64,
+}
+
+#[derive(Default)]
+pub(super) struct CriticalPaths {
+    /// The jobs that have settled, of each batch that has others left.
+    jobs: BTreeMap<BatchId, BTreeMap<Position, StepTimes>>,
+    paths: BTreeMap<BatchId, Vec<StepTimes>>,
+}
+
+impl CriticalPaths {
+    pub(super) fn review(&mut self, job: &JobStory, story: &Story) -> Option<()> {
+        let (_, submitted) = story.batches.get(&job.id.batch)?.accepted.as_ref()?;
+        let (accepted, winner) = job.first_win().filter(|_| !job.reopened)?;
+        let (scenario, proving) = (&story.run.scenario, winner.proving.clone()?);
+        let received = proving.end + scenario.network.rtt;
+        let since_seal = |moment: Duration| Span::from(moment.saturating_sub(submitted.sealed));
+        let times = StepTimes {
+            offered: since_seal(winner.offered.unwrap_or(proving.start)),
+            started: since_seal(proving.start),
+            proved: since_seal(proving.end),
+            received: since_seal(received),
+            checked: since_seal(received + scenario.work.check),
+            accepted: since_seal(accepted),
+        };
+        let (batch, tree) = (job.id.batch, submitted.answer.as_ref().ok()?.tree);
+        let jobs = self.jobs.entry(batch).or_default();
+        jobs.insert(job.id.position, times);
+        if jobs.len() == tree.jobs() {
+            let jobs = self.jobs.remove(&batch)?;
+            self.paths.insert(batch, StepTimes::critical_path(tree, |it| jobs.get(&it).copied())?);
+        }
+        Some(())
+    }
+
+    /// Nothing unless one of the `batches` is final, and was proved by the run's own provers.
+    pub(super) fn mean<'a>(
+        &self,
+        batches: impl Iterator<Item = &'a BatchStory>,
+        story: &Story,
+    ) -> Option<CriticalPath> {
+        let splits = Vec::from_iter(batches.filter_map(|batch| self.split(batch, story)));
+        let mean = |part: fn(&TimeSplit) -> Span| {
+            let total: u64 = splits.iter().map(|split| part(split).0).sum();
+            Some(total.checked_div(splits.len() as u64)? as f64 / 1000.0)
+        };
+        Some(CriticalPath {
+            proving: mean(|it| it.proving)?,
+            transfer: mean(|it| it.transfer)?,
+            checks: mean(|it| it.checks)?,
+            consensus: mean(|it| it.consensus)?,
+            waiting: mean(|it| it.waiting)?,
+        })
+    }
+
+    fn split(&self, batch: &BatchStory, story: &Story) -> Option<TimeSplit> {
+        let (answered, submitted) = batch.accepted.as_ref()?;
+        let since_seal = |moment: Duration| Span::from(moment.saturating_sub(submitted.sealed));
+        let received = since_seal(submitted.sent + story.run.scenario.network.rtt);
+        let accepted = since_seal(batch.seen_admitted.map_or(*answered, |it| it.min(*answered)));
+        let submission =
+            StepTimes::of_submission(since_seal(submitted.sent), received, received, accepted);
+        let path = self.paths.get(&submitted.batch)?.iter().copied().chain([submission]);
+        Some(TimeSplit::along(path, batch.seal_to_final()?.into()))
+    }
+}
