@@ -153,6 +153,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A client that had seen a change of members believed founders that had forgotten it](bug-client-believes-restored-founders.md)
 - [A removed key that was half of a restored anchor held the node at its gate](bug-thief-confirms-restored-anchor.md)
 - [A restored node passed its boot gate under members that it knew to be outdated](bug-floor-of-an-old-era.md)
+- [A restored node kept the proof of a lost change to itself](bug-proof-not-relayed.md)
+- [Removed keys captured restored nodes by calling first](bug-first-branch-wins.md)
 - [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
 - [A backup from the time of one member became a network of its own](bug-old-roster.md)
 - [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)

@@ -60,11 +60,7 @@ Such a node showed clients a chain that parts from the true one, and a client th
 can sign one. But the node holds proof of the rollback as soon as a member introduces itself, because it endorsed that change. It then shows clients no chain.
 A node that was down during the rollback may have no proof, and still has to be wiped.
 
-## Still open
+## What came after
 
-A model that did not write the fix found both by reading. Neither has been run.
-
-- **A kept proof is not relayed.** Three founders are restored, and a client shows only one of them the change. That node's standing omits the proof, and it still
-  answers the gate's questions, so the other two pass their gates. To try: offer the kept promotion to the anchor's members.
-- **An introduced chain is taken beyond its first link.** Three members become seven, four are removed, and the founders are restored. The four can make up a second era,
-  after which a true newcomer is refused. Before this fix, founders that confirmed each other took no such chain. Whether the same keys could then get in through Raft was not traced.
+A model that did not write the fix found two more cases by reading: [a kept proof was not relayed](bug-proof-not-relayed.md), and
+[the first chain to be shown won](bug-first-branch-wins.md).

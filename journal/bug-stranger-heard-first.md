@@ -6,7 +6,7 @@ It shut out its two true members, and never served.
 
 **Cause.** A node took [introductions](bug-newcomers-not-found.md) from the moment that it started, so a stranger could be heard before any member.
 
-**Fix.** A node first asks the members that it knows. It takes introductions only after that (`Steward::has_asked_members`). At first it took none while enough of them answered, which [let thieves hold it](bug-floor-of-an-old-era.md).
+**Fix.** A node first asks the members that it knows. It takes introductions only after that (`Steward::listening_since`). At first it took none while enough of them answered, which [let thieves hold it](bug-floor-of-an-old-era.md).
 A node that reaches none of them can still be misled in that way, so [such a removal is not complete](bug-era-between-anchors.md) until it is back.
 
 **Cost.** A member that missed an addition, and whose old members are down, finds the newcomers up to a second later.

@@ -7,12 +7,14 @@
 //!
 //! An anchor holds nothing without proof, so a later one can be taken from a stranger.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
-use coppice_market::{Agreement, Era, Member, Membership, Proposal, Stage, Transition};
+use coppice_market::{Agreement, Era, Member, Membership, Proposal, Quorum, Stage, Transition};
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
+use crate::log::endorsement::is_genuine;
 use crate::membership::{first_unsigned, is_endorsed, signers};
 use crate::{GenesisFile, Malformed, NetworkId};
 
@@ -113,6 +115,27 @@ impl Anchor {
             || steps.all(|(before, (given_up, last))| {
                 given_up.iter().chain([last]).all(|change| is_vouched_for(before, change))
             })
+    }
+
+    /// Ranks two branches that both continue this anchor, for the anchor's `holder`.
+    ///
+    /// Removed keys that were a majority of a later era can sign either branch. They cannot sign for the
+    /// holder, or for a majority of this anchor. So the greater branch is the one with the latest era of its
+    /// own that the holder has endorsed, or else that such a majority has.
+    pub fn compare_branches(&self, holder: Address, left: &Anchor, right: &Anchor) -> Ordering {
+        let quorums = [[holder].into(), self.latest().addresses()].map(|it| Quorum::of([it]));
+        let has_endorsed = |era: &Era, member| {
+            let word = era.endorsements.iter().find(|it| it.coordinator == member);
+            word.is_some_and(|it| is_genuine(it, self.network, era.agreement.proposal.digest()))
+        };
+        let rank = |branch: &Anchor, rival: &Anchor| {
+            quorums.each_ref().map(|quorum| {
+                let mut own = branch.eras.iter().filter(|era| rival.lacks(&era.agreement.proposal));
+                let endorsed = own.rfind(|era| quorum.is_met(|member| has_endorsed(era, member)));
+                endorsed.map(|era| era.agreement.proposal.serial)
+            })
+        };
+        rank(left, right).cmp(&rank(right, left))
     }
 
     /// Whether `membership` ends at this anchor's last era, or at one before it.

@@ -10,14 +10,14 @@
 //! Once newcomers are promoted, a majority of the members to come will do as well. The old ones may
 //! be needed no longer, and no removal is complete until a majority of the new have saved it.
 //!
-//! With proof of a later change, only the members of that change can confirm.
+//! With proof of a later change, only the members of that change can confirm, and only after the node
+//! has listened for rival [branches](super::branches).
 //!
 //! A later anchor carries its own proof, so the node trusts it at once. It names the newcomers. One
 //! of them may be the leader, and only the leader can bring this node up to date.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,7 +26,7 @@ use coppice_proof::Address;
 use coppice_protocol::{Anchor, codec};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{GLANCE, Steward};
 use crate::peers::{Confirmation, Topic, node_id};
@@ -123,7 +123,7 @@ impl Steward {
                 () = self.replica.until_ready_is(true) => {}
                 () = ask => {}
             }
-            self.has_asked_members.store(false, Ordering::Relaxed);
+            *self.listening_since.lock() = None;
             self.peers.expect(&[], BTreeSet::new());
             self.peers.set_confirmation(Confirmation::ByOthers);
         }
@@ -132,7 +132,7 @@ impl Steward {
     /// Says whether the others have confirmed the trusted anchor.
     async fn confirm_once(&self) -> bool {
         let (anchor, standings) = self.survey_members().await;
-        self.has_asked_members.store(true, Ordering::Relaxed);
+        self.listening_since.lock().get_or_insert_with(Instant::now);
         // The others' markets may be further on than any anchor.
         let (mut enrolled, mut voters) = (Vec::new(), BTreeSet::new());
         for Standing { latest, .. } in standings.values().flatten() {
@@ -148,7 +148,11 @@ impl Steward {
             | (_, Some(incoming @ Confirmation::ByOthers)) => incoming,
             (present, _) => present,
         };
-        let confirmation = self.change_after(&anchor).as_ref().map_or(confirmation, tally);
+        let confirmation = match self.change_after(&anchor).as_ref().map_or(confirmation, tally) {
+            Confirmation::Lacks(missing) => Confirmation::Lacks(missing),
+            _ if self.awaits_rival_branch() => Confirmation::Lacks(BTreeSet::new()),
+            confirmation => confirmation,
+        };
         let is_confirmed = confirmation == Confirmation::ByOthers || self.replica.is_in_service();
         self.peers.set_confirmation(if is_confirmed {
             Confirmation::ByOthers
@@ -176,7 +180,7 @@ impl Steward {
             }
             let asks = peers.into_iter().map(async |peer| {
                 let standing = self.ask_standing_of(peer).await;
-                standing.iter().for_each(|it| self.peers.learn(peer, &it.anchored));
+                standing.iter().for_each(|it| self.follow_branch(peer, &it.anchored));
                 (peer, standing)
             });
             standings.extend(join_all(asks).await);

@@ -4,19 +4,23 @@
 //! restored too. So each member *introduces* itself to every member whose readings have stopped,
 //! whatever the market has recorded of that member's anchor. It sends its own anchor, which proves a
 //! [later era](super::later_era) and its own vote, and says where it is.
+//!
+//! A node that holds only the proof of a change *relays* that proof to every voter of its saved anchor.
+//! Those may be restored too, and they take this node's answers for a sign that nothing has changed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coppice_market::Membership;
 use coppice_proof::Address;
 use coppice_protocol::codec;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use super::Steward;
+use crate::peers::Topic;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// For a new connection, and the message.
@@ -53,18 +57,43 @@ impl Steward {
         let lacks_it =
             |chain: &Membership| chain.agreements().all(|it| it.proposal != *anchor.latest());
         if standing.is_none_or(|it| lacks_it(&it.anchored)) {
-            let _ = timeout(PATIENCE, self.peers.show(member, &anchor)).await;
+            let chain = anchor.membership();
+            _ = timeout(PATIENCE, self.peers.show(member, Topic::Introduction, &chain)).await;
         }
     }
 
-    /// `sender` may be anybody, and its chain may be one that removed keys have signed. So beyond
-    /// its first change the members that this node knows have the first word. If one of them knows the
-    /// true chain, no forged one continues the trusted anchor after that. To know of none proves nothing.
-    pub(crate) fn hear_introduction(&self, sender: Address, message: &[u8]) {
-        let Some(shown) = codec::decode(message).filter(|it| !self.is_lost(it)) else { return };
-        self.hear_chain(&shown);
-        if self.has_asked_members.load(Ordering::Relaxed) {
-            self.peers.learn(sender, &shown);
+    /// No attempt waits for an earlier one, as for an introduction.
+    pub(super) async fn relay_promotion(self: Arc<Self>) {
+        let ticks = stream::repeat(INTERVAL).then(sleep).boxed();
+        ticks.for_each_concurrent(None, |()| self.relay_once()).await;
+    }
+
+    async fn relay_once(&self) {
+        let Some(proof) = self.promotion.lock().clone() else { return };
+        let saved = self.anchor.saved();
+        let others = saved.voters().map(|it| it.address).filter(|it| *it != self.replica.own);
+        let relay = |member| timeout(PATIENCE, self.peers.show(member, Topic::Promotion, &proof));
+        join_all(others.map(relay)).await;
+    }
+
+    /// Takes an introduction or a relayed proof from `sender`, who may be anybody.
+    pub(crate) fn hear_stranger(&self, sender: Address, topic: Topic, body: &[u8]) {
+        _ = match topic {
+            Topic::Introduction => {
+                codec::decode(body).map(|it| self.hear_introduction(sender, &it))
+            }
+            Topic::Promotion => codec::decode(body).map(|it| self.hear_promotion(it)),
+            _ => None,
+        };
+    }
+
+    /// Beyond the first change of the `shown` chain, the members that this node knows are asked first.
+    fn hear_introduction(&self, sender: Address, shown: &Membership) {
+        if !self.is_lost(shown) {
+            self.hear_chain(shown);
+            if self.listening_since.lock().is_some() {
+                self.follow_branch(sender, shown);
+            }
         }
     }
 }

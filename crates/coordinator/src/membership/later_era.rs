@@ -1,7 +1,8 @@
 //! Proof of a later era stops a node.
 //!
 //! A machine that is restored from a backup gets its old anchor back, and cannot tell that the
-//! members have changed since. So a node takes a [`Promotion`] from anybody at any time, and saves it.
+//! members have changed since. So a node takes a [`Promotion`] from anybody at any time, saves it,
+//! and relays it to the members of its anchor.
 //! Until the node has applied that change it answers and confirms nothing, and until its log holds the
 //! change it does not campaign. It still votes and takes entries, from the change's newcomers too.
 //! If its log has diverged, consensus refuses their entries, and the node reports a fork.
@@ -26,7 +27,7 @@ use super::{GLANCE, Steward};
 
 /// How long a node that starts waits before it helps to elect a leader. A member notices its
 /// silence within a second, asks it for a second, and then needs a new connection for the introduction.
-const LISTENING: Duration = Duration::from_secs(3);
+pub(super) const LISTENING: Duration = Duration::from_secs(3);
 
 /// Why a node that lacks the change `serial` does not serve, and how to go on.
 pub(crate) fn explain_lack(serial: u64) -> String {

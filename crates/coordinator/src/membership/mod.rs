@@ -11,9 +11,11 @@
 //!
 //! Every node then renews its trust [`anchor`], by which one that slept through a change also finds
 //! its way back, if need be after an [`introduction`]. One that has forgotten a change is stopped by
-//! proof of the [`later_era`], unless a majority has signed for a [`rollback`].
+//! proof of the [`later_era`], unless a majority has signed for a [`rollback`]. It may have to choose
+//! between [`branches`].
 
 mod anchor;
+mod branches;
 mod introduction;
 mod later_era;
 mod readiness;
@@ -22,13 +24,12 @@ mod rollback;
 mod steer;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use coppice_market::Membership;
 use coppice_protocol::Promotion;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub(crate) use self::later_era::explain_lack;
 use crate::log::{Identity, Log};
@@ -48,8 +49,9 @@ pub(crate) struct Steward {
     pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
     pub(crate) storage: Arc<Storage>,
-    /// It is not ready, and has since asked the members that it knows for their anchors.
-    pub(crate) has_asked_members: AtomicBool,
+    /// While it is not ready: when it had first asked the members that it knows for their anchors, or
+    /// was last shown a branch that it could not rank.
+    pub(crate) listening_since: Mutex<Option<Instant>>,
     /// The proof of a change that the saved anchor lacks.
     pub(crate) promotion: Mutex<Option<Promotion>>,
 }
@@ -67,6 +69,7 @@ impl Steward {
         // The boot gate waits for this, and the log must never wait behind proofs.
         tasks.spawn_urgent(self.clone().confirm_anchor());
         tasks.spawn_urgent(self.clone().introduce_self());
+        tasks.spawn_urgent(self.clone().relay_promotion());
         tasks.spawn(self.clone().renew_anchor());
         tasks.spawn(self.clone().report_anchor());
         tasks.spawn(self.clone().brief_peers());

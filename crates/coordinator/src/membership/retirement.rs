@@ -66,6 +66,7 @@ impl Steward {
             _ => false,
         };
         anchor.removed().contains(&own)
+            && !self.awaits_rival_branch()
             && Quorum::of([anchor.present().addresses()]).is_met(dismisses)
     }
 }

@@ -146,23 +146,11 @@ impl Peers {
         self.admit(&trusted);
     }
 
-    /// Goes by the anchor that `peer` has `shown`, if that proves more than the trusted one.
-    ///
-    /// Only a voter is listened to, by either anchor. An era has its proof a moment before consensus
-    /// drops those who left, and the boot gate must not do without them until then.
-    pub(crate) fn learn(&self, peer: Address, shown: &Membership) {
-        let before = self.trusted();
-        // This spares any check of signatures for a stranger's replay of the public chain, and for a
-        // branch from an earlier era, which removed keys can make as long as they like.
-        let names_peer = || shown.agreements().any(|it| it.proposal.includes(peer));
-        if (before.has_vote(peer) || before.is_start_of(shown) && names_peer())
-            && let Some(later) = before.advanced_to(shown)
-            && later != before
-            && (before.has_vote(peer) || later.has_vote(peer))
-            && let mut trusted = self.trusted.lock()
-            && *trusted == before
-        {
-            *trusted = later;
+    /// Goes by a `shown` anchor in place of the one that was trusted `before`, unless that has changed.
+    pub(crate) fn replace_trusted(&self, before: &Anchor, shown: Anchor) {
+        let mut trusted = self.trusted.lock();
+        if *trusted == *before {
+            *trusted = shown;
             self.admit(&trusted);
         }
     }

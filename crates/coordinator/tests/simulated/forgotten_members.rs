@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use coppice_consensus::SimulatedDisk;
 use coppice_coordinator::machine::MemoryAnchors;
+use coppice_proof::Address;
 use coppice_protocol::Anchor;
 use coppice_testbed::{THIEF_TERM, eventually};
 use tokio::time::{sleep, timeout};
 
 use crate::daemon::Line;
+use crate::later_eras::Backups;
 use crate::network::Manner::{CutOff, Sound};
 use crate::removed_keys::LosesAppends;
-use crate::stage::Stage;
+use crate::stage::{Stage, key};
 
 /// Longer than a node listens for forgotten members, even if a peer proves that its disk is old.
 const LONG_SILENCE: Duration = Duration::from_secs(40);
@@ -261,4 +263,105 @@ async fn a_node_that_is_restored_from_an_era_which_was_rolled_back_keeps_no_clie
     assert_eq!(stage.nodes[0].reads.local_membership().present().serial, 1);
     let client = Line::to(&stage, Duration::ZERO).without(&[3, 4]).client();
     assert_eq!(client.agreed_membership().await.unwrap().present().serial, skip);
+}
+
+/// Three founders grow to five, take a payment, and are restored out of the newcomers' reach.
+async fn restore_three_of_five() -> (Stage, Address) {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[0, 1, 2]);
+    stage.change_to(&[0, 1], &[0, 1, 2, 3, 4]).await;
+    let payee = stage.pay_through(0, "payee").await;
+    stage.all_behave(&[3, 4], CutOff);
+    stage.restore_machines(backups).await;
+    (stage, payee)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_one_restored_founder_holds_keeps_the_others_behind_their_gates() {
+    let (stage, payee) = restore_three_of_five().await;
+    stage.nodes[0].show_promotion(stage.promotion_after(3, 0)).await;
+    stage.assert_stopped(&[0, 1, 2]).await;
+    stage.all_behave(&[3, 4], Sound);
+    stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_one_restored_founder_holds_stops_the_others_that_serve_already() {
+    let (stage, _) = restore_three_of_five().await;
+    stage.until_these_serve(&[0, 1, 2]).await;
+    stage.nodes[0].show_promotion(stage.promotion_after(3, 0)).await;
+    sleep(Duration::from_secs(1)).await;
+    stage.assert_stopped(&[0, 1, 2]).await;
+}
+
+/// Members of change 1, of which they are a majority, and of no other era.
+const LEAVERS: [usize; 4] = [3, 4, 5, 6];
+
+/// Three founders add the [`LEAVERS`], replace those by nodes 7 and 8, and take a payment. Then
+/// every node is cut off. Gives the founders' backups, the leavers' backups of change 1, and the payee.
+async fn add_and_remove_a_majority() -> (Stage, Backups, [(SimulatedDisk, Anchor); 4], Address) {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let founders = stage.back_up_each(&[0, 1, 2]);
+    stage.change_to(&[0, 1], &[0, 1, 2, 3, 4, 5, 6]).await;
+    let leavers = LEAVERS.map(|node| stage.back_up_machine(node));
+    stage.change_to(&[0, 1, 2, 3], &[0, 1, 2, 7, 8]).await;
+    let payee = stage.pay_through(0, "payee").await;
+    (0..9).for_each(|node| stage.behave(node, CutOff));
+    (stage, founders, leavers, payee)
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_founders_give_up_a_made_up_second_change_for_the_one_that_they_signed() {
+    for made_up in [&[0, 3, 4], &[3, 4, 5]] {
+        let (mut stage, founders, leavers, payee) = add_and_remove_a_majority().await;
+        let mut forged = leavers[0].1.membership();
+        stage.forge_an_era(&mut forged, made_up, &LEAVERS.map(key));
+        stage.restore_machines(founders).await;
+        sleep(Duration::from_secs(1)).await;
+        for founder in &stage.nodes[..3] {
+            founder.answer_peer(key(3).address(), stage.introduction(&forged)).await.unwrap();
+        }
+        stage.assert_stopped(&[0, 1, 2]).await;
+        stage.all_behave(&[7, 8], Sound);
+        stage.assert_paid(&[0, 1, 2, 7, 8], payee).await;
+    }
+}
+
+/// The leavers run change 1 as a network of their own, and call two seconds before the true members.
+#[tokio::test(start_paused = true)]
+async fn a_removed_majority_of_a_later_era_cannot_lead_restored_founders_by_calling_first() {
+    let (mut stage, founders, leavers, payee) = add_and_remove_a_majority().await;
+    stage.trusts_disks = true;
+    for (node, backup) in LEAVERS.into_iter().zip(leavers) {
+        stage.restore_machine(node, backup).await;
+    }
+    stage.until_these_serve(&LEAVERS).await;
+    stage.trusts_disks = false;
+
+    stage.restore_machines(founders).await;
+    sleep(Duration::from_secs(2)).await;
+    stage.all_behave(&[7, 8], Sound);
+    stage.assert_paid(&[0, 1, 2, 7, 8], payee).await;
+}
+
+/// The founders were away for change 2, so they have signed neither the true one nor the leavers' own.
+#[tokio::test(start_paused = true)]
+async fn a_founder_that_cannot_rank_two_branches_follows_neither() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let founder = stage.back_up_machine(0);
+    stage.change_to(&[0, 1], &[0, 1, 2, 3, 4, 5, 6]).await;
+    let mut rival = stage.anchors[0].saved().membership();
+    stage.forge_an_era(&mut rival, &[0, 7, 8], &[3, 4, 5, 6, 7, 8].map(key));
+    stage.all_behave(&[0, 1, 2], CutOff);
+    stage.until_these_serve(&LEAVERS).await;
+    stage.agree_by(&LEAVERS, &[0, 3, 4]).await;
+    stage.until_anchored_at(2, &[3, 4]).await;
+
+    stage.restore_machine(0, founder).await;
+    for _ in 0..40 {
+        sleep(Duration::from_millis(500)).await;
+        stage.nodes[0].answer_peer(key(7).address(), stage.introduction(&rival)).await.unwrap();
+        assert!(!stage.nodes[0].is_past_gate(), "it follows the branch that came first");
+    }
+    stage.until_anchored_at(2, &[0]).await;
 }

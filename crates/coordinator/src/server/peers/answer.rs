@@ -34,7 +34,6 @@ use super::{
     FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, introduction, read_message,
 };
 use crate::machine::Unreachable;
-use crate::peers::Topic;
 use crate::server::workers::{Purpose, WorkerDoor};
 use crate::{Limits, Node};
 use coppice_admission::{self as admission, CALL, Role, Visitor, move_socket};
@@ -101,8 +100,8 @@ impl Host for WorkerDoor {
     }
 
     fn hear_introduction(&self, sender: Address, message: &Bytes) {
-        if let Some((Topic::Introduction, body)) = self.node.core.peers.open(message) {
-            self.node.steward.hear_introduction(sender, &body);
+        if let Some((topic, body)) = self.node.core.peers.open(message) {
+            self.node.steward.hear_stranger(sender, topic, &body);
         }
     }
 }
