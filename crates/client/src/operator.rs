@@ -41,6 +41,9 @@ pub struct BatchOptions {
     /// Its tree, of any number of leaves from 1 to 1,024. The batch pays for that tree alone. If absent
     /// it is the full tree of the rollup's depth.
     pub tree: Option<Tree>,
+    /// The most that it may take from the balance: its escrow and its handling fee together. If it needs
+    /// more it is refused with [`RefusalCode::FeeTooHigh`], and pays nothing.
+    pub max_fee: Option<coppice_market::Amount>,
 }
 
 /// A final proof that covers exactly the caller's transactions.
@@ -183,7 +186,10 @@ impl Operator {
         let query = QuoteQuery { tree, ..QuoteQuery::new(self.registration.name, bytes) };
         let (systems, start) = (self.systems().await?, rewind.map(|it| it.state));
         let quote = client.quote_transactions(query, systems, start, transactions).await?;
-        let refusal = client.start_refusal(quote.batch, options).await?.or(quote.refusal);
+        let refusal = client
+            .start_refusal(quote.batch, options)
+            .await?
+            .or(quote.refusal_under(options.max_fee));
         Ok(Quote { refusal, ..quote })
     }
 

@@ -59,11 +59,13 @@ impl Doubts {
     }
 }
 
-/// A request is the same one under another date, and an abandon whether or not it names its data.
+/// A request is the same one under another date or cap on its fee, and an abandon whether or not it names its data.
 fn undated(action: &Action) -> Action {
     let (date, lease_time) = Default::default();
     match action.clone() {
-        Action::Submit(submission) => Submission { sealed_at: date, ..submission }.into(),
+        Action::Submit(submission) => {
+            Submission { sealed_at: date, max_fee: None, ..submission }.into()
+        }
         Action::Consent(consent) => Consent { signed_at: date, lease_time, ..consent }.into(),
         Action::Amend(consent) => AmendmentConsent { signed_at: lease_time, ..consent }.into(),
         Action::Abandon(abandon) => Abandon { data: None, ..abandon }.into(),

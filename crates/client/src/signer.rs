@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AbandonReceipt, Admission, Announcement, Blob, Claim, FailureCause, GiveBack,
-    LeaseOutcome, LeaseTime, Receipt, RefusalCode, Rewind, Submission, Timestamp,
+    Abandon, AbandonReceipt, Admission, Announcement, Blob, Claim, Conditions, FailureCause,
+    GiveBack, LeaseOutcome, LeaseTime, Receipt, RefusalCode, Rewind, Submission, Timestamp,
 };
 use coppice_proof::{
     Address, BatchId, BatchQuery, Capabilities, Digest, Epoch, MachineName, Profile, RollupName,
@@ -33,6 +33,7 @@ pub struct Signer {
     machine: Option<MachineName>,
     instance: u64,
     capabilities: Capabilities,
+    conditions: Arc<Conditions>,
     /// Holding this is the turn to give an order.
     pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
     pub(crate) doubts: Arc<Mutex<Doubts>>,
@@ -61,6 +62,7 @@ impl Signer {
             machine,
             instance,
             capabilities: Capabilities::NONE,
+            conditions: Arc::default(),
             turn,
             doubts,
             admitted_epochs,
@@ -89,6 +91,11 @@ impl Signer {
     /// Announces these `capabilities`, and so may be offered the jobs that need them.
     pub fn with_capabilities(self, capabilities: Capabilities) -> Self {
         Self { capabilities, ..self }
+    }
+
+    /// Announces these `conditions`, and so is offered no job that they exclude.
+    pub fn with_conditions(self, conditions: Conditions) -> Self {
+        Self { conditions: Arc::new(conditions), ..self }
     }
 
     /// The machine that it acts as.
@@ -131,10 +138,11 @@ impl Signer {
         Ok(self.sign_for(self.client.network().await?, action, Some(expires_at)))
     }
 
-    /// An announcement with this machine's name, instance and capabilities.
+    /// An announcement with this machine's name, instance, capabilities and conditions.
     pub fn announcement(&self, serial: u64, slots: u32, systems: Vec<SystemName>) -> Announcement {
         let &Self { machine, instance, capabilities, .. } = self;
-        Announcement { serial, slots, systems, machine, instance, capabilities }
+        let conditions = Conditions::clone(&self.conditions);
+        Announcement { serial, slots, systems, machine, instance, capabilities, conditions }
     }
 
     /// Signs an announcement that expires in about a minute.
@@ -275,7 +283,7 @@ impl Signer {
     /// Does as [`Signer::submit`], with these options.
     pub async fn submit_with(
         &self,
-        BatchOptions { rewind, start, tree }: BatchOptions,
+        BatchOptions { rewind, start, tree, max_fee }: BatchOptions,
         batch: BatchId,
         transactions: &Transactions,
         sealed_at: Timestamp,
@@ -289,7 +297,8 @@ impl Signer {
             transactions = sealed(&transactions, &profile)?;
         }
         let (data, tree) = (transactions.bytes(), tree.or(transactions.planned_tree()));
-        let submission = Submission { batch, data: Blob::of(data), sealed_at, rewind, start, tree };
+        let submission =
+            Submission { batch, data: Blob::of(data), sealed_at, rewind, start, tree, max_fee };
         match self.settle(submission.into(), Some(data)).await? {
             Receipt::Admitted(admission) => {
                 self.admitted_epochs.lock().insert(batch.rollup, batch.epoch);

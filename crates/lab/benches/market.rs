@@ -167,6 +167,7 @@ impl World {
             rewind: None,
             start: None,
             tree: None,
+            max_fee: None,
         };
         self.apply(Command::Submit(self.vetted(
             OPERATOR,

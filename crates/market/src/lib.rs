@@ -98,7 +98,8 @@ pub use membership::*;
 pub use objection::{FailureReason, Objection, ObjectionSummary};
 pub use plan::{BatchPlan, LeafPlan, LeafPlans};
 pub use provers::{
-    MAX_MACHINES, MachineReport, Outlook, Performance, ProverPage, ProverReport, ProverSummary,
+    Conditions, MAX_MACHINES, MachineReport, Outlook, Performance, ProverPage, ProverReport,
+    ProverSummary,
 };
 pub use quote::{Quote, QuoteQuery, QuotedRefusal};
 pub use receipt::{AbandonReceipt, Admission, Receipt};

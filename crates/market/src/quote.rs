@@ -85,6 +85,12 @@ pub struct Quote {
 }
 
 impl Quote {
+    /// Why the batch would be refused, if its operator allowed this `max_fee`.
+    pub fn refusal_under(&self, max_fee: Option<Amount>) -> Option<QuotedRefusal> {
+        let too_high = Refusal::check_max_fee(max_fee, self.fee, self.handling_fee).err();
+        too_high.map(Into::into).or_else(|| self.refusal.clone())
+    }
+
     /// Whether the batch is expected after its deadline, or has no estimate.
     pub fn is_at_risk(&self) -> bool {
         self.estimate.is_none_or(|estimate| estimate > self.deadline)

@@ -153,6 +153,8 @@ pub enum Refusal {
          another"
     )]
     SystemSuspended(SystemName),
+    #[error("the batch needs {needed}, and you allow {most}; allow more, or send less work")]
+    FeeTooHigh { needed: Amount, most: Amount },
 }
 
 /// How bonds keep stake from leaving.
@@ -192,6 +194,17 @@ impl Refusal {
             Some(expected) if expected != actual => Err(Refusal::WrongStart { expected, actual }),
             _ => Ok(()),
         }
+    }
+
+    /// Refuses a batch whose two fees come to more than the `most` that its operator will pay.
+    pub fn check_max_fee(
+        most: Option<Amount>,
+        fee: Amount,
+        handling_fee: Amount,
+    ) -> Result<(), Refusal> {
+        let needed = fee.saturating_add(handling_fee);
+        most.filter(|&most| most < needed)
+            .map_or(Ok(()), |most| Err(Refusal::FeeTooHigh { needed, most }))
     }
 
     /// Refuses `value` unless it lies in `least..=most`.

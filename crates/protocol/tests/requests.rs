@@ -93,6 +93,7 @@ fn an_expected_start_is_an_action_that_an_older_coordinator_cannot_take_for_a_su
             rewind: None,
             start,
             tree: None,
+            max_fee: None,
         });
         let wire: proto::Action = action.clone().to_wire();
         let older = OlderAction::decode(&wire.encode_to_vec()[..]).unwrap();

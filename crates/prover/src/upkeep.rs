@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use coppice_client::{Error, Signer};
-use coppice_market::{Amount, Instruction, ProverView, RefusalCode, Standing};
+use coppice_market::{Amount, Conditions, Instruction, ProverView, RefusalCode, Standing};
 use coppice_proof::SystemName;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -239,6 +239,7 @@ impl Upkeep {
         systems: Vec<SystemName>,
     ) -> Result<bool, Error> {
         let announcement = self.signer.announcement(latest.saturating_add(1), slots, systems);
+        let refusals = announcement.conditions.refused_rollups.len();
         let (client, request) =
             (self.signer.client(), self.signer.sign_announcement(announcement).await?);
         let answer = match client.send(&request).await {
@@ -252,7 +253,8 @@ impl Upkeep {
         }
         let is_wrong_serial = match &answer {
             Err(error) if error.is(RefusalCode::OutOfRange) => {
-                slots <= client.agreed_rules().await?.max_slots
+                refusals <= Conditions::MAX_REFUSED_ROLLUPS
+                    && slots <= client.agreed_rules().await?.max_slots
             }
             answer => answer.as_ref().is_err_and(|error| error.is(RefusalCode::StaleAnnouncement)),
         };

@@ -37,8 +37,12 @@ impl World {
     }
 
     fn offer(&mut self) -> LeaseId {
-        let work =
-            BatchWork { leaves: vec![self.work], merge: self.work, needs: Capabilities::NONE };
+        let work = BatchWork {
+            leaves: vec![self.work],
+            merge: self.work,
+            needs: Capabilities::NONE,
+            price: 0,
+        };
         self.scheduler.add_batch(self.next, work, self.now.time + Span(600_000));
         self.next.sequence = self.next.sequence.next();
         let offer = self.scheduler.next_offer(|_| true).expect("a machine is idle");

@@ -166,6 +166,7 @@ fn abandoning(offer: &Assignment) -> Result<Value> {
             rewind,
             start: None,
             tree: None,
+            max_fee: None,
         }
         .into(),
     ];
@@ -205,6 +206,7 @@ fn vectors() -> Result<Value> {
             rewind: None,
             start: None,
             tree: None,
+            max_fee: None,
         }
         .into(),
         Claim::from(&offer).into(),
@@ -216,7 +218,7 @@ fn vectors() -> Result<Value> {
     Ok(json!({
         "abandoning": abandoning(&offer)?,
         "expiring": expiring(id, &data),
-        "expected_start": request(Submission { batch: id, data: Blob::of(data.bytes()), sealed_at, rewind: None, start: Some(START), tree: None }.into()),
+        "expected_start": request(Submission { batch: id, data: Blob::of(data.bytes()), sealed_at, rewind: None, start: Some(START), tree: None, max_fee: None }.into()),
         "network": NETWORK,
         "key": { "secret": hex(key().secret()), "address": key().address() },
         "requests": actions.map(request),

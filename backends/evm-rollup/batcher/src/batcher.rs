@@ -242,7 +242,7 @@ impl Batcher {
         let skips = anchor.after.map_or(Sequence(0), Sequence::next) < rollup.next_sequence;
         let rewind = skips.then_some(Rewind { after: anchor.after, state: anchor.state });
         let options =
-            BatchOptions { rewind, start: (!skips).then_some(anchor.state), tree: Some(tree) };
+            BatchOptions { rewind, start: (!skips).then_some(anchor.state), tree: Some(tree), max_fee: None };
         let plan = block_in_place(|| self.options.guest.plan(&sealed.leaves))?;
         let cycles = plan.leaves.iter().map(|leaf| leaf.budget).sum();
         let (batch, planned) = (rollup.next_batch(), sealed.transactions.with_plan(plan)?);

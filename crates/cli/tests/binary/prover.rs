@@ -170,3 +170,32 @@ fn a_calibrated_prover_passes_on_what_it_could_not_finish() {
     eventually("it passes", || prover.log().contains("it would take this machine about 5000"));
     assert_eq!(owner.json("coppice prover status")["prover"]["tally"]["slashed"], 0);
 }
+
+#[test]
+fn an_operator_caps_its_fee_and_a_prover_sets_a_floor_and_refuses_a_rollup() {
+    let network = Network::with_rules(1, &[("lease_allowance", 3_600_000)]);
+    let user = network.newcomer();
+    user.run("coppice rollup register wanted --depth 0 && seq 10 > batch.txt");
+    user.run("coppice rollup register refused --depth 0");
+    let submit = "coppice batch submit batch.txt --rollup";
+    let quote = user.json(&format!("{submit} refused --dry-run"));
+    let exact = quote["fee"].as_u64().unwrap() + quote["handling_fee"].as_u64().unwrap();
+    for flag in ["", "--dry-run"] {
+        let line = format!("{submit} refused --max-fee {} {flag}", exact - 1);
+        assert!(
+            user.fails(&line, crate::user::REFUSED, "fee_too_high").contains(&exact.to_string())
+        );
+    }
+    user.run(&format!("{submit} refused --max-fee {exact}"));
+
+    let says = |text| {
+        String::from_utf8_lossy(&user.attempt("coppice prover status").stdout).contains(text)
+    };
+    let run = "coppice prover run --machine oak --stake 5000000 --refuse refused --min-price";
+    let dear = user.start(&format!("{run} 1001"));
+    eventually("it is priced out", || says("below 1001"));
+    drop(dear);
+    let _fair = user.start(&format!("{run} 1000"));
+    user.run(&format!("{submit} wanted --wait"));
+    assert_eq!(user.json("coppice rollup show refused")["next_final"], 0);
+}

@@ -80,6 +80,7 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
         rewind: None,
         start: None,
         tree: None,
+        max_fee: None,
     };
     let rules = scene.cluster.genesis().rules.clone();
     let handling_fee = rules.handling_fee(

@@ -26,6 +26,7 @@ async fn submit(signer: &Signer, batch: BatchId, rewind: Option<Rewind>) -> Resu
         rewind,
         start: None,
         tree: None,
+        max_fee: None,
     };
     signer.client().submit(&signer.sign(submission).await?, data).await
 }

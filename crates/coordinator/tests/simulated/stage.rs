@@ -316,6 +316,7 @@ impl Stage {
                 machine: None,
                 instance: 0,
                 capabilities: Capabilities::ALL,
+                conditions: Default::default(),
             },
         )
         .await;
@@ -334,6 +335,7 @@ impl Stage {
             rewind: None,
             start: None,
             tree: None,
+            max_fee: None,
         }
     }
 

@@ -129,7 +129,10 @@ impl SimulatedRollup {
         let batch = pending.batch;
         let (data, sealed_at) = (self.data(batch), TIMELINE.timestamp(pending.sealed));
         let tree = self.rollup.chosen_tree(batch.sequence);
-        (pending, Submission { batch, data, sealed_at, rewind: None, start: None, tree })
+        (
+            pending,
+            Submission { batch, data, sealed_at, rewind: None, start: None, tree, max_fee: None },
+        )
     }
 }
 

@@ -1,7 +1,9 @@
 //! A prover says how many jobs one of its machines can hold, and of which proof systems.
 
 use crate::provers::{MAX_MACHINES, Voice};
-use crate::{Announcement, Event, Market, Pot, Preview, Receipt, Refusal, Signed, Space};
+use crate::{
+    Announcement, Conditions, Event, Market, Pot, Preview, Receipt, Refusal, Signed, Space,
+};
 
 /// How far a serial may leap past the last one, or past the time in milliseconds. Unbounded, a stolen
 /// hot key could take the last serial there is, and stop its prover for good.
@@ -14,7 +16,7 @@ impl Market {
         signed: &Signed<Announcement>,
     ) -> Result<Preview<()>, Refusal> {
         self.may_work(signed.account, signed.signer)?;
-        let Announcement { serial, slots, systems, machine, .. } = &signed.request;
+        let Announcement { serial, slots, systems, machine, conditions, .. } = &signed.request;
         let latest = match self.provers.find(signed.account) {
             Some(prover) => {
                 match prover.index_of(*machine).map(|it| prover.machine(it).announced) {
@@ -45,6 +47,8 @@ impl Market {
         let reached = latest.unwrap_or(0).max(self.clock.high_water().0);
         Refusal::check_range("the serial", *serial, 0, reached.saturating_add(MAX_SERIAL_LEAP))?;
         Refusal::check_range("slots", (*slots).into(), 0, self.rules.max_slots.into())?;
+        let (refused, most) = (conditions.refused_rollups.len(), Conditions::MAX_REFUSED_ROLLUPS);
+        Refusal::check_range("the number of refused rollups", refused as u64, 0, most as u64)?;
         // It leaves no history, but costs nothing, and a flood of them would lengthen the log.
         self.backpressure.check_space(Space::Short)?;
         match systems.iter().find(|system| !self.systems.contains(system)) {
@@ -66,8 +70,11 @@ impl Market {
             self.events.push(Event::TakenOver { prover, machine: *machine, instance: *instance });
         }
         let voice = if signed.signer == prover { Voice::Owner } else { Voice::HotKey };
+        let highest_price = self.highest_price();
         self.update_prover(signed.account, |prover, scheduler| {
-            Some(prover.announce(signed.request, signed.digest, voice, scheduler))
+            let machine = prover.announce(signed.request, signed.digest, voice, scheduler);
+            prover.apply_conditions(machine, highest_price, scheduler);
+            Some(machine)
         });
         Ok(Receipt::Applied)
     }

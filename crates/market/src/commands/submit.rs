@@ -99,7 +99,7 @@ impl Market {
         self.check_fees(signed, profile, manifest.tree(), work, plans.witness_bytes()).map(drop)
     }
 
-    /// A batch's escrow and its handling fee, if the operator can pay both.
+    /// A batch's escrow and its handling fee, if the operator will and can pay both.
     fn check_fees(
         &self,
         signed: &Signed<Submission>,
@@ -116,6 +116,7 @@ impl Market {
             work,
             signed.request.data.size.saturating_add(witness_bytes),
         );
+        Refusal::check_max_fee(signed.request.max_fee, fees.fee, fees.handling_fee)?;
         self.ledger.check_balance_for_both(signed.account, fees.fee, fees.handling_fee)?;
         Ok(fees)
     }

@@ -17,7 +17,7 @@ impl Market {
 
     pub(super) fn enact(&mut self, serial: u64) {
         let (since, first_entry) = (self.now(), self.supply().next_serial);
-        let working_stake = self.rules.working_stake();
+        let (price, working_stake) = (self.rules.price, self.rules.working_stake());
         let agreed = &mut self.governance.amendments[serial as usize - 1];
         agreed.status = AmendmentStatus::InForce { since, first_entry };
         for change in agreed.amendment.changes.clone() {
@@ -27,6 +27,9 @@ impl Market {
         if self.rules.working_stake() != working_stake {
             let provers = self.provers.starting_at(Address::ZERO).map(|(address, _)| address);
             Vec::from_iter(provers).into_iter().for_each(|prover| self.stake_changed(prover));
+        }
+        if self.rules.price != price {
+            self.price_changed();
         }
         self.events.push(Event::Amended(serial));
     }

@@ -5,6 +5,7 @@
 //! that they do nothing with, and `names` takes machines away.
 //! `view`, `report` and `outlook` tell readers how they are doing.
 
+mod conditions;
 mod leases;
 mod names;
 mod outlook;
@@ -20,6 +21,8 @@ use coppice_proof::Address;
 use coppice_scheduler::{Scheduler, Slots};
 use serde::{Deserialize, Serialize};
 
+pub use self::conditions::Conditions;
+pub(crate) use self::conditions::DearerBatches;
 pub(crate) use self::names::Voice;
 pub use self::outlook::Outlook;
 pub use self::prover::MAX_MACHINES;

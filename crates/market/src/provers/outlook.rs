@@ -85,12 +85,24 @@ impl Market {
                 );
                 (Outlook::ShortOfStake, text)
             }
+            Standing::Ready if machine.is_priced_out => {
+                let (price, floor) = (self.rules.price, machine.conditions.min_price);
+                let text = format!(
+                    "The network's price is {price}, and it takes nothing below {floor}. Its record \
+                     is not harmed. Lower `--min-price` to get work."
+                );
+                (Outlook::NoDemand, text)
+            }
             Standing::Ready => {
                 let in_system = |system| {
-                    let needs = demand.get(&system).into_iter().flatten();
-                    match needs.map(|needs| needs.without(machine.capabilities)).min() {
+                    let open = demand.get(&system).into_iter().flatten();
+                    let wanted = open.filter(|&(&(_, price), rollups)| {
+                        rollups.iter().any(|&it| machine.conditions.allow(it, price))
+                    });
+                    match wanted.map(|((needs, _), _)| needs.without(machine.capabilities)).min() {
                         Some(Capabilities::NONE) => self.among_the_idle(prover, index, system),
                         Some(lacking) => incapable(lacking),
+                        None if demand.contains_key(&system) => declined(),
                         None => no_demand(),
                     }
                 };
@@ -182,6 +194,12 @@ fn no_systems() -> Explained {
 
 fn no_demand() -> Explained {
     (Outlook::NoDemand, "It is ready, but no open batch uses a proof system that it runs.".into())
+}
+
+fn declined() -> Explained {
+    let text = "It is ready, but the next batches are of rollups that it refuses, or pay less than its \
+                floor. Its record is not harmed.";
+    (Outlook::NoDemand, text.into())
 }
 
 fn incapable(lacking: Capabilities) -> Explained {

@@ -1,6 +1,6 @@
 //! What readers are told of provers' records. It decides nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use coppice_proof::{Address, Capabilities, MachineName, SystemName};
@@ -93,8 +93,10 @@ pub struct ProverSummary {
     pub performance: Vec<Performance>,
 }
 
-/// The systems that have a batch open, with what the oldest open batch of each rollup needs.
-pub(super) type Demand = BTreeMap<SystemName, BTreeSet<Capabilities>>;
+/// For each proof system, the rollups whose oldest open batch has these needs and this price. Each list
+/// stops at one more than a machine can refuse.
+pub(super) type Demand =
+    BTreeMap<SystemName, BTreeMap<(Capabilities, Amount), Vec<coppice_proof::RollupName>>>;
 
 impl Market {
     /// How an account is doing as a prover. Any address has a report.
@@ -160,8 +162,12 @@ impl Market {
         let mut demand = Demand::new();
         for rollup in self.rollups.iter().filter(|rollup| rollup.backlog() > 0) {
             let oldest = self.batch_id(rollup.registration.name, rollup.next_final);
-            let needs = oldest.map(|id| self.rollups.batch(id).needs());
-            demand.entry(rollup.registration.profile.system).or_default().extend(needs);
+            let Some(batch) = oldest.map(|id| self.rollups.batch(id)) else { continue };
+            let kinds = demand.entry(batch.profile.system).or_default();
+            let rollups = kinds.entry((batch.needs(), batch.tariff.price)).or_default();
+            if rollups.len() <= crate::Conditions::MAX_REFUSED_ROLLUPS {
+                rollups.push(rollup.registration.name);
+            }
         }
         demand
     }

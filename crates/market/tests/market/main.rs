@@ -28,6 +28,7 @@ mod objections;
 mod overtime;
 mod panels;
 mod params;
+mod prices;
 mod programs;
 mod punctual;
 mod quotes;

@@ -190,6 +190,7 @@ impl World {
             machine: None,
             instance: 0,
             capabilities: Capabilities::ALL,
+            conditions: Default::default(),
         };
         self.apply(Command::Announce(signed(prover, announcement)))
     }
@@ -265,6 +266,7 @@ impl World {
                     rewind: None,
                     start: None,
                     tree: None,
+                    max_fee: None,
                 },
             ),
             finding: BatchFinding { profile, manifest, plans: Default::default() },

@@ -2,10 +2,10 @@
 //!
 //! A coordinator ignores a field that it does not know, and refuses an action that it does not know.
 //! So a new condition on a request is a new action, and never a new field: a submission that expects
-//! a start, or has an uneven tree, travels as `submit_extended`. Any other submission has the bytes that
-//! it always had.
+//! a start, has an uneven tree or caps its fee travels as `submit_extended`, and an announcement with
+//! conditions as `announce_conditional`. Any other has the bytes that it always had.
 
-use coppice_market::Submission;
+use coppice_market::{Announcement, Conditions, Submission};
 
 use super::macros::{convert, required};
 use super::tree::{choice_from_wire, choice_to_wire};
@@ -17,7 +17,7 @@ impl Wire<proto::Action> for Action {
     fn to_wire(self) -> proto::Action {
         let kind = match self {
             Action::Order(order) => Kind::Order(order.to_wire()),
-            Action::Announce(announcement) => Kind::Announce(announcement.to_wire()),
+            Action::Announce(announcement) => announcement_to_wire(announcement),
             Action::Claim(claim) => Kind::Claim(claim.to_wire()),
             Action::Submit(submission) => submission_to_wire(submission),
             Action::Deliver(delivery) => Kind::Deliver(delivery.to_wire()),
@@ -34,7 +34,12 @@ impl Wire<proto::Action> for Action {
     fn from_wire(wire: proto::Action) -> Result<Action, Malformed> {
         match present(wire.kind)? {
             Kind::Order(order) => field("order", order).map(Action::Order),
-            Kind::Announce(announcement) => field("announce", announcement).map(Action::Announce),
+            Kind::Announce(announcement) => announcement_from_wire(announcement)
+                .map(Action::Announce)
+                .map_err(|error| error.within("announce")),
+            Kind::AnnounceConditional(wire) => {
+                conditional_from_wire(wire).map_err(|error| error.within("announce_conditional"))
+            }
             Kind::Claim(claim) => field("claim", claim).map(Action::Claim),
             Kind::Submit(submission) => submission_from_wire(submission, None)
                 .map(Action::Submit)
@@ -55,7 +60,7 @@ impl Wire<proto::Action> for Action {
 required!(Action as proto::Action);
 
 fn submission_to_wire(submission: Submission) -> Kind {
-    let Submission { batch, data, sealed_at, rewind, start, tree } = submission;
+    let Submission { batch, data, sealed_at, rewind, start, tree, max_fee } = submission;
     let (depth, leaves) = choice_to_wire(tree);
     let submission = proto::Submission {
         batch: batch.to_wire(),
@@ -64,21 +69,26 @@ fn submission_to_wire(submission: Submission) -> Kind {
         rewind: rewind.to_wire(),
         depth,
     };
-    match (start, leaves) {
-        (None, None) => Kind::Submit(submission),
+    match (start, leaves, max_fee) {
+        (None, None, None) => Kind::Submit(submission),
         _ => Kind::SubmitExtended(proto::ExtendedSubmission {
             submission: Some(submission),
             start: start.to_wire(),
             leaves,
+            max_fee: max_fee.to_wire(),
         }),
     }
 }
 
 fn extended_from_wire(wire: proto::ExtendedSubmission) -> Result<Action, Malformed> {
-    let proto::ExtendedSubmission { submission, start, leaves } = wire;
+    let proto::ExtendedSubmission { submission, start, leaves, max_fee } = wire;
     let plain = present(submission).and_then(|wire| submission_from_wire(wire, leaves));
     let plain = plain.map_err(|error| error.within("submission"))?;
-    Ok(Action::Submit(Submission { start: field("start", start)?, ..plain }))
+    Ok(Action::Submit(Submission {
+        start: field("start", start)?,
+        max_fee: field("max_fee", max_fee)?,
+        ..plain
+    }))
 }
 
 fn submission_from_wire(
@@ -93,5 +103,50 @@ fn submission_from_wire(
         rewind: field("rewind", rewind)?,
         start: None,
         tree: choice_from_wire(depth, leaves)?,
+        max_fee: None,
+    })
+}
+
+fn announcement_to_wire(said: Announcement) -> Kind {
+    let Announcement { serial, slots, systems, machine, instance, capabilities, conditions } = said;
+    let plain = proto::Announcement {
+        serial,
+        slots,
+        systems: systems.to_wire(),
+        machine: machine.to_wire(),
+        instance,
+        capabilities: capabilities.to_wire(),
+    };
+    if conditions == Conditions::default() {
+        return Kind::Announce(plain);
+    }
+    Kind::AnnounceConditional(proto::ConditionalAnnouncement {
+        announcement: Some(plain),
+        min_price: conditions.min_price.to_wire(),
+        refused_rollups: conditions.refused_rollups.to_wire(),
+    })
+}
+
+fn conditional_from_wire(wire: proto::ConditionalAnnouncement) -> Result<Action, Malformed> {
+    let proto::ConditionalAnnouncement { announcement, min_price, refused_rollups } = wire;
+    let plain = present(announcement).and_then(announcement_from_wire);
+    let plain = plain.map_err(|error| error.within("announcement"))?;
+    let conditions = Conditions {
+        min_price: field("min_price", min_price)?,
+        refused_rollups: field("refused_rollups", refused_rollups)?,
+    };
+    Ok(Action::Announce(Announcement { conditions, ..plain }))
+}
+
+fn announcement_from_wire(wire: proto::Announcement) -> Result<Announcement, Malformed> {
+    let proto::Announcement { serial, slots, systems, machine, instance, capabilities } = wire;
+    Ok(Announcement {
+        serial,
+        slots,
+        systems: field("systems", systems)?,
+        machine: field("machine", machine)?,
+        instance,
+        capabilities: field("capabilities", capabilities)?,
+        conditions: Conditions::default(),
     })
 }

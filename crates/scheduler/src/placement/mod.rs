@@ -46,7 +46,7 @@ pub(crate) fn decide(
         let batch = &*forecast.rollup.batches[id];
         let idle = forecast.fleet.idle(batch.needs());
         if idle.is_empty()
-            || !forecast.rollup.bars.is_empty() && any_unbarred(forecast, idle, *id).is_none()
+            || forecast.bars_any(*id, batch) && any_unbarred(forecast, idle, *id, batch).is_none()
         {
             continue;
         }
@@ -73,9 +73,14 @@ pub(crate) fn decide(
 
 /// An idle machine that may work on the batch, among the best few and a few drawn by lot. Without one
 /// the batch is passed over whole, since deferring each of its jobs at every tick would cost too much.
-fn any_unbarred(forecast: Forecast<'_>, idle: Idle<'_>, batch: BatchId) -> Option<Scored> {
-    let Forecast { params, rollup, now, .. } = forecast;
-    let is_unbarred = |machine| !rollup.bars.exclude(machine, batch, now.lease);
+fn any_unbarred(
+    forecast: Forecast<'_>,
+    idle: Idle<'_>,
+    id: BatchId,
+    batch: &Batch,
+) -> Option<Scored> {
+    let params = forecast.params;
+    let is_unbarred = |machine| !forecast.bars(machine, id, batch);
     let by_lot = || idle.by_lot(params).take(params.draws).find(|it| is_unbarred(it.1));
     idle.best(params, is_unbarred).or_else(by_lot)
 }
@@ -166,6 +171,7 @@ impl<'a> Candidate<'a> {
             true => !self.is_useful(score) || self.is_too_slow(machine),
             // The faster machines for which it would wait may be barred.
             false if !forecast.rollup.bars.is_empty() => false,
+            false if self.has_waited_enough(best) => false,
             // Whatever the queue, a machine that is too slow is the last resort.
             false => {
                 let rank = if self.is_too_slow(machine) { 1 } else { rank };
@@ -189,6 +195,19 @@ impl<'a> Candidate<'a> {
             1 => offer(best),
             _ => offer(self.best_by_lot(score).unwrap_or(best)),
         })
+    }
+
+    /// If some machines decline the batch, they may be the faster ones. The job then waits only while
+    /// this machine would still be in time, or until the deadline if it never would.
+    fn has_waited_enough(&self, (score, machine): Scored) -> bool {
+        self.forecast.is_declined(self.id.batch, self.batch)
+            && match self.is_too_slow(machine) {
+                true => self.batch.deadline <= self.forecast.now.time,
+                false => {
+                    let lend_until = self.forecast.params.lend_until;
+                    self.path() * score >= self.forecast.time_until(self.batch, lend_until)
+                }
+            }
     }
 
     fn is_too_slow(&self, machine: MachineId) -> bool {
@@ -225,7 +244,7 @@ impl<'a> Candidate<'a> {
     }
 
     fn is_barred(&self, machine: MachineId) -> bool {
-        self.forecast.rollup.bars.exclude(machine, self.id.batch, self.forecast.now.lease)
+        self.forecast.bars(machine, self.id.batch, self.batch)
     }
 
     fn is_free(&self, machine: MachineId) -> bool {
@@ -252,7 +271,8 @@ impl<'a> Candidate<'a> {
     fn best(&self) -> Option<Scored> {
         let (params, job) = (self.forecast.params, self.job);
         // All of the best few may be barred.
-        let draws = if self.forecast.rollup.bars.is_empty() { 0 } else { params.draws };
+        let draws =
+            if self.forecast.bars_any(self.id.batch, self.batch) { params.draws } else { 0 };
         let fresh =
             self.idle.best(params, |it| self.is_fresh(it)).or_else(|| self.by_lot(draws).min());
         let any = || self.idle.best(params, |it| self.is_free(it));

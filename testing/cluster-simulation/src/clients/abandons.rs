@@ -243,7 +243,7 @@ fn own_tree(batch: BatchId) -> Option<Tree> {
 }
 
 fn options(batch: BatchId, rewind: Option<Rewind>) -> BatchOptions {
-    BatchOptions { rewind, start: None, tree: own_tree(batch) }
+    BatchOptions { rewind, start: None, tree: own_tree(batch), max_fee: None }
 }
 
 fn key(seed: Seed) -> Key {

@@ -36,8 +36,15 @@ pub(super) async fn submit_unpaid(plot: &Plot, client: &Client, recorder: &Recor
         let batch = BatchId::new(rollup, Sequence(0));
         // The signer's own call would look first, and send nothing.
         let (data, sealed_at) = (Blob::of(transactions.bytes()), TIMELINE.epoch);
-        let submission =
-            Submission { batch, data, sealed_at, rewind: None, start: None, tree: None };
+        let submission = Submission {
+            batch,
+            data,
+            sealed_at,
+            rewind: None,
+            start: None,
+            tree: None,
+            max_fee: None,
+        };
         let answer =
             client.submit(&signer.sign(submission).await?, transactions.bytes().clone()).await;
         let is_refused = answer.as_ref().is_err_and(|it| it.is(RefusalCode::InsufficientFunds));

@@ -102,6 +102,7 @@ impl Story {
             rewind: None,
             start: None,
             tree: None,
+            max_fee: None,
         };
         let request = self.sign(node, &operator, submission);
         let chunks = || stream::iter([Ok(self.data.clone())]);

@@ -99,6 +99,7 @@ impl Clients {
             machine: None,
             instance: 0,
             capabilities: Capabilities::ALL,
+            conditions: Default::default(),
         }
     }
 
@@ -153,6 +154,7 @@ impl Clients {
             rewind: None,
             start: None,
             tree: None,
+            max_fee: None,
         };
         Vetted {
             signed: signed(rollup.operator, submission),

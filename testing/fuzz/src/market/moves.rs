@@ -20,6 +20,7 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::misread_a_clock,
     Clients::hire,
     Clients::announce,
+    Clients::set_conditions,
     Clients::give_an_order,
     Clients::give_an_order,
     Clients::register,
@@ -211,6 +212,7 @@ impl Clients {
         let mut vetted = self.submission(rollup, works);
         let (submission, manifest) = (&mut vetted.signed.request, &mut vetted.finding.manifest);
         match dice.below(32) {
+            12..=14 => submission.max_fee = Some(Amount(1 << (8 + dice.below(12)))),
             15..=18 => {
                 let leaves = if dice.one_in(256) { 1_000 } else { 1 + dice.below(11) as u16 };
                 let tree = Tree::new(leaves).expect("a valid tree");

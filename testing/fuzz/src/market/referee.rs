@@ -7,6 +7,7 @@ use coppice_proof::{Address, Digest};
 
 use super::books::Books;
 use super::clients::data_of;
+use super::prices::Prices;
 use super::stories::Stories;
 use crate::dice::Dice;
 
@@ -19,6 +20,7 @@ pub(super) struct Referee {
     /// Commits to what the market has made of every command.
     pub(super) outcomes: Digest,
     books: Books,
+    prices: Prices,
     first_rules: Rules,
     /// A replica that was restored from the latest snapshot, and has had every command since.
     restored: Option<Market>,
@@ -39,6 +41,7 @@ impl Referee {
             commands: 0,
             outcomes: Digest::ZERO,
             books,
+            prices: Prices::default(),
             first_rules: genesis.rules.clone(),
             restored: None,
             accepted,
@@ -128,6 +131,7 @@ impl Referee {
             super::amendments::check(&self.first_rules, &self.market);
         }
         self.books.follow(events, &self.market);
+        self.prices.follow(command, events, &self.market);
         self.stories.follow(command, events, &self.market);
     }
 

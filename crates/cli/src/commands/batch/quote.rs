@@ -60,8 +60,13 @@ impl DryRun<'_> {
                 .map(|_| Refusal::BadRewind(name)),
         ];
         let for_start = client.start_refusal(next, self.options).await?;
-        quote.refusal =
-            refusals.into_iter().flatten().next().map(Into::into).or(for_start).or(quote.refusal);
+        quote.refusal = refusals
+            .into_iter()
+            .flatten()
+            .next()
+            .map(Into::into)
+            .or(for_start)
+            .or(quote.refusal_under(self.options.max_fee));
 
         output.print(&quote, format!("{}\nNothing was sent or paid.", table(&quote)));
         if quote.is_at_risk() {

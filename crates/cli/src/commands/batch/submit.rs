@@ -62,6 +62,10 @@ pub(crate) struct Arguments {
     /// abandon has undone a rewind, give this or --rewind-to
     #[arg(long, value_name = "STATE")]
     start: Option<State>,
+    /// The most that the batch may take from your balance, escrow and handling fee together. If it
+    /// needs more it is refused, and pays nothing. --dry-run gives both amounts
+    #[arg(long, env = "COPPICE_MAX_FEE", value_name = "AMOUNT")]
+    max_fee: Option<coppice_market::Amount>,
     /// Give this batch so many leaves, from 1 to 1024, and pay for that tree alone [default: 2^depth,
     /// by the rollup's depth]
     #[arg(long, value_name = "N")]
@@ -140,7 +144,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         Some(target) => Some(rewind(signer.client(), rollup, target).await?),
         None => None,
     };
-    let options = BatchOptions { rewind, start: arguments.start, tree };
+    let options = BatchOptions { rewind, start: arguments.start, tree, max_fee: arguments.max_fee };
     let advise = |failure: Failure| failure.if_code("start_needed", START_ADVICE);
     if arguments.dry_run {
         return dry_run(&arguments, options, &signer, rollup, &transactions, output)
@@ -214,7 +218,9 @@ async fn submit(
 ) -> Outcome<Admission> {
     let sealed_at = timestamp(arguments.sealed_at.unwrap_or_else(SystemTime::now));
 
-    let is_extended = options.start.is_some() || options.tree.is_some_and(Tree::is_uneven);
+    let is_extended = options.start.is_some()
+        || options.max_fee.is_some()
+        || options.tree.is_some_and(Tree::is_uneven);
     let mut clashes_left = if arguments.sequence.is_some() { 0 } else { MOST_CLASHES };
     loop {
         let next = signer.client().agreed_rollup(rollup).await?.next;
@@ -236,7 +242,7 @@ async fn submit(
                 clashes_left -= 1;
             }
             Err(error) if error.is(ErrorCode::Malformed) && is_extended => {
-                let advice = "A network of release 0.1.0 cannot check --start or --leaves, and refuses them.";
+                let advice = "A network of release 0.1.0 refuses --start, --leaves and --max-fee.";
                 return Err(Failure::from(error).advising(advice));
             }
             answer => {

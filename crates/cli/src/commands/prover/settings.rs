@@ -1,13 +1,13 @@
 //! A prover's settings: flags over variables over the file that `coppice prover init` wrote.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use coppice_backend::{Programs, Purpose};
 use coppice_client::{Client, Error};
-use coppice_market::Amount;
-use coppice_proof::{Address, MachineName, StandIn, SystemName, Systems};
+use coppice_market::{Amount, Conditions};
+use coppice_proof::{Address, MachineName, RollupName, StandIn, SystemName, Systems};
 use coppice_protocol::{Catalog, NetworkId};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ pub(super) struct Settings {
     pub(super) slots: Option<u32>,
     pub(super) stake: Option<Amount>,
     pub(super) max_at_risk: Option<Amount>,
+    pub(super) min_price: Option<Amount>,
+    pub(super) refuse: Vec<RollupName>,
     pub(super) metrics_listen: Option<SocketAddr>,
     pub(super) stand_in: bool,
     pub(super) backends: Programs,
@@ -109,6 +111,12 @@ pub(super) struct WorkOptions {
     /// Take no job that would bring this machine's bonds, plus its losses not yet earned back, above this
     #[arg(long, env = "COPPICE_MAX_AT_RISK", value_name = "AMOUNT")]
     max_at_risk: Option<Amount>,
+    /// Take no job that pays less than this for a second of work. `coppice rules show` gives the price
+    #[arg(long, env = "COPPICE_MIN_PRICE", value_name = "AMOUNT")]
+    min_price: Option<Amount>,
+    /// Take no job of this rollup, besides those in the config file; may be repeated
+    #[arg(long, env = "COPPICE_REFUSE", value_name = "ROLLUP")]
+    refuse: Vec<RollupName>,
     /// Serve /healthz, /readyz and /metrics here, such as 127.0.0.1:7600
     #[arg(long, env = "COPPICE_METRICS_LISTEN", value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,
@@ -126,6 +134,8 @@ impl WorkOptions {
             slots: self.slots.or(file.slots),
             stake: self.stake.or(file.stake),
             max_at_risk: self.max_at_risk.or(file.max_at_risk),
+            min_price: self.min_price.or(file.min_price),
+            refuse: Vec::from_iter(BTreeSet::from_iter(file.refuse.into_iter().chain(self.refuse))),
             metrics_listen: self.metrics_listen.or(file.metrics_listen),
             stand_in: self.stand_in || file.stand_in,
             backends: file.backends.into_iter().chain(self.backends.programs()).collect(),
@@ -135,6 +145,17 @@ impl WorkOptions {
 }
 
 impl Settings {
+    /// The work that this prover will not take.
+    pub(super) fn conditions(&self) -> Outcome<Conditions> {
+        let most = Conditions::MAX_REFUSED_ROLLUPS;
+        if self.refuse.len() > most {
+            let advice = format!("a machine can refuse at most {most} rollups; shorten `refuse`");
+            return Err(Failure::bad_input("bad_config", advice));
+        }
+        let min_price = self.min_price.unwrap_or_default();
+        Ok(Conditions { min_price, refused_rollups: self.refuse.clone() })
+    }
+
     /// What the network requires of the proof systems that this prover runs.
     pub(super) async fn catalog(&self, client: &Client) -> Result<Catalog, Error> {
         client.catalog(&Vec::from_iter(self.backends.keys().copied())).await
@@ -184,6 +205,8 @@ mod tests {
             slots: Some(3),
             stake: Some(Amount(2)),
             max_at_risk: Some(Amount(1)),
+            min_price: Some(Amount(4)),
+            refuse: vec!["kestrel".parse().unwrap()],
             metrics_listen: "127.0.0.1:1".parse().ok(),
             stand_in: true,
             backends: [(system, "run --fast".parse().unwrap())].into(),

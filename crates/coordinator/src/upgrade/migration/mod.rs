@@ -8,6 +8,7 @@
 mod amendments;
 mod capabilities;
 mod check_queue;
+mod conditions;
 mod declarations;
 mod difference;
 mod extra_time;
@@ -38,6 +39,7 @@ const STEPS: &[Step] = &[
     receipts::step,
     objections::step,
     amendments::step,
+    conditions::step,
     holders::step,
     check_queue::step,
 ];

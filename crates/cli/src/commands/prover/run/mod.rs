@@ -62,7 +62,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     signing.network.fall_back_on(rpc_url, *network);
     let key = signing.keystore.unlock_at(&signing.keystore.path_or(keystore.as_deref())?)?;
     let home = signing.network.notes_home();
-    let signer = signing.signer_with(key, *owner)?;
+    let signer = signing.signer_with(key, *owner)?.with_conditions(settings.conditions()?);
     let (account, client) = (signer.account(), signer.client().clone());
     let (mut signals, slots) = (StopSignals::listen()?, settings.slots.unwrap_or(1));
     let (diary, mut interval) = (Arc::new(Diary::default()), USUAL_INTERVAL);

@@ -1,0 +1,103 @@
+//! An operator caps what it pays, and a prover says what it will not work for.
+
+use coppice_market::*;
+use coppice_proof::{Address, BatchId, RollupName, Sequence};
+
+use crate::amendments::set;
+use crate::world::*;
+
+impl World {
+    fn submit_within(&mut self, batch: BatchId, most: Amount) -> Answer {
+        let mut vetted = self.submission(batch, "payments");
+        vetted.signed =
+            signed(OPERATOR, Submission { max_fee: Some(most), ..vetted.signed.request });
+        self.apply(Command::Submit(vetted))
+    }
+
+    fn join_on(&mut self, prover: Address, min_price: u64, refused: &[RollupName]) -> Answer {
+        self.order(prover, Instruction::Stake(STAKE)).unwrap();
+        let serial = self.market.prover(prover).map_or(1, |view| view.announcement_serial + 1);
+        let conditions =
+            Conditions { min_price: Amount(min_price), refused_rollups: refused.into() };
+        let said = Announcement { conditions, ..Announcement::new(serial, 1, vec![system()]) };
+        self.apply(Command::Announce(signed(prover, said)))
+    }
+}
+
+#[test]
+fn a_batch_that_costs_more_than_its_operator_allows_is_refused_for_nothing() {
+    let mut world = World::new(Policy::Race, 1);
+    let admitted = world.submit_within(kestrel(0), FUNDS);
+    let Ok(Receipt::Admitted(Admission { fee, handling_fee, .. })) = admitted else { panic!() };
+    let exact = fee + handling_fee;
+    let too_high = Refusal::FeeTooHigh { needed: exact, most: exact - Amount(1) };
+    assert_eq!(world.submit_within(kestrel(1), exact - Amount(1)), Err(too_high));
+    let admitted = world.submit_within(kestrel(1), exact).unwrap();
+
+    world.amend(&[set("price", 2_000)]);
+    let balance = world.market.account(OPERATOR).balance;
+    assert_eq!(refused(world.submit_within(kestrel(2), exact)), RefusalCode::FeeTooHigh);
+    assert_eq!(world.submit_within(kestrel(1), exact), Ok(admitted), "a repeat is answered");
+    assert_eq!(world.market.account(OPERATOR).balance, balance);
+}
+
+#[test]
+fn a_machine_gets_no_offer_below_its_floor_and_works_by_itself_once_the_price_is_there() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join_on(ADA, 2_000, &[]).unwrap();
+    let record = world.market.prover_report(ADA).performance;
+    world.submit(kestrel(0)).unwrap();
+    assert_eq!(world.market.headroom().slots, 0);
+    assert!(world.market.prover_report(ADA).explanation.contains("below 2000"));
+
+    world.amend(&[set("price", 2_000)]);
+    let report = world.market.prover_report(ADA);
+    assert_eq!((world.market.offers_made(), report.performance), (0, record));
+    world.submit(kestrel(1)).unwrap();
+    assert_eq!(world.offer_to(ADA).lease.job.batch, kestrel(1));
+}
+
+#[test]
+fn after_the_price_falls_below_its_floor_a_machine_finishes_the_batches_at_the_old_price() {
+    let mut world = World::new(Policy::Race, 1);
+    world.submit(kestrel(0)).unwrap();
+    world.amend(&[set("price", 500)]);
+    world.submit(kestrel(1)).unwrap();
+    world.join_on(ADA, 1_000, &[]).unwrap();
+    world.prove_everything(ADA);
+    assert_eq!(world.market.rollup(kestrel(0).rollup).unwrap().next_final, Sequence(1));
+    assert_eq!((world.market.offers_made(), world.market.headroom().slots), (3, 0));
+}
+
+#[test]
+fn a_machine_is_offered_every_rollup_but_those_that_it_refuses() {
+    let (mut world, refusal) = (World::new(Policy::Race, 0), [kestrel(0).rollup]);
+    let tern = BatchId::new("tern".parse().unwrap(), Sequence(0));
+    world.order(OPERATOR, Instruction::Register(registration(tern.rollup, 0))).unwrap();
+    world.join_on(ADA, 0, &refusal).unwrap();
+    world.submit(kestrel(0)).unwrap();
+    world.submit(tern).unwrap();
+    world.prove_everything(ADA);
+    world.wait(Span::seconds(30));
+    assert_eq!(world.market.offers_made(), 1);
+    assert!(world.market.prover_report(ADA).explanation.contains("refuses"));
+
+    assert_eq!(refused(world.join_on(ADA, 0, &refusal.repeat(17))), RefusalCode::OutOfRange);
+    world.announce(ADA, 1).unwrap();
+    assert_eq!(world.offer_to(ADA).lease.job.batch, kestrel(0));
+}
+
+#[test]
+fn the_one_willing_machine_is_found_among_many_idle_ones_that_refuse() {
+    for willing in [2, 30, 60, 90] {
+        let mut world = World::new(Policy::Race, 0);
+        for number in 2..=90 {
+            let refusal = Vec::from_iter((number != willing).then_some(kestrel(0).rollup));
+            world.join_on(address(number), 0, &refusal).unwrap();
+        }
+        world.submit(kestrel(0)).unwrap();
+        world.wait_in_steps(Span(1_900), Span(100));
+        world.take(address(willing));
+        assert_eq!(world.market.offers_made(), 1);
+    }
+}
