@@ -45,8 +45,8 @@ fn a_batch_that_costs_more_than_its_operator_allows_is_refused_for_nothing() {
 fn a_machine_gets_no_offer_below_its_floor_and_works_by_itself_once_the_price_is_there() {
     let mut world = World::new(Policy::Race, 0);
     world.join_on(ADA, 2_000, &[]).unwrap();
-    let record = world.market.prover_report(ADA).performance;
     world.submit(kestrel(0)).unwrap();
+    let record = world.market.prover_report(ADA).performance;
     assert_eq!(world.market.headroom().slots, 0);
     assert!(world.market.prover_report(ADA).explanation.contains("below 2000"));
 
