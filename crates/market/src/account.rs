@@ -1,7 +1,6 @@
 //! Who may act for an account. Its money is in the ledger.
 
-use std::collections::BTreeMap;
-
+use coppice_pages::PagedMap;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
@@ -24,9 +23,9 @@ struct Account {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Accounts {
-    all: BTreeMap<Address, Account>,
+    all: PagedMap<Address, Account>,
     /// The hot keys that may have signed for a lease that is still open, and when each was replaced.
-    former_keys: BTreeMap<Address, Vec<(Address, LeaseTime)>>,
+    former_keys: PagedMap<Address, Vec<(Address, LeaseTime)>>,
 }
 
 impl Accounts {

@@ -12,8 +12,7 @@
 //! So a false batch costs each prover one execution, and a prover cannot pick the leaves that it likes.
 //! The operator hears of the first objection at once. Only a [panel](crate::panel) makes a job failing.
 
-use std::collections::BTreeMap;
-
+use coppice_pages::PagedMap;
 use coppice_proof::{Address, BatchId, Digest, JobId, Position};
 use coppice_scheduler::Objector;
 use serde::{Deserialize, Serialize};
@@ -68,14 +67,14 @@ pub struct ObjectionSummary {
 /// The objections to one batch's unproved leaves.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Objections {
-    by_leaf: BTreeMap<Position, LeafObjections>,
+    by_leaf: PagedMap<Position, LeafObjections>,
     /// Whether the rollup's readers have had the batch's one event about them.
     is_announced: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct LeafObjections {
-    causes: BTreeMap<Address, FailureCause>,
+    causes: PagedMap<Address, FailureCause>,
     /// Of the first [`REASONS_KEPT`] accounts, in the order of their objections.
     reasons: Vec<(FailureCause, FailureReason)>,
 }
@@ -129,7 +128,7 @@ impl Market {
     pub(crate) fn overrule_objections(&mut self, job: JobId, winner: Address, time_allowed: Span) {
         let by_leaf = &mut self.rollups.batch_mut(job.batch).objections.by_leaf;
         let Some(overruled) = by_leaf.remove(&job.position) else { return };
-        for prover in overruled.causes.into_keys() {
+        for prover in overruled.causes.keys().copied() {
             let suspension = if prover == winner { Span::ZERO } else { time_allowed };
             self.scheduler.overrule(job, self.provers.get(prover).number(), suspension);
         }

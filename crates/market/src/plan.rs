@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use coppice_pages::{Page, PagedSet};
 use coppice_proof::{Plan, PlannedLeaf};
 use serde::{Deserialize, Serialize};
 
@@ -52,9 +53,9 @@ fn total_size(blobs: &BTreeSet<Blob>) -> u64 {
 /// An accepted batch's plan. A leaf whose witness is awaited has never been offered.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchPlan {
-    leaves: LeafPlans,
+    leaves: Page<LeafPlans>,
     /// The leaves whose witnesses no majority has stored yet.
-    awaiting: BTreeSet<u16>,
+    awaiting: PagedSet<u16>,
     /// The size of all its witnesses, and of the awaited ones.
     pub(crate) witness_bytes: u64,
     pub(crate) awaited_bytes: u64,
@@ -65,14 +66,14 @@ impl BatchPlan {
         let with_witness = (0..).zip(&leaves.0).filter(|(_, leaf)| leaf.witness.is_some());
         let (awaiting, witness_bytes) =
             (with_witness.map(|it| it.0).collect(), leaves.witness_bytes());
-        BatchPlan { leaves, awaiting, witness_bytes, awaited_bytes: witness_bytes }
+        BatchPlan { leaves: leaves.into(), awaiting, witness_bytes, awaited_bytes: witness_bytes }
     }
 
     pub(crate) fn leaf(&self, index: u16) -> Option<LeafPlan> {
         self.leaves.0.get(usize::from(index)).copied()
     }
 
-    pub(crate) fn awaiting(&self) -> &BTreeSet<u16> {
+    pub(crate) fn awaiting(&self) -> &PagedSet<u16> {
         &self.awaiting
     }
 

@@ -1,12 +1,13 @@
 //! Why a command was refused. A refusal changes nothing and is not remembered.
 
 use coppice_proof::{Address, BatchId, RollupName, Sequence, State, SystemName};
+use serde::Serialize;
 use strum::{EnumDiscriminants, EnumIter, EnumString, IntoStaticStr};
 
 use crate::{Amount, LeaseId, LeaseOutcome, Span};
 
 /// A refused command. Each message says what to do next, and [`Refusal::code`] is stable.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, EnumDiscriminants)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error, EnumDiscriminants)]
 #[strum_discriminants(name(RefusalCode), derive(Hash, EnumIter, EnumString, IntoStaticStr))]
 #[strum_discriminants(strum(serialize_all = "snake_case"), allow(missing_docs))]
 #[strum_discriminants(doc = "The kind of a [`Refusal`]. Its name in snake case never changes.")]
@@ -147,7 +148,7 @@ pub enum Refusal {
 }
 
 /// How bonds keep stake from leaving.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message is its documentation")]
 pub enum Bonded {
     #[error(

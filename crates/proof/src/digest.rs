@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use derive_more::{Display, FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::text;
+use crate::{Checksum, encode_onto, text};
 
 /// Text that does not spell a digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,8 +75,11 @@ macro_rules! fixed_bytes {
         }
 
         impl Serialize for $name {
+            #[inline]
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                if serializer.is_human_readable() {
+                if Checksum::is::<S>() {
+                    serializer.serialize_bytes(&self.0)
+                } else if serializer.is_human_readable() {
                     serializer.collect_str(&format_args!("{self:x}"))
                 } else {
                     self.0.serialize(serializer)
@@ -130,8 +133,7 @@ impl Digest {
     /// Hashes a value's canonical encoding. The `domain` keeps values of different meaning apart,
     /// even when they encode alike.
     pub fn of_value(domain: &str, value: &impl Serialize) -> Self {
-        let encoded = postcard::to_extend(&(domain, value), Vec::with_capacity(512));
-        Self::of(&encoded.expect("our types have a postcard encoding"))
+        Self::of(&encode_onto(Vec::with_capacity(512), &(domain, value)))
     }
 }
 

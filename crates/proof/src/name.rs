@@ -6,7 +6,7 @@ use std::{cmp::Ordering, fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::text;
+use crate::{Checksum, text};
 
 const CAPACITY: usize = 32;
 
@@ -94,8 +94,12 @@ macro_rules! name {
         }
 
         impl Serialize for $name {
+            #[inline]
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.serialize_str(self.as_str())
+                match Checksum::is::<S>() {
+                    true => serializer.serialize_bytes(&self.0.0),
+                    false => serializer.serialize_str(self.as_str()),
+                }
             }
         }
 

@@ -10,8 +10,7 @@ pub fn encode(value: &impl Serialize) -> Bytes {
 
 /// Encodes `value` after a `prefix` that says what it is.
 pub fn encode_after(prefix: &[u8], value: &impl Serialize) -> Bytes {
-    let encoded = postcard::to_io(value, prefix.to_vec());
-    encoded.expect("our types have a postcard form").into()
+    coppice_proof::encode_onto(prefix.to_vec(), value).into()
 }
 
 /// The inverse of [`encode`]. Damage or trailing bytes give nothing.

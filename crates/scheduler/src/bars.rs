@@ -2,8 +2,7 @@
 //!
 //! A bar is no part of a machine's record, so it touches no other rollup.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use coppice_pages::{PagedMap, PagedSet};
 use coppice_proof::{BatchId, JobId, LeaseTime, Span};
 use serde::{Deserialize, Serialize};
 
@@ -34,9 +33,9 @@ impl From<MachineId> for Objector {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bars {
     /// The unproved leaves of open batches to which each has objected. No set is empty.
-    objections: BTreeMap<Objector, BTreeSet<JobId>>,
+    objections: PagedMap<Objector, PagedSet<JobId>>,
     /// Of the provers whose objections were overruled.
-    suspensions: BTreeMap<u32, Suspension>,
+    suspensions: PagedMap<u32, Suspension>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +58,7 @@ impl Bars {
     /// Whether the machine may have no job of this batch.
     pub(crate) fn exclude(&self, machine: MachineId, batch: BatchId, now: LeaseTime) -> bool {
         let objects = |objector| {
-            let first = self.objections.get(&objector).and_then(BTreeSet::first);
+            let first = self.objections.get(&objector).and_then(PagedSet::first);
             first.is_some_and(|leaf| leaf.batch.sequence <= batch.sequence)
         };
         objects(machine.into())
@@ -84,11 +83,14 @@ impl Bars {
     ) -> Vec<Objector> {
         let first = Objector { prover: prover.unwrap_or(0), index: None };
         let last = Objector { prover: prover.unwrap_or(u32::MAX), index: Some(u16::MAX) };
-        let is_freed = |_: &_, leaves: &mut BTreeSet<JobId>| {
+        let affected = self.objections.range(first..=last).filter(|it| it.1.iter().any(&are_over));
+        let mut freed = Vec::from_iter(affected.map(|(&objector, _)| objector));
+        freed.retain(|objector| {
+            let leaves = self.objections.get_mut(objector).expect("it has just been found");
             leaves.retain(|leaf| !are_over(leaf));
-            leaves.is_empty()
-        };
-        self.objections.extract_if(first..=last, is_freed).map(|(objector, _)| objector).collect()
+            leaves.is_empty() && self.objections.remove(objector).is_some()
+        });
+        freed
     }
 
     /// Objections that are overruled during a suspension were made together, and count as one.

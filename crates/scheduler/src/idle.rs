@@ -5,8 +5,9 @@
 //! for each release that its provers run.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use coppice_pages::{Page, PagedSet};
 use coppice_proof::{Capabilities, LeaseTime};
 use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
@@ -16,30 +17,30 @@ use crate::{MachineId, Params, Ratio, Slots};
 
 /// It has no entry for a set of capabilities that no idle machine has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct IdleIndex(BTreeMap<Capabilities, Group>);
+pub(crate) struct IdleIndex(BTreeMap<Capabilities, Page<Group>>);
 
 /// The idle machines that have one set of capabilities.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Group {
-    by_score: BTreeSet<(Ratio, u64, MachineId)>,
+    by_score: PagedSet<(Ratio, u64, MachineId)>,
     /// Each gets one job before any gets two, and the largest is measured first.
-    unknown: BTreeSet<(u32, Reverse<u32>, u64, MachineId)>,
-    by_ticket: BTreeSet<(u64, MachineId)>,
-    by_trial: BTreeSet<(LeaseTime, MachineId)>,
-    by_owner: BTreeSet<MachineId>,
+    unknown: PagedSet<(u32, Reverse<u32>, u64, MachineId)>,
+    by_ticket: PagedSet<(u64, MachineId)>,
+    by_trial: PagedSet<(LeaseTime, MachineId)>,
+    by_owner: PagedSet<MachineId>,
     /// Those whose score is worse than their pace, by their pace.
-    distrusted: BTreeSet<(Ratio, MachineId)>,
+    distrusted: PagedSet<(Ratio, MachineId)>,
 }
 
 impl IdleIndex {
     /// Lists a machine that has a free slot, or takes it off the lists.
     pub(crate) fn set(&mut self, id: MachineId, machine: &Machine, is_listed: bool) {
-        fn set<T: Ord>(index: &mut BTreeSet<T>, entry: T, is_listed: bool) {
+        fn set<T: Ord + Clone + Serialize>(index: &mut PagedSet<T>, entry: T, is_listed: bool) {
             let changed = if is_listed { index.insert(entry) } else { index.remove(&entry) };
             assert!(changed, "the index has lost track of a machine");
         }
         let &Machine { slots: Slots { busy, free }, score, trial_at, ticket, .. } = machine;
-        let group = self.0.entry(machine.capabilities).or_default();
+        let group = &mut **self.0.entry(machine.capabilities).or_default();
         match score {
             Some(score) => set(&mut group.by_score, (score, ticket, id), is_listed),
             None => set(&mut group.unknown, (busy, Reverse(free), ticket, id), is_listed),
@@ -66,7 +67,11 @@ pub(crate) struct Idle<'a> {
 
 impl<'a> Idle<'a> {
     fn groups(self) -> impl Iterator<Item = &'a Group> {
-        self.index.0.iter().filter(move |(has, _)| has.contains(self.needs)).map(|(_, group)| group)
+        self.index
+            .0
+            .iter()
+            .filter(move |(has, _)| has.contains(self.needs))
+            .map(|(_, group)| &**group)
     }
 
     /// The sorted `entries` of every group, as one sorted list. One group costs no allocation.

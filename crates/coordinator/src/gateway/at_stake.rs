@@ -55,11 +55,6 @@ impl Writes {
     ) -> Result<Option<Address>, ApiError> {
         let request = Request::open(sealed, &self.opener)?;
         let Request::Deliver(_) = request else { return Ok(None) };
-        Ok(self
-            .replica
-            .serve(self.screen_unconfirmed(&request))
-            .await?
-            .is_none()
-            .then(|| request.account()))
+        Ok(self.replica.serve(self.screen(&request)).await?.is_none().then(|| request.account()))
     }
 }

@@ -26,7 +26,7 @@ impl Reads {
             }
             Ok(batches)
         };
-        self.replica.answer_from_state(page).await
+        self.replica.answer(page).await
     }
 
     /// A page of the batches that are late, or expected to be.

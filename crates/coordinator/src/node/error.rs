@@ -79,6 +79,10 @@ pub enum NodeError {
     )]
     Diverged(Divergence),
     #[error(
+        "this coordinator's memory is damaged: {0}. Test the machine's memory, and start it again"
+    )]
+    Damaged(coppice_pages::Damage),
+    #[error(
         "the coordinators have moved to version {} of the rules, and this program knows only \
          version {VERSION}; install the next release, and start the node with it", VERSION + 1
     )]

@@ -1,23 +1,18 @@
 //! The digests that a replica leaves behind it.
 //!
-//! There are two running digests. Every log entry extends the first with its records, their receipts
-//! and their events. A state can also differ in silence, so a *checkpoint* extends the second with the
-//! whole market. Every entry is a checkpoint as far as a budget allows, which is the same on all replicas.
-//! A reader may have the latest one made again, to see that memory has not changed since.
+//! Every log entry extends a running digest with its records, their outcomes and events, and the
+//! change in the checksums of the market's pages. A state from a snapshot, or one that a liar has made
+//! up, can differ without that showing. So the whole market has a digest of its own at each
+//! [checkpoint](super::checkpoints).
 
 use std::collections::BTreeMap;
 use std::fmt;
 
-use coppice_market::{LeaseTime, Market};
 use coppice_proof::Digest;
 use serde::{Deserialize, Serialize};
 
-/// The budget for checkpoints, which takes a few hundredths of a core. It also grows with each
-/// entry, so that no read depends on a lease clock that stands still.
-const BYTES_PER_MILLISECOND: u64 = 8_000;
-const BYTES_PER_ENTRY: u64 = 1_000;
-/// So much can be spent at once. It is what comes between two readings of one coordinator's clock.
-const BURST_BYTES: u64 = 100 * BYTES_PER_MILLISECOND;
+use super::checkpoints::Occasion;
+
 /// Several seconds' worth at the highest rate of entries.
 const DIGESTS_KEPT: usize = 8_192;
 
@@ -60,22 +55,14 @@ pub(crate) enum Provenance {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TrailEnd {
     events: Digest,
-    states: Digest,
-    /// What checkpoints have spent beyond their budget.
-    owed_bytes: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Trail {
     events: BTreeMap<u64, Digest>,
     states: BTreeMap<u64, Digest>,
-    /// The last of `states`, or what a snapshot has said of it.
-    last_state: Option<Digest>,
-    /// What [`Market::digest`] gave, if the last entry was a checkpoint.
-    last_market: Option<(Digest, u64)>,
-    owed_bytes: u64,
-    /// Readers have a budget of their own, on this node alone.
-    owed_by_readers: u64,
+    /// The last two periodic checkpoints among `states`, the older first. Zero where there is none.
+    periodic: [u64; 2],
     provenance: Provenance,
     /// The index of the last snapshot that was taken up.
     resumed_at: u64,
@@ -92,8 +79,7 @@ impl Trail {
     /// Goes on from a snapshot, and doubts it unless it says that it `is_own` and no peer can have sent it.
     pub(crate) fn resume(&mut self, index: u64, end: TrailEnd, is_own: bool) {
         (self.events, self.states) = ([(index, end.events)].into(), BTreeMap::new());
-        (self.last_state, self.owed_bytes) = (Some(end.states), end.owed_bytes);
-        (self.last_market, self.resumed_at) = (None, index);
+        self.resumed_at = index;
         if self.has_been_offered || !is_own {
             self.provenance = Provenance::Doubted;
         }
@@ -111,55 +97,30 @@ impl Trail {
     }
 
     pub(crate) fn end(&self) -> TrailEnd {
-        TrailEnd {
-            events: self.latest_events().map_or(Digest::ZERO, |(_, digest)| digest),
-            states: self.last_state.unwrap_or(Digest::ZERO),
-            owed_bytes: self.owed_bytes,
+        TrailEnd { events: self.latest_events().map_or(Digest::ZERO, |(_, digest)| digest) }
+    }
+
+    /// Notes the entry at `index`. Its `deeds` are its records and all that came of them.
+    pub(crate) fn extend(&mut self, index: u64, deeds: impl Serialize) {
+        let digest = Digest::of_value("events", &(self.end().events, index, deeds));
+        keep(&mut self.events, index, digest);
+    }
+
+    /// Notes the `digest` of the market at a checkpoint, unless a snapshot has replaced that market.
+    pub(super) fn note_state(&mut self, index: u64, occasion: Occasion, digest: Digest) {
+        if index > self.resumed_at {
+            keep(&mut self.states, index, digest);
+            if occasion == Occasion::Periodic {
+                self.periodic = [self.periodic[1], index];
+            }
         }
     }
 
-    /// Notes the entry at `index`, which moved the time on from `before`, and says whether it is a
-    /// checkpoint. Its `deeds` are its records and all that came of them.
-    pub(crate) fn extend(
-        &mut self,
-        index: u64,
-        before: LeaseTime,
-        market: &Market,
-        deeds: impl Serialize,
-    ) -> bool {
-        let elapsed = market.lease_time().0.saturating_sub(before.0);
-        let earned = elapsed.saturating_mul(BYTES_PER_MILLISECOND).saturating_add(BYTES_PER_ENTRY);
-        self.owed_bytes = self.owed_bytes.saturating_sub(earned);
-        self.owed_by_readers = self.owed_by_readers.saturating_sub(earned);
-        self.last_market = None;
-        // Replicas that agree here also agree where the checkpoints fall.
-        let times = (market.now(), market.lease_time(), self.owed_bytes);
-        let digest = Digest::of_value("events", &(self.end().events, index, times, deeds));
-        keep(&mut self.events, index, digest);
-        self.owed_bytes < BURST_BYTES
-    }
-
-    /// Notes a checkpoint. A state that has differed at one will differ at all that follow, so no
-    /// answer is let go because its damage has been overwritten since.
-    pub(crate) fn note_state(&mut self, index: u64, (market, bytes): (Digest, u64)) {
-        let digest = Digest::of_value("states", &(self.end().states, market));
-        keep(&mut self.states, index, digest);
-        (self.last_state, self.last_market) = (Some(digest), Some((market, bytes)));
-        // A large market shares its cost between the readers, who wait, and the log.
-        self.owed_bytes += bytes.min(bytes.saturating_mul(BURST_BYTES).isqrt());
-    }
-
-    /// What the market's digest should still be, if that is known and a reader may work it out again.
-    pub(crate) fn allow_second_look(&mut self) -> Option<(Digest, u64)> {
-        let known = self.last_market.filter(|_| self.owed_by_readers < BURST_BYTES)?;
-        self.owed_by_readers += known.1;
-        Some(known)
-    }
-
-    /// The latest checkpoint. A snapshot may have been made of damaged memory, so after one it is
-    /// the least that the next can be.
-    pub(crate) fn last_checkpoint(&self) -> u64 {
-        self.latest_state().map_or(self.resumed_at + 1, |(index, _)| index)
+    /// No answer leaves until a majority has confirmed a checkpoint at this index or after it. That is one
+    /// since the last snapshot, and since the last periodic checkpoint but one. So the others have had
+    /// a whole period to digest it.
+    pub(crate) fn required_checkpoint(&self) -> u64 {
+        self.periodic[0].max(self.resumed_at + 1)
     }
 
     pub(crate) fn latest_events(&self) -> Option<(u64, Digest)> {

@@ -2,8 +2,7 @@
 
 pub(crate) mod entry;
 
-use std::collections::BTreeMap;
-
+use coppice_pages::{Page, PagedMap};
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +12,9 @@ use crate::{Amount, Entry, Pot, Reason, Refusal, Supply};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     /// Empty pots are left out, so that a settled escrow costs no memory.
-    pots: BTreeMap<Pot, Amount>,
+    pots: PagedMap<Pot, Amount>,
     /// Kept up entry by entry. Anybody can open a pot for a small fee, so nothing may read them all.
-    supply: Supply,
+    supply: Page<Supply>,
 }
 
 impl Ledger {
@@ -85,15 +84,15 @@ impl Ledger {
     }
 
     pub(crate) fn supply(&self) -> Supply {
-        self.supply
+        *self.supply
     }
 
     /// Panics unless the pots add up to the totals, and those to what was minted.
     pub(crate) fn assert_consistent(&self) {
-        let Supply { next_serial, minted, .. } = self.supply;
+        let Supply { next_serial, minted, .. } = *self.supply;
         let mut counted = Supply { next_serial, minted, ..Supply::default() };
         self.pots.iter().for_each(|(&pot, &amount)| *total_of(&mut counted, pot) += amount);
-        assert_eq!(self.supply, counted);
+        assert_eq!(*self.supply, counted);
         assert_eq!(minted, counted.held + counted.escrowed + counted.burnt);
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use coppice_pages::PagedSet;
 use coppice_proof::{Address, BatchId, SystemName};
 use coppice_scheduler::{Offer, Scheduler};
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ use crate::{Policy, Span};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Queue {
     /// The seats that need a slot. `None` serves only as the bound of a range.
-    waiting: BTreeSet<(Address, SystemName, Option<BatchId>)>,
+    waiting: PagedSet<(Address, SystemName, Option<BatchId>)>,
     /// The members for which this command may have freed a slot. Empty between commands.
     #[serde(skip)]
     woken: BTreeSet<(Address, SystemName)>,

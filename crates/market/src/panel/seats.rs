@@ -26,8 +26,7 @@
 //! So a minority can neither put a verdict off by pleading, nor keep the time from a job by giving
 //! another cause.
 
-use std::collections::BTreeMap;
-
+use coppice_pages::PagedMap;
 use coppice_proof::{Address, Capabilities, Position, SystemName};
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +53,7 @@ pub(super) struct Panel {
     pub system: SystemName,
     pub seats: Vec<Seat>,
     /// Every report since it was opened. A prover that has made one need not be asked again.
-    pub reports: BTreeMap<Address, Report>,
+    pub reports: PagedMap<Address, Report>,
     /// The least lease that a member gets. It is nothing until a panel has pleaded for time.
     pub overtime: Span,
     window: Span,

@@ -13,9 +13,7 @@ mod report;
 mod view;
 mod waste;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-
+use coppice_pages::{Page, PagedMap, PagedSet, PagedVec};
 use coppice_proof::Address;
 use coppice_scheduler::{Scheduler, Slots};
 use serde::{Deserialize, Serialize};
@@ -29,13 +27,12 @@ use crate::{Amount, LeaseTime, Tally};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Provers {
-    /// Copies of the market share each until it changes.
-    by_address: BTreeMap<Address, Arc<Prover>>,
+    by_address: PagedMap<Address, Page<Prover>>,
     /// Provers are numbered as they first announce themselves.
-    by_number: Vec<Address>,
+    by_number: PagedVec<Address>,
     totals: Totals,
     /// When to look again at each prover that rests: see `waste`.
-    rests: BTreeSet<(LeaseTime, Address)>,
+    rests: PagedSet<(LeaseTime, Address)>,
 }
 
 /// Sums over the provers that hold a job or could be offered one.
@@ -56,7 +53,7 @@ impl Totals {
 
 impl Provers {
     pub(crate) fn find(&self, address: Address) -> Option<&Prover> {
-        self.by_address.get(&address).map(Arc::as_ref)
+        self.by_address.get(&address).map(|prover| &**prover)
     }
 
     pub(crate) fn get(&self, address: Address) -> &Prover {
@@ -68,7 +65,7 @@ impl Provers {
     }
 
     pub(crate) fn starting_at(&self, first: Address) -> impl Iterator<Item = (Address, &Prover)> {
-        self.by_address.range(first..).map(|(&address, prover)| (address, prover.as_ref()))
+        self.by_address.range(first..).map(|(&address, prover)| (address, &**prover))
     }
 
     /// How many have ever announced themselves.
@@ -97,10 +94,10 @@ impl Provers {
         scheduler: &mut Scheduler,
         change: impl FnOnce(&mut Prover, &mut Scheduler) -> Option<u16>,
     ) -> &Prover {
-        let prover = Arc::make_mut(self.by_address.entry(address).or_insert_with(|| {
+        let prover = &mut **self.by_address.entry(address).or_insert_with(|| {
             self.by_number.push(address);
             Prover::new(self.by_number.len() as u32 - 1).into()
-        }));
+        });
         let gates =
             |prover: &Prover| (prover.solvent, prover.stuck_leases(), prover.waste.is_resting);
         let before = gates(prover);

@@ -1,7 +1,5 @@
 //! A rollup's chain of batches: each is admitted, may become late, and ends final or abandoned.
 
-use std::sync::Arc;
-
 use coppice_proof::{BatchId, Epoch, RollupName, Sequence};
 
 use super::Rollups;
@@ -39,10 +37,10 @@ impl Rollups {
         ledger: &Ledger,
         rules: &Rules,
     ) -> Option<ProvedBatch> {
-        let rollup = self.by_name.get_mut(&name)?;
+        let rollup = &mut **self.by_name.get_mut(&name)?;
         let batch = rollup.batches.get_mut(&rollup.next_final)?;
         let root = batch.proof(batch.tree().root())?;
-        let batch = Arc::make_mut(batch);
+        let batch = &mut **batch;
         rollup.next_final = rollup.next_final.next();
         rollup.final_state = batch.record.admission.end;
 
@@ -69,7 +67,7 @@ impl Rollups {
         let rollup = self.get_mut(name);
         let batches = rollup.batches.split_off(&from);
         let ids: Vec<BatchId> = batches.values().map(|batch| batch.id()).collect();
-        rollup.abandoned.extend(ids.iter().copied().zip(batches.into_values()));
+        rollup.abandoned.extend(ids.iter().copied().zip(batches.values().cloned()));
         let last_open = rollup.batches.range(rollup.next_final..).next_back();
         rollup.state = last_open.map_or(rollup.final_state, |(_, it)| it.record.admission.end);
         (rollup.next_sequence, rollup.epoch) = (from, Epoch(rollup.epoch.0 + 1));

@@ -9,10 +9,10 @@ mod programs;
 mod risk;
 mod void_abandons;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::Arc;
+use std::ops::Deref;
 
+use coppice_pages::{Page, PagedMap, PagedSet};
 use coppice_proof::{
     Address, BatchId, Declaration, Digest, Epoch, JobId, RollupName, Sequence, State, SystemName,
 };
@@ -40,11 +40,10 @@ pub(crate) struct Rollup {
     pub final_state: State,
     pub next_cursor: u64,
     pub recent: RecentBatches,
-    /// Batches that are open, and final ones on which a lease is still binding. Copies of
-    /// the market share each until it changes, so that taking one hardly holds up the log.
-    pub batches: BTreeMap<Sequence, Arc<Batch>>,
+    /// Batches that are open, and final ones on which a lease is still binding.
+    pub batches: PagedMap<Sequence, Page<Batch>>,
     /// Abandoned batches on which a lease is still binding. They are not part of the backlog.
-    pub abandoned: BTreeMap<BatchId, Arc<Batch>>,
+    pub abandoned: PagedMap<BatchId, Page<Batch>>,
     pub void_abandons: VoidAbandons,
     /// The programs of its open and future batches, oldest first. Empty if it has no program.
     pub programs: Vec<ProgramVersion>,
@@ -67,8 +66,8 @@ impl Rollup {
             next_final: Sequence(0),
             next_cursor: 0,
             recent: RecentBatches::default(),
-            batches: BTreeMap::new(),
-            abandoned: BTreeMap::new(),
+            batches: PagedMap::new(),
+            abandoned: PagedMap::new(),
             void_abandons: VoidAbandons::default(),
             programs: Vec::new(),
         }
@@ -76,7 +75,7 @@ impl Rollup {
 
     pub(crate) fn find_batch(&self, id: BatchId) -> Option<&Batch> {
         let batch = self.batches.get(&id.sequence).filter(|batch| batch.id().epoch == id.epoch);
-        batch.or_else(|| self.abandoned.get(&id)).map(Arc::as_ref)
+        batch.or_else(|| self.abandoned.get(&id)).map(Page::deref)
     }
 
     /// Whether a batch with this name may have been accepted. If so, history can tell.
@@ -113,12 +112,12 @@ impl Rollup {
 /// Every rollup. The `find` methods take ids from strangers; the rest take the market's own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rollups {
-    by_name: BTreeMap<RollupName, Rollup>,
-    by_look: BTreeMap<Digest, RollupName>,
+    by_name: PagedMap<RollupName, Page<Rollup>>,
+    by_look: PagedMap<Digest, RollupName>,
     /// When each job with open leases next needs a look.
-    alarms: BTreeSet<(LeaseTime, JobId)>,
+    alarms: PagedSet<(LeaseTime, JobId)>,
     /// The batches that are open, and not late yet.
-    deadlines: BTreeSet<(Timestamp, BatchId)>,
+    deadlines: PagedSet<(Timestamp, BatchId)>,
 }
 
 /// What a name looks like. No two rollups may share that: it is the same for names that Unicode's
@@ -140,7 +139,7 @@ impl Rollups {
         let settings = registration.profile.settings.clone();
         let mut rollup = Rollup::new(registration, declaration, operator);
         rollup.set_program(Sequence(0), settings, declaration);
-        self.by_name.insert(name, rollup);
+        self.by_name.insert(name, rollup.into());
     }
 
     pub(crate) fn note_void_abandon(&mut self, abandon: &Signed<Abandon>) {
@@ -154,22 +153,22 @@ impl Rollups {
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Rollup> + Clone {
-        self.by_name.values()
+        self.by_name.values().map(Page::deref)
     }
 
     /// The rollups whose names come after `name`, without a walk over the earlier ones.
     pub(crate) fn after(&self, name: Option<RollupName>) -> impl Iterator<Item = &Rollup> {
-        self.by_name.range((name.map_or(Unbounded, Excluded), Unbounded)).map(|(_, it)| it)
+        self.by_name.range((name.map_or(Unbounded, Excluded), Unbounded)).map(|(_, it)| &**it)
     }
 
     /// Every batch that has not been closed.
     pub(crate) fn batches(&self) -> impl Iterator<Item = &Batch> {
         let batches = self.iter().flat_map(|it| it.batches.values().chain(it.abandoned.values()));
-        batches.map(Arc::as_ref)
+        batches.map(Page::deref)
     }
 
     pub(crate) fn find(&self, name: RollupName) -> Result<&Rollup, Refusal> {
-        self.by_name.get(&name).ok_or(Refusal::UnknownRollup(name))
+        self.by_name.get(&name).map(Page::deref).ok_or(Refusal::UnknownRollup(name))
     }
 
     pub(crate) fn find_batch(&self, id: BatchId) -> Option<&Batch> {
@@ -196,7 +195,7 @@ impl Rollups {
         let Rollup { batches, abandoned, .. } = self.get_mut(id.rollup);
         let batch = batches.get_mut(&id.sequence).filter(|batch| batch.id().epoch == id.epoch);
         let batch = batch.or_else(|| abandoned.get_mut(&id));
-        Arc::make_mut(batch.expect("a batch stays until its last lease has ended"))
+        batch.expect("a batch stays until its last lease has ended")
     }
 
     pub(crate) fn contest_mut(&mut self, job: JobId) -> &mut Contest {

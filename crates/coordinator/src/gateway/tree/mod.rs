@@ -79,7 +79,7 @@ impl Reads {
 
     /// A page of one job's offers and leases.
     pub async fn attempts(&self, query: AttemptsQuery) -> Result<AttemptPage, ApiError> {
-        self.log.read_state(self.attempt_page(query)).await
+        self.log.read(self.attempt_page(query)).await
     }
 
     async fn attempt_page(&self, query: AttemptsQuery) -> Result<AttemptPage, ApiError> {
@@ -169,7 +169,7 @@ impl TreeWatch {
         let (reads, batch) = (self.reads.clone(), self.batch);
         reads
             .replica
-            .answer_from_state(async {
+            .answer(async {
                 let (status, tree, time, lease_time) = {
                     let market = reads.replica.market();
                     (market.batch(batch), market.tree(batch), market.now(), market.lease_time())

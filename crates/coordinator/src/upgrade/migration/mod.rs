@@ -13,6 +13,7 @@ mod extra_time;
 mod holders;
 mod leaves;
 mod objections;
+mod pages;
 mod programs;
 mod receipts;
 mod tree;
@@ -29,6 +30,7 @@ type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
 const STEPS: &[Step] = &[
+    pages::step,
     declarations::step,
     capabilities::step,
     leaves::step,

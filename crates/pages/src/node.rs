@@ -1,0 +1,297 @@
+//! A B+ tree whose nodes are pages.
+//!
+//! A node's checksum is the sum of its slots' checksums, so the root's does not depend on the shape of
+//! the tree. A write takes one slot out of the sum, and the next seal adds it again. So a write hashes
+//! one entry, and damage to the node stays a mismatch. A node is dropped when it is empty, and never merged.
+
+use std::sync::Arc;
+
+use crate::Content;
+use crate::check::{LastCheck, Word, checksum, ensure, sum_to_store};
+
+/// A node that reaches so many slots is split. A reader hashes a whole node, and each slot needs a bit in `open`.
+const MAX_SLOTS: usize = 32;
+
+#[derive(Clone)]
+pub(crate) struct Node<K, V> {
+    /// Over the slots that are not open.
+    sum: Word,
+    /// A bit for each slot that has been written since the last seal. Only such a child has open slots.
+    open: Word,
+    body: Arc<Body<K, V>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Body<K, V> {
+    last_check: LastCheck,
+    /// A leaf has one for each value. In a branch, `keys in children[i] < keys[i] <= keys in children[i + 1]`.
+    pub(crate) keys: Vec<K>,
+    pub(crate) slots: Slots<K, V>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Slots<K, V> {
+    Leaf(Vec<V>),
+    Branch { children: Vec<Node<K, V>>, keys_sum: u64 },
+}
+
+impl<K, V> Default for Node<K, V> {
+    fn default() -> Self {
+        Node::new(Vec::new(), Slots::Leaf(Vec::new()))
+    }
+}
+
+impl<K, V> Node<K, V> {
+    fn new(keys: Vec<K>, slots: Slots<K, V>) -> Self {
+        let body = Arc::new(Body { last_check: LastCheck::default(), keys, slots });
+        let node = Node { sum: Word::default(), open: Word::default(), body };
+        node.open.set(bits_below(node.slots()));
+        node
+    }
+
+    fn slots(&self) -> usize {
+        match &self.body.slots {
+            Slots::Leaf(values) => values.len(),
+            Slots::Branch { children, .. } => children.len(),
+        }
+    }
+}
+
+#[inline]
+fn bits_below(slot: usize) -> u64 {
+    (1 << slot) - 1
+}
+
+/// Gives back the memory of a list that has lost most of its items.
+fn remove_and_shrink<T>(items: &mut Vec<T>, index: usize) -> T {
+    let item = items.remove(index);
+    if items.capacity() > 4 * items.len().max(1) {
+        items.shrink_to(2 * items.len());
+    }
+    item
+}
+
+impl<K: Content + Ord, V: Content> Node<K, V> {
+    /// Its contents, for a reader.
+    #[inline]
+    pub(crate) fn body(&self) -> &Body<K, V> {
+        self.body.last_check.renew::<(K, V)>(|| {
+            let are_keys_sound = match self.body.slots {
+                Slots::Leaf(_) => self.body.keys.len() == self.slots(),
+                Slots::Branch { keys_sum, .. } => keys_sum == checksum(&self.body.keys),
+            };
+            let sums = (0..self.slots()).map(|slot| self.sum_of(slot));
+            are_keys_sound && sums.fold(0, u64::wrapping_add) == self.seal()
+        });
+        &self.body
+    }
+
+    /// The odd factor binds the pages inside a value to its key.
+    fn sum_of(&self, slot: usize) -> u64 {
+        match &self.body.slots {
+            Slots::Leaf(values) => {
+                let key = checksum(&self.body.keys[slot]);
+                checksum(&values[slot]).wrapping_mul(key | 1).wrapping_add(key.rotate_left(32))
+            }
+            Slots::Branch { children, .. } => children[slot].seal(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn seal(&self) -> u64 {
+        if self.open.get() != 0 {
+            self.close_slots();
+        }
+        self.sum.get()
+    }
+
+    fn close_slots(&self) {
+        let (mut sum, mut open) = (self.sum.get(), self.open.get());
+        while open != 0 {
+            sum = sum.wrapping_add(self.sum_of(open.trailing_zeros() as usize));
+            open &= open - 1;
+        }
+        self.sum.set(sum_to_store(sum));
+        self.open.set(0);
+    }
+
+    #[inline]
+    fn open_slot(&mut self, slot: usize) {
+        if self.open.get() & 1 << slot == 0 {
+            self.sum.set(self.sum.get().wrapping_sub(self.sum_of(slot)));
+            self.open.set(self.open.get() | 1 << slot);
+        }
+    }
+
+    /// To be called before slots leave for another node. Whatever is left of the sum shows damage.
+    fn open_all_slots(&mut self) {
+        (0..self.slots()).for_each(|slot| self.open_slot(slot));
+        ensure::<(K, V)>(self.sum.get() == 0);
+    }
+
+    fn note_new_slot(&self, slot: usize) {
+        let (open, below) = (self.open.get(), bits_below(slot));
+        self.open.set(open & below | 1 << slot | (open & !below) << 1);
+    }
+
+    fn note_removed_slot(&self, slot: usize) {
+        let (open, below) = (self.open.get(), bits_below(slot));
+        self.open.set(open & below | open >> 1 & !below);
+    }
+
+    /// The slot that leads to `key`, or else the place in a leaf where it belongs.
+    #[inline]
+    fn find(body: &Body<K, V>, key: &K) -> Result<usize, usize> {
+        let after = body.keys.partition_point(|it| it <= key);
+        match body.slots {
+            Slots::Branch { .. } => Ok(after),
+            Slots::Leaf(_) => after.checked_sub(1).filter(|&it| body.keys[it] == *key).ok_or(after),
+        }
+    }
+
+    pub(crate) fn get(&self, key: &K) -> Option<(&K, &V)> {
+        let mut body = self.body();
+        loop {
+            let slot = Self::find(body, key).ok()?;
+            match &body.slots {
+                Slots::Leaf(values) => return Some((&body.keys[slot], &values[slot])),
+                Slots::Branch { children, .. } => body = children[slot].body(),
+            }
+        }
+    }
+
+    pub(crate) fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        let mut node = self;
+        loop {
+            let slot = Self::find(&node.body, key).ok()?;
+            node.open_slot(slot);
+            match &mut Arc::make_mut(&mut node.body).slots {
+                Slots::Leaf(values) => return Some(&mut values[slot]),
+                Slots::Branch { children, .. } => node = &mut children[slot],
+            }
+        }
+    }
+
+    /// Opens every entry, and appends each leaf's keys and values to `leaves`.
+    pub(crate) fn leaves_mut<'a>(&'a mut self, leaves: &mut Vec<(&'a [K], &'a mut [V])>) {
+        self.open_all_slots();
+        let Body { keys, slots, .. } = Arc::make_mut(&mut self.body);
+        match slots {
+            Slots::Leaf(values) => leaves.push((keys, values)),
+            Slots::Branch { children, .. } => {
+                children.iter_mut().for_each(|child| child.leaves_mut(leaves));
+            }
+        }
+    }
+
+    /// Inserts into the tree of which this is the root.
+    pub(crate) fn insert(&mut self, key: K, value: V) -> Option<V> {
+        let replaced = self.insert_below(key, value);
+        if let Some((separator, right)) = self.split_if_full() {
+            let (keys, children) = (vec![separator], vec![std::mem::take(self), right]);
+            let keys_sum = checksum(&keys);
+            *self = Node::new(keys, Slots::Branch { children, keys_sum });
+        }
+        replaced
+    }
+
+    fn insert_below(&mut self, key: K, value: V) -> Option<V> {
+        let found = Self::find(&self.body, &key);
+        match found {
+            Ok(slot) => self.open_slot(slot),
+            Err(slot) => self.note_new_slot(slot),
+        }
+        let (Body { keys, slots, .. }, Ok(slot) | Err(slot)) =
+            (Arc::make_mut(&mut self.body), found);
+        match slots {
+            Slots::Leaf(values) if found.is_ok() => {
+                Some(std::mem::replace(&mut values[slot], value))
+            }
+            Slots::Leaf(values) => {
+                keys.insert(slot, key);
+                values.insert(slot, value);
+                None
+            }
+            Slots::Branch { children, keys_sum } => {
+                let replaced = children[slot].insert_below(key, value);
+                if let Some((separator, right)) = children[slot].split_if_full() {
+                    Self::change_separators(keys, keys_sum, |keys| keys.insert(slot, separator));
+                    children.insert(slot + 1, right);
+                    self.note_new_slot(slot + 1);
+                }
+                replaced
+            }
+        }
+    }
+
+    fn change_separators<T>(
+        keys: &mut Vec<K>,
+        keys_sum: &mut u64,
+        change: impl FnOnce(&mut Vec<K>) -> T,
+    ) -> T {
+        ensure::<(K, V)>(*keys_sum == checksum(keys));
+        let result = change(keys);
+        *keys_sum = checksum(keys);
+        result
+    }
+
+    /// Gives the upper half, and the least key that it may hold.
+    fn split_if_full(&mut self) -> Option<(K, Self)> {
+        const HALF: usize = MAX_SLOTS / 2;
+        if self.slots() < MAX_SLOTS {
+            return None;
+        }
+        self.open_all_slots();
+        self.open.set(bits_below(HALF));
+        let Body { keys, slots, .. } = Arc::make_mut(&mut self.body);
+        Some(match slots {
+            Slots::Leaf(values) => {
+                let separator = keys[HALF].clone();
+                let right = Node::new(keys.split_off(HALF), Slots::Leaf(values.split_off(HALF)));
+                // Keys often come in order, and then the lower half never grows again.
+                keys.shrink_to_fit();
+                values.shrink_to_fit();
+                (separator, right)
+            }
+            Slots::Branch { children, keys_sum } => {
+                let split = |keys: &mut Vec<K>| (keys.split_off(HALF), keys.remove(HALF - 1));
+                let (keys, separator) = Self::change_separators(keys, keys_sum, split);
+                let (children, keys_sum) = (children.split_off(HALF), checksum(&keys));
+                (separator, Node::new(keys, Slots::Branch { children, keys_sum }))
+            }
+        })
+    }
+
+    /// Removes from the tree of which this is the root.
+    pub(crate) fn remove(&mut self, key: &K) -> Option<(K, V)> {
+        let removed = self.remove_below(key);
+        while let Slots::Branch { children, .. } = &self.body.slots
+            && let [only] = children.as_slice()
+        {
+            *self = only.clone();
+        }
+        removed
+    }
+
+    fn remove_below(&mut self, key: &K) -> Option<(K, V)> {
+        let slot = Self::find(&self.body, key).ok()?;
+        self.open_slot(slot);
+        let Body { keys, slots, .. } = Arc::make_mut(&mut self.body);
+        let removed = match slots {
+            Slots::Leaf(values) => (remove_and_shrink(keys, slot), remove_and_shrink(values, slot)),
+            Slots::Branch { children, keys_sum } => {
+                let removed = children[slot].remove_below(key)?;
+                if children[slot].slots() > 0 {
+                    return Some(removed);
+                }
+                children.remove(slot).open_all_slots();
+                if !keys.is_empty() {
+                    Self::change_separators(keys, keys_sum, |it| it.remove(slot.saturating_sub(1)));
+                }
+                removed
+            }
+        };
+        self.note_removed_slot(slot);
+        Some(removed)
+    }
+}
