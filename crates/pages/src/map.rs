@@ -15,13 +15,14 @@ use crate::{Content, Range};
 /// A `BTreeMap` in pages. Each entry that is borrowed mutably is hashed twice, even if it stays the same.
 #[derive(Clone)]
 pub struct PagedMap<K, V> {
-    root: Node<K, V>,
+    /// None until the first insertion, since many maps stay empty.
+    root: Option<Node<K, V>>,
     len: usize,
 }
 
 impl<K, V> Default for PagedMap<K, V> {
     fn default() -> Self {
-        PagedMap { root: Node::default(), len: 0 }
+        PagedMap { root: None, len: 0 }
     }
 }
 
@@ -40,15 +41,15 @@ impl<K: Content + Ord, V: Content> PagedMap<K, V> {
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.root.get(key).map(|(_, value)| value)
+        self.root.as_ref()?.get(key).map(|(_, value)| value)
     }
 
     pub fn get_key_value(&self, key: &K) -> Option<(&K, &V)> {
-        self.root.get(key)
+        self.root.as_ref()?.get(key)
     }
 
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.root.get_mut(key)
+        self.root.as_mut()?.get_mut(key)
     }
 
     pub fn contains_key(&self, key: &K) -> bool {
@@ -56,7 +57,7 @@ impl<K: Content + Ord, V: Content> PagedMap<K, V> {
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        let replaced = self.root.insert(key, value);
+        let replaced = self.root.get_or_insert_default().insert(key, value);
         self.len += usize::from(replaced.is_none());
         replaced
     }
@@ -66,7 +67,7 @@ impl<K: Content + Ord, V: Content> PagedMap<K, V> {
     }
 
     pub fn remove_entry(&mut self, key: &K) -> Option<(K, V)> {
-        self.root.remove(key).inspect(|_| self.len -= 1)
+        self.root.as_mut()?.remove(key).inspect(|_| self.len -= 1)
     }
 
     pub fn entry(&mut self, key: K) -> Entry<'_, K, V> {
@@ -74,12 +75,12 @@ impl<K: Content + Ord, V: Content> PagedMap<K, V> {
     }
 
     pub fn first_key_value(&self) -> Option<(&K, &V)> {
-        let leaf = Cursor::seek(&self.root, |_| 0);
+        let leaf = Cursor::seek(self.root.as_ref()?, |_| 0);
         leaf.keys.first().zip(leaf.values.first())
     }
 
     pub fn last_key_value(&self) -> Option<(&K, &V)> {
-        let leaf = Cursor::seek(&self.root, <[K]>::len);
+        let leaf = Cursor::seek(self.root.as_ref()?, <[K]>::len);
         leaf.keys.last().zip(leaf.values.last())
     }
 
@@ -88,7 +89,7 @@ impl<K: Content + Ord, V: Content> PagedMap<K, V> {
     }
 
     pub fn range(&self, bounds: impl RangeBounds<K>) -> Range<'_, K, V> {
-        Range::new(&self.root, bounds)
+        Range::new(self.root.as_ref(), bounds)
     }
 
     pub fn iter(&self) -> Range<'_, K, V> {
@@ -105,7 +106,7 @@ impl<K: Content + Ord, V: Content> PagedMap<K, V> {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
         let mut leaves = Vec::new();
-        self.root.leaves_mut(&mut leaves);
+        self.root.iter_mut().for_each(|root| root.leaves_mut(&mut leaves));
         leaves.into_iter().flat_map(|(keys, values)| keys.iter().zip(values))
     }
 
@@ -201,7 +202,7 @@ impl<K: Content + Ord, V: Content> Serialize for PagedMap<K, V> {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if Checksum::is::<S>() {
-            return Checksum::nest(self.root.seal(), self.len as u64, serializer);
+            return Checksum::nest(self.root.as_ref().map_or(0, Node::seal), self.len as u64, serializer);
         }
         let mut map = serializer.serialize_map(Some(self.len))?;
         self.iter().try_for_each(|(key, value)| map.serialize_entry(key, value))?;

@@ -4,13 +4,19 @@
 //! the tree. A write takes one slot out of the sum, and the next seal adds it again. So a write hashes
 //! one entry, and damage to the node stays a mismatch. A node is dropped when it is empty, and never merged.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
+
+use arrayvec::ArrayVec;
 
 use crate::Content;
 use crate::check::{LastCheck, Word, checksum, ensure, sum_to_store};
 
 /// A node that reaches so many slots is split. A reader hashes a whole node, and each slot needs a bit in `open`.
-const MAX_SLOTS: usize = 32;
+const MAX_SLOTS: usize = 16;
+
+/// Inline, so that a node costs one cache miss where it would cost three.
+type List<T> = ArrayVec<T, MAX_SLOTS>;
 
 #[derive(Clone)]
 pub(crate) struct Node<K, V> {
@@ -22,27 +28,28 @@ pub(crate) struct Node<K, V> {
 }
 
 #[derive(Clone)]
+#[repr(C)]
 pub(crate) struct Body<K, V> {
     last_check: LastCheck,
     /// A leaf has one for each value. In a branch, `keys in children[i] < keys[i] <= keys in children[i + 1]`.
-    pub(crate) keys: Vec<K>,
+    pub(crate) keys: List<K>,
     pub(crate) slots: Slots<K, V>,
 }
 
 #[derive(Clone)]
 pub(crate) enum Slots<K, V> {
-    Leaf(Vec<V>),
-    Branch { children: Vec<Node<K, V>>, keys_sum: u64 },
+    Leaf(List<V>),
+    Branch { children: List<Node<K, V>>, keys_sum: u64 },
 }
 
 impl<K, V> Default for Node<K, V> {
     fn default() -> Self {
-        Node::new(Vec::new(), Slots::Leaf(Vec::new()))
+        Node::new(List::new(), Slots::Leaf(List::new()))
     }
 }
 
 impl<K, V> Node<K, V> {
-    fn new(keys: Vec<K>, slots: Slots<K, V>) -> Self {
+    fn new(keys: List<K>, slots: Slots<K, V>) -> Self {
         let body = Arc::new(Body { last_check: LastCheck::default(), keys, slots });
         let node = Node { sum: Word::default(), open: Word::default(), body };
         node.open.set(bits_below(node.slots()));
@@ -62,13 +69,11 @@ fn bits_below(slot: usize) -> u64 {
     (1 << slot) - 1
 }
 
-/// Gives back the memory of a list that has lost most of its items.
-fn remove_and_shrink<T>(items: &mut Vec<T>, index: usize) -> T {
-    let item = items.remove(index);
-    if items.capacity() > 4 * items.len().max(1) {
-        items.shrink_to(2 * items.len());
-    }
-    item
+/// How many of the sorted `keys` are at most `key`. A scan lets the CPU fetch several cache lines at once,
+/// where a binary search waits for each.
+#[inline]
+pub(crate) fn count_up_to<K: Ord>(keys: &[K], key: &K) -> usize {
+    keys.iter().take_while(|it| key.cmp(it).is_ge()).count()
 }
 
 impl<K: Content + Ord, V: Content> Node<K, V> {
@@ -78,7 +83,7 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
         self.body.last_check.renew::<(K, V)>(|| {
             let are_keys_sound = match self.body.slots {
                 Slots::Leaf(_) => self.body.keys.len() == self.slots(),
-                Slots::Branch { keys_sum, .. } => keys_sum == checksum(&self.body.keys),
+                Slots::Branch { keys_sum, .. } => keys_sum == checksum(&self.body.keys.as_slice()),
             };
             let sums = (0..self.slots()).map(|slot| self.sum_of(slot));
             are_keys_sound && sums.fold(0, u64::wrapping_add) == self.seal()
@@ -142,11 +147,17 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
     /// The slot that leads to `key`, or else the place in a leaf where it belongs.
     #[inline]
     fn find(body: &Body<K, V>, key: &K) -> Result<usize, usize> {
-        let after = body.keys.partition_point(|it| it <= key);
-        match body.slots {
-            Slots::Branch { .. } => Ok(after),
-            Slots::Leaf(_) => after.checked_sub(1).filter(|&it| body.keys[it] == *key).ok_or(after),
+        if let Slots::Branch { .. } = body.slots {
+            return Ok(count_up_to(&body.keys, key));
         }
+        for (slot, other) in body.keys.iter().enumerate() {
+            match key.cmp(other) {
+                Ordering::Greater => {}
+                Ordering::Equal => return Ok(slot),
+                Ordering::Less => return Err(slot),
+            }
+        }
+        Err(body.keys.len())
     }
 
     pub(crate) fn get(&self, key: &K) -> Option<(&K, &V)> {
@@ -188,8 +199,8 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
     pub(crate) fn insert(&mut self, key: K, value: V) -> Option<V> {
         let replaced = self.insert_below(key, value);
         if let Some((separator, right)) = self.split_if_full() {
-            let (keys, children) = (vec![separator], vec![std::mem::take(self), right]);
-            let keys_sum = checksum(&keys);
+            let (keys, children) = (List::from_iter([separator]), List::from_iter([std::mem::take(self), right]));
+            let keys_sum = checksum(&keys.as_slice());
             *self = Node::new(keys, Slots::Branch { children, keys_sum });
         }
         replaced
@@ -225,13 +236,13 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
     }
 
     fn change_separators<T>(
-        keys: &mut Vec<K>,
+        keys: &mut List<K>,
         keys_sum: &mut u64,
-        change: impl FnOnce(&mut Vec<K>) -> T,
+        change: impl FnOnce(&mut List<K>) -> T,
     ) -> T {
-        ensure::<(K, V)>(*keys_sum == checksum(keys));
+        ensure::<(K, V)>(*keys_sum == checksum(&keys.as_slice()));
         let result = change(keys);
-        *keys_sum = checksum(keys);
+        *keys_sum = checksum(&keys.as_slice());
         result
     }
 
@@ -247,16 +258,13 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
         Some(match slots {
             Slots::Leaf(values) => {
                 let separator = keys[HALF].clone();
-                let right = Node::new(keys.split_off(HALF), Slots::Leaf(values.split_off(HALF)));
-                // Keys often come in order, and then the lower half never grows again.
-                keys.shrink_to_fit();
-                values.shrink_to_fit();
+                let right = Node::new(keys.drain(HALF..).collect::<List<_>>(), Slots::Leaf(values.drain(HALF..).collect::<List<_>>()));
                 (separator, right)
             }
             Slots::Branch { children, keys_sum } => {
-                let split = |keys: &mut Vec<K>| (keys.split_off(HALF), keys.remove(HALF - 1));
+                let split = |keys: &mut List<K>| (keys.drain(HALF..).collect::<List<_>>(), keys.remove(HALF - 1));
                 let (keys, separator) = Self::change_separators(keys, keys_sum, split);
-                let (children, keys_sum) = (children.split_off(HALF), checksum(&keys));
+                let (children, keys_sum) = (children.drain(HALF..).collect::<List<_>>(), checksum(&keys.as_slice()));
                 (separator, Node::new(keys, Slots::Branch { children, keys_sum }))
             }
         })
@@ -278,7 +286,7 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
         self.open_slot(slot);
         let Body { keys, slots, .. } = Arc::make_mut(&mut self.body);
         let removed = match slots {
-            Slots::Leaf(values) => (remove_and_shrink(keys, slot), remove_and_shrink(values, slot)),
+            Slots::Leaf(values) => (keys.remove(slot), values.remove(slot)),
             Slots::Branch { children, keys_sum } => {
                 let removed = children[slot].remove_below(key)?;
                 if children[slot].slots() > 0 {

@@ -9,7 +9,7 @@ use crate::node::{Node, Slots};
 /// Some entries of a [`crate::PagedMap`], in order.
 #[derive(Clone)]
 pub struct Range<'a, K, V> {
-    root: &'a Node<K, V>,
+    root: Option<&'a Node<K, V>>,
     /// `front <= back`, and the entries between them are left.
     front: Cursor<'a, K, V>,
     back: Cursor<'a, K, V>,
@@ -51,13 +51,17 @@ impl<'a, K: Content + Ord, V: Content> Cursor<'a, K, V> {
 }
 
 impl<'a, K: Content + Ord, V: Content> Range<'a, K, V> {
-    pub(crate) fn new(root: &'a Node<K, V>, bounds: impl RangeBounds<K>) -> Self {
+    pub(crate) fn new(root: Option<&'a Node<K, V>>, bounds: impl RangeBounds<K>) -> Self {
         let is_in_order = match (bounds.start_bound(), bounds.end_bound()) {
             (Excluded(start), Excluded(end)) => start < end,
             (Included(start) | Excluded(start), Included(end) | Excluded(end)) => start <= end,
             _ => true,
         };
         assert!(is_in_order, "a range ends before it starts");
+        let Some(root) = root else {
+            let nowhere = Cursor { keys: &[], values: &[], index: 0, lower: None, upper: None };
+            return Range { root, front: nowhere.clone(), back: nowhere };
+        };
         let front = match bounds.start_bound() {
             Included(key) => Cursor::before(root, key),
             Excluded(key) => Cursor::after(root, key),
@@ -68,7 +72,7 @@ impl<'a, K: Content + Ord, V: Content> Range<'a, K, V> {
             Excluded(key) => Cursor::before(root, key),
             Unbounded => Cursor::seek(root, <[K]>::len),
         };
-        Range { root, front, back }
+        Range { root: Some(root), front, back }
     }
 
     #[inline]
@@ -88,7 +92,7 @@ impl<'a, K: Content + Ord, V: Content> Iterator for Range<'a, K, V> {
                 self.front.index += 1;
                 return Some((&keys[index], &values[index]));
             }
-            self.front = Cursor { index: 0, ..Cursor::after(self.root, upper?) };
+            self.front = Cursor { index: 0, ..Cursor::after(self.root?, upper?) };
         }
         None
     }
@@ -103,7 +107,7 @@ impl<K: Content + Ord, V: Content> DoubleEndedIterator for Range<'_, K, V> {
                 self.back.index = index;
                 return Some((&keys[index], &values[index]));
             }
-            self.back = Cursor::before(self.root, lower?);
+            self.back = Cursor::before(self.root?, lower?);
         }
         None
     }

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::{Index, IndexMut};
 
+use arrayvec::ArrayVec;
 use coppice_proof::Checksum;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -13,20 +14,29 @@ const ITEMS_PER_PAGE: usize = 16;
 const PAGES_PER_GROUP: usize = 64;
 const ITEMS_PER_GROUP: usize = ITEMS_PER_PAGE * PAGES_PER_GROUP;
 
-type Pages<T> = Page<Vec<Page<Vec<T>>>>;
+type Group<T> = Chunk<Page<Chunk<T, ITEMS_PER_PAGE>>, PAGES_PER_GROUP>;
 
-/// A `Vec` in pages, which only grows. An item is found without a search. The top page has one word
+#[derive(Clone, PartialEq, Eq)]
+struct Chunk<T, const CAPACITY: usize>(ArrayVec<T, CAPACITY>);
+
+impl<T: Serialize, const CAPACITY: usize> Serialize for Chunk<T, CAPACITY> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.as_slice().serialize(serializer)
+    }
+}
+
+/// A `Vec` in pages, which only grows. An item is found without a search. The page around it has one word
 /// for each 1,024 items.
 #[derive(Clone, PartialEq, Eq)]
 pub struct PagedVec<T: Content> {
     /// Only the last page and the last group are not full.
-    groups: Page<Vec<Pages<T>>>,
+    groups: Vec<Page<Group<T>>>,
     len: usize,
 }
 
 impl<T: Content> Default for PagedVec<T> {
     fn default() -> Self {
-        PagedVec { groups: Page::default(), len: 0 }
+        PagedVec { groups: Vec::new(), len: 0 }
     }
 }
 
@@ -58,17 +68,17 @@ impl<T: Content> PagedVec<T> {
     pub fn push(&mut self, item: T) {
         let [group, page, place] = path_to(self.len);
         if (page, place) == (0, 0) {
-            self.groups.push(Page::default());
+            self.groups.push(Chunk(ArrayVec::new()).into());
         }
         if place == 0 {
-            self.groups[group].push(Page::default());
+            self.groups[group].0.push(Chunk(ArrayVec::new()).into());
         }
-        self.groups[group][page].push(item);
+        self.groups[group].0[page].0.push(item);
         self.len += 1;
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> + Clone {
-        self.groups.iter().flat_map(|group| group.iter()).flat_map(|page| page.iter())
+        self.groups.iter().flat_map(|group| group.0.iter()).flat_map(|page| page.0.iter())
     }
 }
 
@@ -78,7 +88,7 @@ impl<T: Content> Index<usize> for PagedVec<T> {
     #[inline]
     fn index(&self, index: usize) -> &T {
         let [group, page, place] = path_to(index);
-        &self.groups[group][page][place]
+        &self.groups[group].0[page].0[place]
     }
 }
 
@@ -86,7 +96,7 @@ impl<T: Content> IndexMut<usize> for PagedVec<T> {
     #[inline]
     fn index_mut(&mut self, index: usize) -> &mut T {
         let [group, page, place] = path_to(index);
-        &mut self.groups[group][page][place]
+        &mut self.groups[group].0[page].0[place]
     }
 }
 
@@ -108,7 +118,7 @@ impl<T: Content> Serialize for PagedVec<T> {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if Checksum::is::<S>() {
-            return Checksum::nest(Page::seal(&self.groups), self.len as u64, serializer);
+            return (self.len, &self.groups).serialize(serializer);
         }
         let mut items = serializer.serialize_seq(Some(self.len))?;
         self.iter().try_for_each(|item| items.serialize_element(item))?;

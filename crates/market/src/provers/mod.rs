@@ -29,7 +29,7 @@ use crate::{Amount, LeaseTime, Tally};
 pub(crate) struct Provers {
     by_address: PagedMap<Address, Page<Prover>>,
     /// Provers are numbered as they first announce themselves.
-    by_number: PagedVec<Address>,
+    by_number: Page<PagedVec<Address>>,
     totals: Totals,
     /// When to look again at each prover that rests: see `waste`.
     rests: PagedSet<(LeaseTime, Address)>,
