@@ -1,6 +1,7 @@
 //! `coppice bench`
 
 mod history;
+mod market;
 mod snapshots;
 mod throughput;
 
@@ -31,6 +32,8 @@ pub(crate) struct Arguments {
 enum Command {
     /// Measure memory, restarts and the size of history as batches pile up
     History(history::Arguments),
+    /// Time a command in the market alone, as provers, rollups and open batches grow
+    Market(market::Arguments),
     /// Time acknowledgements during snapshots of 20,000 provers and 300 open batches
     Snapshots(snapshots::Arguments),
 }
@@ -38,6 +41,10 @@ enum Command {
 pub(crate) async fn run(Arguments { command, throughput }: Arguments, output: Output) -> Outcome {
     match command {
         Some(Command::History(arguments)) => history::run(arguments, output).await,
+        Some(Command::Market(arguments)) => {
+            market::run(arguments, output);
+            Ok(())
+        }
         Some(Command::Snapshots(arguments)) => snapshots::run(arguments, output).await,
         None => throughput::run(throughput, output).await,
     }

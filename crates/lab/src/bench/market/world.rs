@@ -1,10 +1,8 @@
-//! What one command, or one read, costs the market alone, as provers and open batches grow.
+//! A market under a steady load, with no coordinator around it.
 //!
-//! `cargo bench -p coppice-lab --bench market`. Each rollup seals a full tree every 30 s. Provers
-//! take 0.8 to 1.25 times the reference time, and one lease in 32 stalls. Only the market is timed.
+//! Provers take 0.8 to 1.25 times the reference time, and one lease in 32 stalls.
 
 use std::collections::BTreeMap;
-use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,67 +11,56 @@ use coppice_proof::{
     Address, BatchId, Depth, Digest, Leaf, Manifest, Profile, ProofId, RollupName, Settings, State,
     SystemName, Work,
 };
+use coppice_scheduler::steps;
+
+use super::Size;
 
 const TICK: Span = Span(100);
-const TICKS_PER_SEAL: u64 = 300;
-const PROVERS_PER_ROLLUP: u64 = 200;
-const WARM_UP_TICKS: u64 = 900;
-const TIMED_COMMANDS: u32 = 300_000;
+const LEAST_TICKS_PER_SEAL: u64 = 300;
+/// A batch has 3,580 s of work, so this keeps nine tenths of a fleet busy.
+const SLOT_TICKS_PER_BATCH: u64 = 40_000;
+const TICKS_PER_COPY: u64 = 50;
 const OPERATOR: Address = Address([255; 20]);
 const COORDINATOR: Address = Address([254; 20]);
 
-fn main() {
-    println!(
-        "| provers | open batches | mean per command | prover's report | 100 provers | tree |"
-    );
-    println!("|---|---|---|---|---|---|");
-    let growing_fleets = [600, 2_000, 6_000, 20_000, 100_000].map(|provers| (provers, 0));
-    for (provers, backlog) in
-        growing_fleets.into_iter().chain([(600, 30), (600, 300), (600, 3_000)])
-    {
-        let mut world = World::new(provers, backlog);
-        (0..WARM_UP_TICKS).for_each(|_| world.tick());
-        (world.spent, world.commands) = (Duration::ZERO, 0);
-        while world.commands < TIMED_COMMANDS {
-            world.tick();
-        }
-        let open = world.market.headroom().open_batches;
-        let (command, [report, page, tree]) = (world.spent / world.commands, time_reads(&world));
-        println!("| {provers} | {open} | {command:.1?} | {report:.1?} | {page:.1?} | {tree:.1?} |");
+/// What the accepted commands of some ticks cost.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Costs {
+    pub commands: u32,
+    pub spent: Duration,
+    pub longest_stall: Duration,
+    pub longest_copy: Duration,
+    /// In all, and in the dearest command.
+    pub steps: u64,
+    pub most_steps: u64,
+}
+
+impl Costs {
+    fn note_stall(&mut self, stall: Duration) {
+        self.spent += stall;
+        self.longest_stall = self.longest_stall.max(stall);
     }
 }
 
-/// For how long each of the explorer's reads keeps the log waiting.
-fn time_reads(World { market, rollups, .. }: &World) -> [Duration; 3] {
-    let mean = |read: &dyn Fn(Address, BatchId)| {
-        let started = Instant::now();
-        for (number, &rollup) in (0..600_u64).zip(rollups.iter().cycle()) {
-            let sequence = market.rollup(rollup).expect("it is registered").next_final;
-            read(Address(bytes_of(&number)), BatchId::new(rollup, sequence));
-        }
-        started.elapsed() / 600
-    };
-    [
-        mean(&|prover, _| drop(black_box(market.prover_report(prover)))),
-        mean(&|prover, _| drop(black_box(market.provers(prover, 100)))),
-        mean(&|_, batch| drop(black_box((market.batch(batch), market.tree(batch))))),
-    ]
+pub(super) struct World {
+    pub market: Market,
+    pub rollups: Vec<RollupName>,
+    /// The latest copy. While it lives, the market has to copy whatever it changes.
+    copy: Option<Market>,
+    ticks: u64,
+    ticks_per_seal: u64,
+    offers: Vec<Assignment>,
+    deliveries: BTreeMap<(LeaseTime, LeaseId), Box<Assignment>>,
+    costs: Costs,
 }
 
-struct World {
-    market: Market,
-    rollups: Vec<RollupName>,
-    ticks: u64,
-    offers: Vec<Assignment>,
-    deliveries: BTreeMap<(LeaseTime, LeaseId), Assignment>,
-    spent: Duration,
-    commands: u32,
+pub(super) fn prover_address(number: u64) -> Address {
+    Address(bytes_of(&number))
 }
 
 impl World {
-    /// Each rollup starts with `backlog` batches waiting.
-    fn new(provers: u64, backlog: u64) -> World {
-        let addresses: Vec<_> = (0..provers).map(|number| Address(bytes_of(&number))).collect();
+    pub(super) fn new(Size { provers, rollups, backlog }: Size) -> World {
+        let addresses: Vec<_> = (0..provers).map(prover_address).collect();
         let rich = |&address| (address, Amount(1 << 44));
         let member =
             Member { address: COORDINATOR, rpc_url: "https://a:1".into(), peer: "a:2".into() };
@@ -90,8 +77,9 @@ impl World {
             ticks: 0,
             offers: Vec::new(),
             deliveries: BTreeMap::new(),
-            spent: Duration::ZERO,
-            commands: 0,
+            copy: None,
+            ticks_per_seal: LEAST_TICKS_PER_SEAL.max(SLOT_TICKS_PER_BATCH * rollups / provers),
+            costs: Costs::default(),
         };
         world.tick();
         for prover in addresses {
@@ -99,7 +87,7 @@ impl World {
             let announcement = Announcement::new(1, 1, vec![system()]);
             world.apply(Command::Announce(signed(prover, announcement)));
         }
-        for number in 0..provers / PROVERS_PER_ROLLUP {
+        for number in 0..rollups {
             let name = format!("rollup-{number}").parse().expect("a valid name");
             let (start, window) = (State(Digest::ZERO), Span::seconds(600));
             let terms = Registration {
@@ -117,8 +105,30 @@ impl World {
         world
     }
 
+    /// Plays for at least this `time`, and so many `commands`.
+    pub(super) fn play(&mut self, time: Span, commands: u32) -> Costs {
+        let last_tick = self.ticks + time.0 / TICK.0;
+        self.costs = Costs::default();
+        while self.ticks < last_tick || self.costs.commands < commands {
+            self.tick();
+        }
+        self.costs
+    }
+
+    /// A coordinator drops its copies on another thread, so that is not timed.
+    fn copy(&mut self) {
+        self.copy = None;
+        let started = Instant::now();
+        self.copy = Some(self.market.clone());
+        self.costs.longest_copy = self.costs.longest_copy.max(started.elapsed());
+        self.costs.note_stall(started.elapsed());
+    }
+
     fn tick(&mut self) {
         self.ticks += 1;
+        if self.ticks.is_multiple_of(TICKS_PER_COPY) {
+            self.copy();
+        }
         self.apply(Command::Reading(Reading {
             coordinator: COORDINATOR,
             boot: BootId(0),
@@ -130,7 +140,7 @@ impl World {
         }));
         let count = self.rollups.len() as u64;
         for number in 0..count {
-            if number * TICKS_PER_SEAL / count == self.ticks % TICKS_PER_SEAL {
+            if number * self.ticks_per_seal / count == self.ticks % self.ticks_per_seal {
                 self.seal(self.rollups[number as usize]);
             }
         }
@@ -180,7 +190,7 @@ impl World {
         let [luck] = bytes_of(&offer.lease);
         if luck >= 8 {
             let taken = Span(offer.work.0).scaled(455 + u64::from(offer.prover().0[0]), 569);
-            self.deliveries.insert((offer.offered_at + taken, offer.lease), offer);
+            self.deliveries.insert((offer.offered_at + taken, offer.lease), Box::new(offer));
         }
     }
 
@@ -210,10 +220,12 @@ impl World {
 
     /// The loser of a race is refused, and only what the market accepts is counted.
     fn apply(&mut self, command: Command) {
-        let (mut events, started) = (Vec::new(), Instant::now());
+        let (mut events, steps_before, started) = (Vec::new(), steps::taken(), Instant::now());
         if self.market.apply(command, &mut events).is_ok() {
-            self.spent += started.elapsed();
-            self.commands += 1;
+            self.costs.note_stall(started.elapsed());
+            self.costs.commands += 1;
+            self.costs.steps += steps::taken() - steps_before;
+            self.costs.most_steps = self.costs.most_steps.max(steps::taken() - steps_before);
         }
         self.offers.extend(events.into_iter().filter_map(|event| match event {
             Event::Offered(offer) => Some(*offer),
