@@ -62,7 +62,7 @@ impl Market {
 
     /// The bytes that the open batches have yet to store on each coordinator.
     pub fn space_reserved(&self) -> u64 {
-        self.rollups.iter().map(|it| it.space_reserved(&self.rules)).fold(0, u64::saturating_add)
+        self.backpressure.space_reserved.try_into().unwrap_or(u64::MAX)
     }
 
     /// The bytes that the open batches of one operator have stored, or have yet to. An abandoned
@@ -207,12 +207,19 @@ impl Market {
 
     /// The same blobs, and which coordinators keep each.
     pub fn copies_of_open_blobs(&self) -> impl Iterator<Item = (Blob, Copies)> {
-        let programs = self
-            .rollups
-            .iter()
-            .flat_map(Rollup::needed_programs)
-            .map(|it| (it, Copies::Everywhere));
-        self.rollups.batches().flat_map(|batch| batch.needed_blobs()).chain(programs)
+        self.open_blobs_after(None).flat_map(|(_, blobs)| blobs)
+    }
+
+    /// The same for each rollup whose name comes after `name`, so that a reader can pause between two.
+    pub fn open_blobs_after(
+        &self,
+        name: Option<RollupName>,
+    ) -> impl Iterator<Item = (RollupName, impl Iterator<Item = (Blob, Copies)>)> {
+        self.rollups.after(name).map(|rollup| {
+            let batches = rollup.batches.values().chain(rollup.abandoned.values());
+            let programs = rollup.needed_programs().map(|it| (it, Copies::Everywhere));
+            (rollup.registration.name, batches.flat_map(|it| it.needed_blobs()).chain(programs))
+        })
     }
 
     /// The profile of a batch, until it is closed.

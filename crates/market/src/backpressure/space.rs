@@ -3,8 +3,10 @@
 //! Each coordinator reserves space for all that the open batches have yet to store, and reports its
 //! [`Space`] with its readings. The market goes by the best state that a majority is in.
 
+use coppice_proof::BatchId;
 use serde::{Deserialize, Serialize};
 
+use crate::batch::Batch;
 use crate::proof_costs::ProofCosts;
 use crate::rollup::Rollup;
 use crate::{BatchFinding, Market, Refusal, Rules, Span, Submission};
@@ -53,19 +55,42 @@ impl Market {
             .saturating_add(submission.data.size)
             .saturating_add(plans.witness_bytes())
     }
+
+    /// Brings a batch's part of [`Market::space_reserved`] up to date.
+    pub(crate) fn recount_space(&mut self, id: BatchId) {
+        let batch = self.rollups.batch(id);
+        let (before, after) = (batch.space_reserved, batch.space_needed(&self.rules));
+        if before != after {
+            self.rollups.batch_mut(id).space_reserved = after;
+            let total = &mut self.backpressure.space_reserved;
+            *total = *total + u128::from(after) - u128::from(before);
+        }
+    }
+
+    /// The same for every batch. It is for a state that comes from the previous release.
+    pub fn recount_all_space(&mut self) {
+        for id in Vec::from_iter(self.rollups.batches().map(Batch::id)) {
+            self.recount_space(id);
+        }
+    }
+}
+
+impl Batch {
+    /// The bytes that it has yet to store. An abandoned batch still takes the proofs of the leases
+    /// that are held.
+    pub(crate) fn space_needed(&self, rules: &Rules) -> u64 {
+        let space_for = |jobs: u32| self.proof_costs(rules).space_for(jobs.into());
+        if self.record.is_open() {
+            space_for(self.jobs_left).saturating_add(self.plan.awaited_bytes)
+        } else if self.abandoned_at.is_some() && self.open_leases > 0 {
+            space_for(self.open_leases)
+        } else {
+            0
+        }
+    }
 }
 
 impl Rollup {
-    /// The bytes that its batches have yet to store. An abandoned batch still takes the proofs of
-    /// the leases that are held.
-    pub(crate) fn space_reserved(&self, rules: &Rules) -> u64 {
-        let open = self.batches.range(self.next_final..).map(|(_, batch)| (batch, batch.jobs_left));
-        open.chain(self.abandoned.values().map(|batch| (batch, batch.open_leases)))
-            .map(|(batch, jobs)| batch.proof_costs(rules).space_for(jobs.into()))
-            .chain(self.batches.range(self.next_final..).map(|(_, it)| it.plan.awaited_bytes))
-            .fold(0, u64::saturating_add)
-    }
-
     /// The bytes that its batches have stored, or have yet to.
     pub(crate) fn space_taken(&self, rules: &Rules) -> u64 {
         let open = self.batches.range(self.next_final..);

@@ -168,6 +168,7 @@ impl Market {
         };
         let declaration = self.rollups.get(id.rollup).next_declaration();
         self.rollups.admit(Batch::new(record, finding, declaration));
+        self.recount_space(id);
 
         self.pay(Pot::Balance(signed.account), Pot::Escrow(id), fee, Reason::Fee);
         self.pay(Pot::Balance(signed.account), Pot::Burnt, handling_fee, Reason::HandlingFee(id));

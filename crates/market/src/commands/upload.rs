@@ -39,6 +39,7 @@ impl Market {
                     batch.note_holders(HeldBlob::Witness(leaf), blob, holders);
                     self.scheduler.release_leaf(id.job(Position::leaf(leaf)));
                 }
+                self.recount_space(id);
             }
         }
         Ok(Receipt::Applied)

@@ -5,6 +5,7 @@
 //! A step must be a pure function, since every coordinator must come to the same state. The steps
 //! are deleted when the next release begins, as this release then runs them itself.
 
+mod bounded_commands;
 mod capabilities;
 mod check_queue;
 mod declarations;
@@ -38,11 +39,14 @@ const STEPS: &[Step] = &[
     objections::step,
     holders::step,
     check_queue::step,
+    bounded_commands::step,
 ];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {
-    run_steps(state, STEPS)
+    let mut handover: Handover = run_steps(state, STEPS)?;
+    handover.snapshot.market.recount_all_space();
+    Ok(handover)
 }
 
 /// The result must encode to the tree that it came from. So a forgotten step is an error, even where

@@ -1,0 +1,95 @@
+//! What the passing of time does to a pool.
+//!
+//! The log waits for each command, so one command does a bounded part of what is due. The next
+//! commands do the rest. A small pool never reaches the bounds.
+
+use coppice_proof::{JobId, LeaseTime, RollupName};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::State;
+use crate::pool::Pool;
+use crate::shares::Demand;
+use crate::{Now, Ratio};
+
+/// How many jobs one command reviews for their alarms. That takes about 2 ms.
+const MAX_ALARMS: usize = 512;
+/// A refresh works out no further rollup's demand once it has read so many batches, in about 1 ms.
+const MAX_BATCHES: usize = 1_024;
+
+/// The latest outage of the market.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Outage {
+    /// How many offers had been made before its end.
+    pub offers: u64,
+    /// By when provers have had time to return.
+    pub spared_until: LeaseTime,
+}
+
+impl Pool {
+    pub(crate) fn tick(&mut self, now: Now) {
+        if now.lease != self.now.lease {
+            (self.is_settled, self.declined) = (false, None);
+        }
+        self.now = now;
+        self.ring_alarms();
+        if now.lease >= self.shares.refreshed_at + self.params.share_interval {
+            self.refresh_shares();
+        }
+    }
+
+    pub(crate) fn ring_alarms(&mut self) {
+        for _ in 0..MAX_ALARMS {
+            let Some(job) = self.due_alarm() else { return };
+            self.spare(job);
+            self.mark_overdue(job);
+            self.review(job);
+        }
+    }
+
+    pub(crate) fn due_alarm(&self) -> Option<JobId> {
+        self.alarms.first().filter(|(at, _)| *at <= self.now.lease).map(|&(_, job)| job)
+    }
+
+    /// Spares the job's attempts that were timely in the latest outage. Only those are spared, so a run
+    /// of outages shelters no staller for long. Call it before anything else reads or changes them.
+    pub(crate) fn spare(&mut self, id: JobId) {
+        let Outage { offers, spared_until } = self.outage;
+        if self.now.lease < spared_until
+            && let Some(job) = self.batch_mut(id.batch).jobs.get_mut(&id.position)
+        {
+            let earlier = job.attempts.iter_mut().filter(|it| it.serial < offers);
+            let trusted = earlier.filter(|it| it.state == State::Timely && !it.is_silent);
+            trusted.for_each(|attempt| attempt.spared_until = spared_until);
+        }
+    }
+
+    fn refresh_shares(&mut self) {
+        let (now, demands) = (self.now.lease, self.next_demands());
+        let [busy, free] = self.fleet.capacity(&self.params);
+        let slot = Ratio::ONE / self.fleet.main_score().unwrap_or(Ratio::ONE);
+        self.shares.refresh(demands, [busy + free, slot], now, &self.params);
+        self.reserve.refresh(self.shares.iter().map(|(_, share)| share.demand));
+        let recent = self.shares.iter().filter(|(_, share)| share.is_recent(now, &self.params));
+        self.timing.judge_fleet(&Vec::from_iter(recent.map(|it| &self.rollups[&it.0].timing)));
+        (self.is_settled, self.declined) = (false, None);
+    }
+
+    /// The demands of the active rollups, from where the last refresh stopped.
+    fn next_demands(&mut self) -> Vec<(RollupName, Demand)> {
+        let first = self.next_demand.take();
+        let mut names = Vec::from_iter(self.shares.iter().map(|(name, _)| name));
+        let earlier = names.partition_point(|&name| Some(name) < first);
+        names.rotate_left(earlier);
+        let (mut demands, mut batches) = (Vec::new(), 0);
+        for name in names {
+            if batches >= MAX_BATCHES {
+                self.next_demand = Some(name);
+                break;
+            }
+            let forecast = self.forecast(name);
+            batches += forecast.rollup.batches.len().min(self.params.fleet_memory as usize);
+            demands.push((name, Demand::of(forecast)));
+        }
+        demands
+    }
+}
