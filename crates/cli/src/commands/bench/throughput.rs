@@ -27,6 +27,9 @@ pub(super) struct Arguments {
     /// Pin each worker to so many cores of its own, and all else to the other cores. Needs `taskset`
     #[arg(long, value_name = "N", requires = "workers", value_parser = clap::value_parser!(u16).range(1..))]
     worker_cores: Option<u16>,
+    /// Start with so many batches open, rounded up to tens, and keep them so. Those at the end are left unproved
+    #[arg(long, value_name = "N", conflicts_with = "proof_bytes", value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    backlog: Option<u32>,
 }
 
 fn proof_bytes() -> impl clap::builder::TypedValueParser<Value = u32> {
@@ -42,6 +45,7 @@ pub(super) async fn run(arguments: Arguments, output: Output) -> Outcome {
         check: arguments.check,
         workers: arguments.workers.unwrap_or(0),
         worker_cores: arguments.worker_cores,
+        backlog: arguments.backlog,
     };
     let figures = unless_stopped(throughput::run(&options)).await??;
     output.print(&figures, describe(&figures));
