@@ -207,19 +207,12 @@ impl Market {
 
     /// The same blobs, and which coordinators keep each.
     pub fn copies_of_open_blobs(&self) -> impl Iterator<Item = (Blob, Copies)> {
-        self.open_blobs_after(None).flat_map(|(_, blobs)| blobs)
-    }
-
-    /// The same for each rollup whose name comes after `name`, so that a reader can pause between two.
-    pub fn open_blobs_after(
-        &self,
-        name: Option<RollupName>,
-    ) -> impl Iterator<Item = (RollupName, impl Iterator<Item = (Blob, Copies)>)> {
-        self.rollups.after(name).map(|rollup| {
-            let batches = rollup.batches.values().chain(rollup.abandoned.values());
-            let programs = rollup.needed_programs().map(|it| (it, Copies::Everywhere));
-            (rollup.registration.name, batches.flat_map(|it| it.needed_blobs()).chain(programs))
-        })
+        let programs = self
+            .rollups
+            .iter()
+            .flat_map(Rollup::needed_programs)
+            .map(|it| (it, Copies::Everywhere));
+        self.rollups.batches().flat_map(|batch| batch.needed_blobs()).chain(programs)
     }
 
     /// The profile of a batch, until it is closed.

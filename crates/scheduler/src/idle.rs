@@ -5,14 +5,13 @@
 //! for each release that its provers run.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_proof::{Capabilities, LeaseTime};
 use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::{Fleet, Machine, Scored};
-use crate::shared_map::SharedSet;
 use crate::{MachineId, Params, Ratio, Slots};
 
 /// It has no entry for a set of capabilities that no idle machine has.
@@ -22,20 +21,20 @@ pub(crate) struct IdleIndex(BTreeMap<Capabilities, Group>);
 /// The idle machines that have one set of capabilities.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Group {
-    by_score: SharedSet<(Ratio, u64, MachineId)>,
+    by_score: BTreeSet<(Ratio, u64, MachineId)>,
     /// Each gets one job before any gets two, and the largest is measured first.
-    unknown: SharedSet<(u32, Reverse<u32>, u64, MachineId)>,
-    by_ticket: SharedSet<(u64, MachineId)>,
-    by_trial: SharedSet<(LeaseTime, MachineId)>,
-    by_owner: SharedSet<MachineId>,
+    unknown: BTreeSet<(u32, Reverse<u32>, u64, MachineId)>,
+    by_ticket: BTreeSet<(u64, MachineId)>,
+    by_trial: BTreeSet<(LeaseTime, MachineId)>,
+    by_owner: BTreeSet<MachineId>,
     /// Those whose score is worse than their pace, by their pace.
-    distrusted: SharedSet<(Ratio, MachineId)>,
+    distrusted: BTreeSet<(Ratio, MachineId)>,
 }
 
 impl IdleIndex {
     /// Lists a machine that has a free slot, or takes it off the lists.
     pub(crate) fn set(&mut self, id: MachineId, machine: &Machine, is_listed: bool) {
-        fn set<T: Ord + Copy>(index: &mut SharedSet<T>, entry: T, is_listed: bool) {
+        fn set<T: Ord>(index: &mut BTreeSet<T>, entry: T, is_listed: bool) {
             let changed = if is_listed { index.insert(entry) } else { index.remove(&entry) };
             assert!(changed, "the index has lost track of a machine");
         }
@@ -106,8 +105,8 @@ impl<'a> Idle<'a> {
     /// All of them, in a random order.
     pub(crate) fn by_lot(self, params: &Params) -> impl Iterator<Item = Scored> {
         let start = ({ self.fleet.random }.draw(), MachineId::default());
-        let later = self.merged(move |group| group.by_ticket.starting_at(start));
-        let earlier = self.merged(move |group| group.by_ticket.iter().take_while(move |it| **it < start));
+        let later = self.merged(move |group| group.by_ticket.range(start..));
+        let earlier = self.merged(move |group| group.by_ticket.range(..start));
         later.chain(earlier).map(move |&(_, id)| (self.fleet.score(id, params), id))
     }
 
@@ -117,7 +116,7 @@ impl<'a> Idle<'a> {
         let count = self.groups().map(|group| group.by_owner.len()).sum();
         let drawn = (0..params.draws.min(count)).map_while(move |_| {
             let from = MachineId { prover: (random.draw() % fleet.owner_bound()) as u32, index: 0 };
-            let next = self.groups().filter_map(|group| group.by_owner.starting_at(from).next()).min();
+            let next = self.groups().filter_map(|group| group.by_owner.range(from..).next()).min();
             next.or_else(|| self.groups().filter_map(|group| group.by_owner.first()).min()).copied()
         });
         let misses = move |id| fleet.get(id).record.miss_chance(fleet.owner_miss_rate(id), params);

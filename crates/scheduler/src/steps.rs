@@ -1,6 +1,6 @@
 //! Counts work, so that a test can bound the cost of a command without a clock.
 //!
-//! A *step* is one look at an entry of an index, or one forecast of a job's time. Only builds with
+//! A *step* is one look at a machine or a batch, or one forecast of a job's time. Only builds with
 //! debug assertions count, and no decision reads the count.
 
 use std::cell::Cell;

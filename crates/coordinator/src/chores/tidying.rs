@@ -14,15 +14,16 @@ pub(crate) async fn keep_storage(upkeep: Upkeep, replica: Arc<Replica>) -> DiskF
     // A market that is out of date does not know which bytes are needed.
     let needs = move || {
         replica.is_in_service().then(|| {
-            // Blobs pass from the holdings to the market, so the holdings are read first.
-            let (now, recalled, vouched) = {
-                let (market, holdings) = (replica.market(), replica.holdings.lock());
-                let now = market.lease_time();
-                (now, Vec::from_iter(holdings.recalled_proofs(&market)), holdings.vouched(now))
-            };
-            let (blobs, mut placed) = replica.blobs_to_hold_in_passing();
-            placed.extend(recalled);
-            Needs { now, blobs, placed, vouched }
+            let market = replica.market();
+            let (blobs, mut placed) = replica.blobs_to_hold(&market);
+            let holdings = replica.holdings.lock();
+            placed.extend(holdings.recalled_proofs(&market));
+            Needs {
+                now: market.lease_time(),
+                blobs,
+                placed,
+                vouched: holdings.vouched(market.lease_time()),
+            }
         })
     };
     upkeep.run(needs).await

@@ -1,12 +1,9 @@
 //! What this node's disk has space for, given what the market has promised.
 
-use coppice_market::{Blob, Copies, Market, Membership, Space};
+use coppice_market::{Blob, Copies, Market, Space};
 
 use super::Replica;
 use crate::storage::{Duty, Gauge, Watermark};
-
-/// The log waits about a millisecond while so many blobs are listed.
-const BLOBS_PER_LOCK: usize = 8_192;
 
 /// The bytes that are left for new batches and orders.
 pub(crate) fn spare_bytes(gauge: &Gauge, market: &Market) -> u64 {
@@ -29,40 +26,9 @@ pub(crate) fn space(gauge: &Gauge, market: &Market) -> Space {
 impl Replica {
     /// The blobs of open work that this node must have: on its own disk, and on any of its workers.
     pub(crate) fn blobs_to_hold(&self, market: &Market) -> (Vec<Blob>, Vec<Blob>) {
-        self.own_part(market.membership(), market.copies_of_open_blobs())
-    }
-
-    /// The same, while the log goes on. It lists every blob that is open from its start to its end.
-    pub(crate) fn blobs_to_hold_in_passing(&self) -> (Vec<Blob>, Vec<Blob>) {
-        let (mut own_disk, mut placed, mut after) = (Vec::new(), Vec::new(), None);
-        loop {
-            let (market, mut slice) = (self.market(), Vec::new());
-            for (name, blobs) in market.open_blobs_after(after) {
-                slice.extend(blobs);
-                after = Some(name);
-                if slice.len() >= BLOBS_PER_LOCK {
-                    break;
-                }
-            }
-            let is_last = slice.len() < BLOBS_PER_LOCK;
-            let part = self.own_part(market.membership(), slice);
-            drop(market);
-            own_disk.extend(part.0);
-            placed.extend(part.1);
-            if is_last {
-                return (own_disk, placed);
-            }
-        }
-    }
-
-    fn own_part(
-        &self,
-        membership: &Membership,
-        blobs: impl IntoIterator<Item = (Blob, Copies)>,
-    ) -> (Vec<Blob>, Vec<Blob>) {
         let (mut own_disk, mut placed) = (Vec::new(), Vec::new());
-        let holds = membership.holder_test(self.own);
-        for (blob, copies) in blobs {
+        let holds = market.membership().holder_test(self.own);
+        for (blob, copies) in market.copies_of_open_blobs() {
             match copies {
                 Copies::Everywhere => own_disk.push(blob),
                 Copies::Majority(holders) => placed.extend(holds(holders).then_some(blob)),
