@@ -5,17 +5,22 @@ use coppice_scheduler::*;
 
 const TICK: Span = Span(100);
 
-/// Two machines, whose claims take one tick, and batches of one leaf.
+/// Two machines, and batches of one leaf.
 struct World {
     scheduler: Scheduler,
     now: Now,
     next: BatchId,
     work: Span,
+    window: Span,
 }
 
 impl World {
-    /// The machines have proved enough jobs of this `work` to be measured.
     fn new(work: Span) -> World {
+        World::with(work, Span(600_000), TICK)
+    }
+
+    /// The machines have proved enough jobs of this `work` to be measured.
+    fn with(work: Span, window: Span, claim_delay: Span) -> World {
         let system: SystemName = "stand-in".parse().expect("a name");
         let network = Network { policy: Policy::Race, tick: TICK, lease_allowance: Span(10_000) };
         let mut scheduler = Scheduler::new(Params::DEFAULT, network, [system]);
@@ -24,13 +29,13 @@ impl World {
             scheduler.set_slots(system, id, Slots { busy: 0, free: 9 }, Capabilities::ALL);
         }
         let next = BatchId::new("tern".parse().expect("a name"), Sequence(0));
-        let terms = RollupTerms { system, window: Span(600_000), hurry: true, backlog_limit: 3 };
+        let terms = RollupTerms { system, window, hurry: true, backlog_limit: 3 };
         scheduler.add_rollup(next.rollup, terms);
-        let mut world = World { scheduler, now: Now::default(), next, work };
+        let mut world = World { scheduler, now: Now::default(), next, work, window };
         for _ in 0..60 {
             let lease = world.offer();
-            world.answer_after(TICK, lease, LeaseEvent::Claimed);
-            world.answer_after(work + TICK, lease, LeaseEvent::Ended(Ending::Proved));
+            world.answer_after(claim_delay, lease, LeaseEvent::Claimed);
+            world.answer_after(work + claim_delay, lease, LeaseEvent::Ended(Ending::Proved));
             world.scheduler.remove_batch(lease.job.batch);
         }
         world
@@ -39,7 +44,7 @@ impl World {
     fn offer(&mut self) -> LeaseId {
         let work =
             BatchWork { leaves: vec![self.work], merge: self.work, needs: Capabilities::NONE };
-        self.scheduler.add_batch(self.next, work, self.now.time + Span(600_000));
+        self.scheduler.add_batch(self.next, work, self.now.time + self.window);
         self.next.sequence = self.next.sequence.next();
         let offer = self.scheduler.next_offer(|_| true).expect("a machine is idle");
         self.scheduler.lease_started(&offer, 0, self.now.lease);
@@ -79,4 +84,17 @@ fn a_stalled_job_of_200_ms_is_raced_within_a_second() {
 fn so_is_one_whose_machine_has_vanished() {
     let wait = World::new(Span(200)).time_to_race(None);
     assert!(wait <= Span(1_000), "{wait:?}");
+}
+
+/// Claims take 500 ms at round trips of 150 ms.
+#[test]
+fn in_a_short_window_a_vanished_machine_holds_no_job_for_over_a_second() {
+    for (work, claim_delay) in [(200, 500), (700, 500), (3_000, 500), (3_000, 100)] {
+        let world = || World::with(Span(work), Span(10_000), Span(claim_delay));
+        let wait = world().time_to_race(None);
+        assert!((Span(claim_delay + 300)..=Span(1_000)).contains(&wait), "{work}: {wait:?}");
+        for answer in [LeaseEvent::Claimed, LeaseEvent::Renewed] {
+            assert!(world().time_to_race(Some(answer)) > Span(work + claim_delay));
+        }
+    }
 }
