@@ -120,7 +120,8 @@ mod tests {
     fn a_command_takes_no_more_steps_in_a_larger_market() {
         let [mean, most] = steps(600, 3, 0);
         assert!(mean > 10, "steps are counted");
-        for size @ (provers, rollups, backlog) in [(10_000, 100, 0), (600, 3, 500), (600, 300, 20)] {
+        for size @ (provers, rollups, backlog) in [(10_000, 100, 0), (600, 3, 500), (600, 300, 20)]
+        {
             let found = steps(provers, rollups, backlog);
             assert!(
                 found[0] <= 2 * mean && found[1] <= 2 * most,

@@ -8,13 +8,15 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::{
-    Address, BatchId, Depth, Digest, Leaf, Manifest, Profile, ProofId, RollupName, Settings, State,
-    SystemName, Work,
+    Address, BatchId, Depth, Digest, Leaf, Manifest, Profile, ProofId, RollupName, StandInSettings,
+    State, SystemName, Work,
 };
 use coppice_scheduler::steps;
 
 use super::Size;
 
+const LEAF_WORK: Work = Work(10_000);
+const MERGE_WORK: Work = Work(4_000);
 const TICK: Span = Span(100);
 const LEAST_TICKS_PER_SEAL: u64 = 300;
 /// A batch has 3,580 s of work, so this keeps nine tenths of a fleet busy.
@@ -155,19 +157,15 @@ impl World {
 
     fn seal(&mut self, name: RollupName) {
         let rollup = self.market.rollup(name).expect("it is registered");
-        let leaf = Leaf {
-            transactions: Digest::ZERO,
-            after: rollup.state,
-            input_end: 0,
-            work: Work(10_000),
-        };
+        let leaf =
+            Leaf { transactions: Digest::ZERO, after: rollup.state, input_end: 0, work: LEAF_WORK };
         let manifest = Manifest {
             start: rollup.state,
             leaves: vec![leaf; 256],
             merges: Vec::new(),
             inputs: Vec::new(),
             transaction_count: 1,
-            merge_work: Work(4_000),
+            merge_work: MERGE_WORK,
         };
         let batch = BatchId::new(name, rollup.next_sequence);
         let submission = Submission {
@@ -246,11 +244,11 @@ fn signed<T>(account: Address, request: T) -> Signed<T> {
 }
 
 fn system() -> SystemName {
-    "any".parse().expect("a valid name")
+    profile().system
 }
 
 fn profile() -> Profile {
-    Profile { system: system(), depth: Depth::DEFAULT, settings: Settings::default() }
+    StandInSettings::new(LEAF_WORK, MERGE_WORK).profile(Depth::DEFAULT)
 }
 
 /// Bytes that look random and depend only on `value`.
