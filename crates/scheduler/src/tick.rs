@@ -15,6 +15,8 @@ use crate::{Now, Ratio};
 const MAX_ALARMS: usize = 512;
 /// A refresh works out no further rollup's demand once it has read so many batches, in about 1 ms.
 const MAX_BATCHES: usize = 1_024;
+/// An outage spares no lease for longer past its expected end than one part in so many of its window.
+const SPARINGS_PER_WINDOW: u64 = 10;
 
 /// The latest outage of the market.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,12 +56,15 @@ impl Pool {
     /// of outages shelters no staller for long. Call it before anything else reads or changes them.
     pub(crate) fn spare(&mut self, id: JobId) {
         let Outage { offers, spared_until } = self.outage;
-        if self.now.lease < spared_until
-            && let Some(job) = self.batch_mut(id.batch).jobs.get_mut(&id.position)
-        {
-            let earlier = job.attempts.iter_mut().filter(|it| it.serial < offers);
-            let trusted = earlier.filter(|it| it.state == State::Timely && !it.is_silent);
-            trusted.for_each(|attempt| attempt.spared_until = spared_until);
+        if spared_until <= self.now.lease {
+            return;
+        }
+        let most = self.rollups[&id.batch.rollup].terms.window.scaled(1, SPARINGS_PER_WINDOW);
+        let Some(job) = self.batch_mut(id.batch).jobs.get_mut(&id.position) else { return };
+        for attempt in job.attempts.iter_mut().filter(|it| it.serial < offers) {
+            if attempt.state == State::Timely && !attempt.is_silent {
+                attempt.spared_until = spared_until.min(attempt.expected_at + most);
+            }
         }
     }
 
