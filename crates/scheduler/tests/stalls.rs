@@ -98,3 +98,19 @@ fn in_a_short_window_a_vanished_machine_holds_no_job_for_over_a_second() {
         }
     }
 }
+
+#[test]
+fn an_outage_spares_a_lease_only_as_far_as_its_window_allows() {
+    let [short, long] = [10_000, 600_000].map(|window| {
+        let mut world = World::with(Span(200), Span(window), TICK);
+        let lease = world.offer();
+        world.answer_after(TICK, lease, LeaseEvent::Claimed);
+        let back_at = world.now.lease;
+        world.scheduler.spare_leases(back_at + Span(3_000));
+        while world.scheduler.next_offer(|_| true).is_none() {
+            world.tick();
+        }
+        world.now.lease - back_at
+    });
+    assert!((Span(1_000)..Span(1_500)).contains(&short) && long == Span(3_000), "{short:?}");
+}
