@@ -62,7 +62,7 @@ impl Market {
 
     /// The bytes that the open batches have yet to store on each coordinator.
     pub fn space_reserved(&self) -> u64 {
-        self.rollups.iter().map(|it| it.space_reserved(&self.rules)).fold(0, u64::saturating_add)
+        self.backpressure.space_reserved.try_into().unwrap_or(u64::MAX)
     }
 
     /// The bytes that the open batches of one operator have stored, or have yet to. An abandoned

@@ -202,7 +202,11 @@ impl<K: Content + Ord, V: Content> Serialize for PagedMap<K, V> {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if Checksum::is::<S>() {
-            return Checksum::nest(self.root.as_ref().map_or(0, Node::seal), self.len as u64, serializer);
+            return Checksum::nest(
+                self.root.as_ref().map_or(0, Node::seal),
+                self.len as u64,
+                serializer,
+            );
         }
         let mut map = serializer.serialize_map(Some(self.len))?;
         self.iter().try_for_each(|(key, value)| map.serialize_entry(key, value))?;

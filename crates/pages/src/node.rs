@@ -199,7 +199,8 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
     pub(crate) fn insert(&mut self, key: K, value: V) -> Option<V> {
         let replaced = self.insert_below(key, value);
         if let Some((separator, right)) = self.split_if_full() {
-            let (keys, children) = (List::from_iter([separator]), List::from_iter([std::mem::take(self), right]));
+            let (keys, children) =
+                (List::from_iter([separator]), List::from_iter([std::mem::take(self), right]));
             let keys_sum = checksum(&keys.as_slice());
             *self = Node::new(keys, Slots::Branch { children, keys_sum });
         }
@@ -258,13 +259,19 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
         Some(match slots {
             Slots::Leaf(values) => {
                 let separator = keys[HALF].clone();
-                let right = Node::new(keys.drain(HALF..).collect::<List<_>>(), Slots::Leaf(values.drain(HALF..).collect::<List<_>>()));
+                let right = Node::new(
+                    keys.drain(HALF..).collect::<List<_>>(),
+                    Slots::Leaf(values.drain(HALF..).collect::<List<_>>()),
+                );
                 (separator, right)
             }
             Slots::Branch { children, keys_sum } => {
-                let split = |keys: &mut List<K>| (keys.drain(HALF..).collect::<List<_>>(), keys.remove(HALF - 1));
+                let split = |keys: &mut List<K>| {
+                    (keys.drain(HALF..).collect::<List<_>>(), keys.remove(HALF - 1))
+                };
                 let (keys, separator) = Self::change_separators(keys, keys_sum, split);
-                let (children, keys_sum) = (children.drain(HALF..).collect::<List<_>>(), checksum(&keys.as_slice()));
+                let (children, keys_sum) =
+                    (children.drain(HALF..).collect::<List<_>>(), checksum(&keys.as_slice()));
                 (separator, Node::new(keys, Slots::Branch { children, keys_sum }))
             }
         })
@@ -301,5 +308,24 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
         };
         self.note_removed_slot(slot);
         Some(removed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CheckedRead, take_damage};
+
+    #[test]
+    fn a_key_is_not_taken_for_missing_because_a_branch_is_damaged() {
+        let mut root = Node::default();
+        (0..MAX_SLOTS).for_each(|key| _ = root.insert(key, ()));
+        root.seal();
+        let separator = root.body.keys[0];
+        Arc::make_mut(&mut root.body).keys[0] += 1;
+
+        let _read = CheckedRead::begin();
+        assert_eq!(root.get(&separator), None);
+        assert!(take_damage().is_some());
     }
 }

@@ -104,7 +104,8 @@ fn a_read_meets_the_damage_in_the_pages_that_it_reads_and_no_other() {
 
 #[test]
 fn a_key_that_has_changed_is_not_taken_for_missing() {
-    for key in (0..200).map(|it| 2 * it) {
+    // The first key of a leaf is copied into a branch as the map is built, so none of those is chosen.
+    for key in (0..200).map(|it| 4 * it + 2) {
         let map = damaged(key, (key + 1, 7));
         assert!(meets_damage(|| assert_eq!(map.get(&key), None)));
     }
