@@ -37,6 +37,7 @@ pub(crate) struct Body<K, V> {
 }
 
 #[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "a leaf is about as large")]
 pub(crate) enum Slots<K, V> {
     Leaf(List<V>),
     Branch { children: List<Node<K, V>>, keys_sum: u64 },

@@ -29,16 +29,16 @@ const READS: [Read; 14] = [
 
 #[test]
 fn no_read_gives_a_wrong_answer_in_silence_whichever_byte_is_damaged() {
-    let (prover, mut genesis) = (address(2), genesis(Rules::default().policy));
+    let (prover, mut genesis) = (ADA, genesis(Rules::default().policy));
     genesis.balances.retain(|account, _| [OPERATOR, prover].contains(account));
     let mut world = World::starting_from(&genesis, 2);
     world.join(prover, 1);
     world.submit(kestrel(0)).unwrap();
     world.submit(kestrel(1)).unwrap();
-    let won = world.take_lease(prover);
+    let won = world.take(prover);
     world.wait(Span::seconds(1));
     world.deliver(&won).unwrap();
-    let lease = world.take_lease(prover);
+    let lease = world.take(prover);
 
     let answers = READS.map(|read| read(&world.market, &lease));
     let (encoded, mut wrong_answers) = (postcard::to_stdvec(&world.market).unwrap(), 0);
