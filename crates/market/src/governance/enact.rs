@@ -17,7 +17,7 @@ impl Market {
 
     pub(super) fn enact(&mut self, serial: u64) {
         let (since, first_entry) = (self.now(), self.supply().next_serial);
-        let working_stake = self.rules.working_stake();
+        let (working_stake, proof_bytes) = (self.rules.working_stake(), self.rules.max_proof_bytes);
         let agreed = &mut self.governance.amendments[serial as usize - 1];
         agreed.status = AmendmentStatus::InForce { since, first_entry };
         for change in agreed.amendment.changes.clone() {
@@ -27,6 +27,9 @@ impl Market {
         if self.rules.working_stake() != working_stake {
             let provers = self.provers.starting_at(Address::ZERO).map(|(address, _)| address);
             Vec::from_iter(provers).into_iter().for_each(|prover| self.stake_changed(prover));
+        }
+        if self.rules.max_proof_bytes != proof_bytes {
+            self.recount_all_space();
         }
         self.events.push(Event::Amended(serial));
     }
