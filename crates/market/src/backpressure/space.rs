@@ -67,7 +67,7 @@ impl Market {
         }
     }
 
-    /// The same for every batch. It is for a state that comes from the previous release.
+    /// The same for every batch. It is for new rules, and for a state that comes from the previous release.
     pub fn recount_all_space(&mut self) {
         for id in Vec::from_iter(self.rollups.batches().map(Batch::id)) {
             self.recount_space(id);

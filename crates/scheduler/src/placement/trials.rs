@@ -15,8 +15,10 @@ impl Candidate<'_> {
         let lowest = self.batch.depth().min(1);
         let margin = if level == lowest { Ratio::ONE } else { forecast.params.slack_margin };
         let is_fit = self.job.offers == 0 && self.batch.trials_left > 0 && level >= lowest;
-        let is_fit = is_fit && self.has_slack_on(forecast.usual_pace() * margin);
-        self.idle.owed_a_trial(forecast.now.lease).filter(|_| is_fit && self.can_afford_a_trial())
+        let owed = is_fit.then(|| self.idle.owed_a_trial(forecast.now.lease))?;
+        owed.filter(|_| {
+            self.has_slack_on(forecast.usual_pace() * margin) && self.can_afford_a_trial()
+        })
     }
 
     /// For a job that finds only slow machines idle, one that is owed a trial and may be fast. That
