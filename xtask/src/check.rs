@@ -36,7 +36,8 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
     let on_idle_cores = || {
         // On Linux this lowers only the present thread, and the programs that the thread starts.
         rustix::process::nice(19)?;
-        simulate_each_kind(root)
+        simulate_each_kind(root)?;
+        upgrade::prebuild(root)
     };
     beside(on_idle_cores, || lint_and_test(root))?;
     eprintln!("==> every check passed");

@@ -11,6 +11,11 @@ use crate::{cargo, run, target_directory};
 
 const HARNESS: &str = "coppice-upgrade";
 
+/// Builds the earlier releases ahead of time, so that [`check`] finds them built.
+pub(crate) fn prebuild(root: &Path) -> Result<()> {
+    Release::all(root)?.iter().try_for_each(|release| release.build(root, Profile::Test).map(drop))
+}
+
 pub(crate) fn check(root: &Path, arguments: &[&str]) -> Result<()> {
     let (profile, harness) = match arguments.contains(&"--benchmark") {
         true => (Profile::Release, format!("--package {HARNESS}")),

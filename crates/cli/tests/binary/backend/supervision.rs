@@ -43,6 +43,16 @@ impl Bench {
         lines.lines().map(|line| Pid::from_raw(line.parse().unwrap())).collect()
     }
 
+    /// The id of a process that has ended may by now belong to another program, which is spared.
+    fn kill_all(&self) {
+        let folder = self.0.path().canonicalize().unwrap();
+        for process in self.starts() {
+            if !fs::read_link(format!("/proc/{process}/cwd")).is_ok_and(|it| it != folder) {
+                _ = kill(process, nix::sys::signal::SIGKILL);
+            }
+        }
+    }
+
     fn backend(&self, purpose: Purpose) -> Backend {
         self.backend_with(purpose, deadlines())
     }
@@ -150,7 +160,7 @@ fn others_are_checked_while_poison_hangs() {
         }
         let has_hung = !poisoned.is_finished();
         bench.set("dies-of-poison");
-        bench.starts().into_iter().for_each(|it| _ = kill(it, nix::sys::signal::SIGKILL));
+        bench.kill_all();
         assert!(has_hung);
         assert!(is_unavailable(poisoned.join().unwrap()));
     });
@@ -320,7 +330,7 @@ fn a_known_prover_is_served_while_poison_hangs_in_every_other_process() {
         let answer = backend.check(&known.task, &known.bytes);
 
         bench.set("dies-of-poison");
-        bench.starts().into_iter().for_each(|it| _ = kill(it, nix::sys::signal::SIGKILL));
+        bench.kill_all();
         assert!(hung.into_iter().all(|it| is_unavailable(it.join().unwrap())));
         answer.expect("it has a process of its own");
     });
@@ -367,7 +377,7 @@ fn a_made_up_profile_that_hangs_a_checker_holds_up_no_rollup_s_first_batch() {
         );
 
         bench.set("");
-        bench.starts().into_iter().for_each(|it| _ = kill(it, nix::sys::signal::SIGKILL));
+        bench.kill_all();
         assert!(hung.join().unwrap().is_err());
         answer.expect("it needs no process that anybody can take for nothing");
     });
