@@ -13,8 +13,10 @@ use crate::{Now, Ratio};
 
 /// How many jobs one command reviews for their alarms. That takes about 2 ms.
 const MAX_ALARMS: usize = 512;
-/// A refresh works out no further rollup's demand once it has read so many batches, in about 1 ms.
-const MAX_BATCHES: usize = 1_024;
+/// The demand of a rollup with more batches than this changes slowly, and is dear to work out.
+const LONG_BACKLOG: usize = 8;
+/// So such rollups take turns. A refresh starts on no more of them once it has read so many of their batches.
+const MAX_BATCHES: usize = 256;
 /// An outage spares no lease for longer past its expected end than one part in so many of its window.
 const SPARINGS_PER_WINDOW: u64 = 10;
 
@@ -79,22 +81,26 @@ impl Pool {
         (self.is_settled, self.declined) = (false, None);
     }
 
-    /// The demands of the active rollups, from where the last refresh stopped.
+    /// The demands of the active rollups, less those with long backlogs whose turn has not come.
     fn next_demands(&mut self) -> Vec<(RollupName, Demand)> {
-        let first = self.next_demand.take();
+        let first = self.next_demand;
         let mut names = Vec::from_iter(self.shares.iter().map(|(name, _)| name));
         let earlier = names.partition_point(|&name| Some(name) < first);
         names.rotate_left(earlier);
-        let (mut demands, mut batches) = (Vec::new(), 0);
+        let (mut demands, mut batches, mut skipped) = (Vec::new(), 0, None);
         for name in names {
-            if batches >= MAX_BATCHES {
-                self.next_demand = Some(name);
-                break;
-            }
             let forecast = self.forecast(name);
-            batches += forecast.rollup.batches.len().min(self.params.fleet_memory as usize);
+            let backlog = forecast.rollup.batches.len();
+            if backlog > LONG_BACKLOG {
+                if batches >= MAX_BATCHES {
+                    skipped.get_or_insert(name);
+                    continue;
+                }
+                batches += backlog;
+            }
             demands.push((name, Demand::of(forecast)));
         }
+        self.next_demand = skipped;
         demands
     }
 }
