@@ -9,6 +9,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use coppice_market::Span;
+use coppice_pages::CheckedRead;
 use coppice_proof::{Address, BatchId};
 use serde::Serialize;
 
@@ -93,6 +94,7 @@ fn time_reads(World { market, rollups, .. }: &World) -> [Duration; 3] {
         let started = Instant::now();
         for (number, &rollup) in (0..TIMED_READS.into()).zip(rollups.iter().cycle()) {
             let sequence = market.rollup(rollup).expect("it is registered").next_final;
+            let _read = CheckedRead::begin();
             read(prover_address(number), BatchId::new(rollup, sequence));
         }
         started.elapsed() / TIMED_READS
@@ -108,18 +110,19 @@ fn time_reads(World { market, rollups, .. }: &World) -> [Duration; 3] {
 mod tests {
     use super::*;
 
-    /// The steps of the mean command, and of the dearest.
-    fn steps(provers: u64, rollups: u64, backlog: u64) -> [u64; 2] {
+    /// The steps of the mean command, and of the dearest. Then the words that the mean command hashes.
+    fn steps(provers: u64, rollups: u64, backlog: u64) -> [u64; 3] {
         let mut world = World::new(Size { provers, rollups, backlog });
         world.play(WARM_UP, 0);
         let costs = world.play(LEAST_TIME, 10_000);
-        [costs.steps / u64::from(costs.commands), costs.most_steps]
+        let commands = u64::from(costs.commands);
+        [costs.steps / commands, costs.most_steps, costs.words / commands]
     }
 
     #[test]
-    fn a_command_takes_no_more_steps_in_a_larger_market() {
-        let [mean, most] = steps(600, 3, 0);
-        assert!(mean > 10, "steps are counted");
+    fn a_command_takes_no_more_steps_and_hashes_little_more_in_a_larger_market() {
+        let [mean, most, words] = steps(600, 3, 0);
+        assert!(mean > 10 && words > 100, "steps and words are counted");
         for size @ (provers, rollups, backlog) in [(10_000, 100, 0), (600, 3, 500), (600, 300, 20)]
         {
             let found = steps(provers, rollups, backlog);
@@ -127,6 +130,8 @@ mod tests {
                 found[0] <= 2 * mean && found[1] <= 2 * most,
                 "{size:?} takes {found:?} steps, and a small market {mean} and {most}"
             );
+            // In a small market, the commands of one entry share more pages.
+            assert!(found[2] <= 3 * words, "{size:?} hashes {} words, and not {words}", found[2]);
         }
     }
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use coppice_market::*;
+use coppice_pages::{Page, words_hashed};
 use coppice_proof::{
     Address, BatchId, Depth, Digest, Leaf, Manifest, Profile, ProofId, RollupName, StandInSettings,
     State, SystemName, Work,
@@ -22,6 +23,8 @@ const LEAST_TICKS_PER_SEAL: u64 = 300;
 /// A batch has 3,580 s of work, so this keeps nine tenths of a fleet busy.
 const SLOT_TICKS_PER_BATCH: u64 = 40_000;
 const TICKS_PER_COPY: u64 = 50;
+/// A busy log has longer entries, whose commands share more of their pages.
+const COMMANDS_PER_ENTRY: u32 = 16;
 const OPERATOR: Address = Address([255; 20]);
 const COORDINATOR: Address = Address([254; 20]);
 
@@ -35,6 +38,8 @@ pub(super) struct Costs {
     /// In all, and in the dearest command.
     pub steps: u64,
     pub most_steps: u64,
+    /// The words of eight bytes that were hashed for the pages' checksums.
+    pub words: u64,
 }
 
 impl Costs {
@@ -45,10 +50,10 @@ impl Costs {
 }
 
 pub(super) struct World {
-    pub market: Market,
+    pub market: Page<Market>,
     pub rollups: Vec<RollupName>,
     /// The latest copy. While it lives, the market has to copy whatever it changes.
-    copy: Option<Market>,
+    copy: Option<Page<Market>>,
     ticks: u64,
     ticks_per_seal: u64,
     offers: Vec<Assignment>,
@@ -74,7 +79,7 @@ impl World {
             faucet: None,
         };
         let mut world = World {
-            market: Market::new(&genesis, &mut Vec::new()),
+            market: Market::new(&genesis, &mut Vec::new()).into(),
             rollups: Vec::new(),
             ticks: 0,
             offers: Vec::new(),
@@ -121,6 +126,7 @@ impl World {
     fn copy(&mut self) {
         self.copy = None;
         let started = Instant::now();
+        Page::seal(&self.market);
         self.copy = Some(self.market.clone());
         self.costs.longest_copy = self.costs.longest_copy.max(started.elapsed());
         self.costs.note_stall(started.elapsed());
@@ -219,7 +225,12 @@ impl World {
     /// The loser of a race is refused, and only what the market accepts is counted.
     fn apply(&mut self, command: Command) {
         let (mut events, steps_before, started) = (Vec::new(), steps::taken(), Instant::now());
+        let words_before = words_hashed();
         if self.market.apply(command, &mut events).is_ok() {
+            if self.costs.commands.is_multiple_of(COMMANDS_PER_ENTRY) {
+                Page::seal(&self.market);
+            }
+            self.costs.words += words_hashed() - words_before;
             self.costs.note_stall(started.elapsed());
             self.costs.commands += 1;
             self.costs.steps += steps::taken() - steps_before;
