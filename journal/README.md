@@ -16,6 +16,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Each leaf has its own work, and each batch its own tree](uneven-batches.md) · `89595c8`
 - [Any number of leaves, and machines that say what they can do](any-number-of-leaves.md)
 - [Racing a first batch, and an offer that has no answer](early-races.md)
+- [What short windows change in racing](short-windows.md)
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
 - [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222`
 - [A wrong slash: proofs that cannot get through at all](congestion.md) · `aa36e7a`
@@ -23,6 +24,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [The collapse was a queue for handshakes](collapse.md) · `7963909`
 - [The market forgets settled work, and history answers for it](market-memory.md) · `bf91061`
 - [What a command costs the market](market-cost.md) · `f86bbd8`
+- [A backlog must not lower capacity](backlog-cost.md)
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
 - [A majority's copies, and why long proofs collapsed](majority-copies.md)
@@ -396,6 +398,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A prover could hold a large job up for nothing, by renewing its offer](bug-renewal-is-a-free-stall.md)
 - [One slow second held offers back for a minute](bug-slow-second-holds-offers-back.md)
 - [After an outage, the first prover back was given the others' finished jobs](bug-outage-starts-races.md)
+- [Two hoarders in a row made every leaf seem hard](bug-hoarders-made-jobs-seem-hard.md)
 - [A large leaf went round a fleet of very slow lines](bug-leaf-goes-round-slow-lines.md)
 - [An outage of the coordinators made offers lapse](bug-outage-lapses-offers.md)
 - [After one renewal, each lease of a large job was three times as long as the last](bug-renewal-lengthens-leases.md)

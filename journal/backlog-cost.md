@@ -1,0 +1,1 @@
+# A backlog must not lower capacity
