@@ -1,5 +1,6 @@
 //! The client, and how one is set up.
 
+use std::sync::atomic::AtomicU64;
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 use coppice_market::LeaseTime;
@@ -23,6 +24,8 @@ pub struct Client {
     known: Arc<Known>,
     /// The last lease time on which a majority agreed, and when that was.
     pub(crate) lease_clock: Arc<Mutex<Option<(LeaseTime, Instant)>>>,
+    /// The bytes that uploads of programs and witnesses may have on their way at once.
+    pub(crate) upload_window: Arc<AtomicU64>,
     pub(crate) order_ids: Arc<Mutex<SmallRng>>,
 }
 
@@ -54,6 +57,14 @@ impl Client {
     /// A client with the same settings, which has heard of no change of members and keeps no notes.
     pub(crate) fn on_first_use(&self) -> Self {
         Self { transport: Arc::new(self.transport.anew()), ..self.clone() }
+    }
+
+    /// Dials every coordinator at once, and keeps those connections. Without it a client dials each
+    /// when it is first needed, and keeps one. An [`crate::Operator`] keeps its own.
+    pub fn connect_to_all(&self) {
+        let transport = self.transport.clone();
+        transport.keep_connections();
+        tokio::spawn(async move { transport.statuses().await });
     }
 
     /// The coordinator that this client is using at present, and whose explorer should answer.
@@ -190,6 +201,7 @@ impl Builder {
         *transport.chains.lock() = chains;
         Ok(Client {
             lease_clock: Arc::default(),
+            upload_window: Arc::default(),
             order_ids: Arc::new(Mutex::new(order_ids)),
             transport,
             known: Arc::new(Known {

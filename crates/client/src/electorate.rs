@@ -13,6 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{FIRST_VERSION, Membership, Proposal};
@@ -30,6 +31,8 @@ use crate::{Client, Error, notes};
 const SURVEY_LIFETIME: Duration = Duration::from_secs(60);
 /// How long a poll goes on before it suspects that it has the wrong members, and between two checks.
 const SUSPICION: Duration = Duration::from_secs(2);
+/// The same for a poll that waits for a batch, and so is long when all is well.
+const SUSPICION_WHILE_WAITING: Duration = Duration::from_secs(10);
 /// How long the first survey waits for a member. Any majority has to serve without it.
 const WAIT_FOR_A_MEMBER: Duration = Duration::from_secs(2);
 /// The same for a URL of the user's that the chains do not explain. It may know of a later era.
@@ -184,12 +187,18 @@ impl Client {
     where
         Attempt: Future<Output = Result<T, ApiError>>,
     {
+        let genesis = self.know_the_members().await?;
+        self.poll_the_known(&genesis, manner, attempt).await
+    }
+
+    /// Surveys the members, unless that was done lately. Polls that run side by side then share the survey.
+    pub(crate) async fn know_the_members(&self) -> Result<Arc<GenesisFile>, Error> {
         let genesis = self.genesis().await?;
         let surveyed_at = self.transport.chains.lock().surveyed_at;
         if surveyed_at.is_none_or(|it| it.elapsed() >= SURVEY_LIFETIME) {
             Box::pin(self.learn_the_members(&genesis, surveyed_at.is_none())).await?;
         }
-        self.poll_the_known(&genesis, manner, attempt).await
+        Ok(genesis)
     }
 
     async fn poll_the_known<T: PartialEq, Attempt>(
@@ -205,7 +214,7 @@ impl Client {
         let answer = tokio::select! {
             biased;
             answer = self.transport.poll(&electorates, manner, attempt) => answer,
-            never = self.keep_surveying(genesis, &electorates) => match never {},
+            never = self.keep_surveying(genesis, &electorates, manner.0) => match never {},
         };
         answer.map_err(|error| self.explain(error))
     }
@@ -233,9 +242,11 @@ impl Client {
         &self,
         genesis: &GenesisFile,
         electorates: &Mutex<Vec<Electorate>>,
+        haste: Haste,
     ) -> Infallible {
+        let suspicion = if haste == Haste::Wait { SUSPICION_WHILE_WAITING } else { SUSPICION };
         loop {
-            sleep(SUSPICION + self.transport.haste().leisure()).await;
+            sleep(suspicion + self.transport.haste().leisure()).await;
             Box::pin(self.survey(genesis, [WAIT_FOR_A_MEMBER; 2])).await;
             *electorates.lock() = self.transport.chains.lock().electorates();
         }

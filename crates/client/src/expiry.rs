@@ -29,6 +29,11 @@ impl PartialEq for Roughly {
     }
 }
 
+/// The expiry for a request of `size` bytes, which is signed after a majority's clock has read `now`.
+pub(crate) fn expiry(now: LeaseTime, size: usize) -> LeaseTime {
+    now + LIFETIME + longest_upload(size).into()
+}
+
 impl Client {
     /// The lease clock, within ten seconds of what each of a majority says.
     pub async fn agreed_lease_time(&self) -> Result<LeaseTime, Error> {
@@ -45,11 +50,6 @@ impl Client {
     /// Whether a majority answers promptly.
     pub(crate) async fn is_in_service(&self) -> bool {
         matches!(timeout(TOLERANCE.into(), Box::pin(self.agreed_lease_time())).await, Ok(Ok(_)))
-    }
-
-    /// The expiry for a request that is signed now, and comes with `size` bytes.
-    pub(crate) async fn expiry(&self, size: usize) -> Result<LeaseTime, Error> {
-        Ok(self.agreed_lease_time().await? + LIFETIME + longest_upload(size).into())
     }
 
     /// The expiry for an announcement or a hello, which must not wait. It counts on from the last

@@ -1,23 +1,34 @@
 //! An operator's whole job: submit batches in order, and read back proofs that it has checked.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
 use coppice_market::{
     Abandon, AbandonReceipt, Admission, BatchRecord, Instruction, Quote, QuoteQuery, Refusal,
-    RefusalCode, Registration, Rewind, Span, Timestamp,
+    RefusalCode, Registration, Rewind, Span, Submission, Timestamp,
 };
 use coppice_proof::{
     BatchId, BatchQuery, Blob, Epoch, GuestProgram, Profile, RollupName, Sequence, Settings, State,
     Systems, Transactions, Tree,
 };
 use coppice_protocol::ApiError;
+use futures::future::RemoteHandle;
+use parking_lot::Mutex;
 
+use crate::finality::{ExpectedProof, in_background};
+use crate::lookahead::Lookahead;
+use crate::settle::HeadStart;
 use crate::signer::sealed;
+use crate::uploads::{Acceptance, WitnessUpload};
 use crate::{AgreedRollup, Error, Signer};
 
-/// The operator of one rollup.
+/// So many final batches' proofs are kept for a caller that has yet to check them. The oldest goes first.
+const MOST_PROOFS_KEPT: usize = 16;
+
+/// The operator of one rollup. Keep it between batches: it asks a majority about the next batch ahead
+/// of time, every 10 s for as long as it lives, so that a sealed batch leaves at once.
 #[derive(Clone, Debug)]
 pub struct Operator {
     signer: Signer,
@@ -26,6 +37,17 @@ pub struct Operator {
     next: BatchId,
     /// The caller's own settings for checking proofs, by the first batch to which they apply.
     pinned: BTreeMap<Sequence, Settings>,
+    lookahead: Lookahead,
+    /// The final batches that were waited for, and what came with each.
+    prefetched: Arc<Mutex<BTreeMap<Sequence, (BatchId, Prefetch)>>>,
+}
+
+/// What the check of a final proof needs from the network.
+#[derive(Debug)]
+struct Prefetch {
+    proof: ExpectedProof,
+    /// The batch that had the number, and a majority's word on its settings, if those can change.
+    settings: RemoteHandle<Option<(BatchId, Settings)>>,
 }
 
 /// What an operator may choose for one batch. To give each of the stand-in's leaves its own work,
@@ -43,6 +65,13 @@ pub struct BatchOptions {
     pub tree: Option<Tree>,
 }
 
+impl BatchOptions {
+    pub(crate) fn submission(self, batch: BatchId, data: Blob, sealed_at: Timestamp) -> Submission {
+        let Self { rewind, start, tree } = self;
+        Submission { batch, data, sealed_at, rewind, start, tree }
+    }
+}
+
 /// A final proof that covers exactly the caller's transactions.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedProof {
@@ -58,7 +87,9 @@ pub struct VerifiedProof {
 
 impl Operator {
     fn new(signer: Signer, registration: Registration, next: BatchId) -> Self {
-        Self { signer, registration, next, pinned: BTreeMap::new() }
+        let (pinned, prefetched) = Default::default();
+        let lookahead = Lookahead::start(signer.clone(), next);
+        Self { signer, registration, next, pinned, lookahead, prefetched }
     }
 
     /// Registers a rollup, or carries on with it if this account already did so on these terms.
@@ -149,7 +180,9 @@ impl Operator {
         transactions: &Transactions,
         witnesses: &[Bytes],
     ) -> Result<Admission, Error> {
-        let witness = |leaf: u16| witnesses.get(usize::from(leaf)).cloned().unwrap_or_default();
+        let witnesses = witnesses.to_vec();
+        let witness =
+            move |leaf: u16| witnesses.get(usize::from(leaf)).cloned().unwrap_or_default();
         let planned = transactions.plan().map_or(&[][..], |plan| &plan.leaves);
         for (index, leaf) in (0..).zip(planned) {
             if let Some(named) = leaf.witness.filter(|&it| it != Blob::of(&witness(index))) {
@@ -157,12 +190,44 @@ impl Operator {
             }
         }
         let now = Timestamp(0) + Span::from(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        let admission = self.signer.submit_with(options, self.next, transactions, now).await?;
-        if planned.iter().any(|leaf| leaf.witness.is_some()) {
-            self.signer.upload_witnesses(admission.batch, transactions, witness, |_| {}).await?;
-        }
+        let (admission, upload) = self.admit(now, options, transactions, witness).await?;
+        upload.stored().await?;
         self.next.sequence = self.next.sequence.next();
         Ok(admission)
+    }
+
+    /// Does as [`Operator::submit_with_witnesses`] for a batch whose window started at `sealed_at`, but
+    /// returns once the batch is accepted. So the next batch can follow while the witnesses are on their way.
+    /// `witness` gives one leaf's witness, and is asked only when that is about to be sent.
+    pub async fn submit_sealed(
+        &mut self,
+        sealed_at: Timestamp,
+        options: BatchOptions,
+        transactions: &Transactions,
+        witness: impl Fn(u16) -> Bytes + Send + Sync + 'static,
+    ) -> Result<(Admission, WitnessUpload), Error> {
+        let admitted = self.admit(sealed_at, options, transactions, witness).await?;
+        self.next.sequence = self.next.sequence.next();
+        Ok(admitted)
+    }
+
+    async fn admit(
+        &self,
+        sealed_at: Timestamp,
+        options: BatchOptions,
+        transactions: &Transactions,
+        witness: impl Fn(u16) -> Bytes + Send + Sync + 'static,
+    ) -> Result<(Admission, WitnessUpload), Error> {
+        let Self { signer, lookahead, next: batch, .. } = self;
+        let (submission, data) = signer.draw_up(options, *batch, transactions, sealed_at).await?;
+        let (upload, stage) = WitnessUpload::start(signer, *batch, transactions, witness);
+        let head_start = lookahead
+            .take(&submission, signer)
+            .map(|lease_time| HeadStart { lease_time, stage: &stage });
+        let admission = signer.settle_batch(submission, &data, head_start).await?;
+        stage.send_replace(Acceptance::Agreed);
+        lookahead.expect_successor(submission, admission.end);
+        Ok((admission, upload))
     }
 
     /// What `transactions` would cost as the next batch, when they should be final, and whether they
@@ -199,12 +264,35 @@ impl Operator {
         let BatchId { rollup, epoch, .. } = self.next;
         let receipt = self.signer.abandon(Abandon { rollup, from, epoch, data: None }).await?;
         self.next = receipt.next;
+        self.lookahead.expect_replacement(receipt.next);
         Ok(receipt)
     }
 
     /// Waits until the batch with this number is final, and fails if it is abandoned meanwhile.
+    /// The proof comes with that news, so [`Operator::verified_proof`] then has nothing to fetch.
     pub async fn wait_final(&self, sequence: Sequence) -> Result<BatchRecord, Error> {
-        self.signer.client().wait_final(self.batch(sequence)).await
+        let prefetch = self.prefetch(sequence);
+        let record = self.signer.client().wait_final(self.batch(sequence)).await?;
+        self.lookahead.retry();
+        let mut prefetched = self.prefetched.lock();
+        prefetched.insert(sequence, (record.admission.batch, prefetch));
+        if prefetched.len() > MOST_PROOFS_KEPT {
+            prefetched.pop_first();
+        }
+        Ok(record)
+    }
+
+    fn prefetch(&self, sequence: Sequence) -> Prefetch {
+        let (client, query) = (self.signer.client().clone(), self.batch(sequence));
+        let may_change = self.registration.profile.settings.program().is_some()
+            && self.pinned.range(..=sequence).next().is_none();
+        let proof = client.expect_proof(query);
+        let settings = in_background(async move {
+            may_change.then_some(())?;
+            let batch = client.agreed_batch(query).await.ok()?.admission.batch;
+            Some((batch, client.agreed_profile(batch).await.ok()?.settings))
+        });
+        Prefetch { proof, settings }
     }
 
     /// Accepts only proofs of `program`, from the batch numbered `from` up to the next pin. It changes
@@ -262,9 +350,17 @@ impl Operator {
     ) -> Result<VerifiedProof, Error> {
         let (client, query) = (self.signer.client(), self.batch(sequence));
         let profile = self.registration.profile.for_tree(tree);
-        let settings = match self.pinned.range(..=sequence).next_back() {
-            Some((_, pinned)) => pinned.clone(),
-            None => client.settings_of_batch(query, &profile.settings).await?,
+        let prefetched = self.prefetched.lock().remove(&sequence);
+        let (proof, known_settings) = match prefetched {
+            Some((finalized, Prefetch { proof, settings })) => {
+                (proof, settings.await.filter(|(batch, _)| *batch == finalized))
+            }
+            None => (client.expect_proof(query), None),
+        };
+        let settings = match (self.pinned.range(..=sequence).next_back(), known_settings) {
+            (Some((_, pinned)), _) => pinned.clone(),
+            (None, Some((_, known))) => known,
+            (None, None) => client.settings_of_batch(query, &profile.settings).await?,
         };
         let profile = Profile { settings, ..profile };
         let transactions = &sealed(transactions, &profile)?;
@@ -282,10 +378,9 @@ impl Operator {
             checked.map_err(|error| Error::of_check(batch, error))
         };
         let from_one = async {
-            let bytes = client.final_proof(query).await?;
             // Whichever epoch it names, the proof must cover the caller's transactions.
-            let epoch = client.batch(query).await?.record.admission.batch.epoch;
-            check(query.or_epoch(epoch), bytes).await
+            let (batch, bytes) = proof.take().await?;
+            check(batch, bytes).await
         };
         match from_one.await {
             // A proof that passes speaks for itself. A failure may be this coordinator's lie.

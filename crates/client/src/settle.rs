@@ -3,7 +3,7 @@
 //! Every order, batch, abandon and consent takes the same three steps.
 //!
 //! 1. *Look.* A majority says whether it would refuse the request, which is not yet signed. So the
-//!    usual refusals leave no signature behind.
+//!    usual refusals leave no signature behind. An operator takes this step ahead of time (`lookahead`).
 //! 2. *Send.* The signed request goes to one coordinator after another, until one answers.
 //! 3. *Confirm.* That answer is ignored, and a majority is asked for theirs. A repeat gets the first
 //!    answer, and if the first coordinator dropped the request, it applies now.
@@ -15,13 +15,18 @@
 //! that has not got through to a network that is in service is signed again, and sent *alone*.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use coppice_market::{Abandon, Consent, LeaseTime, Receipt, RefusalCode, Submission};
 use coppice_protocol::{AccountQuery, Action, ApiError, Draft, ErrorCode, SignedRequest, Wire};
+use futures::future::try_join;
+use tokio::sync::watch;
 
+use crate::expiry::expiry;
 use crate::majority::batch_view;
 use crate::transport::{Progress, Stub, decode};
+use crate::uploads::Acceptance;
 use crate::write::upload;
 use crate::{Client, Error, Signer};
 
@@ -31,6 +36,22 @@ const MOST_DOUBTS: usize = 1_024;
 const MOST_RENEWALS: usize = 3;
 /// So many bytes get through the slowest line in time, though every coordinator is sent a copy.
 const LIGHT_BYTES: usize = 16 << 10;
+
+/// What goes with a submission.
+#[derive(Clone, Copy)]
+pub(crate) struct Payload<'a> {
+    pub(crate) data: &'a Bytes,
+    pub(crate) head_start: Option<HeadStart<'a>>,
+}
+
+/// For a batch whose look was taken ahead of time, and which is therefore no repeat of an accepted one.
+#[derive(Clone, Copy)]
+pub(crate) struct HeadStart<'a> {
+    /// A majority's lease clock at that look.
+    pub(crate) lease_time: LeaseTime,
+    /// Is told as soon as one coordinator says that the batch is admitted.
+    pub(crate) stage: &'a watch::Sender<Acceptance>,
+}
 
 /// The requests that were signed and have had no final answer, each with its copies' latest expiry.
 #[derive(Debug, Default)]
@@ -89,14 +110,15 @@ fn is_final(refusal: &ApiError) -> bool {
 }
 
 impl Signer {
-    /// Has `action` applied, if it has not been. A submission comes with its `data`.
+    /// Has `action` applied, if it has not been. A submission comes with its `payload`.
     pub(crate) async fn settle(
         &self,
         action: Action,
-        data: Option<&Bytes>,
+        payload: Option<Payload<'_>>,
     ) -> Result<Receipt, Error> {
-        let is_heavy = data.is_some_and(|data| data.len() > LIGHT_BYTES);
-        let mut answer = Box::pin(self.look_send_and_confirm(&action, data, false)).await;
+        let is_heavy = payload.is_some_and(|it| it.data.len() > LIGHT_BYTES);
+        let mut answer = Box::pin(self.look_send_and_confirm(&action, payload, false)).await;
+        let payload = payload.map(|it| Payload { head_start: None, ..it });
         for _ in 0..MOST_RENEWALS {
             let is_renewed = match &answer {
                 Err(Error::Unreachable { .. }) => is_heavy && self.client().is_in_service().await,
@@ -105,8 +127,9 @@ impl Signer {
             if !is_renewed {
                 break;
             }
-            answer = Box::pin(self.look_send_and_confirm(&action, data, is_heavy)).await;
+            answer = Box::pin(self.look_send_and_confirm(&action, payload, is_heavy)).await;
         }
+        self.spending.fetch_add(matches!(action, Action::Order(_)).into(), Ordering::Relaxed);
         match answer {
             Err(Error::Api(it)) if !is_final(&it) => {
                 let may_apply = Box::pin(self.may_yet_apply(&action)).await;
@@ -123,17 +146,19 @@ impl Signer {
     async fn look_send_and_confirm(
         &self,
         action: &Action,
-        data: Option<&Bytes>,
+        payload: Option<Payload<'_>>,
         is_alone: bool,
     ) -> Result<Receipt, Error> {
-        let expiry = self.client().expiry(data.map_or(0, Bytes::len)).await?;
-        self.look(action, expiry).await?;
-
+        let now = match payload.and_then(|it| it.head_start) {
+            Some(head_start) => head_start.lease_time,
+            None => Box::pin(self.look_and_read_clock(action)).await?,
+        };
+        let expiry = expiry(now, payload.map_or(0, |it| it.data.len()));
         let request = self.sign_until(action.clone(), expiry).await?;
         self.doubts.lock().add(action, expiry);
-        match (action, data) {
-            (Action::Submit(submission), Some(data)) => {
-                self.client().submit_and_confirm(&request, submission, data, is_alone).await
+        match (action, payload) {
+            (Action::Submit(submission), Some(payload)) => {
+                self.client().submit_and_confirm(&request, submission, payload, is_alone).await
             }
             _ => self.client().send_and_confirm(&request).await,
         }
@@ -154,6 +179,13 @@ impl Signer {
             doubts.remove(action);
         }
         !is_over
+    }
+
+    /// Fails as a majority says that `action` would, and otherwise gives a majority's lease clock.
+    pub(crate) async fn look_and_read_clock(&self, action: &Action) -> Result<LeaseTime, Error> {
+        self.client().know_the_members().await?;
+        let look = self.look(action, LeaseTime(u64::MAX));
+        Ok(try_join(self.client().agreed_lease_time(), look).await?.0)
     }
 
     /// Fails as a majority says that `action` would, if it were signed with this `expiry`.
@@ -190,7 +222,7 @@ impl Client {
         &self,
         request: &SignedRequest,
         submission: &Submission,
-        data: &Bytes,
+        Payload { data, head_start }: Payload<'_>,
         is_alone: bool,
     ) -> Result<Receipt, Error> {
         let sent = if is_alone {
@@ -199,8 +231,10 @@ impl Client {
         } else {
             self.submit(request, data.clone()).await
         };
-        if let Err(error @ Error::Unreachable { .. }) = sent {
-            return Err(error);
+        match (sent, head_start) {
+            (Err(error @ Error::Unreachable { .. }), _) => return Err(error),
+            (Ok(_), Some(head_start)) => _ = head_start.stage.send_replace(Acceptance::Told),
+            _ => {}
         }
         let confirm = |stub: Stub, progress: Progress| async move {
             match batch_view(stub.clone(), submission.batch.into()).await {

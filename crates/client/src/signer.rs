@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use coppice_market::{
@@ -18,8 +19,9 @@ use coppice_protocol::{
 };
 use parking_lot::Mutex;
 
+use crate::settle::{Doubts, HeadStart, Payload};
 use crate::transport::{Stub, decode};
-use crate::{BatchOptions, Client, Error, WorkStream, errands::Shortcut, settle::Doubts};
+use crate::{BatchOptions, Client, Error, WorkStream, errands::Shortcut};
 
 /// How often a serial is read afresh because another process with the same key took it first.
 const MAX_CLASHES: usize = 16;
@@ -38,6 +40,8 @@ pub struct Signer {
     pub(crate) doubts: Arc<Mutex<Doubts>>,
     /// For each rollup, the epoch of the last batch that it has had admitted.
     pub(crate) admitted_epochs: Arc<Mutex<BTreeMap<RollupName, Epoch>>>,
+    /// Counts its orders. Each may have spent what an earlier look has counted on.
+    pub(crate) spending: Arc<AtomicU64>,
     /// Whether another process may have signed its requests already.
     pub(crate) is_repeating: bool,
     /// The work stream on which it makes its calls when it can.
@@ -64,6 +68,7 @@ impl Signer {
             turn,
             doubts,
             admitted_epochs,
+            spending: Arc::default(),
             is_repeating,
             shortcut,
         }
@@ -275,12 +280,24 @@ impl Signer {
     /// Does as [`Signer::submit`], with these options.
     pub async fn submit_with(
         &self,
-        BatchOptions { rewind, start, tree }: BatchOptions,
+        options: BatchOptions,
         batch: BatchId,
         transactions: &Transactions,
         sealed_at: Timestamp,
     ) -> Result<Admission, Error> {
-        if rewind.is_none() && start.is_none() {
+        let (submission, data) = self.draw_up(options, batch, transactions, sealed_at).await?;
+        self.settle_batch(submission, &data, None).await
+    }
+
+    /// A batch's submission, and the data that it names.
+    pub(crate) async fn draw_up(
+        &self,
+        options: BatchOptions,
+        batch: BatchId,
+        transactions: &Transactions,
+        sealed_at: Timestamp,
+    ) -> Result<(Submission, Bytes), Error> {
+        if options.rewind.is_none() && options.start.is_none() {
             self.allow_implicit_start(batch).await?;
         }
         let mut transactions = transactions.clone();
@@ -288,9 +305,18 @@ impl Signer {
             let profile = self.client.agreed_rollup(batch.rollup).await?.registration.profile;
             transactions = sealed(&transactions, &profile)?;
         }
-        let (data, tree) = (transactions.bytes(), tree.or(transactions.planned_tree()));
-        let submission = Submission { batch, data: Blob::of(data), sealed_at, rewind, start, tree };
-        match self.settle(submission.into(), Some(data)).await? {
+        let (data, tree) = (transactions.bytes(), options.tree.or(transactions.planned_tree()));
+        let options = BatchOptions { tree, ..options };
+        Ok((options.submission(batch, Blob::of(data), sealed_at), data.clone()))
+    }
+
+    pub(crate) async fn settle_batch(
+        &self,
+        submission @ Submission { batch, .. }: Submission,
+        data: &Bytes,
+        head_start: Option<HeadStart<'_>>,
+    ) -> Result<Admission, Error> {
+        match self.settle(submission.into(), Some(Payload { data, head_start })).await? {
             Receipt::Admitted(admission) => {
                 self.admitted_epochs.lock().insert(batch.rollup, batch.epoch);
                 Ok(admission)

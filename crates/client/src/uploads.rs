@@ -3,25 +3,29 @@
 //! So an upload resumes after any failure, and no one coordinator's receipt ends it.
 //!
 //! Uploads share the client's line, and a coordinator drops one that is too slow. So their number
-//! starts at one, and grows only while they end quickly, as in TCP's slow start.
+//! starts at one, and grows only while they end quickly, as in TCP's slow start. The next batch goes on from there.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{Blob, Upload, UploadTarget};
-use coppice_proof::{BatchQuery, MAX_WITNESS_BYTES, Transactions};
+use coppice_proof::{BatchId, BatchQuery, MAX_WITNESS_BYTES, Transactions};
 use coppice_protocol::ApiError;
 use futures::StreamExt;
+use futures::future::RemoteHandle;
 use futures::stream::FuturesUnordered;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::finality::in_background;
 use crate::write::upload_blob;
 use crate::{Error, Signer};
 
 /// How many uploads run side by side, and how many bytes they may have together. The second is what
 /// a coordinator lets any account have on its way.
-const MOST_IN_FLIGHT: u64 = 32;
+const MOST_IN_FLIGHT: u64 = 256;
 const BYTES_IN_FLIGHT: u64 = 2 * MAX_WITNESS_BYTES as u64;
 /// An upload that ends within this time shows that the line has room for one more. A coordinator
 /// waits 10 s for any upload, however slow.
@@ -38,6 +42,55 @@ pub struct UploadProgress {
     pub bytes_left: u64,
 }
 
+/// The witnesses of an accepted batch, on their way. Dropping this stops them.
+#[derive(Debug)]
+#[must_use]
+pub struct WitnessUpload(Option<RemoteHandle<Result<(), Error>>>);
+
+/// Who has said that a batch is accepted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Acceptance {
+    Unknown,
+    /// One coordinator has, and the batch is no repeat. So all of its witnesses are missing.
+    Told,
+    Agreed,
+}
+
+impl WitnessUpload {
+    /// Waits until a majority has them all. After an error, resume with [`Signer::upload_witnesses`].
+    pub async fn stored(self) -> Result<(), Error> {
+        let Some(upload) = self.0 else { return Ok(()) };
+        upload.await
+    }
+
+    /// The upload waits until the sender says that the `batch` is accepted.
+    pub(crate) fn start(
+        signer: &Signer,
+        batch: BatchId,
+        transactions: &Transactions,
+        witness: impl Fn(u16) -> Bytes + Send + Sync + 'static,
+    ) -> (Self, watch::Sender<Acceptance>) {
+        let (sender, mut acceptance) = watch::channel(Acceptance::Unknown);
+        let (signer, transactions) = (signer.clone(), transactions.clone());
+        let has_witnesses = !witnesses_of(&transactions).is_empty();
+        let upload = async move {
+            _ = acceptance.changed().await;
+            if *acceptance.borrow() == Acceptance::Told {
+                signer.push_witnesses(batch, &transactions, &witness).await;
+            }
+            _ = acceptance.wait_for(|it| *it == Acceptance::Agreed).await;
+            signer.upload_witnesses(batch, &transactions, witness, |_| {}).await
+        };
+        (Self(has_witnesses.then(|| in_background(upload))), sender)
+    }
+}
+
+/// Each different witness of a batch's plan, with a leaf that has it.
+fn witnesses_of(transactions: &Transactions) -> BTreeMap<Blob, u16> {
+    let planned = (0..).zip(transactions.plan().map_or(&[][..], |plan| &plan.leaves));
+    planned.filter_map(|(index, leaf)| Some((leaf.witness?, index))).collect()
+}
+
 impl Signer {
     /// Has a majority store every witness that an accepted batch still awaits. Call it again after
     /// any error or crash: it sends only what is missing.
@@ -52,9 +105,7 @@ impl Signer {
         progress: impl FnMut(UploadProgress),
     ) -> Result<(), Error> {
         let batch: BatchQuery = batch.into();
-        let planned = (0..).zip(transactions.plan().map_or(&[][..], |plan| &plan.leaves));
-        let leaves: &BTreeMap<Blob, u16> =
-            &planned.filter_map(|(index, leaf)| Some((leaf.witness?, index))).collect();
+        let leaves = &witnesses_of(transactions);
         let missing = || async move {
             let (id, awaiting) = self.client().agreed_awaiting_witness(batch).await?;
             let mut awaited = Vec::new();
@@ -68,6 +119,19 @@ impl Signer {
             Ok(awaited)
         };
         self.upload_all(missing, |blob| witness(leaves[&blob]), progress).await
+    }
+
+    /// Sends the witnesses of a new batch without asking which are missing. Only
+    /// [`Signer::upload_witnesses`] can say that they are stored, and it also reports any failure.
+    async fn push_witnesses(
+        &self,
+        batch: BatchId,
+        transactions: &Transactions,
+        witness: impl Fn(u16) -> Bytes,
+    ) {
+        let (leaves, target) = (witnesses_of(transactions), UploadTarget::Witness(batch));
+        let uploads = Vec::from_iter(leaves.keys().map(|&blob| Upload { target, blob }));
+        _ = self.upload_round(uploads, false, |blob| witness(leaves[&blob]), |_| {}).await;
     }
 
     pub(crate) async fn upload_all<Missing: Future<Output = Result<Vec<Upload>, Error>>>(
@@ -105,11 +169,12 @@ impl Signer {
         mut progress: impl FnMut(UploadProgress),
     ) -> Result<Result<(), Error>, Error> {
         let sizes = || uploads.iter().map(|upload| upload.blob.size);
-        let widest =
-            (BYTES_IN_FLIGHT / sizes().fold(1, u64::max)).clamp(1, MOST_IN_FLIGHT) as usize;
+        let largest = sizes().fold(1, u64::max);
+        let widest = (BYTES_IN_FLIGHT / largest).clamp(1, MOST_IN_FLIGHT) as usize;
         let mut left = UploadProgress { witnesses_left: uploads.len(), bytes_left: sizes().sum() };
-        let (mut unsent, mut running, mut width) =
-            (uploads.into_iter(), FuturesUnordered::new(), 1);
+        let window = &self.client().upload_window;
+        let mut width = ((window.load(Ordering::Relaxed) / largest) as usize).clamp(1, widest);
+        let (mut unsent, mut running) = (uploads.into_iter(), FuturesUnordered::new());
         loop {
             progress(left);
             while running.len() < width
@@ -123,9 +188,14 @@ impl Signer {
             }
             let (blob, took) = match running.next().await {
                 Some(Ok(sent)) => sent,
-                ended => return Ok(ended.transpose().map(drop)),
+                ended => {
+                    let ended =
+                        ended.transpose().inspect_err(|_| window.store(0, Ordering::Relaxed));
+                    return Ok(ended.map(drop));
+                }
             };
             width = if took < QUICK { width + 1 } else { width - 1 }.clamp(1, widest);
+            window.store(width as u64 * largest, Ordering::Relaxed);
             left.witnesses_left -= 1;
             left.bytes_left -= blob.size;
         }

@@ -3,24 +3,16 @@
 //! They never end by themselves, except after the network has turned them down. After
 //! [`Error::Unreachable`] they go on trying, if they are polled again.
 
-use std::time::Duration;
-
-use coppice_market::{BatchRecord, Entry, RollupEvent};
-use coppice_proof::{BatchId, BatchQuery, RollupName};
+use coppice_market::{Entry, RollupEvent};
+use coppice_proof::RollupName;
 use coppice_protocol::{ApiError, LedgerPage, LedgerQuery, MAX_PAGE, WatchQuery, Wire, proto};
-use futures::{StreamExt, TryStreamExt, stream::BoxStream};
-use tokio::time::{sleep, timeout};
+use futures::{StreamExt, stream::BoxStream};
 use tonic::Status;
 
 use crate::{
     Client, Error,
     transport::{Feed, Index, Messages, Stub, decode},
 };
-
-/// The longest for which one coordinator can hide a batch's end from somebody who waits for it.
-const LONGEST_TRUST: Duration = Duration::from_secs(10);
-/// The liar may be the only coordinator that answers.
-const PAUSE_AFTER_A_LIE: Duration = Duration::from_millis(100);
 
 impl Client {
     /// A rollup's events, from `cursor` on.
@@ -66,77 +58,6 @@ impl Client {
                 }
             }
         })
-    }
-
-    /// Waits until a majority says that `batch` is final, even if it has yet to be submitted. It
-    /// fails with [`coppice_protocol::ErrorCode::Abandoned`] if the batch is abandoned instead.
-    ///
-    /// A query without an epoch means the batch that has the number now, or else the next to get it.
-    pub async fn wait_final(&self, batch: impl Into<BatchQuery>) -> Result<BatchRecord, Error> {
-        let mut query: BatchQuery = batch.into();
-        let next = self.agreed_rollup(query.rollup).await?.next;
-        if query.epoch.is_none() && query.sequence < next.sequence {
-            query = self.agreed_batch(query).await?.admission.batch.into();
-        }
-        loop {
-            // An earlier batch may have had the number, and been abandoned.
-            let is_meant = move |batch: BatchId| {
-                query.matches(batch) && (query.epoch.is_some() || batch.epoch >= next.epoch)
-            };
-            let told = timeout(LONGEST_TRUST, self.hear_of_end(query)).await.ok();
-            let named = told.iter().flatten().copied().find(|&batch| is_meant(batch));
-            match (self.agreed_batch(named.map_or(query, Into::into)).await, &told) {
-                (Ok(record), _) if is_meant(record.admission.batch) => match outcome(record) {
-                    Some(outcome) => return outcome,
-                    None => query = record.admission.batch.into(),
-                },
-                (Err(error @ Error::Unreachable { .. }), _) => return Err(error),
-                (Err(error), Some(Err(refusal))) if error.code() == refusal.code() => {
-                    return Err(error);
-                }
-                _ => {}
-            }
-            if told.is_some() {
-                self.move_on();
-                sleep(PAUSE_AFTER_A_LIE).await;
-            }
-        }
-    }
-
-    /// Waits until one coordinator says that the batch is final or abandoned, and names that batch.
-    async fn hear_of_end(&self, query: BatchQuery) -> Result<BatchId, Error> {
-        let rollup = self.rollup(query.rollup).await?;
-        let is_from_the_past =
-            query.sequence < rollup.next_final || query.epoch.is_some_and(|it| it < rollup.epoch);
-        if is_from_the_past {
-            let record = self.batch(query).await?.record;
-            if !record.is_open() {
-                return Ok(record.admission.batch);
-            }
-        }
-        let mut events = self.watch_rollup(query.rollup, rollup.next_cursor);
-        loop {
-            let event = events.try_next().await?.expect("a stream ends only after an error");
-            let record = if query.matches(event.batch.admission.batch) {
-                event.batch
-            } else if event.sequence() == query.sequence && event.batch.finality.is_some() {
-                // A batch of another epoch has taken the number for good.
-                self.batch(query).await?.record
-            } else {
-                continue;
-            };
-            if !record.is_open() {
-                return Ok(record.admission.batch);
-            }
-        }
-    }
-}
-
-/// How waiting for a batch ends, unless the batch is still open.
-fn outcome(record: BatchRecord) -> Option<Result<BatchRecord, Error>> {
-    match record.abandonment {
-        Some(_) => Some(Err(ApiError::abandoned(record.admission.batch).into())),
-        None => record.finality.map(|_| Ok(record)),
     }
 }
 

@@ -162,6 +162,14 @@ pub struct BatchView {
 }
 
 impl BatchView {
+    /// The view of a batch that is final.
+    pub fn of_final(record: BatchRecord) -> Self {
+        let tree = record.admission.tree;
+        let widths = (0..=tree.depth().get()).map(|level| tree.width(level));
+        let levels = widths.map(|jobs| LevelProgress { jobs, leased: 0, proved: jobs }).collect();
+        Self { record, levels, estimate: None, awaiting_witness: Vec::new(), objection: None }
+    }
+
     /// Whether it is open, and is late, is expected after its deadline, or has no estimate.
     pub fn is_at_risk(&self) -> bool {
         let is_in_time = self.estimate.is_some_and(|it| it <= self.record.admission.deadline);

@@ -283,6 +283,16 @@ async fn answer(
             };
             Grpc::new(ProstCodec::default()).unary(service_fn(spoil), call).await
         }
+        (Lie::FinalProof(bytes), "WatchFinality") => {
+            let relay = async |call: Request<proto::FinalityQuery>| {
+                let spoil = move |update: proto::FinalityUpdate| proto::FinalityUpdate {
+                    proof: update.proof.and(Some(bytes.into())),
+                    ..update
+                };
+                Ok(stub().watch_finality(call).await?.map(|updates| updates.map_ok(spoil)))
+            };
+            Grpc::new(ProstCodec::default()).server_streaming(service_fn(relay), call).await
+        }
         (Lie::HidesStake, "GetAccount") => {
             let relay = async |call: Request<_>| {
                 let account = AccountView::from_wire(stub().get_account(call).await?.into_inner());

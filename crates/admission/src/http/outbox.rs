@@ -55,10 +55,19 @@ impl Outbox {
         bytes: u64,
         read: impl Future<Output = Result<T, ApiError>> + Send + 'static,
     ) -> Result<T, ApiError> {
+        Ok(self.post(self.make_from_blob(bytes, read).await?))
+    }
+
+    /// The same for an answer that is [posted](Self::post) later.
+    pub async fn make_from_blob<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        read: impl Future<Output = Result<T, ApiError>> + Send + 'static,
+    ) -> Result<Made<T>, ApiError> {
         let (turn, swollen) = (self.turn_to_read(bytes).await, bytes * self.swell);
         let read = async move { read.await.map(|answer| (answer, Some(turn.end(swollen)))) };
         match tokio::spawn(read).await {
-            Ok(made) => Ok(self.post(made?)),
+            Ok(made) => made,
             Err(error) => resume_unwind(error.try_into_panic().map_err(ApiError::unavailable)?),
         }
     }

@@ -33,6 +33,7 @@ impl SignerOptions {
     /// way, whatever is wrong now.
     pub(crate) async fn connect(&self, is_repeat: bool) -> Outcome<Signer> {
         let signer = self.signer()?;
+        signer.client().connect_to_all();
         match signer.client().genesis().await {
             Ok(_) if is_repeat => Ok(signer.repeating()),
             Ok(_) => Ok(signer),

@@ -123,7 +123,8 @@ impl Transport {
             }
             is_split = votes.values().zip(votes.values().skip(1)).any(|(a, b)| !a.agrees_with(b));
             asks_all |= is_split || running.is_empty();
-            let is_in_trouble = (last_failure.is_some() || is_split) && haste != Haste::Download;
+            let is_in_trouble = (last_failure.is_some() || is_split)
+                && !matches!(haste, Haste::Download | Haste::Wait);
             let since = if is_in_trouble { started } else { progress.last_sign_of_life() };
             if since.elapsed() >= self.patience {
                 let count = || format!("{} answered, and no majority agrees", votes.len());

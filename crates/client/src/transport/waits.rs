@@ -42,6 +42,8 @@ pub(crate) enum Haste {
     Urgent,
     /// It is urgent, and each attempt sees to its own end.
     Download,
+    /// It waits for something to happen, and each attempt sees to its own end.
+    Wait,
     /// Each attempt is given this much longer.
     Leisurely(Duration),
 }
@@ -54,7 +56,7 @@ impl Haste {
     /// How long an attempt that starts `elapsed` into its call may take.
     pub(super) fn attempt_limit(self, size: usize, elapsed: Duration) -> Duration {
         match self {
-            Haste::Download => LONGEST_DOWNLOAD,
+            Haste::Download | Haste::Wait => LONGEST_DOWNLOAD,
             _ => attempt_limit(size, elapsed) + self.leisure() * 4,
         }
     }

@@ -105,11 +105,19 @@ impl Reads {
     }
 
     /// A straggler's streams would go on pulsing, and their readers would hear everything late.
-    fn insist_on_fresh_news(&self) -> Result<(), ApiError> {
+    pub(super) fn insist_on_fresh_news(&self) -> Result<(), ApiError> {
         match self.replica.is_straggling() {
             true => Err(ApiError::unavailable("this coordinator is behind the others")),
             false => Ok(()),
         }
+    }
+
+    /// Rests, and waits for `news`, but not beyond the `deadline`.
+    pub(super) async fn until_news(&self, news: &mut watch::Receiver<u64>, deadline: Instant) {
+        let Replica { next_serial, rollup_news, .. } = &*self.replica;
+        let readers = next_serial.receiver_count() + rollup_news.receiver_count();
+        let rest = sleep(REST.max(REST_PER_READER * readers as u32));
+        let _ = timeout_at(deadline, futures::future::join(news.changed(), rest)).await;
     }
 
     fn follow<C>(self: &Arc<Self>, cursor: C, news: watch::Receiver<u64>) -> Follower<C> {
@@ -150,10 +158,7 @@ impl<C: Cursor> Follower<C> {
                     if Instant::now() >= deadline {
                         return Ok((page, None));
                     }
-                    let Replica { next_serial, rollup_news, .. } = &*reads.replica;
-                    let readers = next_serial.receiver_count() + rollup_news.receiver_count();
-                    let rest = sleep(REST.max(REST_PER_READER * readers as u32));
-                    let _ = timeout_at(deadline, futures::future::join(news.changed(), rest)).await;
+                    reads.until_news(news, deadline).await;
                 }
             })
             .await

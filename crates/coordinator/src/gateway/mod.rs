@@ -6,6 +6,7 @@
 mod at_stake;
 mod batches;
 mod declarations;
+mod finality;
 mod follow;
 mod lists;
 mod reads;

@@ -122,10 +122,13 @@ async fn waiting_for_a_batch_ends_as_a_majority_says() -> Result<()> {
     let mut view = stage.abandoned_batch().await?;
     let finality = Finality { at: Timestamp(1), refund: Amount::ZERO, root: ProofId(Digest::ZERO) };
     (view.record.finality, view.record.abandonment) = (Some(finality), None);
-    let client = stage.deceived(move |call| match call.method() {
-        "GetBatch" => Ok(call.answer::<proto::BatchStatus>(view.clone())),
-        _ => Err(call),
-    })?;
+    let client =
+        stage.deceived(move |call| match call.method() {
+            "GetBatch" => Ok(call.answer::<proto::BatchStatus>(view.clone())),
+            "WatchFinality" => Ok(call
+                .answer_raw(&proto::FinalityUpdate { record: view.record.to_wire(), proof: None })),
+            _ => Err(call),
+        })?;
     assert!(client.wait_final(batch(0)).await.is_err_and(|it| it.is(ErrorCode::Abandoned)));
     Ok(())
 }

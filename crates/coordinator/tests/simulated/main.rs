@@ -35,6 +35,7 @@ mod receipts;
 mod recollection;
 mod removed_keys;
 mod rogue;
+mod round_trips;
 mod silence;
 mod slow_lines;
 mod space;

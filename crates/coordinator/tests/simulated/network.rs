@@ -76,6 +76,8 @@ pub(crate) struct Links {
     thieves: Mutex<BTreeMap<Address, Arc<Thief>>>,
     traffic: Mutex<Traffic>,
     pulled_proofs: Mutex<usize>,
+    /// Added to each way of a call between sound nodes.
+    pub(crate) distance: Mutex<Duration>,
     pub(crate) workers: WorkerLinks,
 }
 
@@ -191,12 +193,13 @@ impl Plug {
                 Ok(report.into())
             }
             _ => {
-                sleep(ONE_WAY).await;
+                let one_way = ONE_WAY + *self.links.distance.lock();
+                sleep(one_way).await;
                 let answer = node.answer_peer(self.owner, message).await;
                 if answer.as_ref().is_ok_and(|answer| answer.len() >= PROOF_BYTES as usize) {
                     *self.links.pulled_proofs.lock() += 1;
                 }
-                sleep(ONE_WAY).await;
+                sleep(one_way).await;
                 answer
             }
         }

@@ -42,7 +42,11 @@ impl Clients {
             let client = client.patience(Duration::MAX).seed(number as u64);
             Uplink::attach(uplink.as_ref(), client).build()
         };
-        let operators = timeout(SETUP_TIMEOUT, Operator::open_all(stage, client)).await;
+        let open = async {
+            let operators = Operator::open_all(stage, client).await?;
+            try_join_all(operators.into_iter().map(Operator::through_the_sdk)).await
+        };
+        let operators = timeout(SETUP_TIMEOUT, open).await;
         let operators = operators.context("the rollups' registrations were never answered")??;
         let readers = (0..urls.len()).map(client).collect::<Result<_, _>>()?;
         let probe = Probe::new(seed, client(0)?);

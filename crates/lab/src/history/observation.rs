@@ -163,6 +163,11 @@ pub enum Fact {
         /// How many entries it has.
         entries: u64,
     },
+    /// The operator itself has a final proof, which has passed its own check.
+    ProofCollected {
+        /// The batch.
+        batch: BatchId,
+    },
 }
 
 /// A submission with its answer.

@@ -103,10 +103,8 @@ fn refusals_count_against_the_worst_rollup_only() {
     let mut run = Transcript::new(limits, 1);
     run.submit(0, 0, Ok(admission(0)));
     run.tell(20.0, 0, BatchChange::Final);
-    for (at, result) in [(20, Err("junk".into())), (21, Ok(Digest::ZERO)), (25, Ok(Digest::ZERO))] {
-        let fact = Fact::ProofChecked { batch: admission(0).batch, result };
-        run.0.observe(Observation { at: Duration::from_secs(at), fact });
-    }
+    let fact = Fact::ProofCollected { batch: admission(0).batch };
+    run.0.observe(Observation { at: Duration::from_secs(21), fact });
     run.submit(30, 1, Err("backlog_full".into()));
     run.submit(60, 1, Err("backlog_full".into()));
     run.submit(90, 1, Ok(admission(1)));

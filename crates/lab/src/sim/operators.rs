@@ -326,6 +326,7 @@ impl World<'_> {
                 self.rollups[rollup].seen_final += 1;
                 if let Some(result) = self.rollups[rollup].checks.pop_front() {
                     self.observe(Fact::ProofChecked { batch, result });
+                    self.observe(Fact::ProofCollected { batch });
                 }
             }
         }

@@ -7,6 +7,7 @@ use coppice_client::{Client, Error};
 use coppice_market::{BatchRecord, BatchView, Failing, LevelProgress, ObjectionSummary, Rewind};
 use coppice_proof::BatchQuery;
 use coppice_protocol::ApiError;
+use futures::FutureExt;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::failure::{Exit, Failure, Outcome};
@@ -18,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A log gets a line this often at most, where a terminal is redrawn at every poll.
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The longest for which one coordinator can hide a batch's end.
+/// The longest for which one coordinator can hide a failure, or an abandon.
 const AGREEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
 const BAR_WIDTH: usize = 32;
@@ -29,7 +30,7 @@ const WAITING: &str = "proved, and waiting for an earlier batch";
 /// Shows a batch's progress on stderr until it is final, and fails if it is abandoned.
 pub(super) async fn follow(
     client: &Client,
-    mut batch: BatchQuery,
+    batch: BatchQuery,
     output: Output,
 ) -> Outcome<BatchRecord> {
     let screen = (io::stderr().is_terminal() && !output.json).then(|| {
@@ -37,22 +38,11 @@ pub(super) async fn follow(
         ProgressBar::no_length().with_style(style)
     });
     let (mut last_line, mut next_line_at) = (String::new(), Instant::now());
-    let (mut next_agreement_at, mut failing) = (Instant::now(), None);
+    let mut view = client.agreed_progress(batch).await?;
+    // Stay with this batch, even if another takes its number.
+    let mut finality = Box::pin(client.wait_final(view.record.admission.batch).fuse());
+    let mut next_agreement_at = Instant::now() + AGREEMENT_INTERVAL;
     loop {
-        // One coordinator's word will do for a while, but not for the start, the end or a failure.
-        let is_due = Instant::now() >= next_agreement_at;
-        let view = match client.batch(batch).await {
-            Ok(view) if view.record.is_open() && view.record.failing == failing && !is_due => view,
-            Err(error @ Error::Unreachable { .. }) => return Err(error.into()),
-            _ => {
-                let view = client.agreed_progress(batch).await?;
-                // Stay with this batch, even if another takes its number.
-                batch = view.record.admission.batch.into();
-                failing = view.record.failing;
-                next_agreement_at = Instant::now() + AGREEMENT_INTERVAL;
-                view
-            }
-        };
         let is_over = !view.record.is_open();
         if let Some(screen) = &screen {
             screen.set_message(format!("{}{}", tree(&view.levels), outlook(&view)));
@@ -70,7 +60,33 @@ pub(super) async fn follow(
         if is_over {
             return Ok(view.record);
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        view = tokio::select! {
+            Ok(record) = &mut finality => BatchView::of_final(record),
+            later = poll(client, &view, &mut next_agreement_at) => later?,
+        };
+    }
+}
+
+/// The view after the `last`. One coordinator's word will do for a while, but not for the end or a failure.
+async fn poll(
+    client: &Client,
+    last: &BatchView,
+    next_agreement_at: &mut Instant,
+) -> Result<BatchView, Error> {
+    tokio::time::sleep(POLL_INTERVAL).await;
+    let (batch, is_due) = (last.record.admission.batch, Instant::now() >= *next_agreement_at);
+    let is_as_before = |it: &BatchRecord| it.is_open() && it.failing == last.record.failing;
+    match client.batch(batch).await {
+        Ok(view)
+            if is_as_before(&view.record) && view.record.admission.batch == batch && !is_due =>
+        {
+            Ok(view)
+        }
+        Err(error @ Error::Unreachable { .. }) => Err(error),
+        _ => {
+            *next_agreement_at = Instant::now() + AGREEMENT_INTERVAL;
+            client.agreed_progress(batch).await
+        }
     }
 }
 

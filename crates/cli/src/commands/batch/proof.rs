@@ -33,8 +33,8 @@ pub(crate) async fn run(Arguments { batch, out, network }: Arguments, output: Ou
     let client = network.client()?;
     let admission = client.agreed_batch(batch).await?.admission;
     let batch = admission.batch;
-    let (path, proof) = download(&client, batch, out).await?;
-    let terms = Terms::ask(&client, batch).await?;
+    let (written, terms) = tokio::join!(download(&client, batch, out), Terms::ask(&client, batch));
+    let ((path, proof), terms) = (written?, terms?);
     let verify = terms.command(
         &BackendOptions::default(),
         &path,
@@ -59,7 +59,12 @@ pub(super) async fn download(
     out: Option<PathBuf>,
 ) -> Outcome<(PathBuf, bytes::Bytes)> {
     let proof = client.agreed_final_proof(batch).await?;
+    Ok((write(batch, out, &proof)?, proof))
+}
+
+/// The same for a `proof` that is in hand.
+pub(super) fn write(batch: BatchId, out: Option<PathBuf>, proof: &[u8]) -> Outcome<PathBuf> {
     let path = out.unwrap_or_else(|| format!("{}-{}.proof", batch.rollup, batch.sequence).into());
-    files::write(&path, &proof)?;
-    Ok((path, proof))
+    files::write(&path, proof)?;
+    Ok(path)
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use coppice_client::{BatchOptions, Client, Signer};
+use coppice_client::{AgreedRollup, BatchOptions, Client, Signer};
 use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Span, Timestamp};
 use coppice_proof::{
     BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Transactions, Tree,
@@ -125,7 +125,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         Some(rollup) => rollup,
         None => only_rollup(&signer).await?,
     };
-    let registered = signer.client().agreed_rollup(rollup).await?.registration.profile;
+    let AgreedRollup { registration, next, .. } = signer.client().agreed_rollup(rollup).await?;
+    let registered = registration.profile;
     let tree = arguments
         .leaves
         .or(arguments.depth.map(Depth::tree))
@@ -149,7 +150,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
             .map_err(advise);
     }
     let admission =
-        submit(&arguments, options, &signer, rollup, &transactions).await.map_err(advise)?;
+        submit(&arguments, options, &signer, next, &transactions).await.map_err(advise)?;
     let output = output.once_applied();
     if let Some(plan) = &plan {
         witnesses::upload(&signer, admission.batch, &transactions, plan, output).await?;
@@ -210,15 +211,15 @@ async fn submit(
     arguments: &Arguments,
     options: BatchOptions,
     signer: &Signer,
-    rollup: RollupName,
+    mut next: BatchId,
     transactions: &Transactions,
 ) -> Outcome<Admission> {
+    let rollup = next.rollup;
     let sealed_at = timestamp(arguments.sealed_at.unwrap_or_else(SystemTime::now));
 
     let is_extended = options.start.is_some() || options.tree.is_some_and(Tree::is_uneven);
     let mut clashes_left = if arguments.sequence.is_some() { 0 } else { MOST_CLASHES };
     loop {
-        let next = signer.client().agreed_rollup(rollup).await?.next;
         let sequence = arguments.sequence.unwrap_or(next.sequence);
         let epoch = match arguments.epoch {
             Some(epoch) => epoch,
@@ -235,6 +236,7 @@ async fn submit(
         {
             Err(error) if error.is(RefusalCode::BatchConflict) && clashes_left > 0 => {
                 clashes_left -= 1;
+                next = signer.client().agreed_rollup(rollup).await?.next;
             }
             Err(error) if error.is(ErrorCode::Malformed) && is_extended => {
                 let advice = "A network of release 0.1.0 cannot check --start or --leaves, and refuses them.";
@@ -294,12 +296,23 @@ async fn collect(
     output: Output,
 ) -> Outcome {
     let client = signer.client();
-    let record = progress::follow(client, batch.into(), output).await?;
-    let (path, proof) = proof::download(client, batch, arguments.out).await?;
-    let terms = Terms::ask(client, batch).await?;
+    let pushed = client.expect_proof(batch);
+    let (record, terms) =
+        tokio::join!(progress::follow(client, batch.into(), output), Terms::ask(client, batch));
+    let (record, terms) = (record?, terms?);
     let checked = !terms.lacks_a_backend(&arguments.backends);
+    let check = |proof: &[u8]| terms.check(&arguments.backends, transactions, proof);
+    // A proof that passes speaks for itself. Any other has to be a majority's word.
+    let pushed = if checked { pushed.take().await.ok() } else { None };
+    let path = match pushed.filter(|(_, proof)| check(proof).is_ok()) {
+        Some((_, proof)) => proof::write(batch, arguments.out.clone(), &proof)?,
+        None => {
+            let (path, proof) = proof::download(client, batch, arguments.out.clone()).await?;
+            checked.then(|| check(&proof)).transpose()?;
+            path
+        }
+    };
     let finding = if checked {
-        terms.check(&arguments.backends, transactions, &proof)?;
         "and covers exactly your transactions"
     } else {
         "and has NOT been checked here, since no --backend was given"

@@ -43,9 +43,10 @@ impl Standard {
 impl Terms {
     /// The terms on which the network says that it accepted `batch`.
     pub(super) async fn ask(client: &Client, batch: BatchId) -> Outcome<Self> {
-        let admission = client.agreed_batch(batch).await?.admission;
-        let profile =
-            client.agreed_rollup(batch.rollup).await?.registration.profile.for_tree(admission.tree);
+        let (record, rollup) =
+            tokio::try_join!(client.agreed_batch(batch), client.agreed_rollup(batch.rollup))?;
+        let admission = record.admission;
+        let profile = rollup.registration.profile.for_tree(admission.tree);
         let settings = client.settings_of_batch(batch, &profile.settings).await?;
         let profile = Profile { settings, ..profile };
         let standard = Standard::of(&*client.genesis().await?, &profile);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use coppice_market::{BatchRecord, Blob, ProvedBatch};
 use coppice_proof::{Address, CheckError, ProofSystem, State, Transactions};
 use futures::stream::{self, FuturesUnordered};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::POLL_PATIENCE;
@@ -52,27 +52,34 @@ impl Storage {
         let assembly = Arc::new(Assembly { system, proved, start: record.admission.start, parts });
 
         let mut own = self.own_prefixes(&assembly.parts).await;
-        if let Some(place) = assembly.parts.iter().position(|(blob, _)| *blob == root)
-            && own[place].is_none()
-        {
-            own[place] = Some(self.read_by_digest(assembly.parts[place]).await?);
-        }
         let is_to_ask_for = |place: &usize| {
             let (blob, length) = assembly.parts[*place];
-            own[*place].is_none() && is_long(blob) && length <= MAX_PREFIX_BYTES
+            let is_a_prefix = blob != root && is_long(blob) && length <= MAX_PREFIX_BYTES;
+            own[*place].is_none() && is_a_prefix && !assembly.system.is_remote()
         };
         let lacking = Vec::from_iter((0..own.len()).filter(is_to_ask_for));
-        if !lacking.is_empty() && !assembly.system.is_remote() {
-            // If a peer lies, the try without that peer succeeds.
-            for suspect in [None].into_iter().chain(self.peers.all().into_iter().map(Some)) {
-                let mut known = own.clone();
-                self.ask_for_prefixes(&assembly.parts, &lacking, suspect, &mut known).await;
-                if let Ok(proof) = self.complete(assembly.clone(), known).await? {
-                    return Ok(proof);
-                }
+        let ask = |suspect| self.ask_for_prefixes(&assembly.parts, &lacking, suspect);
+        let read_root = async {
+            if let Some(place) = assembly.parts.iter().position(|(blob, _)| *blob == root)
+                && own[place].is_none()
+            {
+                own[place] = Some(self.read_by_digest(assembly.parts[place]).await?);
             }
+            Ok::<_, Unavailable>(())
+        };
+        let ((), mut told) = futures::try_join!(read_root, ask(None).map(Ok))?;
+        let mut suspects = self.peers.all().into_iter();
+        while !told.is_empty() {
+            let mut known = own.clone();
+            lacking.iter().zip(told).for_each(|(place, prefix)| known[*place] = prefix);
+            if let Ok(proof) = self.complete(assembly.clone(), known).await? {
+                return Ok(proof);
+            }
+            // If a peer lies, the try without that peer succeeds.
+            let Some(suspect) = suspects.next() else { break };
+            told = ask(Some(suspect)).await;
         }
-        self.complete(assembly, own).await?.map_err(failed)
+        self.complete(assembly.clone(), own).await?.map_err(failed)
     }
 
     /// Those of the short prefixes that this node's workers have.
@@ -88,26 +95,27 @@ impl Storage {
         stream::iter(prefixes).map(read).buffered(PARTS_READ_AT_ONCE).collect().await
     }
 
-    /// Asks every peer but the `suspect` for the `lacking` ones of the `parts`, and adds them to the `known`.
+    /// Asks every peer but the `suspect` for the `lacking` ones of the `parts`.
     async fn ask_for_prefixes(
         &self,
         parts: &[Prefix],
         lacking: &[usize],
         suspect: Option<Address>,
-        known: &mut [Option<Bytes>],
-    ) {
+    ) -> Vec<Option<Bytes>> {
+        let mut told = vec![None; lacking.len()];
         let request = Request::Prefixes(lacking.iter().map(|place| parts[*place]).collect());
         let peers = self.peers.all().into_iter().filter(|peer| Some(*peer) != suspect);
         let asks = peers.map(|peer| self.peers.ask::<Vec<Option<Bytes>>>(peer, &request));
         let (mut answers, give_up_at) =
             (FuturesUnordered::from_iter(asks), Instant::now() + POLL_PATIENCE);
-        while lacking.iter().any(|place| known[*place].is_none())
+        while told.contains(&None)
             && let Ok(Some(answer)) = timeout_at(give_up_at, answers.next()).await
         {
-            for (&place, bytes) in lacking.iter().zip(answer.unwrap_or_default()) {
-                known[place] = known[place].take().or(bytes);
+            for (prefix, bytes) in told.iter_mut().zip(answer.unwrap_or_default()) {
+                *prefix = prefix.take().or(bytes);
             }
         }
+        told
     }
 
     /// A prefix, cut from the whole blob.

@@ -92,7 +92,7 @@ impl Story {
             }
             Fact::Submitted(submitted) => self.batch(submitted.batch).submitted(at, submitted),
             Fact::Event { event, .. } => self.batch(event.batch.admission.batch).told(at, event),
-            Fact::ProofChecked { batch, result: Ok(_) } => {
+            Fact::ProofCollected { batch } => {
                 self.batch(*batch).proof_checked.get_or_insert(at);
             }
             Fact::Joined { prover, group } => drop(self.provers.insert(*prover, group.clone())),

@@ -40,10 +40,14 @@ impl Operator {
         let drain = async {
             let accepted = work.await?;
             checked.subscribe().wait_for(|&checked| checked >= accepted).await?;
+            if let Some(sdk) = &self.sdk {
+                sdk.collected.subscribe().wait_for(|&collected| collected >= accepted).await?;
+            }
             Ok(())
         };
         tokio::select! {
             drained = drain => drained,
+            Err(error) = Box::pin(self.collect_proofs(recorder)) => Err(error),
             Err(error) = self.read_steadily(recorder) => Err(error),
             Err(error) = self.read_restlessly(nodes, checked, recorder) => Err(error),
         }

@@ -53,6 +53,7 @@ const READS: &[(&str, &str, Form)] = &[
     ("/v1/batches/{rollup}/{sequence}", "GetBatch", Object),
     ("/v1/batches/{rollup}/{sequence}/profile", "GetBatchProfile", Object),
     ("/v1/batches/{rollup}/{sequence}/tree", "WatchTree", Messages),
+    ("/v1/batches/{rollup}/{sequence}/finality", "WatchFinality", Messages),
     ("/v1/batches/{rollup}/{sequence}/proof", "GetFinalProof", ProofFile),
     ("/v1/jobs/{rollup}/{sequence}/{level}/{index}", "ListAttempts", Object),
     ("/v1/jobs/{rollup}/{sequence}/{level}/{index}/inputs", "GetInputs", Object),
