@@ -1,10 +1,10 @@
 //! A rollup's submit loop. Each thousand lines of its input are a batch, whose proof it checks.
 //! Nothing here retries: the SDK carries on through the loss of any minority of coordinators.
 
+use coppice_client::market::{Instruction, Registration, Span};
+use coppice_client::proof::{Depth, Digest, StandInSettings, State, Transactions, Work};
+use coppice_client::protocol::Key;
 use coppice_client::{Client, Operator, Signer};
-use coppice_market::{Instruction, Registration, Span};
-use coppice_proof::{Depth, Digest, StandInSettings, State, Transactions, Work};
-use coppice_protocol::Key;
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {

@@ -4,6 +4,9 @@
 //! a key, and acts for one account. An [`Operator`] adds a rollup, and gets its batches proved.
 //! A prover hears of its offers on a [`WorkStream`].
 //!
+//! It is the only crate of Coppice that a program needs. The types in its calls are in [`market`], [`proof`]
+//! and [`protocol`], and [`protocol::keystore`] opens the wallets of the command line.
+//!
 //! Callers need no retry logic. Every request is safe to send twice, so the client sends the same
 //! signed bytes to one coordinator after another until it has an answer, and streams resume from
 //! their cursors with no gap and no repeat.
@@ -19,9 +22,9 @@
 //!
 //! ```no_run
 //! # use coppice_client::{Client, Operator, Signer};
-//! # use coppice_market::Registration;
-//! # use coppice_proof::Transactions;
-//! # async fn example(key: coppice_protocol::Key, terms: Registration) -> anyhow::Result<()> {
+//! # use coppice_client::market::Registration;
+//! # use coppice_client::proof::Transactions;
+//! # async fn example(key: coppice_client::protocol::Key, terms: Registration) -> anyhow::Result<()> {
 //! let client = Client::new(["https://oak.example:7400", "https://ash.example:7400"])?;
 //! let start = terms.start;
 //! let mut operator = Operator::register(Signer::new(client, key), terms).await?;
@@ -60,7 +63,11 @@ mod watch;
 mod work;
 mod write;
 
+pub use bytes::Bytes;
 pub use client::{Builder, Client};
+pub use coppice_market as market;
+pub use coppice_proof as proof;
+pub use coppice_protocol as protocol;
 pub use error::Error;
 pub use finality::ExpectedProof;
 pub use majority::AgreedRollup;

@@ -22,6 +22,7 @@ use coppice_market::{Abandon, Consent, LeaseTime, Receipt, RefusalCode, Submissi
 use coppice_protocol::{AccountQuery, Action, ApiError, Draft, ErrorCode, SignedRequest, Wire};
 use futures::future::try_join;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::expiry::expiry;
 use crate::majority::batch_view;
@@ -116,6 +117,7 @@ impl Signer {
         action: Action,
         payload: Option<Payload<'_>>,
     ) -> Result<Receipt, Error> {
+        let started = Instant::now();
         let is_heavy = payload.is_some_and(|it| it.data.len() > LIGHT_BYTES);
         let mut answer = Box::pin(self.look_send_and_confirm(&action, payload, false)).await;
         let payload = payload.map(|it| Payload { head_start: None, ..it });
@@ -138,6 +140,9 @@ impl Signer {
             Ok(_) | Err(Error::Api(_)) => {
                 self.doubts.lock().remove(&action);
                 answer
+            }
+            Err(Error::Unreachable { last_failure, .. }) => {
+                Err(Error::Unreachable { waited: started.elapsed(), last_failure })
             }
             Err(_) => answer,
         }

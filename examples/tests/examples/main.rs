@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod batcher;
 mod foreign;
 mod program;
 mod roles;

@@ -13,7 +13,7 @@ const NODES: usize = 3;
 const JOBS_PER_BATCH: u64 = 15;
 
 /// Nothing expires however slow the machine, so a job that the prover forgot stays undone.
-fn unhurried(GenesisFile { rules, .. }: &mut GenesisFile) {
+pub(crate) fn unhurried(GenesisFile { rules, .. }: &mut GenesisFile) {
     rules.policy = Policy::Timeout;
     rules.lease_allowance = Span::seconds(3_600);
 }

@@ -16,7 +16,8 @@ use crate::failure::Outcome;
 pub(crate) struct NetworkOptions {
     /// Coordinators to use, with commas between; one is enough to find the others, but signing
     /// needs a majority in reach. Write each as https://ADDRESS@host:port, or without the address
-    /// if it has an authority's certificate [default: those of `coppice dev`]
+    /// if it has an authority's certificate. Behind proxies that end TLS, give every member
+    /// [default: those of `coppice dev`]
     #[arg(long, env = "COPPICE_RPC_URL", value_name = "URLS", help_heading = "Network")]
     #[arg(value_delimiter = ',')]
     rpc_url: Vec<String>,

@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
-use coppice_protocol::{ApiError, GenesisFile, Promotion, Wire};
+use coppice_protocol::{ApiError, ErrorCode, GenesisFile, Promotion, Wire};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
-use tonic::codegen::http::{HeaderValue, Request, Response};
+use tonic::codegen::http::{HeaderValue, Request, Response, StatusCode};
 use tonic::{Status, body::Body, transport};
 use tower::Service;
 
@@ -29,6 +29,9 @@ const PROOF_INTERVAL: Duration = Duration::from_millis(500);
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 /// These calls ask about the coordinator itself, so its answer counts in any era.
 const CALLS_FOR_ANY_ERA: [&str; 3] = ["/GetNetwork", "/GetNodeStatus", "/GetCluster"];
+/// This is not `too_large`, which promises that no copy applies. Another coordinator may have no proxy.
+const BODY_LIMIT: &str = "a proxy before the coordinator refuses a request of this size (HTTP 413); \
+    lift its limit, as with `client_max_body_size 0` in nginx";
 
 /// In a request's extensions, marks one more such call.
 #[derive(Clone, Copy)]
@@ -143,6 +146,11 @@ impl Service<Request<Body>> for Channel {
         let (answer, channel) = (self.send(request), self.clone());
         Box::pin(async move {
             let response = answer.await?;
+            if response.status() == StatusCode::PAYLOAD_TOO_LARGE {
+                return Ok(
+                    Status::from(ApiError::new(ErrorCode::Unsupported, BODY_LIMIT)).into_http()
+                );
+            }
             let header = response.headers().get(era_header::NAME);
             let Some(era) = header.and_then(|it| PresentEra::parse(it.to_str().ok()?)) else {
                 if !is_for_any_era

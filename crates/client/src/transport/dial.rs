@@ -4,11 +4,10 @@ use std::{io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use coppice_proof::MachineName;
-use coppice_protocol::{RpcUrl, Security};
+use coppice_protocol::{RpcUrl, Security, tcp};
 use hyper_util::rt::TokioIo;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
     time::timeout,
 };
 use tonic::transport::{Channel, Endpoint, Uri};
@@ -48,9 +47,7 @@ pub struct Tcp;
 #[async_trait]
 impl Dial for Tcp {
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        Ok(Box::new(stream))
+        Ok(Box::new(tcp::connect(address).await?))
     }
 }
 

@@ -66,6 +66,14 @@ pub(super) async fn secure(
 
 fn explain(error: io::Error, url: &RpcUrl) -> io::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(_) if error.to_string().contains(tls::FOREIGN_CERTIFICATE) => {
+            io::Error::other(format!(
+                "{}; if a proxy ends TLS there, one URL is not enough: give every member's URL with no \
+             address, as in https://{}, and the proxy's authority in --tls-roots unless the system trusts it",
+                tls::FOREIGN_CERTIFICATE,
+                url.place
+            ))
+        }
         Some(rustls::Error::InvalidCertificate(_)) => io::Error::other(format!(
             "{error}; to trust the coordinator's own key instead, use https://ADDRESS@{}",
             url.place

@@ -134,6 +134,27 @@ async fn waiting_for_a_batch_ends_as_a_majority_says() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_proxy_s_limit_on_a_body_is_named_and_not_retried() -> Result<()> {
+    let stage = Stage::set().await?;
+    stage.proxies.follow(|call| async {
+        if call.method() != "SubmitBatch" {
+            return call.forward().await;
+        }
+        let mut reply = Reply::new(tonic::body::Body::new(String::from("<html>too large</html>")));
+        *reply.status_mut() = 413.try_into().unwrap();
+        reply
+    });
+    let signer = Signer::new(Client::new(stage.proxies.urls())?, Key::random());
+    signer.order(Instruction::Faucet).await?;
+    let mut operator = Operator::register(signer, kestrel()).await?;
+    let error = operator.submit(&transactions("first")).await.unwrap_err();
+    assert!(error.is(ErrorCode::Unsupported) && error.to_string().contains("HTTP 413"), "{error}");
+    stage.proxies.mend();
+    assert_eq!(operator.submit(&transactions("first")).await?.batch, batch(0));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_false_nonce_gets_no_signature_for_the_future() -> Result<()> {
     let stage = Stage::set().await?;
     let key = Key::random();

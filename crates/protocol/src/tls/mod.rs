@@ -25,6 +25,8 @@ pub use self::verifier::Verifier;
 
 /// The server name that asks a coordinator for its own certificate, and not an authority's.
 pub const SERVER_NAME: &str = "coordinator.coppice.invalid";
+/// Why a [`Verifier`] refuses a certificate that no coordinator's key vouches for.
+pub const FOREIGN_CERTIFICATE: &str = "the certificate is not a coordinator's own";
 
 const HTTP2: &[u8] = b"h2";
 

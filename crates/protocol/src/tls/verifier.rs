@@ -31,7 +31,7 @@ impl Verifier {
             Some(holder) => {
                 Err(format!("the certificate is that of {holder}, who was not expected"))
             }
-            None => Err("the certificate is not a coordinator's own".into()),
+            None => Err(super::FOREIGN_CERTIFICATE.into()),
         }))
     }
 

@@ -40,8 +40,7 @@ impl Dialler {
         };
         let tls = TlsConnector::from(Arc::new(tls::client(verifier, Some(&self.certificate))));
         let place = self.routes.get(&peer.address).unwrap_or(&peer.address);
-        let socket = TcpStream::connect(place).await?;
-        socket.set_nodelay(true)?;
+        let socket = coppice_protocol::tcp::connect(place).await?;
         tls.connect(name.try_into().expect("a well-formed name"), ReadAhead::new(socket)).await
     }
 }

@@ -127,8 +127,7 @@ async fn shake_hands(
     place: String,
     name: &'static str,
 ) -> io::Result<TlsStream<BufReader<TcpStream>>> {
-    let socket = TcpStream::connect(place).await?;
-    socket.set_nodelay(true)?;
+    let socket = coppice_protocol::tcp::connect(&place).await?;
     tls.connect(ServerName::try_from(name).expect("a well-formed name"), buffered(socket)).await
 }
 

@@ -1,0 +1,83 @@
+//! Dialling a name that may have several addresses, of which some may be silent.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::net::{TcpStream, lookup_host};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+/// How long one address has before the next is tried beside it. RFC 8305 recommends this.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+/// Connects to `host:port`, at whichever of its addresses answers first. Small writes leave at once.
+pub async fn connect(place: &str) -> io::Result<TcpStream> {
+    let addresses = alternate_families(lookup_host(place).await?.collect());
+    let stream = first_to_answer(addresses, TcpStream::connect).await?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+/// Keeps the resolver's order within IPv6 and within IPv4. Often a whole family is out of reach.
+fn alternate_families(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
+    let mut counts = [0, 0];
+    let mut ranked = Vec::from_iter(addresses.into_iter().map(|address| {
+        let count = &mut counts[usize::from(address.is_ipv6())];
+        *count += 1;
+        (*count, address)
+    }));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, address)| address).collect()
+}
+
+async fn first_to_answer<T: Send + 'static, Attempt>(
+    addresses: Vec<SocketAddr>,
+    dial: impl Fn(SocketAddr) -> Attempt,
+) -> io::Result<T>
+where
+    Attempt: Future<Output = io::Result<T>> + Send + 'static,
+{
+    let (mut untried, mut attempts) = (addresses.into_iter(), JoinSet::new());
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
+    loop {
+        if let Some(address) = untried.next() {
+            attempts.spawn(dial(address));
+        }
+        match timeout(ATTEMPT_DELAY, attempts.join_next()).await {
+            Ok(None) => return Err(failure),
+            Ok(Some(outcome)) => match outcome? {
+                Ok(stream) => return Ok(stream),
+                Err(error) => failure = error,
+            },
+            Err(_) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    /// A port's number is the milliseconds until it answers. Port 0 refuses.
+    async fn race(addresses: &[&str]) -> (io::Result<u16>, u128) {
+        let addresses =
+            alternate_families(addresses.iter().map(|it| it.parse().unwrap()).collect());
+        let dial = |address: SocketAddr| async move {
+            sleep(Duration::from_millis(address.port().into())).await;
+            Some(address.port()).filter(|port| *port > 0).ok_or(io::Error::other("refused"))
+        };
+        let began = Instant::now();
+        (first_to_answer(addresses, dial).await, began.elapsed().as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_address_hides_no_other_and_a_slow_one_is_not_given_up() {
+        assert!(matches!(race(&["[::1]:60000", "[::2]:60000", "127.0.0.1:5"]).await, (Ok(5), 255)));
+        assert!(matches!(race(&["[::1]:0", "127.0.0.1:5"]).await, (Ok(5), 5)));
+        assert!(matches!(race(&["[::1]:900", "127.0.0.1:0"]).await, (Ok(900), 900)));
+        assert!(matches!(race(&["[::1]:0", "127.0.0.1:0"]).await, (Err(_), 0)));
+    }
+}
