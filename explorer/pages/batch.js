@@ -1,6 +1,6 @@
 // One batch: its tree filling in, its countdown, what held it up, and its proof.
 
-import { Failure, follow, urlOf } from '../lib/api.js';
+import { Failure, follow, read, urlOf } from '../lib/api.js';
 import { assess } from '../lib/batches.js';
 import { h } from '../lib/dom.js';
 import { clock, count, jobName, length, moment, plural, size, timeOfDay, variant } from '../lib/format.js';
@@ -11,12 +11,12 @@ import { badge } from '../parts/marks.js';
 import { batchName, hex, trailTo } from '../parts/names.js';
 import { Crown } from '../tree/crown.js';
 import { Tree } from '../tree/model.js';
-import { criticalPath, incidents, legend } from '../tree/story.js';
+import { criticalPath, incidents, legend, timeSplit } from '../tree/story.js';
 
 export async function batchPage({ rollup, sequence, epoch }, { signal, draw }) {
   const tree = new Tree();
-  let latest;
-  const redraw = () => draw(`${rollup} #${sequence}`, describe(latest, tree, crown));
+  let latest, times;
+  const redraw = () => draw(`${rollup} #${sequence}`, describe(latest, tree, crown, times));
   const crown = new Crown(tree, redraw);
   for await (const update of follow('batches/{rollup}/{sequence}/tree', { rollup, sequence, epoch }, signal)) {
     tree.apply(update);
@@ -25,13 +25,17 @@ export async function batchPage({ rollup, sequence, epoch }, { signal, draw }) {
     // Its number alone is about to mean another batch, to which this page links.
     const { admission, abandonment } = update.status.record;
     if (abandonment && epoch === undefined && !signal.aborted) history.replaceState(null, '', to.batch(admission.batch));
+    if (update.status.record.finality && times === undefined) {
+      // A coordinator that has restarted since the seal has no times.
+      times = await read('batches/{rollup}/{sequence}/times', admission.batch).catch(() => null);
+    }
     redraw();
   }
   const { finality, abandonment } = latest?.status.record ?? {};
   if (!finality && !abandonment) throw Failure.unreachable();
 }
 
-function describe({ status, time, lease_time }, tree, crown) {
+function describe({ status, time, lease_time }, tree, crown, times) {
   const batch = assess(status, time);
   const { id, record } = batch;
   return [
@@ -55,6 +59,7 @@ function describe({ status, time, lease_time }, tree, crown) {
         fee(record),
         ['Handling fee', `${count(record.admission.handling_fee)}, burnt`],
         ['State', [hex(record.admission.start), ' → ', hex(record.admission.end), rewound(id, record.admission.rewind)]]))),
+    times && timeSplit(times),
     h('div.split', {}, criticalPath(tree, Number(lease_time), batch.expectedIn), incidents(tree)),
   ];
 }

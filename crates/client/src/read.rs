@@ -7,7 +7,7 @@ use coppice_market::{AccountView, BatchView, LeaseId, ProverReport, ProverView, 
 use coppice_proof::{Address, BatchQuery, JobId, RollupName};
 use coppice_protocol::{
     ApiError, ErrorCode, JobInputs, LedgerPage, LedgerQuery, MachineQuery, MarketStatus,
-    NodeStatus, SlashReport, Wire,
+    NodeStatus, SlashReport, TimeSplit, Wire,
 };
 
 use crate::transport::Channel;
@@ -96,6 +96,13 @@ impl Client {
             decode(stub.get_batch(tonic::Request::new(batch.to_wire())).await?.into_inner())
         };
         self.transport.hedge_with(Haste::Eager, 0, ask).await.map(|(_, view)| view)
+    }
+
+    /// Where a final batch's time went, as one coordinator measured it. One that has restarted
+    /// since the batch's seal answers [`ErrorCode::NotFound`].
+    pub async fn batch_times(&self, batch: impl Into<BatchQuery>) -> Result<TimeSplit, Error> {
+        let batch: BatchQuery = batch.into();
+        call!(self, get_batch_times, batch).await
     }
 
     /// A final batch's proof, unchecked. [`crate::Operator::verified_proof`] checks it too.

@@ -228,3 +228,21 @@ async fn a_wait_for_a_number_that_is_still_free_ends_if_its_first_batch_is_repla
     let (end, ()) = tokio::join!(reader.wait_final(Sequence(0)), replace);
     assert!(end.unwrap_err().is(ErrorCode::Abandoned));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_s_page_says_where_its_time_went() {
+    let check = Duration::from_millis(200);
+    let stage = Stage::with_checks_of(check, 3, 0, |_| {}).await;
+    stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
+    sleep(2 * PAUSE).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let reads = &stage.nodes[0].reads;
+    assert!(reads.batch_times(first_batch().into()).await.unwrap_err().is(ErrorCode::NotFinal));
+    sleep(PAUSE).await;
+    stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await.unwrap();
+
+    let split = reads.batch_times(first_batch().into()).await.unwrap();
+    let tenths_of_seconds = split.parts().map(|(_, part)| part.0 / 100);
+    assert_eq!(tenths_of_seconds, [30, 0, 4, 0, 60], "{split:?}");
+    assert!(split.consensus.0 > 0);
+}

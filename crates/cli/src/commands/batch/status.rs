@@ -1,7 +1,12 @@
 //! `coppice batch status`
 
-use coppice_market::{Abandonment, Amount, BatchRecord};
+use std::time::Duration;
+
+use coppice_market::{Abandonment, Amount, BatchRecord, BatchView};
 use coppice_proof::BatchQuery;
+use coppice_protocol::TimeSplit;
+use serde::Serialize;
+use tokio::time::timeout;
 
 use super::progress;
 use crate::failure::Outcome;
@@ -9,6 +14,9 @@ use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::table::Table;
 use crate::time::date;
+
+/// The status is complete without the times.
+const TIMES_TIMEOUT: Duration = Duration::from_secs(3);
 
 const EXAMPLES: &str = "\
 Example:
@@ -23,8 +31,23 @@ pub(crate) struct Arguments {
     network: NetworkOptions,
 }
 
+#[derive(Serialize)]
+struct Status {
+    #[serde(flatten)]
+    view: BatchView,
+    /// One coordinator's measurement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    critical_path_ms: Option<TimeSplit>,
+}
+
 pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output) -> Outcome {
-    let view = network.client()?.agreed_progress(batch).await?;
+    let client = network.client()?;
+    let view = client.agreed_progress(batch).await?;
+    let mut critical_path_ms = None;
+    if view.record.finality.is_some() {
+        let times = client.batch_times(view.record.admission.batch);
+        critical_path_ms = timeout(TIMES_TIMEOUT, times).await.ok().and_then(Result::ok);
+    }
     let BatchRecord { admission, data, transaction_count, sealed_at, finality, .. } = view.record;
     let refunded = |refund| format!("{}, of which {refund} was refunded", admission.fee);
     let fee = match (finality, view.record.abandonment) {
@@ -48,6 +71,11 @@ pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output)
         .field("handling fee", format!("{}, burnt", admission.handling_fee))
         .field("start state", format!("{}{}", admission.start, rewound.unwrap_or_default()))
         .field("end state", admission.end);
-    output.print(&view, format!("{table}\n{}", progress::tree(&view.levels)));
+    if let Some(split) = critical_path_ms {
+        let parts = split.parts().map(|(name, time)| format!("{name} {time}"));
+        table.field("critical path", parts.join(", "));
+    }
+    let text = format!("{table}\n{}", progress::tree(&view.levels));
+    output.print(&Status { view, critical_path_ms }, text);
     Ok(())
 }

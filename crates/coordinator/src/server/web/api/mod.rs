@@ -52,6 +52,7 @@ const READS: &[(&str, &str, Form)] = &[
     ("/v1/batches/{rollup}", "ListBatches", Object),
     ("/v1/batches/{rollup}/{sequence}", "GetBatch", Object),
     ("/v1/batches/{rollup}/{sequence}/profile", "GetBatchProfile", Object),
+    ("/v1/batches/{rollup}/{sequence}/times", "GetBatchTimes", Object),
     ("/v1/batches/{rollup}/{sequence}/tree", "WatchTree", Messages),
     ("/v1/batches/{rollup}/{sequence}/finality", "WatchFinality", Messages),
     ("/v1/batches/{rollup}/{sequence}/proof", "GetFinalProof", ProofFile),
