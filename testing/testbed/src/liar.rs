@@ -277,21 +277,8 @@ async fn answer(
         (Lie::CallsProofsLate, "Deliver") => {
             Grpc::new(ProstCodec::default()).unary(service_fn(call_late), call).await
         }
-        (Lie::FinalProof(bytes), "GetFinalProof") => {
-            let spoil = |_: Request<proto::BatchId>| async move {
-                Ok(Response::new(proto::FinalProof { bytes: bytes.into() }))
-            };
-            Grpc::new(ProstCodec::default()).unary(service_fn(spoil), call).await
-        }
-        (Lie::FinalProof(bytes), "WatchFinality") => {
-            let relay = async |call: Request<proto::FinalityQuery>| {
-                let spoil = move |update: proto::FinalityUpdate| proto::FinalityUpdate {
-                    proof: update.proof.and(Some(bytes.into())),
-                    ..update
-                };
-                Ok(stub().watch_finality(call).await?.map(|updates| updates.map_ok(spoil)))
-            };
-            Grpc::new(ProstCodec::default()).server_streaming(service_fn(relay), call).await
+        (Lie::FinalProof(bytes), "GetFinalProof" | "WatchFinality") => {
+            spoil_proof(bytes, node, call).await
         }
         (Lie::HidesStake, "GetAccount") => {
             let relay = async |call: Request<_>| {
@@ -304,6 +291,29 @@ async fn answer(
         }
         _ => pass_on(node, call).await,
     }
+}
+
+/// Gives these `bytes` in place of a final proof, whether that is fetched or pushed.
+async fn spoil_proof(
+    bytes: &'static [u8],
+    node: Channel,
+    call: http::Request<Body>,
+) -> http::Response<Body> {
+    if call.uri().path().ends_with("GetFinalProof") {
+        let spoil = |_: Request<proto::BatchId>| async move {
+            Ok(Response::new(proto::FinalProof { bytes: bytes.into() }))
+        };
+        return Grpc::new(ProstCodec::default()).unary(service_fn(spoil), call).await;
+    }
+    let spoil = move |update: proto::FinalityUpdate| proto::FinalityUpdate {
+        proof: update.proof.and(Some(bytes.into())),
+        ..update
+    };
+    let relay = async |call: Request<proto::FinalityQuery>| {
+        let updates = CoordinatorClient::new(node.clone()).watch_finality(call).await?;
+        Ok(updates.map(|updates| updates.map_ok(spoil)))
+    };
+    Grpc::new(ProstCodec::default()).server_streaming(service_fn(relay), call).await
 }
 
 async fn call_late(call: Request<proto::ProofUpload>) -> Result<Response<proto::Receipt>, Status> {
