@@ -45,6 +45,8 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [The EVM batcher has no database](evm-batcher.md)
 - [What a client signs, and how errors travel](signed-requests.md) · `cce2f08`
 - [Addresses have a checksum for people, and stay in lower case for programs](address-checksums.md)
+- [An operator asks ahead of time, at both ends of a batch](asking-ahead.md)
+- [Each coordinator times a batch's critical path for itself](time-split.md)
 - [The client hedges, and does not time out and retry](client-hedging.md) · `7f541f1`
 - [JSON is the gRPC service, called from inside](json-api.md) · `afa0888`
 - [The explorer: a crown of 511 jobs, from reads that write nothing](explorer.md) · `81cea03`
@@ -209,6 +211,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Blank lines were proved as transactions, and a huge file was read whole](bug-blank-lines-proved.md)
 - [The alert for late batches was silent after a long outage](bug-late-alert-after-outage.md)
 - [A withdrawal and an idle farm were given false reasons](bug-false-reasons.md)
+- [A name was dialled as if it had one address](bug-silent-first-address.md)
+- [Behind a proxy, the errors did not say what to do](bug-behind-a-proxy.md)
 - [A call that the network lacked was retried, and reported as unreachable](bug-unimplemented-call-retried.md)
 - [The right password did not open some keystores of ethers and geth](bug-foreign-keystores.md)
 

@@ -11,3 +11,5 @@ sign, so a full backlog meets a draft. `what_is_refused_as_a_draft_is_refused_wh
 **Cost.** A drill's times leave out the SDK's calls to a majority. The seeded simulation and the outside check still make those.
 
 **Test.** None of its own: it changes what the drills' checks are given.
+
+**Later.** A drill has to measure what users get, so its operators [use the whole SDK again](asking-ahead.md). The seeded simulation and the benchmarks keep one coordinator's word, and so do a drill's readers.
