@@ -75,6 +75,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Unpaid bytes stopped coordinators: check first, reserve, and then store](disk-space.md)
 - [A number for the data directory's layout, and a test that keeps it true](layout.md) · `2690fc4`
 - [Changing the coordinators](membership.md) · `e112ae0`
+- [Rules and proof systems change by amendment](amendments.md)
 - [Noticing that a replica has gone wrong](divergence.md) · `3392796`
 - [What one lying coordinator could still do](lying-coordinators.md) · `8c79b25`
 - [Clock errors that added up](clocks.md)
@@ -155,6 +156,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A client that had seen a change of members believed founders that had forgotten it](bug-client-believes-restored-founders.md)
 - [A removed key that was half of a restored anchor held the node at its gate](bug-thief-confirms-restored-anchor.md)
 - [A restored node passed its boot gate under members that it knew to be outdated](bug-floor-of-an-old-era.md)
+- [A restored node kept the proof of a lost change to itself](bug-proof-not-relayed.md)
+- [Removed keys captured restored nodes by calling first](bug-first-branch-wins.md)
 - [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
 - [A backup from the time of one member became a network of its own](bug-old-roster.md)
 - [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)

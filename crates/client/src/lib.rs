@@ -54,6 +54,7 @@ mod orders;
 mod programs;
 mod quote;
 mod read;
+mod rules;
 mod settle;
 mod signer;
 mod start;
