@@ -101,7 +101,7 @@ fn unknown_data(size: u64) -> Blob {
     Blob { digest: Digest::ZERO, size }
 }
 
-/// Tries the largest batch that the network takes, and then the `expected` one.
+/// Tries the largest batch that the network took at its genesis, and then the `expected` one.
 async fn clear(signer: &Signer, expected: Submission) -> Result<Clearance, Error> {
     let look = |draft: Submission| async move {
         let (asked_at, spending) = (Instant::now(), signer.spending.load(Ordering::Relaxed));

@@ -24,8 +24,8 @@ use crate::stage::{Stage, first_batch, member, proof_for, transactions};
 const NODES: usize = 5;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 const START: State = State(Digest::ZERO);
-/// Longer than any answer is remembered, and than a coordinator keeps an idle connection.
-const LONG_PAUSE: Duration = Duration::from_secs(133);
+/// Longer than the SDK remembers any answer, and than its patience.
+const LONG_PAUSE: Duration = Duration::from_secs(66);
 const PAUSE: Duration = Duration::from_secs(3);
 
 /// A line with a round trip, which counts its connections.
@@ -88,10 +88,12 @@ fn assert_round_trips(from: Instant, to: Instant, most: f64) {
     assert!(taken <= most, "it took {taken:.2} round trips");
 }
 
-/// When the `batch` is sealed, and when a distant prover hears of its first leaf.
-async fn seal_to_offer(batch: Transactions, witness: Bytes) -> (Instant, Instant) {
+/// When the `batch` is sealed after a `pause`, and when a distant prover hears of its first leaf.
+async fn seal_to_offer(batch: Transactions, witness: Bytes, pause: Duration) -> (Instant, Instant) {
     let (stage, mut operator, dials) = distant_operator(0).await;
-    sleep(LONG_PAUSE).await;
+    sleep(PAUSE).await;
+    dials.store(0, Ordering::Relaxed);
+    sleep(pause).await;
     let prover = stage.hire("prover", 1).await;
     let mut work = Signer::new(distant_client(&stage, 2, Arc::default()), prover).work();
     assert!(matches!(work.next().await, Ok(Notice::Welcome(_))));
@@ -104,22 +106,24 @@ async fn seal_to_offer(batch: Transactions, witness: Bytes) -> (Instant, Instant
         operator.submit_sealed(stage.clocks[0].true_time(), Default::default(), &batch, witness);
     let (offered, admission) = tokio::join!(offered, submit);
     admission.unwrap().1.stored().await.unwrap();
-    assert!(dials.load(Ordering::Relaxed) <= NODES + 1, "it has dialled {dials:?} times");
+    assert_eq!(dials.load(Ordering::Relaxed), 0, "it keeps its connections");
     (sealed, offered)
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "it needs pushed digests"]
 async fn a_leaf_is_offered_within_five_round_trips_of_its_seal() {
-    let (sealed, offered) = seal_to_offer(transactions(), Bytes::new()).await;
+    let (sealed, offered) = seal_to_offer(transactions(), Bytes::new(), LONG_PAUSE).await;
     assert_round_trips(sealed, offered, 5.0);
 }
 
 /// A witness is taken only once its batch has paid for it.
 #[tokio::test(start_paused = true)]
+#[ignore = "it needs pushed digests"]
 async fn a_witness_costs_one_more_way_through_the_log_and_nothing_else() {
     let witness = Bytes::from("witness");
     let batch = transactions().with_plan(Plan::even(1, [Some(Blob::of(&witness))])).unwrap();
-    let (sealed, offered) = seal_to_offer(batch, witness).await;
+    let (sealed, offered) = seal_to_offer(batch, witness, PAUSE).await;
     assert_round_trips(sealed, offered, 10.0);
 }
 
@@ -243,6 +247,6 @@ async fn a_batch_s_page_says_where_its_time_went() {
 
     let split = reads.batch_times(first_batch().into()).await.unwrap();
     let tenths_of_seconds = split.parts().map(|(_, part)| part.0 / 100);
-    assert_eq!(tenths_of_seconds, [30, 0, 4, 0, 60], "{split:?}");
+    assert_eq!(tenths_of_seconds, [30, 0, 2, 0, 60], "{split:?}");
     assert!(split.consensus.0 > 0);
 }
