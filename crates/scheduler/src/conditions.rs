@@ -2,8 +2,7 @@
 //!
 //! Such work is never offered to it, so its record is not touched.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use coppice_pages::{PagedMap, PagedSet};
 use coppice_proof::{BatchId, RollupName};
 use serde::{Deserialize, Serialize};
 
@@ -23,9 +22,9 @@ pub struct MachineConditions {
 /// The machines of one proof system that have conditions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FleetConditions {
-    by_machine: BTreeMap<MachineId, MachineConditions>,
-    by_price: BTreeSet<(u64, MachineId)>,
-    by_rollup: BTreeSet<(RollupName, MachineId)>,
+    by_machine: PagedMap<MachineId, MachineConditions>,
+    by_price: PagedSet<(u64, MachineId)>,
+    by_rollup: PagedSet<(RollupName, MachineId)>,
 }
 
 impl FleetConditions {

@@ -45,8 +45,8 @@ impl Market {
         let is_idle_farm = |prover: &Prover| {
             prover.machines.len() > 1 && prover.machines[1..].iter().all(|it| it.open_leases == 0)
         };
-        if self.check_farm_is_paid_for(account).is_err()
-            && self.provers.find(account).is_some_and(is_idle_farm)
+        if self.provers.find(account).is_some_and(is_idle_farm)
+            && self.check_farm_is_paid_for(account).is_err()
         {
             self.update_prover(account, Prover::forget_all_but_the_first);
         }

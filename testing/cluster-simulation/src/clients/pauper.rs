@@ -48,7 +48,9 @@ pub(super) async fn submit_unpaid(plot: &Plot, client: &Client, recorder: &Recor
         let answer =
             client.submit(&signer.sign(submission).await?, transactions.bytes().clone()).await;
         let is_refused = answer.as_ref().is_err_and(|it| it.is(RefusalCode::InsufficientFunds));
-        ensure!(is_refused, "an unpaid batch got {answer:?}");
+        let is_suspended = plot.has_amendments()
+            && answer.as_ref().is_err_and(|it| it.is(RefusalCode::SystemSuspended));
+        ensure!(is_refused || is_suspended, "an unpaid batch got {answer:?}");
         sleep(INTERVAL).await;
     }
     Ok(())
