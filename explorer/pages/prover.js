@@ -63,7 +63,7 @@ function summary({ account, prover }) {
     ['Stake', count(account.stake), account.unbonding === '0' ? `${count(account.bonded)} locked in bonds` : leaving],
     ['Earned', count(rewards), `for ${plural(won, 'job')}`],
     ['Lost', count(slashed), `${plural(expired, 'expiry', 'expiries')}, ${plural(forged, 'forgery', 'forgeries')}`],
-    ['Balance', count(account.balance), account.hot_key ? ['hot key ', hex(account.hot_key)] : 'free to spend']);
+    ['Balance', count(account.balance), account.hot_key ? ['hot key ', hex(account.hot_key), account.other_hot_keys.length ? ` and ${account.other_hot_keys.length} more` : ''] : 'free to spend']);
 }
 
 function machines({ machines: all }) {

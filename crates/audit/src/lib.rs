@@ -50,7 +50,7 @@ pub struct Audit {
     pub slashes: usize,
     /// How many amendments of the rules are in force. The consents to each were checked.
     pub amendments: usize,
-    /// Slashes for expiry whose claim was signed by neither the prover nor its present hot key.
+    /// Slashes for expiry whose claim was signed by neither the prover nor a present hot key of its.
     /// The network does not publish past hot keys, so only the prover can say if it was one.
     pub unconfirmed: Vec<String>,
     /// Slashes for forgery that rest on a majority's signatures alone, because the proof's backend
@@ -256,10 +256,12 @@ async fn judge(
         Ok(Grounds::Forgery { .. }) => Ruling::Deserved,
         Ok(Grounds::Verdicts { .. }) => Ruling::Unchecked,
         Ok(Grounds::Expiry { signer, .. }) if signer == burn.prover => Ruling::Deserved,
-        Ok(Grounds::Expiry { signer, .. }) => match source.account(burn.prover).await?.hot_key {
-            Some(hot_key) if hot_key == signer => Ruling::Deserved,
-            _ => Ruling::Unconfirmed,
-        },
+        Ok(Grounds::Expiry { signer, .. }) => {
+            match source.account(burn.prover).await?.hot_keys().contains(&signer) {
+                true => Ruling::Deserved,
+                false => Ruling::Unconfirmed,
+            }
+        }
     };
     Ok((lease, ruling))
 }

@@ -25,8 +25,7 @@ impl Account {
 
     /// Leaves out what the account has never used.
     pub(crate) fn table(&self) -> Table {
-        let AccountView { balance, stake, bonded, unbonding, withdrawable_at, hot_key, .. } =
-            self.view;
+        let AccountView { balance, stake, bonded, unbonding, withdrawable_at, .. } = self.view;
         let mut table = Table::default();
         table.field("account", self.address).field("balance", balance);
         if stake > Amount::ZERO {
@@ -36,7 +35,7 @@ impl Account {
             let from = date(withdrawable_at);
             table.field("unbonding", format!("{unbonding}, which may be withdrawn from {from}"));
         }
-        if let Some(hot_key) = hot_key {
+        for hot_key in self.view.hot_keys() {
             table.field("hot key", hot_key);
         }
         table

@@ -77,15 +77,22 @@ impl Signer {
     }
 
     async fn settle_order(&self, order: Order) -> Result<(), Error> {
-        // Each hot key undoes the one before. So once another has been named, to name that one
-        // again is a new order, whatever became of the first.
-        let is_undone = |earlier: &Action| match (earlier, &order.instruction) {
-            (Action::Order(earlier), Instruction::Authorize(key)) => {
-                matches!(&earlier.instruction, Instruction::Authorize(other) if other != key)
-            }
-            _ => false,
-        };
+        // Once an order has been undone, to give it again is a new order, whatever became of the first.
+        let is_undone = |earlier: &Action| matches!(earlier, Action::Order(it) if undoes(&order.instruction, &it.instruction));
         self.doubts.lock().0.retain(|(earlier, _)| !is_undone(earlier));
         self.settle(order.into(), None).await.map(drop)
+    }
+}
+
+/// Whether the `later` instruction takes back some of what the `earlier` did to the hot keys.
+fn undoes(later: &Instruction, earlier: &Instruction) -> bool {
+    use Instruction::{AddHotKey, Authorize, RevokeHotKey};
+    match (later, earlier) {
+        (AddHotKey(one), RevokeHotKey(other)) | (RevokeHotKey(one), AddHotKey(other)) => {
+            one == other
+        }
+        (Authorize(_), Authorize(_) | AddHotKey(_) | RevokeHotKey(_))
+        | (AddHotKey(_) | RevokeHotKey(_), Authorize(_)) => later != earlier,
+        _ => false,
     }
 }

@@ -9,12 +9,11 @@ use crate::ledger::Ledger;
 use crate::{AccountView, Amount, LeaseTime, Pot, Refusal, Span, Timestamp};
 
 /// What the market remembers of an account that has given an order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Account {
     next_nonce: u64,
-    hot_key: Option<Address>,
-    /// When the hot key last changed.
-    authorized_at: LeaseTime,
+    /// Each with the time at which it was authorized, oldest first.
+    hot_keys: Vec<(Address, LeaseTime)>,
     /// Each unbonding restarts the delay for all of the account's unbonding stake.
     withdrawable_at: LeaseTime,
     /// The time that this was expected to be.
@@ -30,11 +29,17 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     fn get(&self, account: Address) -> Account {
-        self.all.get(&account).copied().unwrap_or_default()
+        self.all.get(&account).cloned().unwrap_or_default()
+    }
+
+    /// Since when `signer` has been one of the account's hot keys, if it is one.
+    fn authorized_at(&self, account: Address, signer: Address) -> Option<LeaseTime> {
+        let mut keys = self.all.get(&account)?.hot_keys.iter();
+        keys.find(|&&(key, _)| key == signer).map(|&(_, since)| since)
     }
 
     pub(crate) fn may_work(&self, account: Address, signer: Address) -> Result<(), Refusal> {
-        if signer == account || self.get(account).hot_key == Some(signer) {
+        if signer == account || self.authorized_at(account, signer).is_some() {
             Ok(())
         } else {
             Err(Refusal::NotAuthorized { account, signer })
@@ -48,8 +53,7 @@ impl Accounts {
         signer: Address,
         time: LeaseTime,
     ) -> bool {
-        let Account { hot_key, authorized_at, .. } = self.get(account);
-        signer == account || hot_key == Some(signer) && authorized_at <= time
+        signer == account || self.authorized_at(account, signer).is_some_and(|since| since <= time)
     }
 
     /// Whether `signer` may have worked for `account` at some moment since that `time`, at which
@@ -81,21 +85,25 @@ impl Accounts {
         }
     }
 
-    /// Names a hot key, which lives on the proving machine and cannot take money off it.
+    /// Names all the hot keys. They live on the proving machines, and cannot take money off those.
     /// The account's `oldest_offer` that still locks a bond says which former keys matter.
     pub(crate) fn authorize(
         &mut self,
         account: Address,
-        hot_key: Option<Address>,
+        hot_keys: &[Address],
         oldest_offer: Option<LeaseTime>,
         now: LeaseTime,
     ) {
         let state = self.all.entry(account).or_default();
         let mut former = self.former_keys.remove(&account).unwrap_or_default();
-        if state.hot_key != hot_key {
-            former.extend(state.hot_key.map(|key| (key, now)));
-            (state.hot_key, state.authorized_at) = (hot_key, now);
+        let revoked = state.hot_keys.extract_if(.., |(key, _)| !hot_keys.contains(key));
+        former.extend(revoked.map(|(key, _)| (key, now)));
+        for &key in hot_keys {
+            if state.hot_keys.iter().all(|&(known, _)| known != key) {
+                state.hot_keys.push((key, now));
+            }
         }
+        state.hot_keys.shrink_to_fit();
         former.retain(|&(_, until)| oldest_offer.is_some_and(|offered_at| until >= offered_at));
         if !former.is_empty() {
             self.former_keys.insert(account, former);
@@ -125,6 +133,7 @@ impl Accounts {
         clock: &Clock,
     ) -> AccountView {
         let account = self.get(address);
+        let mut keys = account.hot_keys.iter().map(|&(key, _)| key);
         AccountView {
             next_nonce: account.next_nonce,
             balance: ledger.amount(Pot::Balance(address)),
@@ -132,7 +141,8 @@ impl Accounts {
             bonded,
             unbonding: ledger.amount(Pot::Unbonding(address)),
             withdrawable_at: clock.date(account.withdrawable_at, account.withdrawable_date),
-            hot_key: account.hot_key,
+            hot_key: keys.next(),
+            other_hot_keys: Vec::from_iter(keys).into(),
         }
     }
 

@@ -156,6 +156,12 @@ pub enum Refusal {
     SystemSuspended(SystemName),
     #[error("the batch needs {needed}, and you allow {most}; allow more, or send less work")]
     FeeTooHigh { needed: Amount, most: Amount },
+    #[error("the account has {limit} hot keys; revoke one first")]
+    TooManyHotKeys { limit: usize },
+    #[error("{0} is not a hot key of this account; check the address")]
+    UnknownHotKey(Address),
+    #[error("{0} has not been offered to this account; ask its operator to offer it")]
+    NotOffered(RollupName),
 }
 
 /// How bonds keep stake from leaving.
@@ -167,10 +173,10 @@ pub enum Bonded {
     )]
     Unbond { free: Amount },
     #[error(
-        "no amount can be withdrawn while any bond is held, and offers and leases hold {bonded}; \
-         stop all of the prover's machines, and wait for those to end"
+        "open offers and leases could still be slashed {at_risk}, so only {free} can be withdrawn \
+         now; ask for less, or stop some machines and wait for their leases to end"
     )]
-    Withdraw { bonded: Amount },
+    Withdraw { at_risk: Amount, free: Amount },
 }
 
 impl Refusal {

@@ -27,8 +27,38 @@ pub struct AccountView {
     pub unbonding: Amount,
     /// When that may be withdrawn. The delay runs on the lease clock, so an outage puts this off.
     pub withdrawable_at: Timestamp,
-    /// The key that may work for it.
+    /// The oldest of the keys that may work for it.
     pub hot_key: Option<Address>,
+    /// The others.
+    pub other_hot_keys: OtherHotKeys,
+}
+
+/// The most hot keys that an account may have at once.
+pub const MAX_HOT_KEYS: usize = 8;
+
+impl AccountView {
+    /// Every key that may work for it, oldest first.
+    pub fn hot_keys(&self) -> Vec<Address> {
+        self.hot_key.into_iter().chain(Vec::from(self.other_hot_keys)).collect()
+    }
+}
+
+/// An account's hot keys after its oldest, as a list that is `Copy`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Address>", into = "Vec<Address>")]
+pub struct OtherHotKeys([Option<Address>; MAX_HOT_KEYS - 1]);
+
+/// Keys beyond the limit are left out. Only a later release could give those.
+impl From<Vec<Address>> for OtherHotKeys {
+    fn from(keys: Vec<Address>) -> Self {
+        Self(std::array::from_fn(|index| keys.get(index).copied()))
+    }
+}
+
+impl From<OtherHotKeys> for Vec<Address> {
+    fn from(OtherHotKeys(keys): OtherHotKeys) -> Self {
+        keys.into_iter().flatten().collect()
+    }
 }
 
 /// A prover that has announced itself.
@@ -131,6 +161,8 @@ pub struct RollupView {
     pub declaration: Option<Declaration>,
     /// The programs of its open and future batches, oldest first. Empty if it has no program.
     pub programs: Vec<ProgramVersion>,
+    /// The account to which its operator has offered it.
+    pub offered_to: Option<Address>,
 }
 
 impl RollupView {

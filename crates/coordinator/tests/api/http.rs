@@ -150,6 +150,7 @@ async fn a_batch_can_be_followed_to_its_proof_in_json() -> Result<()> {
         "unbonding": "0",
         "withdrawable_at": "0",
         "hot_key": null,
+        "other_hot_keys": [],
     });
     assert_eq!(ok(&scene, &format!("/v1/accounts/{prover}")).await, account);
     let view = ok(&scene, &format!("/v1/provers/{prover}")).await;

@@ -36,6 +36,7 @@ impl Market {
         if epoch < rollup.epoch {
             return Err(Refusal::Forgotten);
         }
+        rollup.check_operator(signed.account)?;
         signed.check_expiry(self.lease_time())?;
         if epoch > rollup.epoch {
             return Err(Refusal::WrongEpoch(name));
@@ -53,7 +54,9 @@ impl Market {
     /// Whether this abandon might apply now or later, and is not void yet.
     pub fn can_void(&self, signed: &Signed<Abandon>) -> bool {
         self.find_own_rollup(signed, signed.request.rollup).is_ok_and(|rollup| {
-            signed.request.epoch >= rollup.epoch && !rollup.void_abandons.may_include(signed)
+            rollup.operator == signed.account
+                && signed.request.epoch >= rollup.epoch
+                && !rollup.void_abandons.may_include(signed)
         })
     }
 

@@ -69,7 +69,8 @@ impl Market {
             self.scheduler.machine_restarted(known.id(index));
             self.events.push(Event::TakenOver { prover, machine: *machine, instance: *instance });
         }
-        let voice = if signed.signer == prover { Voice::Owner } else { Voice::HotKey };
+        let voice =
+            if signed.signer == prover { Voice::Owner } else { Voice::HotKey(signed.signer) };
         let highest_price = self.highest_price();
         self.update_prover(signed.account, |prover, scheduler| {
             let machine = prover.announce(signed.request, signed.digest, voice, scheduler);

@@ -31,6 +31,7 @@ impl Market {
             let batch = rollup.find_batch(id).ok_or(Refusal::Forgotten)?;
             return batch.record.answer(&signed.request).map(Preview::Answered);
         }
+        rollup.check_operator(signed.account)?;
         signed.check_expiry(self.lease_time())?;
         if id.epoch > rollup.epoch {
             return Err(Refusal::WrongEpoch(id.rollup));
@@ -74,7 +75,8 @@ impl Market {
         Ok(())
     }
 
-    /// The rollup, if the request is signed by its operator or by its operator's hot key.
+    /// The rollup, if the request is signed for its operator or for a former one. A former operator
+    /// may only repeat or complete a request, so anything new needs [`Rollup::check_operator`] too.
     pub(crate) fn find_own_rollup<T>(
         &self,
         signed: &Signed<T>,
@@ -82,7 +84,7 @@ impl Market {
     ) -> Result<&Rollup, Refusal> {
         self.may_work(signed.account, signed.signer)?;
         let rollup = self.rollups.find(name)?;
-        if rollup.operator == signed.account {
+        if rollup.operator == signed.account || rollup.was_operated_by(signed.account) {
             Ok(rollup)
         } else {
             Err(Refusal::NotYourRollup(name))
@@ -169,7 +171,13 @@ impl Market {
             failing: None,
         };
         let declaration = self.rollups.get(id.rollup).next_declaration();
-        self.rollups.admit(Batch::new(record, finding, declaration, self.rules.tariff()));
+        self.rollups.admit(Batch::new(
+            record,
+            finding,
+            declaration,
+            self.rules.tariff(),
+            signed.account,
+        ));
         self.recount_space(id);
 
         self.pay(Pot::Balance(signed.account), Pot::Escrow(id), fee, Reason::Fee);

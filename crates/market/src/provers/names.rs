@@ -8,10 +8,11 @@ use super::Prover;
 use crate::{Market, Pot, Refusal};
 
 impl Market {
-    /// Stops the machines that the account's hot key announced, so that a thief keeps no name.
-    pub(crate) fn stop_machines_of_hot_key(&mut self, account: Address) {
+    /// Stops the machines that a hot key announced which is not `kept`, so that a thief keeps no name.
+    pub(crate) fn stop_machines_of_other_keys(&mut self, account: Address, kept: &[Address]) {
         let Some(prover) = self.provers.find(account) else { return };
-        let theirs = prover.indexes().filter(|&it| prover.machine(it).voice == Voice::HotKey);
+        let is_revoked = |voice| matches!(voice, Voice::HotKey(key) if !kept.contains(&key));
+        let theirs = prover.indexes().filter(|&it| is_revoked(prover.machine(it).voice));
         for index in Vec::from_iter(theirs) {
             self.update_prover(account, |prover, _| {
                 let machine = prover.machine_mut(index);
@@ -57,7 +58,7 @@ impl Market {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Voice {
     Owner,
-    HotKey,
+    HotKey(Address),
     RevokedKey,
 }
 

@@ -7,12 +7,20 @@ use coppice_proof::MachineName;
 use super::Prover;
 use crate::lease::Phase;
 use crate::rollup::Rollups;
-use crate::{FarmSize, LeaseTime, ProverView, WaitingBond};
+use crate::{Amount, FarmSize, LeaseTime, ProverView, Rules, WaitingBond};
 
 impl Prover {
     /// When the oldest of the leases that lock its bonds was offered.
     pub(crate) fn oldest_offer(&self, rollups: &Rollups) -> Option<LeaseTime> {
         self.bonds.iter().filter_map(|&id| Some(rollups.find_lease(id).ok()?.1.offered_at)).min()
+    }
+
+    /// What it would lose if every offer and lease that locks a bond ended in a forgery.
+    pub(crate) fn at_risk(&self, rollups: &Rollups, rules: &Rules) -> Amount {
+        let leases = self.bonds.iter().filter_map(|&id| rollups.find_lease(id).ok());
+        leases
+            .map(|(_, lease)| lease.forgery_slash(rules))
+            .fold(Amount::ZERO, Amount::saturating_add)
     }
 
     pub(crate) fn view(&self, rollups: &Rollups) -> ProverView {

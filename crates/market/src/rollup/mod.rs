@@ -2,9 +2,11 @@
 //!
 //! `chain` holds every change to a rollup, with the batches' deadlines. `leases` finds leases, and
 //! holds their alarms. `risk` tells readers which batches may be late. `programs` holds its guests.
+//! `owners` hands it to another operator.
 
 mod chain;
 mod leases;
+mod owners;
 mod programs;
 mod risk;
 mod void_abandons;
@@ -18,6 +20,7 @@ use coppice_proof::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::owners::Succession;
 pub use self::programs::ProgramVersion;
 pub use self::risk::AtRiskPage;
 use self::void_abandons::VoidAbandons;
@@ -31,6 +34,7 @@ pub(crate) struct Rollup {
     /// What a majority's backends declared at registration, if they declared anything.
     pub declaration: Option<Declaration>,
     pub operator: Address,
+    pub succession: Succession,
     pub next_sequence: Sequence,
     pub next_final: Sequence,
     pub epoch: Epoch,
@@ -62,6 +66,7 @@ impl Rollup {
             registration,
             declaration,
             operator,
+            succession: Succession::default(),
             next_sequence: Sequence(0),
             next_final: Sequence(0),
             next_cursor: 0,
@@ -93,6 +98,7 @@ impl Rollup {
         RollupView {
             registration,
             programs: self.programs.clone(),
+            offered_to: self.succession.offered_to,
             operator,
             next_sequence,
             next_final,

@@ -39,6 +39,7 @@ mod reputation;
 mod sabotage;
 mod space;
 mod storms;
+mod succession;
 mod systems;
 mod uneven;
 mod verdicts;

@@ -41,7 +41,7 @@ fn a_newcomer_goes_from_the_faucet_to_proving() {
 }
 
 #[test]
-fn stake_leaves_after_a_delay_and_never_under_a_lease() {
+fn stake_leaves_after_a_delay_and_never_out_of_reach_of_a_slash() {
     let mut world = World::new(Policy::Timeout, 0);
     world.join(ADA, 1);
     let half = STAKE.scaled(1, 2);
@@ -54,12 +54,31 @@ fn stake_leaves_after_a_delay_and_never_under_a_lease() {
     world.submit(kestrel(0)).unwrap();
     let lease = world.take(ADA);
     assert_eq!(refused(world.order(ADA, Unbond(half))), RefusalCode::StakeBonded);
-    let refusal = world.order(ADA, Withdraw(half)).unwrap_err();
-    assert_eq!(refusal.code(), RefusalCode::StakeBonded);
-    assert!(refusal.to_string().contains(&format!("leases hold {}", lease.bond)), "{refusal}");
-
-    world.deliver(&lease).unwrap();
     world.order(ADA, Withdraw(half)).unwrap();
+    let slashed = world.market.rules().minimum_stake;
+    assert_eq!(world.forge(&lease), Ok(Receipt::Delivered(LeaseOutcome::Forged { slashed })));
+}
+
+#[test]
+fn a_prover_at_work_withdraws_all_but_what_its_leases_could_lose() {
+    let mut genesis = genesis(Policy::Timeout);
+    genesis.rules.unbonding_delay = Span::seconds(1);
+    let mut world = World::starting_from(&genesis, 1);
+    world.join(ADA, 2);
+    world.submit(kestrel(0)).unwrap();
+    let leases = world.assignments(ADA);
+    leases.iter().for_each(|offer| _ = world.claim(offer).unwrap());
+    world.order(ADA, Unbond(STAKE - world.market.account(ADA).bonded)).unwrap();
+    world.wait(Span::seconds(1));
+
+    let slashed = genesis.rules.minimum_stake;
+    let (at_risk, free) = (slashed + slashed, STAKE - slashed - slashed);
+    let refusal = Refusal::StakeBonded(Bonded::Withdraw { at_risk, free });
+    assert_eq!(world.order(ADA, Withdraw(free + Amount(1))), Err(refusal));
+    world.order(ADA, Withdraw(free)).unwrap();
+    for lease in &leases {
+        assert_eq!(world.forge(lease), Ok(Receipt::Delivered(LeaseOutcome::Forged { slashed })));
+    }
 }
 
 #[test]

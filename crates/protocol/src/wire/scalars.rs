@@ -1,7 +1,7 @@
 //! Values that travel as one number, string or run of bytes.
 
 use bytes::Bytes;
-use coppice_market::{Amount, LeaseTime, Span, Timestamp};
+use coppice_market::{Amount, LeaseTime, OtherHotKeys, Span, Timestamp};
 use coppice_proof::{
     Address, Capabilities, Depth, Digest, Epoch, MachineName, ProofId, RollupName, Sequence,
     Settings, State, SystemName, Work,
@@ -50,6 +50,10 @@ convert!(Depth as u32, |depth| depth.get().into(), |wire| {
 
 convert!(Capabilities as Vec<String>, |set| set.names().map(Into::into).collect(), |names| {
     Ok(Capabilities::from_names(&names))
+});
+
+convert!(OtherHotKeys as Vec<Bytes>, |keys| Vec::<Address>::from(keys).to_wire(), |wire| {
+    Vec::<Address>::from_wire(wire).map(Into::into)
 });
 
 convert!(Settings as Bytes, |settings| Bytes::copy_from_slice(settings.as_bytes()), |bytes| {

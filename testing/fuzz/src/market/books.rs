@@ -8,6 +8,8 @@ use coppice_market::{Amount, Entry, Event, Market, Pot, Reason};
 pub(super) struct Books {
     pots: BTreeMap<Pot, Amount>,
     minted: Amount,
+    /// For each escrow, the balance that filled it.
+    payers: BTreeMap<Pot, Pot>,
     next_serial: u64,
 }
 
@@ -45,6 +47,11 @@ impl Books {
         assert_eq!(entry.serial, self.next_serial);
         assert!(entry.amount > Amount::ZERO && takes_a_lawful_way(entry), "{entry:?}");
         self.next_serial += 1;
+        match entry.reason {
+            Reason::Fee => _ = self.payers.insert(entry.to, entry.from),
+            Reason::Refund => assert_eq!(self.payers[&entry.from], entry.to, "{entry:?}"),
+            _ => {}
+        }
         if entry.from == Pot::Mint {
             self.minted += entry.amount;
         } else {

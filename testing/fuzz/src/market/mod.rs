@@ -11,6 +11,7 @@ mod clients;
 mod genesis;
 mod membership;
 mod moves;
+mod owners;
 mod prices;
 mod programs;
 mod referee;

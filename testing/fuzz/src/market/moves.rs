@@ -27,6 +27,7 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::submit,
     Clients::submit,
     Clients::change_a_program,
+    Clients::hand_over_a_rollup,
     Clients::upload_most,
     Clients::abandon,
     Clients::abandon_too_early,
@@ -136,7 +137,9 @@ impl Clients {
             Amount(dice.or_edge(usual, 8))
         };
         let (spend, free, unbonded) = (about(balance), about(stake - bonded), about(unbonding));
-        let instruction = match dice.below(8) {
+        let instruction = match dice.below(10) {
+            8 => Instruction::AddHotKey(anyone(dice)),
+            9 => Instruction::RevokeHotKey(anyone(dice)),
             0 => Instruction::Faucet,
             1 => Instruction::Transfer { to: anyone(dice), amount: spend },
             2 => Instruction::Stake(spend),

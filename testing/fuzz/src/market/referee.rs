@@ -200,7 +200,9 @@ fn check_authority(command: &Command, before: &Market, events: &[Event]) {
         Command::Abandon(signed) | Command::VoidAbandon(signed) => {
             let Signed { account, signer, request, .. } = signed;
             assert_eq!(before.rollup(request.rollup).map(|it| it.operator), Some(*account));
-            return assert!(signer == account || before.account(*account).hot_key == Some(*signer));
+            return assert!(
+                signer == account || before.account(*account).hot_keys().contains(signer)
+            );
         }
         Command::Submit(vetted) if !events.is_empty() => &vetted.verdicts,
         Command::Upload(it) if before.preview_upload(&it.signed) == Ok(Preview::Vet(())) => {

@@ -1,6 +1,8 @@
 //! `coppice rollup`
 
+mod accept;
 mod list;
+mod offer;
 mod register;
 mod set_program;
 mod show;
@@ -21,6 +23,10 @@ pub(crate) enum Command {
     Register(Box<register::Arguments>),
     /// Change a rollup's guest program, from a batch number on
     SetProgram(Box<set_program::Arguments>),
+    /// Offer a rollup to another account
+    Offer(offer::Arguments),
+    /// Become the operator of a rollup that was offered to you
+    Accept(accept::Arguments),
     /// Show a rollup's terms and how far it has come
     #[command(alias = "status")]
     Show(show::Arguments),
@@ -33,6 +39,8 @@ impl Command {
         match self {
             Self::Register(arguments) => register::run(*arguments, output).await,
             Self::SetProgram(arguments) => set_program::run(*arguments, output).await,
+            Self::Offer(arguments) => offer::run(arguments, output).await,
+            Self::Accept(arguments) => accept::run(arguments, output).await,
             Self::Show(arguments) => show::run(arguments, output).await,
             Self::List(arguments) => list::run(arguments, output).await,
         }

@@ -54,10 +54,12 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
         true => "thrifty: each deadline at the least cost",
         false => "hurry: the soonest finality",
     };
+    let offer =
+        view.offered_to.map(|to| format!(", who has offered it to {to}")).unwrap_or_default();
     let mut table = Table::default();
     table
         .field("rollup", name)
-        .field("operator", view.operator)
+        .field("operator", format!("{}{offer}", view.operator))
         .field(
             "proofs",
             format!("{} {}", profile.system, ProfileOptions::flags(profile, profile.depth.tree())),

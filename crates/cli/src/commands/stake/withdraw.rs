@@ -1,6 +1,6 @@
 //! `coppice stake withdraw`
 
-use coppice_market::{Amount, Bonded, Instruction, Span};
+use coppice_market::{Amount, Instruction, Span};
 
 use crate::failure::Outcome;
 use crate::options::OrderOptions;
@@ -8,7 +8,8 @@ use crate::output::Output;
 use crate::time::length;
 
 const EXAMPLES: &str = "\
-No amount can be withdrawn while an offer or a lease holds a bond, so stop every machine first.
+A prover can withdraw while it works, if what stays would pay for a forgery on each of its open
+offers and leases. To withdraw everything, stop every machine first.
 
 Example:
   coppice stake unbond && coppice stake withdraw --wait";
@@ -36,7 +37,7 @@ pub(crate) async fn run(Arguments { amount, wait, order }: Arguments, output: Ou
             break;
         }
         if account.bonded > Amount::ZERO {
-            tracing::warn!("{}", Bonded::Withdraw { bonded: account.bonded });
+            tracing::warn!("while any bond is held, what its lease could be slashed must stay in");
         }
         if !wait {
             break;

@@ -14,6 +14,7 @@ mod declarations;
 mod difference;
 mod extra_time;
 mod holders;
+mod keys_and_owners;
 mod leaves;
 mod objections;
 mod pages;
@@ -43,6 +44,7 @@ const STEPS: &[Step] = &[
     objections::step,
     amendments::step,
     conditions::step,
+    keys_and_owners::step,
     holders::step,
     check_queue::step,
     bounded_commands::step,

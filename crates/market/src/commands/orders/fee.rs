@@ -21,14 +21,17 @@ pub(super) fn cost(
     match instruction {
         // A faucet's money is worthless, and a registration has a fee of its own.
         Instruction::Faucet | Instruction::Register(_) => (Amount::ZERO, Space::Ample),
-        Instruction::Transfer { .. } | Instruction::SetProgram(_) => {
-            (rules.order_fee, Space::Ample)
-        }
+        Instruction::Transfer { .. }
+        | Instruction::SetProgram(_)
+        | Instruction::OfferRollup { .. }
+        | Instruction::AcceptRollup(_) => (rules.order_fee, Space::Ample),
         // A thief must never keep its power. This happens once for each key that was named.
         Instruction::Authorize(None) if account.hot_key.is_some() => (Amount::ZERO, Space::Full),
+        Instruction::RevokeHotKey(_) => (Amount::ZERO, Space::Full),
         Instruction::Stake(_)
         | Instruction::Unbond(_)
         | Instruction::Withdraw(_)
+        | Instruction::AddHotKey(_)
         | Instruction::Authorize(_) => {
             // Provers need their free orders to finish the open batches, and no money buys more.
             let is_free = is_a_way_out(instruction, account) || has_a_free_order(account, tally);

@@ -2,6 +2,7 @@
 
 mod declaration;
 mod fee;
+mod hot_keys;
 mod payments;
 mod register;
 mod set_program;
@@ -70,9 +71,21 @@ impl Market {
             Instruction::Unbond(amount) => staking::unbond(account, state, *amount).map(Some),
             Instruction::Withdraw(amount) => {
                 let delay_left = self.accounts.unbonding_left(account, self.clock.lease_time());
-                staking::withdraw(account, state, *amount, delay_left).map(Some)
+                let prover = self.provers.find(account);
+                let at_risk =
+                    prover.map_or(Amount::ZERO, |it| it.at_risk(&self.rollups, &self.rules));
+                staking::withdraw(account, state, *amount, delay_left, at_risk).map(Some)
             }
-            Instruction::Authorize(_) => {
+            Instruction::OfferRollup { rollup, .. } => {
+                self.rollups.find(*rollup)?.check_operator(account).map(|()| None)
+            }
+            Instruction::AcceptRollup(rollup) => {
+                self.rollups.find(*rollup)?.check_offered_to(account).map(|()| None)
+            }
+            Instruction::Authorize(_)
+            | Instruction::AddHotKey(_)
+            | Instruction::RevokeHotKey(_) => {
+                self.hot_keys_after(account, instruction)?;
                 self.accounts.check_authorize(account, &self.ledger).map(|()| None)
             }
             Instruction::Register(registration) => {
@@ -121,14 +134,11 @@ impl Market {
                 self.accounts.start_unbonding(account, self.rules.unbonding_delay, &self.clock);
                 self.stake_changed(account);
             }
-            Instruction::Authorize(hot_key) => {
-                if self.account(account).hot_key != hot_key {
-                    self.stop_machines_of_hot_key(account);
-                }
-                let oldest_offer =
-                    self.provers.find(account).and_then(|it| it.oldest_offer(&self.rollups));
-                self.accounts.authorize(account, hot_key, oldest_offer, self.clock.lease_time());
-            }
+            Instruction::Authorize(_)
+            | Instruction::AddHotKey(_)
+            | Instruction::RevokeHotKey(_) => self.change_hot_keys(account, &instruction),
+            Instruction::OfferRollup { rollup, to } => self.rollups.offer(rollup, to),
+            Instruction::AcceptRollup(rollup) => self.rollups.hand_over(rollup, account),
             Instruction::Register(registration) => {
                 self.pay_for_program(account, registration.name, &registration.profile.settings);
                 self.scheduler.add_rollup(registration.name, register::terms(&registration));

@@ -21,9 +21,7 @@ impl Market {
         &ProgramChange { rollup: name, from, ref settings }: &ProgramChange,
     ) -> Result<(), Refusal> {
         let rollup = self.rollups.find(name)?;
-        if rollup.operator != account {
-            return Err(Refusal::NotYourRollup(name));
-        }
+        rollup.check_operator(account)?;
         if rollup.programs.is_empty() || settings.program().is_none() {
             return Err(Refusal::NoProgram(name));
         }

@@ -28,11 +28,13 @@ pub(super) fn unbond(
     Ok(Movement { from, to, amount, reason: Reason::Unbond })
 }
 
+/// What stays must cover `at_risk`: the slashes if every open offer and lease ended in a forgery.
 pub(super) fn withdraw(
     account: Address,
     state: &AccountView,
     amount: Amount,
     delay_left: Span,
+    at_risk: Amount,
 ) -> Result<Movement, Refusal> {
     check_positive(amount)?;
     if amount > state.unbonding {
@@ -41,9 +43,9 @@ pub(super) fn withdraw(
     if delay_left > Span(0) {
         return Err(Refusal::StillUnbonding { retry_after: delay_left });
     }
-    // Any open lease could end in a forgery, whose slash reaches beyond its bond.
-    if state.bonded > Amount::ZERO {
-        return Err(Refusal::StakeBonded(Bonded::Withdraw { bonded: state.bonded }));
+    let free = (state.stake + state.unbonding).saturating_sub(at_risk);
+    if amount > free {
+        return Err(Refusal::StakeBonded(Bonded::Withdraw { at_risk, free }));
     }
     let (from, to) = (Pot::Unbonding(account), Pot::Balance(account));
     Ok(Movement { from, to, amount, reason: Reason::Withdrawal })

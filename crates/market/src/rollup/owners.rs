@@ -1,0 +1,51 @@
+//! A rollup changes its operator in two steps: the present one offers it, and the next one accepts.
+//!
+//! So a mistyped address loses no rollup, and nobody is given one unasked. Open batches go on, and
+//! what is left of each one's escrow goes back to the account that paid it.
+
+use coppice_proof::{Address, RollupName};
+use serde::{Deserialize, Serialize};
+
+use super::{Rollup, Rollups};
+use crate::Refusal;
+
+/// How many former operators a rollup remembers. It bounds the rollup's state.
+const MAX_FORMER: usize = 8;
+
+/// A rollup's operators, other than the present one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Succession {
+    pub offered_to: Option<Address>,
+    /// The latest first. They may repeat their requests, and upload what those have named.
+    former: Vec<Address>,
+}
+
+impl Rollup {
+    pub(crate) fn check_operator(&self, account: Address) -> Result<(), Refusal> {
+        let name = self.registration.name;
+        if self.operator == account { Ok(()) } else { Err(Refusal::NotYourRollup(name)) }
+    }
+
+    pub(crate) fn was_operated_by(&self, account: Address) -> bool {
+        self.succession.former.contains(&account)
+    }
+
+    pub(crate) fn check_offered_to(&self, account: Address) -> Result<(), Refusal> {
+        let is_offered = self.succession.offered_to == Some(account);
+        if is_offered { Ok(()) } else { Err(Refusal::NotOffered(self.registration.name)) }
+    }
+}
+
+impl Rollups {
+    pub(crate) fn offer(&mut self, name: RollupName, to: Option<Address>) {
+        self.get_mut(name).succession.offered_to = to;
+    }
+
+    pub(crate) fn hand_over(&mut self, name: RollupName, to: Address) {
+        let Rollup { operator, succession, .. } = self.get_mut(name);
+        succession.offered_to = None;
+        succession.former.retain(|former| former != operator);
+        succession.former.insert(0, std::mem::replace(operator, to));
+        succession.former.truncate(MAX_FORMER);
+    }
+}
