@@ -139,7 +139,7 @@ impl Rollup {
         draws.sample_iter(factors).take(leaves).map(work).map(allowed).collect()
     }
 
-    /// The balance that is enough for one batch of `data_bytes`: its fee and its handling fee, with
+    /// The balance that is enough for one batch of `data_bytes` and its witnesses: its fee and its handling fee, with
     /// no leaf counted below the registered work.
     pub(crate) fn funds_for(
         &self,
@@ -153,8 +153,9 @@ impl Rollup {
             0 => leaves[usize::from(job.index)].max(settings.leaf_work),
             _ => settings.merge_work,
         };
+        let bytes = data_bytes + leaves.len() as u64 * u64::from(self.witness_bytes);
         let BatchFees { fee, handling_fee } =
-            rules.fees(profile, self.tree(sequence), None, work, data_bytes);
+            rules.fees(profile, self.tree(sequence), None, work, bytes);
         fee + handling_fee
     }
 

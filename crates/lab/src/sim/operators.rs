@@ -16,6 +16,7 @@ use rustc_hash::FxHashSet;
 
 use super::connections::{Client, Line};
 use super::coordinators::signed;
+use super::witnesses::Witnesses;
 use super::{Happening, TIMELINE, World, address, proofs};
 use crate::cast::{self, Outbox, Rollup, Seed};
 use crate::history::{Fact, Submitted};
@@ -33,6 +34,7 @@ pub(super) type Answer = Box<Result<Admission, Refusal>>;
 pub(super) struct SimulatedRollup {
     pub(super) account: Address,
     pub(super) settings: StandInSettings,
+    pub(super) witnesses: Witnesses,
     rollup: Rollup,
     registration: Registration,
     outbox: Outbox,
@@ -61,6 +63,7 @@ impl SimulatedRollup {
         Self {
             account: address(seed, "operator", number),
             settings: rollup.settings(),
+            witnesses: Witnesses::default(),
             rollup: rollup.clone(),
             outbox: Outbox::new(rollup, BatchId::new(rollup.name, Sequence(0))),
             abandoning: None,
@@ -223,15 +226,12 @@ impl World<'_> {
     /// On a new connection, the reader resumes from its cursor and the operator sends again.
     pub(super) fn resume_rollup(&mut self, line: Line) {
         self.read(line.client.number(), u64::MAX);
+        self.resume_witnesses(line);
         self.send_unanswered(line);
     }
 
     fn submit(&mut self, line: Line) {
-        // No leaf is offered before its witness is safe. Here all the witnesses go with the batch.
-        let rollup = &mut self.rollups[line.client.number()];
-        let sequence = rollup.pending().0.batch.sequence;
-        let leaves = u64::from(rollup.rollup.tree(sequence).leaves());
-        let bytes = rollup.batch_bytes() + leaves * u64::from(self.scenario.work.witness_bytes);
+        let bytes = self.rollups[line.client.number()].batch_bytes();
         let storing = self.delays.store(bytes, self.cluster.serving.len());
         let delay = self.delays.transfer(bytes) + storing + self.ordering(line.gateway);
         self.after(delay, Happening::Submission(line));
@@ -269,8 +269,8 @@ impl World<'_> {
     fn admit(&mut self, rollup: usize, signed: Signed<Submission>) -> Result<Admission, Refusal> {
         if let Preview::Vet(task) = self.market.preview_submission(&signed)? {
             let manifest = self.rollups[rollup].describe(signed.request.batch, task.start);
-            let finding =
-                BatchFinding { profile: task.profile, manifest, plans: Default::default() };
+            let plans = self.leaf_plans(signed.request.batch, manifest.tree().leaves());
+            let finding = BatchFinding { profile: task.profile, manifest, plans };
             let vetted = Vetted { signed, finding, verdicts: self.verdicts(self.now) };
             if let Receipt::Admitted(admission) = self.apply(Command::Submit(vetted))? {
                 self.rollups[rollup].admitted = Some(admission);
@@ -288,10 +288,12 @@ impl World<'_> {
             Ok(_) => rollup.outbox.accepted(),
             Err(_) => rollup.outbox.refused(),
         }
+        let accepted = answer.is_ok().then(|| rollup.rollup.tree(batch.sequence).leaves());
         let answer = answer.map_err(code);
         let (quoted, data, is_poisoned) = (rollup.quoted, data.digest, poison.is_some());
         let submitted = Submitted { batch, sealed, sent, quoted, data, is_poisoned, answer };
         self.observe(Fact::Submitted(Box::new(submitted)));
+        accepted.into_iter().for_each(|leaves| self.upload_witnesses(number, batch, leaves));
         self.await_seal(number);
     }
 
