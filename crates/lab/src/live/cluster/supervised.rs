@@ -18,8 +18,8 @@ pub(crate) struct Supervised {
     noun: &'static str,
     subcommand: &'static [&'static str],
     config: PathBuf,
-    /// The cores that it may use, as `taskset` lists them. If unset, it may use its parent's.
-    pub(super) cores: Option<String>,
+    /// The cores that it may use. If unset, it may use its parent's.
+    pub(super) cores: parking_lot::Mutex<Option<Vec<String>>>,
     state: Mutex<State>,
 }
 
@@ -33,7 +33,7 @@ struct State {
 impl Supervised {
     /// Its log is beside its `config` file.
     pub(super) fn new(noun: &'static str, subcommand: &'static [&str], config: PathBuf) -> Self {
-        Self { noun, subcommand, config, cores: None, state: Mutex::default() }
+        Self { noun, subcommand, config, cores: Default::default(), state: Mutex::default() }
     }
 
     fn log(&self) -> PathBuf {
@@ -45,9 +45,10 @@ impl Supervised {
     }
 
     async fn spawn(&self, program: &Path, state: &mut State) -> Result<()> {
-        let first = if self.cores.is_some() { Path::new("taskset") } else { program };
+        let cores = self.cores.lock().as_ref().map(|cores| cores.join(","));
+        let first = if cores.is_some() { Path::new("taskset") } else { program };
         let mut command = process::command(first, &self.log())?;
-        if let Some(cores) = &self.cores {
+        if let Some(cores) = &cores {
             command.args(["--cpu-list", cores]).arg(program);
         }
         command.args(self.subcommand).arg("--config").arg(&self.config);
