@@ -195,7 +195,7 @@ impl Client {
     ) -> Result<Receipt, Error> {
         let sent = if is_alone {
             let attempt = |stub, progress| upload(stub, request.clone(), data.clone(), progress);
-            self.transport.alone(data.len(), attempt).await
+            self.transport.alone(data.len(), |_, stub, progress| attempt(stub, progress)).await
         } else {
             self.submit(request, data.clone()).await
         };

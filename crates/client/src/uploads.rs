@@ -16,7 +16,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 
-use crate::write::upload_blob;
 use crate::{Error, Signer};
 
 /// How many uploads run side by side, and how many bytes they may have together. The second is what
@@ -140,13 +139,7 @@ impl Signer {
     ) -> Result<(Blob, Duration), Error> {
         // It needs no expiry: it can only ever store bytes that its operator has named and paid for.
         let (request, began) = (self.sign(upload).await?, Instant::now());
-        let send = |stub, progress| upload_blob(stub, request.clone(), bytes.clone(), progress);
-        let transport = &self.client().transport;
-        if is_alone {
-            transport.alone(bytes.len(), send).await?;
-        } else {
-            transport.hedge(bytes.len(), |_, stub, progress| send(stub, progress)).await?;
-        }
+        self.client().upload_blob((upload, &request), &bytes, is_alone).await?;
         Ok((upload.blob, began.elapsed()))
     }
 }

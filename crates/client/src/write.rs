@@ -3,21 +3,24 @@
 //! Each answer here is one coordinator's word, and a refused request may yet apply.
 
 use std::iter;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use coppice_market::{AccountView, Receipt};
+use coppice_market::{AccountView, Receipt, Upload, UploadTarget, is_long};
 use coppice_protocol::{
-    AccountQuery, ApiError, BatchPiece, Draft, ProofUpload, SignedRequest, Wire, proto,
+    AccountQuery, ApiError, BatchPiece, Draft, ErrorCode, ProofUpload, SignedRequest, Wire, proto,
 };
-use futures::{Stream, stream};
+use futures::{FutureExt, Stream, stream};
 
 use crate::{
     Client, Error,
-    transport::{Progress, Stub, call, decode},
+    transport::{Haste, Progress, Stub, call, decode},
 };
 
 /// Small enough that a thin link still shows progress several times a second.
 const CHUNK_BYTES: usize = 64 << 10;
+/// To send a shorter proof again costs less than the round trip for asking first.
+const LONGEST_RESENT_BYTES: usize = 64 << 10;
 
 impl Client {
     /// Fails as one coordinator says that `draft` would, if it were signed and sent now.
@@ -33,8 +36,35 @@ impl Client {
 
     /// Sends a signed delivery, with the proof that it names.
     pub async fn deliver(&self, request: &SignedRequest, proof: Bytes) -> Result<Receipt, Error> {
-        let size = proof.len();
-        call!(self, deliver, ProofUpload { request: request.clone(), proof }, size).await
+        let (size, upload) = (proof.len(), ProofUpload { request: request.clone(), proof });
+        // Each attempt holds a clone until it ends.
+        let running = Arc::new(());
+        let attempt = |_, stub, _| {
+            let (is_hedge, running) = (Arc::strong_count(&running) > 1, running.clone());
+            deliver(stub, upload.clone(), is_hedge).inspect(|_| drop(running))
+        };
+        self.transport.hedge_with(Haste::Urgent, size, attempt).await.map(|(_, receipt)| receipt)
+    }
+
+    /// Sends a signed `upload` with its bytes. A long witness goes to a worker, if one is in reach. If it
+    /// `is_alone`, no copy is sent beside it.
+    pub(crate) async fn upload_blob(
+        &self,
+        (upload, request): (Upload, &SignedRequest),
+        data: &Bytes,
+        is_alone: bool,
+    ) -> Result<Receipt, Error> {
+        let is_placed = matches!(upload.target, UploadTarget::Witness(_)) && is_long(upload.blob);
+        let transport = &self.transport;
+        let send = |index, stub: Stub, progress| async move {
+            let by_worker = if is_placed { transport.upload_stub(index).await } else { None };
+            let pieces = pieces(request.clone(), data.clone(), progress);
+            decode(by_worker.unwrap_or(stub).upload_blob(pieces).await?.into_inner())
+        };
+        match is_alone {
+            true => transport.alone(data.len(), send).await,
+            false => transport.hedge(data.len(), send).await.map(|(_, receipt)| receipt),
+        }
     }
 
     /// Sends a signed submission, with the data that it names.
@@ -54,14 +84,21 @@ pub(crate) async fn upload(
     decode(stub.submit_batch(pieces(request, data, progress)).await?.into_inner())
 }
 
-/// Sends a program or a witness to one coordinator.
-pub(crate) async fn upload_blob(
+/// Sends a delivery to one coordinator. If it `may_have_arrived` by another way, a long proof's bytes
+/// follow only if the coordinator asks for them.
+pub(crate) async fn deliver(
     mut stub: Stub,
-    request: SignedRequest,
-    data: Bytes,
-    progress: Progress,
+    upload: ProofUpload,
+    may_have_arrived: bool,
 ) -> Result<Receipt, ApiError> {
-    decode(stub.upload_blob(pieces(request, data, progress)).await?.into_inner())
+    if may_have_arrived && upload.proof.len() > LONGEST_RESENT_BYTES {
+        let question = ProofUpload { request: upload.request.clone(), proof: Bytes::new() };
+        match stub.deliver(tonic::Request::new(question.to_wire())).await.map_err(ApiError::from) {
+            Err(error) if error.is(ErrorCode::DigestMismatch) => {}
+            answer => return decode(answer?.into_inner()),
+        }
+    }
+    decode(stub.deliver(tonic::Request::new(upload.to_wire())).await?.into_inner())
 }
 
 fn pieces(

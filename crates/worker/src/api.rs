@@ -9,7 +9,7 @@ use coppice_proof::{Address, JobId, MachineName, ProofId, Task};
 use coppice_protocol::{ApiError, BackendStatus, JobInputs, SignedRequest};
 use serde::{Deserialize, Serialize};
 
-use crate::blobs::{Content, Needs};
+use crate::blobs::{Content, DiskLoad, Needs};
 use crate::{CheckLoad, Duty};
 
 /// A worker, as its coordinator sees it.
@@ -54,7 +54,14 @@ pub trait Coordinator: Send + Sync {
     /// Whether `signer` is known to have lost the right to work for `account`.
     async fn is_revoked(&self, account: Address, signer: Address) -> bool;
 
-    /// Reports that a delivery has come with the bytes of `blob`, which the worker keeps in memory
+    /// Whether the market awaits the program or the witness that `request` names.
+    async fn screen_upload(
+        &self,
+        demand: Option<String>,
+        request: SignedRequest,
+    ) -> Result<Answer<Screening>, ApiError>;
+
+    /// Reports that a delivery or an upload has come with the bytes of `blob`, which the worker keeps in memory
     /// until the market has decided. The coordinator dates the request: a worker's clock decides
     /// nothing. `demand` is the client's [era header](coppice_protocol::era_header).
     async fn received(
@@ -185,6 +192,10 @@ pub struct WorkerStatus {
     pub spare_bytes: u64,
     /// How long the oldest unfinished write has waited for the disk.
     pub disk_delay: Span,
+    /// Set once its disk has been saturated.
+    pub disk_load: Option<DiskLoad>,
+    /// How long the oldest pull of a proof has waited behind other pulls.
+    pub pull_delay: Span,
     /// The load of each of the worker's checkers.
     pub checks: Vec<CheckLoad>,
     /// The worker's checker for each proof system that is a separate program.
@@ -198,6 +209,15 @@ pub struct Answer<T> {
     pub era: String,
     /// What the coordinator's own port would have answered.
     pub outcome: Result<T, ApiError>,
+}
+
+/// What a coordinator makes of an upload, before any of its bytes are read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Screening {
+    /// The upload has been applied before.
+    Answered(Receipt),
+    /// The market awaits this blob from this account, which has so much at stake.
+    Awaited(Blob, Address, FarmSize),
 }
 
 /// A job's inputs, less the long blobs, which the worker gets by itself.

@@ -308,6 +308,8 @@ impl Worker for LocalWorker {
             free_bytes: self.gauge.free_above(Watermark::Blobs),
             spare_bytes: self.gauge.free_above(Watermark::NewWork),
             disk_delay: self.blobs.disk_delay().into(),
+            disk_load: self.blobs.load(),
+            pull_delay: self.transfers.pull_delay().into(),
             checks: self.checkers.loads(),
             backends: self.checkers.statuses(),
         }

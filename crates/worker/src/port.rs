@@ -1,14 +1,18 @@
-//! The public `Worker` service: a prover's long proofs and inputs, which no coordinator carries.
+//! The public `Worker` service: long proofs, inputs and witnesses, which no coordinator carries.
 //!
-//! A stranger may only `Attend`. The coordinator judges that hello, and the connection of a staked
-//! prover becomes a regular. Every answer about the market is the coordinator's, and names its era.
+//! A stranger may only `Attend`, or begin an upload. The coordinator judges the signed request, and the
+//! connection of a staked prover, or of an operator whose bytes are awaited, becomes a regular.
+//! Every answer about the market is the coordinator's, and names its era.
 //! A failure of the worker's own names no era, which tells the client to use the coordinator's port.
 
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use axum::Router;
-use coppice_admission::http::{Handler, Intake, Outbox, SMALL_MESSAGE_BYTES};
+use bytes::Bytes;
+use coppice_admission::http::{
+    Handler, Intake, Outbox, SMALL_MESSAGE_BYTES, open_upload, read_chunks,
+};
 use coppice_admission::{CALL, Class, Role, Visitor};
 use coppice_market::Receipt;
 use coppice_proof::JobId;
@@ -25,10 +29,10 @@ use hyper::body::Incoming;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tonic::body::Body;
-use tonic::{Request, Response, Status};
+use tonic::{Request, Response, Status, Streaming};
 use tower::ServiceExt;
 
-use crate::{Answer, Coordinator, Lane, LocalWorker, LocatedInputs, Origin, Process};
+use crate::{Answer, Coordinator, Lane, LocalWorker, LocatedInputs, Origin, Process, Screening};
 
 /// The memory for uploads that have come whole, and that the market has yet to decide.
 const UNDECIDED_BYTES: usize = 1 << 30;
@@ -78,9 +82,10 @@ impl Handler for Port {
             era: OnceLock::new(),
             outbox,
         });
-        let limit = match request.uri().path().ends_with("/Deliver") && call.is_regular() {
-            true => self.process.genesis.max_request_bytes(),
-            false => SMALL_MESSAGE_BYTES,
+        let limit = match request.uri().path().rsplit('/').next() {
+            Some("Deliver") if call.is_regular() => self.process.genesis.max_request_bytes(),
+            Some("UploadBlob") => self.process.genesis.max_request_bytes(),
+            _ => SMALL_MESSAGE_BYTES,
         };
         let request = request.map(|body| Intake::timed(body, call.outbox.visitor.clone()));
         let server = WorkerServer::from_arc(call.clone()).max_decoding_message_size(limit);
@@ -115,6 +120,12 @@ fn check_open(process: &Process, visitor: &Visitor) -> Result<(), ApiError> {
     (visitor.class() == Class::Regular).then_some(()).ok_or_else(refusal)
 }
 
+/// A link carries only short requests.
+fn check_length(request: &SignedRequest) -> Result<(), ApiError> {
+    let is_short = request.payload.len() <= SMALL_MESSAGE_BYTES;
+    is_short.then_some(()).ok_or_else(|| ApiError::unavailable("no signed request is so long"))
+}
+
 /// Fills in the blobs that the coordinator left out. Each is checked against its digest.
 async fn complete(worker: &LocalWorker, located: LocatedInputs) -> Result<JobInputs, ApiError> {
     let mut inputs = located.inputs.ok_or_else(|| ApiError::unavailable("no inputs came"))?;
@@ -140,26 +151,47 @@ impl Call {
         check_open(&self.process, visitor)
     }
 
-    async fn upload(&self, upload: ProofUpload) -> Result<Receipt, ApiError> {
-        let (process, demand) = (self.process.clone(), self.demand.clone());
-        let (token, size) = (process.uploads.token(), upload.proof.len());
-        check_open(&process, &self.outbox.visitor)?;
-        if upload.request.payload.len() > SMALL_MESSAGE_BYTES {
-            return Err(ApiError::unavailable("no delivery is so long"));
+    /// Reads the chunks of a program or a witness, if the market awaits them.
+    async fn take_blob(&self, pieces: Streaming<proto::BatchPiece>) -> Result<Receipt, ApiError> {
+        let (visitor, (request, chunks)) = (&self.outbox.visitor, open_upload(pieces).await?);
+        check_length(&request)?;
+        self.process.readiness().map_err(ApiError::unavailable)?;
+        visitor.charge(REFUSAL_COST).await;
+        let Answer { era, outcome } =
+            self.process.uplink.screen_upload(self.demand.clone(), request.clone()).await?;
+        match outcome {
+            Ok(Screening::Awaited(blob, account, farm)) => {
+                visitor.promote(account, Role::Operator, || farm);
+                let bytes = read_chunks(chunks, blob).await?;
+                let receipt = self.upload(request, bytes).await?;
+                visitor.credit(REFUSAL_COST);
+                self.process.blob_uploads.inc();
+                Ok(receipt)
+            }
+            // Anybody can repeat an upload that was applied, so that earns no credit.
+            Ok(Screening::Answered(receipt)) => Ok(receipt).inspect(|_| _ = self.era.set(era)),
+            Err(refusal) => self.conclude(era, 0, Err(refusal)),
         }
+    }
+
+    async fn upload(&self, request: SignedRequest, bytes: Bytes) -> Result<Receipt, ApiError> {
+        let (process, demand) = (self.process.clone(), self.demand.clone());
+        let (token, size) = (process.uploads.token(), bytes.len());
+        check_open(&process, &self.outbox.visitor)?;
+        check_length(&request)?;
         let share = self.undecided.clone().try_acquire_many_owned((size as u64 + CALL) as u32);
         let share =
             share.map_err(|_| ApiError::busy("this worker has too many uploads in hand"))?;
         drop(self.outbox.visitor.charge(REFUSAL_COST));
         // A proof that has come whole saves its bond, even if its caller then gives up.
         let decision = tokio::spawn(async move {
-            let content = process.worker.hash(upload.proof).await;
+            let content = process.worker.hash(bytes).await;
             let blob = content.blob();
             let _held = (token, share, process.worker.stage(content));
-            process.uplink.received(demand, upload.request, blob).await
+            process.uplink.received(demand, request, blob).await
         });
         let Answer { era, outcome } = decision.await.map_err(ApiError::unavailable)??;
-        self.conclude(era, size as u64, outcome).inspect(|_| _ = self.process.deliveries.inc())
+        self.conclude(era, size as u64, outcome)
     }
 
     async fn download(&self, job: JobId) -> Result<JobInputs, ApiError> {
@@ -218,7 +250,17 @@ impl worker_server::Worker for Call {
         &self,
         upload: Request<proto::ProofUpload>,
     ) -> Result<Response<proto::Receipt>, Status> {
-        Ok(Response::new(self.upload(Wire::from_wire(upload.into_inner())?).await?.to_wire()))
+        let ProofUpload { request, proof } = Wire::from_wire(upload.into_inner())?;
+        let receipt = self.upload(request, proof).await?;
+        self.process.deliveries.inc();
+        Ok(Response::new(receipt.to_wire()))
+    }
+
+    async fn upload_blob(
+        &self,
+        pieces: Request<Streaming<proto::BatchPiece>>,
+    ) -> Result<Response<proto::Receipt>, Status> {
+        Ok(Response::new(self.take_blob(pieces.into_inner()).await?.to_wire()))
     }
 
     async fn get_inputs(

@@ -28,14 +28,23 @@ pub struct Process {
     /// Counts the uploads that the market has yet to decide. A drain closes it.
     pub(crate) uploads: TaskTracker,
     pub(crate) deliveries: Counter,
+    pub(crate) blob_uploads: Counter,
     pub(crate) input_reads: Counter,
 }
 
 impl Process {
     /// Does nothing until it has a [link](Process::link).
     pub fn new(worker: Arc<LocalWorker>, genesis: GenesisFile) -> Arc<Process> {
-        let (uplink, uploads, deliveries, input_reads) = Default::default();
-        Arc::new(Process { worker, genesis, uplink, uploads, deliveries, input_reads })
+        let (uplink, uploads, deliveries, blob_uploads, input_reads) = Default::default();
+        Arc::new(Process {
+            worker,
+            genesis,
+            uplink,
+            uploads,
+            deliveries,
+            blob_uploads,
+            input_reads,
+        })
     }
 
     /// Keeps a link to the coordinator up, over the streams that `connect` gives.
@@ -97,6 +106,8 @@ impl Monitored for Process {
         let (deliveries, reads) = (self.deliveries.get() as f64, self.input_reads.get() as f64);
         scrape.counter("coppice_worker_deliveries", "Those that came to its own port", deliveries);
         scrape.counter("coppice_worker_input_reads", "Those that its own port answered", reads);
+        let uploads = self.blob_uploads.get() as f64;
+        scrape.counter("coppice_worker_uploads", "Witnesses that came to its own port", uploads);
         let delay = Duration::from(status.disk_delay).as_secs_f64();
         scrape.gauge("coppice_worker_disk_delay_seconds", "The age of its oldest write", delay);
         let out = status.backends.iter().filter(|backend| backend.outage.is_some()).count() as u64;

@@ -1,6 +1,6 @@
 //! A worker's pushes and pulls: their queues, hedges and timeouts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -42,12 +42,27 @@ pub(crate) struct Transfers {
     /// Pushes queue here and not in the network, where they could not be cancelled or timed.
     queues: Mutex<BTreeMap<(Source, Lane), Weak<Semaphore>>>,
     pulls: [Semaphore; 2],
+    /// When each pull of a proof began to wait for its share, oldest first.
+    queued_pulls: Mutex<VecDeque<Weak<Instant>>>,
 }
 
 impl Transfers {
     pub(crate) fn new(transport: Arc<dyn Transport>, hash_pool: ThreadPool) -> Transfers {
         let pulls = [(); 2].map(|()| Semaphore::new(PULL_BUDGET_BYTES as usize));
-        Transfers { transport, hash_pool, queues: Mutex::default(), pulls }
+        Transfers {
+            transport,
+            hash_pool,
+            queues: Mutex::default(),
+            pulls,
+            queued_pulls: Mutex::default(),
+        }
+    }
+
+    /// See [`crate::WorkerStatus::pull_delay`].
+    pub(crate) fn pull_delay(&self) -> Duration {
+        let mut queued = self.queued_pulls.lock();
+        while queued.pop_front_if(|since| since.strong_count() == 0).is_some() {}
+        queued.front().and_then(Weak::upgrade).map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     pub(crate) async fn hash(&self, bytes: Bytes) -> Content {
@@ -73,7 +88,10 @@ impl Transfers {
     /// The first answer of the `sources` that matches the digest.
     pub(crate) async fn pull(&self, blob: Blob, sources: &[Source], lane: Lane) -> Option<Content> {
         let budget = &self.pulls[lane as usize];
+        let queued_at = Arc::new(Instant::now());
+        self.queued_pulls.lock().extend((lane == Lane::Proofs).then(|| Arc::downgrade(&queued_at)));
         let _share = budget.acquire_many(blob.size.min(PULL_BUDGET_BYTES.into()) as u32).await;
+        drop(queued_at);
         // An answer may have to queue behind all the others, and a hedge would only add to them.
         let on_the_way = u64::from(PULL_BUDGET_BYTES) - budget.available_permits() as u64;
         let hedge_after = HEDGE_AFTER + Duration::from_millis(on_the_way / BYTES_PER_MILLISECOND);

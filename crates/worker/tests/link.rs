@@ -80,6 +80,8 @@ impl Worker for Local {
             free_bytes,
             spare_bytes: 0,
             disk_delay: Span::ZERO,
+            disk_load: None,
+            pull_delay: Default::default(),
             checks: Vec::new(),
             backends: Vec::new(),
         }
@@ -97,6 +99,14 @@ impl Coordinator for Refuser {
 
     async fn is_revoked(&self, _: Address, _: Address) -> bool {
         true
+    }
+
+    async fn screen_upload(
+        &self,
+        _: Option<String>,
+        _: SignedRequest,
+    ) -> Result<Answer<coppice_worker::Screening>, ApiError> {
+        Err(ApiError::unavailable("no leader"))
     }
 
     async fn received(

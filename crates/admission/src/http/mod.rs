@@ -4,6 +4,7 @@ mod framing;
 mod intake;
 mod outbox;
 mod outflow;
+mod pieces;
 
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
@@ -27,6 +28,7 @@ pub use self::framing::PREFIX_BYTES;
 pub use self::intake::{Intake, SMALL_MESSAGE_BYTES};
 pub use self::outbox::{Made, Outbox};
 use self::outflow::Outflow;
+pub use self::pieces::{greeting, open_upload, read_chunks};
 use crate::{CALL, CALL_MEMORY, Limits, Metered, ReadAhead, Visitor, arrivals, keep};
 
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;

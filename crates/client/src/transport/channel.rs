@@ -16,7 +16,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
-use tonic::codegen::http::{HeaderValue, Request, Response};
+use tonic::codegen::http::{HeaderValue, Request, Response, Uri};
 use tonic::{Status, body::Body, transport};
 use tower::Service;
 
@@ -40,6 +40,8 @@ pub(crate) struct Channel {
     inner: transport::Channel,
     index: Index,
     roads: Roads,
+    /// Set on a channel that was made for one upload.
+    upload_road: Option<Arc<Road>>,
     chains: Arc<Mutex<Chains>>,
     /// Rung when the coordinator's era changes, so that the client soon confirms the new one.
     new_era: Arc<Notify>,
@@ -59,14 +61,24 @@ impl Channel {
             inner,
             index,
             roads: transport.roads.clone(),
+            upload_road: None,
             chains,
             new_era,
             heard: Arc::default(),
         }
     }
 
+    /// The same channel, for one `UploadBlob` that takes this `road`.
+    pub(super) fn uploading_by(self, road: Arc<Road>) -> Self {
+        Self { upload_road: Some(road), ..self }
+    }
+
     /// Sends `request` to the coordinator, or to its worker if that takes the call.
     fn send(&mut self, mut request: Request<Body>) -> <Self as Service<Request<Body>>>::Future {
+        if let Some(road) = self.upload_road.take() {
+            *request.uri_mut() = Uri::from_static("/coppice.v1.Worker/UploadBlob");
+            return road.call(request).map(Ok).boxed();
+        }
         let road = || self.roads.lock().get(&self.index)?.upgrade();
         match Road::translate(request.uri()).and_then(|uri| Some((uri, road()?))) {
             Some((uri, road)) => {

@@ -7,7 +7,7 @@ use coppice_proof::MachineName;
 use coppice_protocol::{RpcUrl, Security};
 use hyper_util::rt::TokioIo;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, BufReader},
     net::TcpStream,
     time::timeout,
 };
@@ -19,6 +19,8 @@ use crate::Error;
 /// Wide enough that a megabyte of inputs crosses a 100 ms link without waiting for credit.
 const STREAM_WINDOW: u32 = 4 << 20;
 const CONNECTION_WINDOW: u32 = 16 << 20;
+/// TLS asks for 4 kB at a time, which would be sixty system calls for one proof.
+const READ_BUFFER_BYTES: usize = 64 << 10;
 /// For TCP alone. A coordinator that thousands reach at once may take much longer to get round to
 /// the TLS handshake, and to start again would be to join the back of its queue.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
@@ -50,7 +52,7 @@ impl Dial for Tcp {
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
-        Ok(Box::new(stream))
+        Ok(Box::new(BufReader::with_capacity(READ_BUFFER_BYTES, stream)))
     }
 }
 

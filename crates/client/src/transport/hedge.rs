@@ -86,14 +86,14 @@ impl Transport {
     pub(crate) async fn alone<Answer, Attempt>(
         self: &Arc<Self>,
         size: usize,
-        attempt: impl FnOnce(Stub, Progress) -> Attempt,
+        attempt: impl FnOnce(Index, Stub, Progress) -> Attempt,
     ) -> Result<Answer, Error>
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
         let (ticket, started) = (self.ticket(size), Instant::now());
         let limit = waits::attempt_limit(0, waits::longest_upload(size));
-        let attempt = attempt(self.stub(ticket.index), Progress::since(started));
+        let attempt = attempt(ticket.index, self.stub(ticket.index), Progress::since(started));
         match self.limit(ticket.index, limit, attempt).await {
             Err(error) if error.retryable || error.is(ErrorCode::Unsupported) => {
                 self.leave(ticket.index);

@@ -26,8 +26,8 @@ const SILENCE: Duration = Duration::from_secs(5);
 pub(super) type Roads = Arc<Mutex<BTreeMap<Index, Weak<Road>>>>;
 
 pub(super) struct Road {
-    channel: transport::Channel,
-    failed: Notify,
+    pub(super) channel: transport::Channel,
+    pub(super) failed: Notify,
 }
 
 impl Road {
@@ -68,13 +68,7 @@ impl Transport {
         address: &str,
         hello: SignedRequest,
     ) -> Result<Infallible, ApiError> {
-        let mut url: RpcUrl =
-            format!("https://{address}").parse().map_err(ApiError::unavailable)?;
-        url.security = match self.state.lock().urls[index].security {
-            Security::Cleartext => Security::Cleartext,
-            _ => Security::Holder(worker.0),
-        };
-        let channel = dial::channel(&url, Some(worker.1), &self.connector);
+        let channel = self.worker_channel(index, worker, address)?;
         let mut stub = WorkerClient::new(channel.clone());
         let mut pulses = stub.attend(tonic::Request::new(hello.to_wire())).await?.into_inner();
         let road = Arc::new(Road { channel, failed: Notify::new() });
@@ -87,6 +81,22 @@ impl Transport {
             pulse.ok_or_else(|| ApiError::unavailable("the worker is silent, or has failed"))?;
             self.roads.lock().insert(index, Arc::downgrade(&road));
         }
+    }
+
+    /// A channel to one `worker` of the coordinator at `index`, which dials when it is first used.
+    pub(super) fn worker_channel(
+        &self,
+        index: Index,
+        worker: (Address, MachineName),
+        address: &str,
+    ) -> Result<transport::Channel, ApiError> {
+        let mut url: RpcUrl =
+            format!("https://{address}").parse().map_err(ApiError::unavailable)?;
+        url.security = match self.state.lock().urls[index].security {
+            Security::Cleartext => Security::Cleartext,
+            _ => Security::Holder(worker.0),
+        };
+        Ok(dial::channel(&url, Some(worker.1), &self.connector))
     }
 
     /// Whether calls to the coordinator at `index` can take a road to its worker.

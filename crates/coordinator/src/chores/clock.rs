@@ -99,6 +99,7 @@ impl Timekeeper {
         let (coordinator, market) = (self.replica.own, self.replica.market());
         let serial = market.coordinator(coordinator).unwrap_or_default().next_serial;
         let provers = self.replica.switchboard.lock().provers();
+        self.strain.note_pulls(self.storage.workers.pull_delay());
         let (delay, bearable) = self.strain.assess(&market, provers);
         let space = space(&self.storage.gauge, &market);
         // A proof that cannot be stored cannot be accepted, so its job had better not be offered.

@@ -8,6 +8,7 @@ use coppice_market::{Amount, FarmSize, Preview};
 use coppice_proof::Address;
 use coppice_protocol::log::Request;
 use coppice_protocol::{Action, ApiError, SignedRequest};
+use coppice_worker::Screening;
 
 use super::Writes;
 
@@ -46,6 +47,21 @@ impl Writes {
     /// How much the account has at stake, in machines.
     pub(crate) fn farm_size(&self, account: Address) -> FarmSize {
         self.replica.market().farm_size(account)
+    }
+
+    /// Judges a program or a witness that a worker has yet to read.
+    pub(crate) async fn screen_upload(&self, sealed: SignedRequest) -> Result<Screening, ApiError> {
+        let request = Request::open(&sealed, &self.opener)?;
+        let Request::Upload(signed) = &request else { return Err(ApiError::misdirected()) };
+        let awaited = || {
+            Screening::Awaited(signed.request.blob, signed.account, self.farm_size(signed.account))
+        };
+        // Only an answer to the client needs a majority's confirmation.
+        if let Ok(None) = self.replica.serve(self.screen_unconfirmed(&request)).await {
+            return Ok(awaited());
+        }
+        let receipt = self.replica.answer(self.screen(&request)).await?;
+        Ok(receipt.map_or_else(awaited, Screening::Answered))
     }
 
     /// The account behind a delivery whose proof is wanted, or nothing if it has its answer.

@@ -10,6 +10,7 @@ mod follow;
 mod lists;
 mod reads;
 mod relay;
+mod resend;
 mod roll_call;
 mod tree;
 mod vetting_limit;

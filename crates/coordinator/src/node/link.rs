@@ -9,7 +9,7 @@ use coppice_proof::{Address, JobId, MachineName};
 use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::log::Request;
 use coppice_protocol::{ApiError, Hello, SignedRequest};
-use coppice_worker::{Answer, Coordinator, LocatedInputs, link};
+use coppice_worker::{Answer, Coordinator, LocatedInputs, Screening, link};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Node;
@@ -84,6 +84,14 @@ impl Coordinator for Linked {
 
     async fn is_revoked(&self, account: Address, signer: Address) -> bool {
         self.node.core.replica.market().may_work(account, signer).is_err()
+    }
+
+    async fn screen_upload(
+        &self,
+        demand: Option<String>,
+        request: SignedRequest,
+    ) -> Result<Answer<Screening>, ApiError> {
+        self.answer(demand, self.node.writes.screen_upload(request)).await
     }
 
     async fn received(

@@ -164,6 +164,12 @@ impl Neighbours {
         decode(&self.peers.ask(peer, encode(request)).await?)?
     }
 
+    /// The same for an answer of bytes, which are not copied.
+    pub(super) async fn ask_for_bytes(&self, peer: Address, request: &Request) -> Option<Bytes> {
+        let answer = self.peers.ask(peer, encode(request)).await?;
+        Some(answer.slice_ref(decode::<Option<&[u8]>>(&answer)??))
+    }
+
     /// The first answer that any peer has. It is only as good as that peer.
     pub(super) async fn ask_any<T: DeserializeOwned>(&self, request: &Request) -> Option<T> {
         self.hedge(self.all(), 0, |peer| self.ask(peer, request)).await

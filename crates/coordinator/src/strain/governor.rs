@@ -109,6 +109,13 @@ impl Governor {
         (self.capacity * room.min(1.0) * damping).max(1.0) as u32
     }
 
+    /// Learns that so many [quick jobs](super::turnover) a second leave queues of this `delay`. The node
+    /// bears that rate, and with empty queues may try twice as many.
+    pub(super) fn note_quick_jobs(&mut self, rate: f64, delay: Duration) {
+        self.peak_rate = self.peak_rate.max(rate);
+        self.capacity = self.capacity.max(rate * (2.0 - delay.div_duration_f64(TARGET)));
+    }
+
     /// The share of a long `delay` that is not new.
     fn steadiness(&mut self, delay: Duration, step: f64) -> f64 {
         let present = delay.as_secs_f64();

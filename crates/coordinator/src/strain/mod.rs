@@ -1,7 +1,7 @@
 //! How far behind this node is with its clients, and how much new work it can bear.
 //!
 //! Every queue that a request waits in is timed: the threads that serve clients, those that vet, the
-//! `links` and the log. None of these figures includes anything that a client can slow down by itself. They go
+//! `links`, the pulls and the log. None of these figures includes anything that a client can slow down by itself. They go
 //! into the node's readings, where a majority's word slows the market's offers and makes it patient
 //! with expired leases. So work in hand is finished first, and the rest waits as unoffered jobs,
 //! which cost nothing.
@@ -11,6 +11,7 @@
 mod governor;
 mod links;
 mod tempo;
+mod turnover;
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -27,6 +28,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::governor::Governor;
 use self::links::Links;
 use self::tempo::Tempo;
+use self::turnover::Turnover;
 
 /// The delay to settle at. Clients start to send copies elsewhere at half a second.
 const TARGET: Duration = Duration::from_millis(300);
@@ -54,9 +56,11 @@ struct Gauges {
     threads: Vec<Waits>,
     log: Waits,
     links: Links,
+    pulls: Waits,
     /// Recent commits that no later one has beaten, so the first is the quickest.
     quickest_commits: VecDeque<(Instant, Duration)>,
     governor: Governor,
+    turnover: Turnover,
     tempo: Tempo,
     /// When it may next warn of an overload.
     quiet_until: Option<Instant>,
@@ -65,7 +69,8 @@ struct Gauges {
 impl Gauges {
     fn delay(&self) -> Duration {
         let turns = self.threads.iter().map(|waits| waits.median() * TURNS_PER_CALL);
-        turns.fold(self.log.median().max(self.links.delay()), Duration::max)
+        turns
+            .fold(self.log.median().max(self.links.delay()).max(self.pulls.median()), Duration::max)
     }
 }
 
@@ -98,6 +103,11 @@ impl Strain {
         self.gauges.lock().links.note(peer, wait);
     }
 
+    /// Learns how long the workers' pulls now `wait` behind each other.
+    pub(crate) fn note_pulls(&self, wait: Duration) {
+        self.gauges.lock().pulls.note(wait);
+    }
+
     /// How long a request now waits.
     pub(crate) fn delay(&self) -> Duration {
         self.gauges.lock().delay()
@@ -121,6 +131,10 @@ impl Strain {
         let is_jammed = delay > TARGET || Duration::from(market.claim_delay()) > SLOW_CLAIM;
         let crowd = tempo::crowd(provers, market.rules());
         self.slowdown.store(gauges.tempo.slowdown(is_jammed, crowd, now), Ordering::Relaxed);
+        let open = market.headroom().busy_slots;
+        if let Some(rate) = gauges.turnover.of_quick_jobs(market.offers_made(), open, now) {
+            gauges.governor.note_quick_jobs(rate, delay);
+        }
         let limit = gauges.governor.limit(delay, market.offers_made(), now);
         if delay > TARGET && gauges.quiet_until.is_none_or(|until| until <= now) {
             gauges.quiet_until = Some(now + WARNING_INTERVAL);

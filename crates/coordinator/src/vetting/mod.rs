@@ -44,8 +44,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::examine::Examiner;
 pub(crate) use self::gather::{Gatherer, Ruling};
-pub(crate) use self::queues::Queues;
+pub(crate) use self::queues::{Queues, receipt_holders};
 pub(crate) use self::room::{Rooms, Turn};
+pub(crate) use self::widening::time_to_last_call;
 use crate::replica::Opinion;
 use crate::storage::{Body, is_long};
 

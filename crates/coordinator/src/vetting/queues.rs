@@ -90,25 +90,15 @@ impl Queues {
         let (queue, holders) = match &case.request {
             Request::Submit(_) => (batches, Vec::new()),
             Request::Upload(_) => (&self.uploads, Vec::new()),
-            long if has_majority_copies(long) => (long_proofs, self.holders_of(long).await),
+            long if has_majority_copies(long) => {
+                (long_proofs, self.replica.look(|market| receipt_holders(long, market)).await)
+            }
             _ => (proofs, Vec::new()),
         };
         let (ruling, ruled) = oneshot::channel();
         let waiting = Waiting { case, spare, holders, ruling, _turn: turn };
         queue.try_send(waiting).map_err(|_| ApiError::busy("too much is waiting to be vetted"))?;
         Ok(ruled)
-    }
-
-    /// The members whose receipts for a delivery are in the log.
-    async fn holders_of(&self, request: &Request) -> Vec<Address> {
-        let Request::Deliver(signed) = request else { return Vec::new() };
-        let find = |market: &Market| {
-            let had = |it: &Address| {
-                market.received_at(*it, signed.request.lease, signed.digest).is_some()
-            };
-            market.membership().enrolled().map(|member| member.address).filter(had).collect()
-        };
-        self.replica.look(find).await
     }
 
     /// Waits a while if `request` is a copy of one whose check is queued here, and says if it was.
@@ -136,4 +126,11 @@ impl Queues {
         }
         &self.built_in
     }
+}
+
+/// The members whose receipts for a delivery are in the log.
+pub(crate) fn receipt_holders(request: &Request, market: &Market) -> Vec<Address> {
+    let Request::Deliver(signed) = request else { return Vec::new() };
+    let had = |it: &Address| market.received_at(*it, signed.request.lease, signed.digest).is_some();
+    market.membership().enrolled().map(|member| member.address).filter(had).collect()
 }

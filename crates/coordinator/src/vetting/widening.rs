@@ -32,8 +32,10 @@ use crate::storage::{Body, Content};
 /// A proof that is undecided this close to its lease's expiry is offered to every member.
 const LAST_CALL: Span = Span::seconds(5);
 /// How long the members on duty are waited for: when all is quick, and at the most.
-const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+const LEAST_PATIENCE: Duration = Duration::from_millis(150);
 const MOST_PATIENCE: Duration = Duration::from_secs(10);
+/// What a majority is taken to need until one has reported: a round trip between continents.
+const FIRST_USUAL: Duration = Duration::from_millis(150);
 /// What a healthy link carries at the least: 20 MB a second.
 const BYTES_PER_MILLISECOND: u64 = 20_000;
 /// How often a holder looks for proofs to offer. A proof's own gateway has at least this long.
@@ -41,7 +43,7 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const READ_AT_ONCE: usize = 8;
 
 /// How long `request` may still wait before every member must be offered it.
-pub(super) fn time_to_last_call(request: &Request, market: &Market) -> Duration {
+pub(crate) fn time_to_last_call(request: &Request, market: &Market) -> Duration {
     let Request::Deliver(signed) = request else { return Duration::MAX };
     let soon = market.lease_time() + LAST_CALL;
     match market.expiry(signed.request.lease) {
@@ -69,6 +71,7 @@ impl Widening {
         if after.is_zero() {
             token.cancel();
         }
+        let usual = if usual.is_zero() { FIRST_USUAL } else { usual };
         Widening { token, sent_at: Instant::now(), usual, for_bytes, after }
     }
 
@@ -76,7 +79,7 @@ impl Widening {
     /// So the wait goes by the first member to report, and by how long a majority usually takes.
     pub(super) fn note_report(&mut self) {
         let expected = self.sent_at.elapsed().max(self.usual);
-        self.after = self.after.min(LEAST_PATIENCE + self.for_bytes + 2 * expected);
+        self.after = self.after.min(LEAST_PATIENCE + self.for_bytes + 3 * expected);
     }
 
     /// Waits for `work`, and widens the group if its time comes meanwhile.

@@ -4,7 +4,7 @@ use std::fs;
 
 use bytes::Bytes;
 use coppice_market::{Blob, Delivery, Instruction, LeaseId};
-use coppice_proof::{Digest, JobId, Position, Transactions};
+use coppice_proof::{Digest, JobId, Plan, Position, Transactions};
 use coppice_protocol::proto::worker_client::WorkerClient;
 use coppice_protocol::tls::Certificate;
 use coppice_protocol::{ApiError, Hello, JobInputs, Key, ProofUpload, Wire, era_header};
@@ -105,6 +105,31 @@ async fn provers_that_cannot_reach_a_worker_use_its_coordinator() {
     world.prove().await;
     world.audit(&cluster.client()).await;
     assert!(!have_served_provers(&mut cluster, &[worker]).await);
+}
+
+#[tokio::test]
+async fn witnesses_go_to_a_worker_and_to_its_coordinator_once_it_is_gone() {
+    let mut cluster = Cluster::start(1).await;
+    let worker = cluster.add_worker(0).await;
+    let mut world = World::new(&cluster, 1).await;
+    let mut submit = async || {
+        let number = world.operator.next_sequence().0;
+        let witnesses =
+            [0, 1].map(|leaf| Bytes::from(format!("{leaf} of {number}").repeat(20_000)));
+        let plan = Plan::even(2, witnesses.iter().map(|witness| Some(Blob::of(witness))));
+        let transactions = Transactions::new(["one", "two"]).unwrap().with_plan(plan).unwrap();
+        let options = Default::default();
+        world.operator.submit_with_witnesses(options, &transactions, &witnesses).await.unwrap();
+    };
+    // On a slow machine the first witnesses do not wait for the worker's connection.
+    while page(&mut cluster, worker, "/metrics").await.contains("coppice_worker_uploads_total 0") {
+        submit().await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+    assert!(page(&mut cluster, worker, "/metrics").await.contains("coppice_worker_uploads_total "));
+
+    cluster.drain_worker(worker).await;
+    submit().await;
 }
 
 #[tokio::test]

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
-use coppice_market::{Blob, FailureCause};
-use coppice_protocol::Key;
+use coppice_market::{Assignment, Blob, Delivery, FailureCause, Receipt};
+use coppice_protocol::{ApiError, Key, ProofUpload};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -115,6 +115,62 @@ async fn holders_offer_an_undecided_proof_to_every_member_before_its_expiry() {
     assert_eq!(holders(&stage, &proof).len(), 3);
     sleep(4 * SECOND).await;
     assert_eq!(holders(&stage, &proof).len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_member_delays_a_long_proof_by_under_a_quarter_of_a_second() {
+    let Farm { stage, prover, leases, .. } = Farm::with(5, 0).await;
+    for (number, held) in leases.iter().enumerate() {
+        if number == 4 {
+            stage.behave(stage.follower(), Manner::Frozen);
+        }
+        let delivery = stage.deliver(stage.leader(), &prover, held.lease, proof_for(held));
+        assert!(has_won(&timeout(SECOND / 4, delivery).await.unwrap()));
+    }
+}
+
+/// Sends a `node` the delivery of a lease that is `held`, without the proof's bytes.
+async fn ask(
+    stage: &Stage,
+    node: usize,
+    prover: &Key,
+    held: &Assignment,
+) -> Result<Receipt, ApiError> {
+    let delivery = Delivery { lease: held.lease, terms: None, proof: Blob::of(&proof_for(held)) };
+    let request = stage.sign(prover, delivery);
+    stage.nodes[node].writes.deliver(ProofUpload { request, proof: Bytes::new() }).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_needs_no_bytes_and_makes_no_copy_while_a_majority_has_the_original() {
+    let Farm { stage, prover, leases, .. } = Farm::with(5, 0).await;
+    let (held, proof) = (&leases[0], proof_for(&leases[0]));
+    let unknown = timeout(SECOND / 10, ask(&stage, 1, &prover, held)).await.unwrap();
+    assert_eq!(unknown, Err(ApiError::digest_mismatch(Blob::of(&proof))));
+
+    stage.disks.iter().for_each(|disk| disk.with(|platter| platter.sync_delay = SECOND));
+    let resends = async {
+        sleep(SECOND * 3 / 4).await;
+        join_all((1..5).map(|node| ask(&stage, node, &prover, held))).await
+    };
+    let (original, resends) =
+        tokio::join!(stage.deliver(0, &prover, held.lease, proof.clone()), resends);
+    assert!(has_won(&original) && resends.iter().all(has_won), "{resends:?}");
+    sleep(5 * SECOND).await;
+    assert_eq!(holders(&stage, &proof).len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_is_asked_sends_its_own_copy_round_if_the_first_gateway_is_gone() {
+    let stage = Stage::with_checks_of(SECOND / 5, 5, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let (gateway, proof) = (stage.follower(), proof_for(&leases[0]));
+    let delivery = stage.deliver(gateway, &prover, leases[0].lease, proof.clone());
+    timeout(SECOND / 10, delivery).await.unwrap_err();
+    stage.behave(gateway, Manner::CutOff);
+
+    let holder = holders(&stage, &proof).into_iter().find(|node| *node != gateway).unwrap();
+    assert!(has_won(&timeout(2 * SECOND, ask(&stage, holder, &prover, &leases[0])).await.unwrap()));
 }
 
 /// Changes every prefix that its node is asked for.

@@ -10,6 +10,7 @@ use coppice_proof::Digest;
 
 use super::Needs;
 use super::format::{HEADER_BYTES, stored_length};
+use super::holes::Holes;
 use crate::disk::SegmentId;
 
 /// A blob outlives the last need of it by this much, so a reader that has just learnt its digest
@@ -64,7 +65,7 @@ struct Usage {
 pub(super) struct Litter {
     pub(super) forgotten: Vec<Digest>,
     pub(super) empty_segments: Vec<SegmentId>,
-    /// Where long blobs have died in the other segments.
+    /// The holes that are due in the other segments.
     pub(super) holes: BTreeMap<SegmentId, Vec<Range<u64>>>,
     /// The few blobs that keep a segment from being empty.
     pub(super) stragglers: Vec<Digest>,
@@ -75,6 +76,7 @@ pub(super) struct Index {
     /// Nothing depends on this map's order.
     entries: HashMap<Digest, Entry>,
     segments: BTreeMap<SegmentId, Usage>,
+    holes: Holes,
     next_segment: u64,
     swept_at: LeaseTime,
     inherited_until: LeaseTime,
@@ -177,28 +179,32 @@ impl Index {
         }
     }
 
-    /// Forgets every blob that is not needed and whose time has passed.
-    pub(super) fn sweep(&mut self, needs: &Needs) -> Litter {
+    /// Forgets every blob that is not needed and whose time has passed. See [`Holes::take_due`] for
+    /// `spare_bytes`.
+    pub(super) fn sweep(&mut self, needs: &Needs, spare_bytes: u64) -> Litter {
         let now = needs.now;
         self.swept_at = now;
         self.keep_for(needs.blobs.iter().map(|blob| blob.digest), SLACK);
         self.keep_for(needs.vouched.iter().copied(), Span::ZERO);
-        let (mut forgotten, mut holes) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut forgotten, mut new_holes) = (Vec::new(), Vec::new());
         let expired = |_: &Digest, entry: &mut Entry| !entry.is_inherited && entry.keep_until < now;
         for (digest, Entry { place, .. }) in self.entries.extract_if(expired) {
             forgotten.push(digest);
             let usage = self.segments.get_mut(&place.segment).expect("a live segment is listed");
             usage.live -= stored_length(place.length);
-            if let Some(hole) = place.hole() {
-                holes.entry(place.segment).or_default().push(hole);
-            }
+            new_holes.extend(place.hole().map(|hole| (place.segment, hole)));
         }
         if self.entries.len() < self.entries.capacity() / 4 {
             self.entries.shrink_to_fit();
         }
         let empty = self.segments.extract_if(.., |_, usage| usage.is_sealed && usage.live == 0);
         let empty_segments = empty.map(|(segment, _)| segment).collect();
-        holes.retain(|segment, _| self.segments.contains_key(segment));
+        self.holes.add(new_holes, now);
+        self.holes.retain(|segment| self.segments.contains_key(&segment));
+        let mut holes = BTreeMap::<_, Vec<_>>::new();
+        for (segment, hole) in self.holes.take_due(now, spare_bytes) {
+            holes.entry(segment).or_default().push(hole);
+        }
         Litter { forgotten, empty_segments, holes, stragglers: self.stragglers() }
     }
 

@@ -3,13 +3,15 @@
 //! Blobs are appended to segments, many to a sync, and found through an index in memory that a
 //! restart rebuilds from their headers. Nothing on disk records a deletion. Instead a periodic
 //! sweep is told what is still needed, forgets the rest once its time has passed, and removes the
-//! segments that this leaves empty. In the others it punches a hole for each long blob. A blob that
+//! segments that this leaves empty. In the others it punches [`holes`] for long blobs. A blob that
 //! fails its checksum is forgotten on the spot, after which it is simply missing, and repair fetches
 //! it like any other. A restart takes a punched blob to be there, until a read finds the hole.
 
 mod cache;
 mod format;
+mod holes;
 mod index;
+mod load;
 mod reader;
 mod writer;
 
@@ -24,10 +26,12 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+pub use self::load::DiskLoad;
 use self::{
     cache::Cache,
     format::Header,
     index::{Index, Place},
+    load::Meter,
     writer::{Append, Writer},
 };
 use crate::disk::{DiskFailure, Segments};
@@ -106,7 +110,7 @@ pub struct Blobs {
     cache: Mutex<Cache>,
     short_queue: mpsc::Sender<Append>,
     long_queue: mpsc::Sender<Append>,
-    busy_since: [Arc<Mutex<Option<Instant>>>; 2],
+    meters: [Arc<Mutex<Meter>>; 2],
 }
 
 impl Blobs {
@@ -115,19 +119,24 @@ impl Blobs {
         let index = Arc::new(Mutex::new(reader::recover(&*disk).await?));
         let lane = |capacity| {
             let (sender, queue) = mpsc::channel(capacity);
-            let (disk, index, busy_since) = (disk.clone(), index.clone(), Arc::default());
-            (sender, Writer { queue, waiting: Vec::new(), disk, index, busy_since })
+            let (disk, index, meter) = (disk.clone(), index.clone(), Arc::default());
+            (sender, Writer { queue, waiting: Vec::new(), disk, index, meter })
         };
         let ((short_queue, short), (long_queue, long)) = (lane(SHORT_QUEUE), lane(LONG_QUEUE));
         let cache = Mutex::new(Cache::new());
-        let busy_since = [&short, &long].map(|writer| writer.busy_since.clone());
-        Ok((Self { disk, index, cache, short_queue, long_queue, busy_since }, [short, long]))
+        let meters = [&short, &long].map(|writer| writer.meter.clone());
+        Ok((Self { disk, index, cache, short_queue, long_queue, meters }, [short, long]))
     }
 
     /// How long the oldest unfinished write has waited for the disk.
     pub fn disk_delay(&self) -> Duration {
-        let oldest = self.busy_since.iter().filter_map(|since| *since.lock()).min();
-        oldest.map_or(Duration::ZERO, |since| since.elapsed())
+        self.meters.iter().map(|meter| meter.lock().delay()).max().unwrap_or_default()
+    }
+
+    /// The load of the writer that can take least, if any has been saturated.
+    pub fn load(&self) -> Option<DiskLoad> {
+        let loads = self.meters.iter().filter_map(|meter| meter.lock().load());
+        loads.min_by(|one, other| one.limit().total_cmp(&other.limit()))
     }
 
     /// Returns once the blob would survive a power cut. It stays at least until `keep_until`.
@@ -151,14 +160,17 @@ impl Blobs {
         let is_short = content.bytes.len() <= LONGEST_SHORT_BYTES;
         let queue = if is_short { &self.short_queue } else { &self.long_queue };
         let (saved, confirmation) = oneshot::channel();
-        queue.send(Append { content, keep_until, is_move, saved }).await.map_err(|_| Stopped)?;
+        let queued_at = Instant::now();
+        queue
+            .send(Append { content, keep_until, is_move, queued_at, saved })
+            .await
+            .map_err(|_| Stopped)?;
         confirmation.await.map_err(|_| Stopped)
     }
 
     /// As much of `range` as the blob has, if it is in memory.
     pub fn cached(&self, digest: Digest, range: &Range<usize>) -> Option<Bytes> {
-        let bytes = self.cache.lock().get(&digest)?;
-        Some(bytes.slice(clamp(range, bytes.len())))
+        self.cache.lock().get(&digest, range)
     }
 
     /// As much of `range` as the blob has, if this node holds it intact.
@@ -252,7 +264,9 @@ impl Blobs {
 
     /// Deletes what is neither needed nor promised for longer, and gives the space back.
     pub async fn sweep(&self, needs: &Needs, gauge: &Gauge) -> Result<(), DiskFailure> {
-        let litter = self.index.lock().sweep(needs);
+        let reserved = gauge.own_part(gauge.duty().map_or(0, |duty| duty.reserved));
+        let spare_bytes = gauge.free_above(Watermark::NewWork).saturating_sub(reserved);
+        let litter = self.index.lock().sweep(needs, spare_bytes);
         litter.forgotten.iter().for_each(|digest| self.cache.lock().remove(digest));
         for segment in litter.empty_segments {
             self.disk.remove(segment).await.map_err(DiskFailure::during("remove a segment"))?;

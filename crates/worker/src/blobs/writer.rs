@@ -13,12 +13,16 @@ use super::{
     Content,
     format::{Header, stored_length},
     index::{Index, Place},
+    load::Meter,
 };
 use crate::disk::{DiskFailure, SPARE_PAYLOAD_BYTES, SegmentId, Segments};
 
 /// Space comes back a segment at a time, so a segment is sealed when it is this long or this old.
 const SEGMENT_BYTES: u64 = 64 << 20;
 const SEGMENT_AGE: Duration = Duration::from_secs(30);
+/// The log's syncs queue behind a group on the same disk, so a group is short. Even a full disk has
+/// room for this much in a new segment.
+const GROUP_BYTES: u64 = SPARE_PAYLOAD_BYTES;
 const ROOM_PAUSE: Duration = Duration::from_millis(200);
 
 pub(super) struct Append {
@@ -26,6 +30,7 @@ pub(super) struct Append {
     pub(super) keep_until: LeaseTime,
     /// The blob has to leave the segment that it is in.
     pub(super) is_move: bool,
+    pub(super) queued_at: Instant,
     pub(super) saved: oneshot::Sender<()>,
 }
 
@@ -44,8 +49,7 @@ pub struct Writer {
     pub(super) waiting: Vec<Append>,
     pub(super) disk: Arc<dyn Segments>,
     pub(super) index: Arc<Mutex<Index>>,
-    /// When the write that is under way began.
-    pub(super) busy_since: Arc<Mutex<Option<Instant>>>,
+    pub(super) meter: Arc<Mutex<Meter>>,
 }
 
 impl Writer {
@@ -79,28 +83,31 @@ impl Writer {
     /// Waits until some blob is to be written, and says whether the store is still open. Copies of
     /// blobs that were saved while they waited are confirmed at once.
     async fn gather(&mut self) -> bool {
-        *self.busy_since.lock() = None;
-        while self.waiting.is_empty() {
-            if self.queue.recv_many(&mut self.waiting, self.queue.max_capacity()).await == 0 {
+        loop {
+            {
+                let mut index = self.index.lock();
+                let is_copy =
+                    |it: &mut Append| !it.is_move && index.is_verified(&it.content.header.digest);
+                let copies = Vec::from_iter(self.waiting.extract_if(.., is_copy));
+                copies.into_iter().for_each(|copy| copy.confirm(&mut index));
+            }
+            let room = self.queue.max_capacity() - self.waiting.len();
+            if !self.waiting.is_empty() && (room == 0 || self.queue.is_empty()) {
+                return true;
+            }
+            if self.queue.recv_many(&mut self.waiting, room).await == 0 {
                 return false;
             }
-            let mut index = self.index.lock();
-            let is_copy =
-                |it: &mut Append| !it.is_move && index.is_verified(&it.content.header.digest);
-            let copies = Vec::from_iter(self.waiting.extract_if(.., is_copy));
-            copies.into_iter().for_each(|copy| copy.confirm(&mut index));
         }
-        true
     }
 
-    /// Saves a group at the segment's `end`, and says whether that had room. A segment's first
-    /// group is so short that even a full disk has.
+    /// Saves a group at the segment's `end`, and says whether that had room.
     async fn commit(&mut self, segment: SegmentId, end: &mut u64) -> Result<bool, DiskFailure> {
-        self.busy_since.lock().get_or_insert_with(Instant::now);
+        self.meter.lock().begin(self.waiting[0].queued_at);
         let mut bytes = 0;
         let fits = |it: &&Append| {
             bytes += stored_length(it.content.header.length);
-            *end > 0 || bytes <= SPARE_PAYLOAD_BYTES
+            bytes <= GROUP_BYTES
         };
         let count = self.waiting.iter().take_while(fits).count().max(1);
         let mut seen = HashSet::new();
@@ -114,6 +121,8 @@ impl Writer {
         }
         self.disk.sync(segment).await.map_err(DiskFailure::during("sync a blob"))?;
 
+        let written = contents.iter().map(|content| content.stored_length()).sum();
+        self.meter.lock().end(written, count < self.waiting.len());
         let mut index = self.index.lock();
         for Header { digest, length } in contents.iter().map(|content| content.header) {
             index.insert(digest, Place { segment, offset: *end, length });

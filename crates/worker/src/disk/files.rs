@@ -17,7 +17,9 @@ use coppice_disk::{cut, rewrite, seal, sync_directory};
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use super::{Ballast, Capacity, SegmentId, Segments, ballast::SPARE_BYTES, blocking};
+use super::{
+    Ballast, Capacity, SegmentId, Segments, UNCACHED_BYTES, ballast::SPARE_BYTES, blocking,
+};
 
 const SUFFIX: &str = ".segment";
 
@@ -31,13 +33,15 @@ pub struct SegmentFiles {
     directory: PathBuf,
     ballast: Arc<Ballast>,
     /// The segments written last. Only the descriptor that wrote is sure to hear of a failure.
-    /// They are also the only ones left in the page cache.
+    /// Their short blobs are also the only ones left in the page cache.
     open: Mutex<LruCache<SegmentId, OpenSegment>>,
 }
 
 struct OpenSegment {
     file: File,
     is_name_synced: bool,
+    /// Where the long blobs lie that were written since the last sync.
+    to_uncache: Option<Range<u64>>,
 }
 
 impl SegmentFiles {
@@ -74,7 +78,7 @@ impl SegmentFiles {
                 Some(open) => open,
                 None => {
                     let file = File::options().append(true).create(true).open(path)?;
-                    OpenSegment { file, is_name_synced: false }
+                    OpenSegment { file, is_name_synced: false, to_uncache: None }
                 }
             };
             work(&mut open).map(|()| open)
@@ -82,7 +86,7 @@ impl SegmentFiles {
         .await?;
         let oldest = self.open.lock().push(segment, open);
         if let Some((_, OpenSegment { file, .. })) = oldest {
-            tokio::task::spawn_blocking(move || uncache(&file));
+            tokio::task::spawn_blocking(move || uncache(&file, 0..i64::MAX.cast_unsigned()));
         }
         Ok(())
     }
@@ -107,6 +111,10 @@ impl Segments for SegmentFiles {
 
     async fn append(&self, segment: SegmentId, pieces: Vec<Bytes>) -> io::Result<()> {
         self.with_open(segment, pieces.iter().map(|it| it.len() as u64).sum(), move |open| {
+            if let Some(long) = span_of_long(&pieces) {
+                let end = open.file.metadata()?.len();
+                open.to_uncache = Some(end + long.start..end + long.end);
+            }
             let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &open.file);
             pieces.iter().try_for_each(|piece| writer.write_all(piece))?;
             writer.flush()
@@ -122,6 +130,7 @@ impl Segments for SegmentFiles {
         let directory = self.directory.clone();
         self.with_open(segment, 0, move |open| {
             open.file.sync_data()?;
+            open.to_uncache.take().into_iter().for_each(|range| uncache(&open.file, range));
             if !open.is_name_synced {
                 sync_directory(&directory)?;
                 open.is_name_synced = true;
@@ -212,13 +221,20 @@ fn punch(_: &File, _: Range<u64>) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-/// A proof is read soon after it is written, or never. Left in the cache it would make each new one
-/// take fresh memory, which on a virtual machine costs more than all else that is done to store it.
+/// From the start of the first long one of `pieces` to the end of the last.
+fn span_of_long(pieces: &[Bytes]) -> Option<Range<u64>> {
+    let is_long = |piece: &Bytes| piece.len() >= UNCACHED_BYTES;
+    let offset = |count: usize| pieces[..count].iter().map(|piece| piece.len() as u64).sum();
+    Some(offset(pieces.iter().position(is_long)?)..offset(pieces.iter().rposition(is_long)? + 1))
+}
+
+/// Drops the whole pages of `range` from the page cache.
 #[cfg(target_os = "linux")]
-fn uncache(file: &File) {
+fn uncache(file: &File, range: Range<u64>) {
     use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
-    let _only_advice = posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+    let (start, length) = (range.start.cast_signed(), (range.end - range.start).cast_signed());
+    let _only_advice = posix_fadvise(file, start, length, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
 }
 
 #[cfg(not(target_os = "linux"))]
-fn uncache(_: &File) {}
+fn uncache(_: &File, _: Range<u64>) {}

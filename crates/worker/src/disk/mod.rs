@@ -24,6 +24,10 @@ pub use self::restarts::{RunError, outlast_full_disks};
 /// longest proof under the usual rules, and the longest entry of the log.
 pub const SPARE_PAYLOAD_BYTES: u64 = 4 << 20;
 
+/// A blob of this length or more leaves the page cache as soon as it is synced. Each new blob would
+/// otherwise take fresh memory, which on a virtual machine costs nine times as much as the write.
+pub(crate) const UNCACHED_BYTES: usize = 64 << 10;
+
 /// Numbers a segment. Later segments have higher numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SegmentId(pub u64);

@@ -130,6 +130,10 @@ impl Server for CoordinatorServer {
             CoordinatorCall::IsRevoked { account, signer } => {
                 codec::encode(&coordinator.is_revoked(account, signer).await)
             }
+            CoordinatorCall::ScreenUpload(demand, request) => {
+                let answer = coordinator.screen_upload(demand, request).await;
+                codec::encode(&Relayed::new(answer, |screening| screening))
+            }
             CoordinatorCall::Received(demand, request, blob) => {
                 let answer = coordinator.received(demand, request, blob).await;
                 codec::encode(&Relayed::new(answer, |receipt| receipt))

@@ -109,6 +109,7 @@ enum CoordinatorCall {
     Received(Option<String>, SignedRequest, Blob),
     /// The reply has the blobs and the size. Its attachment is the inputs, as protobuf, if any.
     Inputs(Option<String>, JobId, bool),
+    ScreenUpload(Option<String>, SignedRequest),
 }
 
 /// An [`Answer`], or why there is none.

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use super::rpc::{Caller, End, Server};
 use super::{CONNECT_TIMEOUT, COORDINATOR_TIMEOUT, REDIAL_INTERVAL};
 use super::{CoordinatorCall, Greeting, Relayed, WorkerCall, hear, say};
-use crate::{Answer, Coordinator, LocatedInputs, Worker, WorkerStatus};
+use crate::{Answer, Coordinator, LocatedInputs, Screening, Worker, WorkerStatus};
 
 /// The link that is up, or why there is none.
 pub struct Uplink(Mutex<Result<Arc<Caller>, String>>);
@@ -100,6 +100,14 @@ impl Coordinator for Uplink {
 
     async fn is_revoked(&self, account: Address, signer: Address) -> bool {
         matches!(self.call(CoordinatorCall::IsRevoked { account, signer }).await, Ok((true, _)))
+    }
+
+    async fn screen_upload(
+        &self,
+        demand: Option<String>,
+        request: SignedRequest,
+    ) -> Result<Answer<Screening>, ApiError> {
+        self.call::<Relayed<_>>(CoordinatorCall::ScreenUpload(demand, request)).await?.0.open(Some)
     }
 
     async fn received(

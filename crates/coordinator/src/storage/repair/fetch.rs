@@ -94,7 +94,7 @@ impl Storage {
         let attempt = |peer| {
             let check = check.clone();
             async move {
-                let bytes = self.peers.ask(peer, request).await?;
+                let bytes = self.peers.ask_for_bytes(peer, request).await?;
                 let checked = self.quick_pool.run(|| check(bytes)).await;
                 if checked.is_none() {
                     tracing::warn!(%peer, ?request, "a peer sent the wrong bytes");

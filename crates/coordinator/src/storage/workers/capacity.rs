@@ -1,8 +1,9 @@
 //! What all of a coordinator's workers can store and check together.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use coppice_market::Rules;
+use coppice_market::{Blob, Rules, is_long};
 use coppice_proof::SystemName;
 use coppice_worker::{Duty, Worker, WorkerStatus};
 
@@ -19,27 +20,37 @@ pub(super) struct Shares(BTreeMap<Option<SystemName>, Share>);
 struct Share {
     built_in: f64,
     remote: f64,
+    /// The bytes of long proofs that it stores for each of the network's proofs.
+    bytes: f64,
     samples: u32,
 }
 
 impl Default for Share {
     fn default() -> Share {
-        Share { built_in: 1.0, remote: 0.0, samples: 0 }
+        Share { built_in: 1.0, remote: 0.0, bytes: 0.0, samples: 0 }
     }
 }
 
 impl Shares {
-    pub(super) fn note(&mut self, backend: Option<SystemName>, is_remote: bool, share: f64) {
+    pub(super) fn note(
+        &mut self,
+        backend: Option<SystemName>,
+        is_remote: bool,
+        share: f64,
+        proof: Blob,
+    ) {
         let mean = self.0.entry(backend).or_default();
         let (built_in, remote) = if is_remote { (0.0, share) } else { (share, 0.0) };
         mean.samples = MEMORY.min(mean.samples + 1);
         mean.built_in += (built_in - mean.built_in) / f64::from(mean.samples);
+        let bytes = if is_long(proof) { share * proof.size as f64 } else { 0.0 };
+        mean.bytes += (bytes - mean.bytes) / f64::from(mean.samples);
         mean.remote += (remote - mean.remote) / f64::from(mean.samples);
     }
 }
 
 impl Workers {
-    /// How many of the network's proofs a second this coordinator can do its part of, for one backend
+    /// How many of the network's proofs a second this coordinator can check and store its part of, for one backend
     /// or for the built-in proof systems. See [`coppice_market::Workload::checks_per_second`].
     pub(crate) fn checks_per_second(&self, backend: Option<SystemName>, rules: &Rules) -> u32 {
         let rate = |status: &WorkerStatus| {
@@ -56,7 +67,22 @@ impl Workers {
             Some(remote) => (built_in / share.built_in).min(remote / share.remote),
             None => built_in / (share.built_in + share.remote),
         };
-        limit as u32
+        let to_write = |it: &WorkerStatus| it.disk_load.map_or(f64::INFINITY, |load| load.limit());
+        let stored = self.in_use().iter().map(to_write).sum::<f64>() / share.bytes;
+        limit.min(stored.max(1.0)) as u32
+    }
+
+    /// How long pulls wait behind each other, at the median worker.
+    pub(crate) fn pull_delay(&self) -> Duration {
+        let mut delays = Vec::from_iter(self.in_use().iter().map(|status| status.pull_delay));
+        delays.sort_unstable();
+        delays[delays.len() / 2].into()
+    }
+
+    /// The statuses of the workers that take placed blobs. There is always one.
+    fn in_use(&self) -> Vec<WorkerStatus> {
+        let open = Vec::from_iter(self.open().into_iter().map(|(_, status)| status));
+        if open.is_empty() { vec![self.built_in.status()] } else { open }
     }
 
     /// The same for each backend.

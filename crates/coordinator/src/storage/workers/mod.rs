@@ -303,7 +303,7 @@ impl Workers {
             _ => None,
         };
         let backend = self.built_in.checkers.backends().find(|backend| *backend == system);
-        self.shares.lock().note(backend, remote.is_some(), share);
+        self.shares.lock().note(backend, remote.is_some(), share, body.blob());
         if let Some(at) = remote {
             return at.worker.check(body.blob(), Origin::NONE, task).await;
         }

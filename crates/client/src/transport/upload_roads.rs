@@ -1,0 +1,99 @@
+//! An operator's connections to workers, which take its witnesses past their coordinators.
+//!
+//! A coordinator's status lists its workers. Those that say that they are ready get a road, and uploads
+//! take the roads in turn. With no road, an upload goes to the coordinator's own port.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_proof::{Address, MachineName};
+use coppice_protocol::MAX_RESPONSE_BYTES;
+use futures::FutureExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, timeout_at};
+use tonic::body::Body;
+use tonic::codegen::http::Request;
+use tower::ServiceExt;
+
+use super::worker::Road;
+use super::{Index, STATUS_TIMEOUT, Stub, Transport, waits};
+
+/// How often a coordinator is asked for its workers, while uploads go there.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(5);
+/// The first uploads wait this long for a road, which takes four round trips. Later ones never wait.
+const FIRST_SURVEY_PATIENCE: Duration = Duration::from_secs(1);
+/// TCP carries about 27 MB/s over 150 ms, so this many connections fill a line of 2 Gbit/s.
+const MOST_ROADS: usize = 10;
+
+/// The roads to each coordinator's workers.
+pub(super) type UploadRoads = Mutex<BTreeMap<Index, Junction>>;
+
+/// A worker's name and its public port.
+type Place = (MachineName, String);
+
+/// The roads to one coordinator's workers.
+#[derive(Default)]
+pub(super) struct Junction {
+    roads: Vec<(Place, Arc<Road>)>,
+    surveyed_at: Option<Instant>,
+    /// Set when the first road opens, or the first survey ends with none.
+    is_known: Arc<SetOnce<()>>,
+}
+
+impl Transport {
+    /// A client whose `UploadBlob` goes to a worker of the coordinator at `index`, if one is in reach.
+    pub(crate) async fn upload_stub(self: &Arc<Self>, index: Index) -> Option<Stub> {
+        let (is_known, surveyed_at) = self.with_junction(index, |junction| {
+            junction.surveyed_at.take_if(|at| at.elapsed() >= SURVEY_INTERVAL);
+            let surveyed_at = junction.surveyed_at.get_or_insert_with(|| {
+                tokio::spawn(self.clone().survey(index));
+                Instant::now()
+            });
+            (junction.is_known.clone(), *surveyed_at)
+        });
+        _ = timeout_at(surveyed_at + FIRST_SURVEY_PATIENCE, is_known.wait()).await;
+        let road = self.with_junction(index, |Junction { roads, .. }| {
+            roads.retain(|(_, road)| road.failed.notified().now_or_never().is_none());
+            let next = roads.first()?.1.clone();
+            roads.rotate_left(1);
+            Some(next)
+        })?;
+        let channel = self.channel(index).uploading_by(road);
+        Some(Stub::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES))
+    }
+
+    fn with_junction<T>(&self, index: Index, act: impl FnOnce(&mut Junction) -> T) -> T {
+        act(self.upload_roads.lock().entry(index).or_default())
+    }
+
+    /// Closes the roads to workers that have gone, and opens roads to others.
+    async fn survey(self: Arc<Self>, index: Index) {
+        if let Ok(status) = self.status(index).await {
+            let sound = status.workers.into_iter().filter(|worker| worker.trouble.is_none());
+            let mut places = Vec::from_iter(sound.map(|worker| (worker.name, worker.address)));
+            places.shuffle(&mut self.state.lock().random);
+            self.with_junction(index, |Junction { roads, .. }| {
+                roads.retain(|(place, _)| places.contains(place));
+                places.retain(|place| roads.iter().all(|(known, _)| known != place));
+                places.truncate(MOST_ROADS.saturating_sub(roads.len()));
+            });
+            join_all(places.into_iter().map(|it| self.open_road(index, status.coordinator, it)))
+                .await;
+        }
+        self.with_junction(index, |junction| _ = junction.is_known.set(()));
+    }
+
+    async fn open_road(&self, index: Index, coordinator: Address, place: Place) -> Option<()> {
+        let channel = self.worker_channel(index, (coordinator, place.0), &place.1).ok()?;
+        let probe = channel.clone().oneshot(Request::get("/readyz").body(Body::empty()).ok()?);
+        waits::within(STATUS_TIMEOUT, probe).await?.ok().filter(|it| it.status().is_success())?;
+        self.with_junction(index, |junction| {
+            junction.roads.push((place, Arc::new(Road { channel, failed: Default::default() })));
+            junction.is_known.set(()).ok()
+        })
+    }
+}
