@@ -18,6 +18,7 @@ pub(crate) const OTHER_SEEDS: &[(u32, u32)] = &[
     (50_000_000, 20),
     (80_000_000, 20),
     (70_000_000, 30),
+    (100_000_000, 20),
 ];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.
@@ -36,7 +37,8 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
     let on_idle_cores = || {
         // On Linux this lowers only the present thread, and the programs that the thread starts.
         rustix::process::nice(19)?;
-        simulate_each_kind(root)
+        simulate_each_kind(root)?;
+        upgrade::prebuild(root)
     };
     beside(on_idle_cores, || lint_and_test(root))?;
     eprintln!("==> every check passed");

@@ -83,8 +83,8 @@ impl Handler for Port {
             outbox,
         });
         let limit = match request.uri().path().rsplit('/').next() {
-            Some("Deliver") if call.is_regular() => self.process.genesis.max_request_bytes(),
-            Some("UploadBlob") => self.process.genesis.max_request_bytes(),
+            Some("Deliver") if call.is_regular() => self.process.max_request_bytes(),
+            Some("UploadBlob") => self.process.max_request_bytes(),
             _ => SMALL_MESSAGE_BYTES,
         };
         let request = request.map(|body| Intake::timed(body, call.outbox.visitor.clone()));
