@@ -59,7 +59,7 @@ impl Writes {
             Screening::Awaited(signed.request.blob, signed.account, self.farm_size(signed.account))
         };
         // Only an answer to the client needs a majority's confirmation.
-        if let Ok(None) = self.replica.serve(self.screen_unconfirmed(&request)).await {
+        if let Ok(None) = self.replica.serve(self.screen(&request)).await {
             return Ok(awaited());
         }
         let receipt = self.replica.answer(self.screen(&request)).await?;
@@ -73,11 +73,6 @@ impl Writes {
     ) -> Result<Option<Address>, ApiError> {
         let request = Request::open(sealed, &self.opener)?;
         let Request::Deliver(_) = request else { return Ok(None) };
-        Ok(self
-            .replica
-            .serve(self.screen_unconfirmed(&request))
-            .await?
-            .is_none()
-            .then(|| request.account()))
+        Ok(self.replica.serve(self.screen(&request)).await?.is_none().then(|| request.account()))
     }
 }

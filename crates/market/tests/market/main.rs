@@ -9,6 +9,7 @@ mod bounds;
 mod check_queue;
 mod checkers;
 mod clock;
+mod damage;
 mod declarations;
 mod estimates;
 mod expiry;
