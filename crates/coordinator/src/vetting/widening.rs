@@ -34,8 +34,8 @@ const LAST_CALL: Span = Span::seconds(5);
 /// How long the members on duty are waited for: when all is quick, and at the most.
 const LEAST_PATIENCE: Duration = Duration::from_millis(150);
 const MOST_PATIENCE: Duration = Duration::from_secs(10);
-/// What a majority is taken to need until one has reported: a round trip between continents.
-const FIRST_USUAL: Duration = Duration::from_millis(150);
+/// What a majority is taken to need until one has reported, which makes the first wait half a second.
+const FIRST_USUAL: Duration = Duration::from_millis(120);
 /// What a healthy link carries at the least: 20 MB a second.
 const BYTES_PER_MILLISECOND: u64 = 20_000;
 /// How often a holder looks for proofs to offer. A proof's own gateway has at least this long.

@@ -15,7 +15,7 @@ const SHORT_BUDGET_BYTES: usize = 32 << 20;
 /// The page cache keeps no long blob. Most are read within seconds, or never.
 const LONG_BUDGET_BYTES: usize = 192 << 20;
 /// One huge batch must not push everything else out.
-const LONGEST_BYTES: usize = LONG_BUDGET_BYTES / 8;
+const LONGEST_BYTES: usize = 8 << 20;
 /// A final proof may have the first bytes of every proof, and each would cost a read of the disk.
 const HEAD_BYTES: usize = 384;
 /// The heads of 8 GB of proofs of 250 kB.
@@ -100,10 +100,10 @@ mod tests {
         let (mut cache, digest) = (Cache::new(), |number: u8| Digest::of(&[number]));
         let long = Bytes::from_iter((0..LONGEST_BYTES).map(|place| place as u8));
         cache.insert(digest(0), &Bytes::from_static(b"short"));
-        (1..=9).for_each(|number| cache.insert(digest(number), &long));
+        (1..=25).for_each(|number| cache.insert(digest(number), &long));
 
         assert_eq!(cache.get(&digest(0), &WHOLE).unwrap(), "short");
-        assert!(cache.get(&digest(9), &WHOLE).unwrap() == long);
+        assert!(cache.get(&digest(25), &WHOLE).unwrap() == long);
         assert_eq!(cache.get(&digest(1), &(7..HEAD_BYTES)), Some(long.slice(7..HEAD_BYTES)));
         assert_eq!(cache.get(&digest(1), &(0..HEAD_BYTES + 1)), None);
     }
