@@ -52,3 +52,38 @@ fn each_by_address(
         })
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use coppice_market::{Command, Instruction, Order, Signed};
+    use coppice_proof::Digest;
+
+    use super::*;
+    use crate::upgrade::migration::migrate;
+
+    #[test]
+    fn a_hot_key_still_works_and_its_revocation_still_stops_its_machines() {
+        let file = &include_bytes!("previous.handover")[size_of::<Digest>()..];
+        let (mut state, key): (Value, _) = (ciborium::from_reader(file).unwrap(), Address([7; 20]));
+        let hot_key = format!("{MARKET}.accounts.all.*.hot_key");
+        remove(&mut state, &hot_key).and(insert(&mut state, &hot_key, key)).unwrap();
+        let mut provers = Vec::new();
+        each_by_address(&mut state, "provers.by_address", |address, prover| {
+            provers.push(address);
+            remove(prover, "machines.*.voice").and(insert(prover, "machines.*.voice", "HotKey"))
+        })
+        .unwrap();
+
+        let mut market = migrate(state).unwrap().snapshot.market;
+
+        market.assert_consistent();
+        let account = provers.into_iter().find(|&it| market.prover(it).unwrap().slots > 0).unwrap();
+        assert_eq!(market.account(account).hot_keys(), [key]);
+        let nonce = market.account(account).next_nonce;
+        let request = Order { nonce, id: None, instruction: Instruction::RevokeHotKey(key) };
+        let (signer, digest, envelope) = (account, Digest::ZERO, Default::default());
+        let order = Signed { account, signer, digest, expires_at: None, envelope, request };
+        market.apply(Command::Order(order), &mut Vec::new()).unwrap();
+        assert_eq!(market.prover(account).unwrap().slots, 0);
+    }
+}
