@@ -1,7 +1,7 @@
 //! A prover's line to the market.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, SystemTime},
 };
 
@@ -24,7 +24,7 @@ use tokio::{
 use tonic::Status;
 
 use crate::{
-    Error, Signer,
+    Error, Pushes, Signer,
     errands::{Errands, Shortcut},
     transport::{Feed, Haste, Index, Messages, Stub, decode},
 };
@@ -40,12 +40,19 @@ const WORKER_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_sec
 ///
 /// Each connection starts with a [`Notice::Welcome`], which replaces all that was said before.
 pub struct WorkStream {
-    notices: BoxStream<'static, Result<(Notice, Option<Enclosure>), Error>>,
+    notices: BoxStream<'static, Result<Item, Error>>,
     /// What came with the latest notice.
     enclosure: Option<Enclosure>,
+    /// The job of the latest notice, if that was an offer whose inputs are pushed.
+    pushed: Option<JobId>,
+    /// Set once somebody reads them.
+    pushes: Arc<OnceLock<Arc<Pushes>>>,
     beat: Arc<watch::Sender<Beat>>,
     signer: Signer,
 }
+
+/// A notice, with its enclosure, and its job if the inputs are pushed.
+type Item = (Notice, Option<Enclosure>, Option<JobId>);
 
 /// What heartbeats say, and how often. No heartbeat goes out before a welcome has set the pace.
 #[derive(Default)]
@@ -60,6 +67,8 @@ impl WorkStream {
         let beat = Arc::new(watch::Sender::new(Beat::default()));
         let (shared, shortcut) = (Arc::clone(&beat), Arc::<Shortcut>::default());
         let hurried = signer.clone().by_way_of(Arc::clone(&shortcut));
+        let pushes = Arc::<OnceLock<_>>::default();
+        let wanted = Arc::clone(&pushes);
         let notices = async_stream::stream! {
             let network = loop {
                 match signer.client().network().await {
@@ -69,25 +78,45 @@ impl WorkStream {
             };
             loop {
                 let (beat, shortcut) = (Arc::clone(&shared), Arc::clone(&shortcut));
-                let line = Line { signer: signer.clone(), network, beat, shortcut };
+                let pushes = Arc::clone(&wanted);
+                let line = Line { signer: signer.clone(), network, beat, shortcut, pushes };
                 for await notice in signer.client().transport.follow(line) {
                     yield notice;
                 }
             }
         };
-        Self { notices: notices.boxed(), enclosure: None, beat, signer: hurried }
+        Self {
+            notices: notices.boxed(),
+            enclosure: None,
+            pushed: None,
+            pushes,
+            beat,
+            signer: hurried,
+        }
     }
 
     /// The next notice. It is safe to cancel, and after an error another call tries again.
     pub async fn next(&mut self) -> Result<Notice, Error> {
         let notice;
-        (notice, self.enclosure) = self.notices.try_next().await?.expect("the stream never ends");
+        (notice, self.enclosure, self.pushed) =
+            self.notices.try_next().await?.expect("the stream never ends");
         Ok(notice)
     }
 
     /// The inputs of `job`, if the latest notice was its offer and they came with it.
     pub fn take_inputs(&mut self, job: JobId) -> Option<JobInputs> {
         self.enclosure.take_if(|enclosure| enclosure.job == job).map(|enclosure| enclosure.inputs)
+    }
+
+    /// Has the inputs of tight batches pushed from now on. The caller must read them, and must ask
+    /// before its first call of [`WorkStream::next`].
+    pub fn pushes(&self) -> Arc<Pushes> {
+        Arc::clone(self.pushes.get_or_init(Arc::default))
+    }
+
+    /// Whether the latest notice was the offer of `job`, and its inputs come by [`WorkStream::pushes`].
+    pub fn is_pushed(&self, job: JobId) -> bool {
+        self.pushed == Some(job)
     }
 
     /// The prover's signer, made to send claims and short proofs on this stream when it can, which
@@ -107,11 +136,12 @@ struct Line {
     network: NetworkId,
     beat: Arc<watch::Sender<Beat>>,
     shortcut: Arc<Shortcut>,
+    pushes: Arc<OnceLock<Arc<Pushes>>>,
 }
 
 impl Feed for Line {
     type Message = (proto::WorkUpdate, Arc<Mutex<Errands>>);
-    type Item = (Notice, Option<Enclosure>);
+    type Item = Item;
 
     async fn open(&self, index: Index, mut stub: Stub) -> Result<Messages<Self>, Status> {
         // The connection drives the reports on a task of its own. They must stop once nobody reads
@@ -125,7 +155,7 @@ impl Feed for Line {
         let gateway =
             Gateway { signer: self.signer.clone(), network: self.network, index, coordinator };
         let hello = gateway.hello().await;
-        let reports = stream::iter([WorkReport::Hello(hello)]).chain(later);
+        let reports = stream::iter([WorkReport::Hello(hello.clone())]).chain(later);
         let reports = reports.map(Wire::<proto::WorkReport>::to_wire).take_until(abandoned);
         let updates = match stub.work(reports).await.map_err(ApiError::from) {
             Err(error) if error.is(RefusalCode::Expired) => {
@@ -135,11 +165,20 @@ impl Feed for Line {
             answer => answer?.into_inner().inspect(move |_| _ = &reading),
         };
         let errands = Arc::new(Mutex::new(errands));
-        let mut attendance = JoinSet::new();
+        let (mut attendance, mut following) = (JoinSet::new(), JoinSet::new());
+        let (pushes, mut has_worker) = (self.pushes.get().cloned(), false);
         let hear = move |mut update: proto::WorkUpdate| {
-            if let Some(Ok(place)) = update.worker.take().map(decode) {
+            let mut is_to_follow = update.has_short_window && following.is_empty();
+            if let Some(Ok::<WorkerPlace, _>(place)) = update.worker.take().map(decode) {
+                has_worker = place.name.is_some();
+                is_to_follow |= !following.is_empty();
                 drop(std::mem::take(&mut attendance));
                 attendance.spawn(gateway.clone().attend(place));
+            }
+            if let Some(pushes) = pushes.clone().filter(|_| is_to_follow) {
+                let transport = Arc::clone(&gateway.signer.client().transport);
+                drop(std::mem::take(&mut following));
+                following.spawn(pushes.follow(transport, index, hello.clone(), has_worker));
             }
             (update, Arc::clone(&errands))
         };
@@ -149,7 +188,7 @@ impl Feed for Line {
     fn read(&mut self, (mut update, errands): Self::Message) -> Result<Vec<Self::Item>, ApiError> {
         // A notice from a later version has no kind that we know.
         update.notices.retain(|notice| notice.kind.is_some());
-        let WorkUpdate { notices, replies, enclosures, .. } = decode(update)?;
+        let WorkUpdate { notices, replies, enclosures, pushed, .. } = decode(update)?;
         if let Some(Notice::Welcome(welcome)) = notices.first() {
             let interval = Some(welcome.heartbeat_interval.into());
             self.beat.send_modify(|beat| (beat.interval, beat.slowdown) = (interval, 1));
@@ -163,7 +202,11 @@ impl Feed for Line {
         let with_enclosure = |notice| {
             let is_for_it = |enclosure: &Enclosure| matches!(&notice, Notice::Offered(offer) if offer.lease.job == enclosure.job);
             let enclosure = enclosures.next_if(is_for_it);
-            (notice, enclosure)
+            let job = match &notice {
+                Notice::Offered(offer) => Some(offer.lease.job).filter(|it| pushed.contains(it)),
+                _ => None,
+            };
+            (notice, enclosure, job)
         };
         Ok(notices.into_iter().map(with_enclosure).collect())
     }

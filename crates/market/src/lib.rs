@@ -64,6 +64,7 @@ mod lease;
 mod ledger;
 mod market;
 mod membership;
+mod notice;
 mod objection;
 mod panel;
 mod plan;

@@ -15,6 +15,7 @@ const NAMES: &[(Capabilities, &str)] = &[
     (Capabilities::UNEVEN_TREES, "uneven_trees"),
     (Capabilities::WITNESSES, "witnesses"),
     (Capabilities::PROGRAMS, "programs"),
+    (Capabilities::NOTICES, "notices"),
 ];
 
 impl Capabilities {
@@ -29,6 +30,9 @@ impl Capabilities {
 
     /// Rollups with a program, which a leaf's prover has to fetch.
     pub const PROGRAMS: Self = Self(4);
+
+    /// Starting a merge on its notice, before its offer. No job needs this.
+    pub const NOTICES: Self = Self(8);
 
     /// Every capability that this release knows.
     pub const ALL: Self = Self((1 << NAMES.len()) - 1);

@@ -10,6 +10,9 @@ use crate::{ApiError, ProofUpload, SignedRequest};
 pub const MAX_ERRAND_PROOF_BYTES: usize = 8 << 10;
 /// The most inputs in one update. On a thin link, more would hold up the news behind them.
 pub const MAX_ENCLOSED_BYTES: u64 = 32 << 10;
+/// The longest inputs that are pushed. Longer ones take many round trips to send anyway, and need a
+/// download that can move to another coordinator.
+pub const MAX_PUSHED_BYTES: u64 = 8 << 20;
 /// The most that a [`Notice::Slowdown`] may ask for.
 pub const MAX_SLOWDOWN: u32 = 8;
 
@@ -91,6 +94,17 @@ pub struct Enclosure {
     pub inputs: JobInputs,
 }
 
+/// The inputs of a job of a tight batch, on one coordinator's word. They have a stream of their own.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PushedInputs {
+    /// The job.
+    pub job: JobId,
+    /// What it is proved from.
+    pub inputs: JobInputs,
+    /// The offer that it will probably get, if it is a merge whose children are not in the log yet.
+    pub notice: Option<Box<Assignment>>,
+}
+
 /// What a coordinator says on a work stream. It is empty if there is no news.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WorkUpdate {
@@ -102,6 +116,10 @@ pub struct WorkUpdate {
     pub enclosures: Vec<Enclosure>,
     /// Set when the prover's worker changes.
     pub worker: Option<WorkerPlace>,
+    /// Set once on a stream, when some rollup's batches may be tight.
+    pub has_short_window: bool,
+    /// The offers among the notices whose inputs come as [`PushedInputs`].
+    pub pushed: Vec<JobId>,
 }
 
 /// The worker to which a prover may take its long proofs and inputs.

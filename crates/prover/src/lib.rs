@@ -14,6 +14,8 @@
 //! is given back, so that the market offers it again at once. A daemon with [`Caution`] claims large
 //! inputs only when they have come and have been checked.
 //!
+//! In a tight batch the inputs are pushed, and a merge starts on its notice: see `session/notices.rs`.
+//!
 //! The daemon keeps only large inputs on disk. Every work stream opens with the prover's present
 //! offers and leases, so a restart and a change of coordinator are the same thing, and proofs under
 //! way survive the latter.
@@ -38,6 +40,7 @@ mod observer;
 mod programs;
 mod promises;
 mod prudence;
+mod pushed;
 mod retry;
 mod session;
 mod shelf;

@@ -32,6 +32,8 @@ pub enum Step<'a> {
     Declined,
     /// The proof is about to be sent.
     Delivering,
+    /// The proof of a merge is about to be sent on its notice. The offer may yet go to another machine.
+    DeliveringAhead,
     /// The delivery was acknowledged.
     Delivered {
         /// What it did to the lease.

@@ -20,7 +20,7 @@ use crate::shares::Demand;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Reserve {
     /// Of all the rollups that are registered.
-    shortest_window: Option<Span>,
+    pub shortest_window: Option<Span>,
     /// The capacity with which no rollup is urgent, as of the last refresh.
     needed: Ratio,
     /// The capacity that is held by jobs which had to leave no reserve.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_market::{Blob, FarmSize, LeaseTime, Receipt, Span};
+use coppice_market::{Assignment, Blob, FarmSize, LeaseTime, Receipt, Span};
 use coppice_proof::{Address, JobId, MachineName, ProofId, Task};
 use coppice_protocol::{ApiError, BackendStatus, JobInputs, SignedRequest};
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,15 @@ pub trait Coordinator: Send + Sync {
         job: JobId,
         has_room: bool,
     ) -> Result<Answer<LocatedInputs>, ApiError>;
+
+    /// The next inputs for the machine whose work stream began with `hello`, if they can be found.
+    /// A call that never `waits` only asks for pushes from now on.
+    async fn next_push(
+        &self,
+        demand: Option<String>,
+        hello: SignedRequest,
+        waits: bool,
+    ) -> Result<Answer<Option<LocatedPush>>, ApiError>;
 }
 
 /// Carries blobs between workers, and vouches for who is at each end. A call may take for ever.
@@ -212,4 +221,15 @@ pub struct LocatedInputs {
     pub blobs: Vec<(Blob, Vec<Source>)>,
     /// The length of the whole inputs, in bytes.
     pub size: u64,
+}
+
+/// Inputs to push to a prover, less the long blobs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LocatedPush {
+    /// Their job.
+    pub job: JobId,
+    /// The inputs.
+    pub inputs: LocatedInputs,
+    /// As in [`coppice_protocol::PushedInputs`].
+    pub notice: Option<Box<Assignment>>,
 }

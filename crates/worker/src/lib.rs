@@ -22,8 +22,8 @@ mod thread_pool;
 mod transfers;
 
 pub use self::api::{
-    Abstention, Answer, Checked, Coordinator, Lane, LocatedInputs, Origin, Source, Sweep,
-    Transport, Worker, WorkerStatus,
+    Abstention, Answer, Checked, Coordinator, Lane, LocatedInputs, LocatedPush, Origin, Source,
+    Sweep, Transport, Worker, WorkerStatus,
 };
 pub use self::check::{Amended, Backends, CheckLoad, Checker, Checkers};
 pub use self::gauge::{Claim, Duty, Gauge, Watermark};

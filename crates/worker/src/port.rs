@@ -14,8 +14,8 @@ use coppice_market::Receipt;
 use coppice_proof::JobId;
 use coppice_protocol::proto::worker_server::{self, WorkerServer};
 use coppice_protocol::{
-    ApiError, JobInputs, MAX_ENCLOSED_BYTES, PULSE, ProofUpload, SignedRequest, Wire, era_header,
-    proto,
+    ApiError, JobInputs, MAX_ENCLOSED_BYTES, PULSE, ProofUpload, PushedInputs, SignedRequest, Wire,
+    era_header, proto,
 };
 use coppice_telemetry::Monitored;
 use futures::future::try_join_all;
@@ -28,7 +28,7 @@ use tonic::body::Body;
 use tonic::{Request, Response, Status};
 use tower::ServiceExt;
 
-use crate::{Answer, Coordinator, Lane, LocalWorker, LocatedInputs, Origin, Process};
+use crate::{Answer, Coordinator, Lane, LocalWorker, LocatedInputs, LocatedPush, Origin, Process};
 
 /// The memory for uploads that have come whole, and that the market has yet to decide.
 const UNDECIDED_BYTES: usize = 1 << 30;
@@ -125,6 +125,31 @@ async fn complete(worker: &LocalWorker, located: LocatedInputs) -> Result<JobInp
     Ok(inputs)
 }
 
+/// One machine's stream of pushed inputs.
+struct Pushes {
+    process: Arc<Process>,
+    outbox: Arc<Outbox>,
+    hello: SignedRequest,
+}
+
+impl Pushes {
+    /// The prover fetches any inputs that cannot be read.
+    async fn next(self) -> Result<Option<(proto::PushedInputs, Pushes)>, ApiError> {
+        loop {
+            check_open(&self.process, &self.outbox.visitor)?;
+            let answer = self.process.uplink.next_push(None, self.hello.clone(), true).await?;
+            let Some(LocatedPush { job, inputs, notice }) = answer.outcome? else { continue };
+            let (process, size) = (self.process.clone(), inputs.size);
+            let read = async move { complete(&process.worker, inputs).await };
+            if let Ok(inputs) = self.outbox.blob_read(size, read).await {
+                self.outbox.visitor.credit(size - size / DISCOUNT);
+                self.process.input_reads.inc();
+                return Ok(Some((PushedInputs { job, inputs, notice }.to_wire(), self)));
+            }
+        }
+    }
+}
+
 impl Call {
     fn is_regular(&self) -> bool {
         self.outbox.visitor.class() == Class::Regular
@@ -200,6 +225,7 @@ impl Call {
 #[async_trait]
 impl worker_server::Worker for Call {
     type AttendStream = BoxStream<'static, Result<(), Status>>;
+    type WatchInputsStream = BoxStream<'static, Result<proto::PushedInputs, Status>>;
 
     async fn attend(
         &self,
@@ -219,6 +245,20 @@ impl worker_server::Worker for Call {
         upload: Request<proto::ProofUpload>,
     ) -> Result<Response<proto::Receipt>, Status> {
         Ok(Response::new(self.upload(Wire::from_wire(upload.into_inner())?).await?.to_wire()))
+    }
+
+    async fn watch_inputs(
+        &self,
+        hello: Request<proto::SignedRequest>,
+    ) -> Result<Response<Self::WatchInputsStream>, Status> {
+        let (process, outbox) = (self.process.clone(), self.outbox.clone());
+        let hello: SignedRequest = Wire::from_wire(hello.into_inner())?;
+        check_open(&process, &outbox.visitor)?;
+        drop(outbox.visitor.charge(REFUSAL_COST));
+        let answer = process.uplink.next_push(self.demand.clone(), hello.clone(), false).await?;
+        self.conclude(answer.era, 0, answer.outcome)?;
+        let pushes = stream::try_unfold(Pushes { process, outbox, hello }, Pushes::next);
+        Ok(Response::new(pushes.err_into().boxed()))
     }
 
     async fn get_inputs(

@@ -13,8 +13,8 @@ use coppice_protocol::{ApiError, NetworkId, Signature, SignedRequest};
 use coppice_worker::blobs::{Content, Needs, clamp};
 use coppice_worker::link::{self, Uplink};
 use coppice_worker::{
-    Abstention, Answer, Checked, Coordinator, Lane, LocatedInputs, Origin, Source, Sweep, Worker,
-    WorkerStatus,
+    Abstention, Answer, Checked, Coordinator, Lane, LocatedInputs, LocatedPush, Origin, Source,
+    Sweep, Worker, WorkerStatus,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -114,6 +114,15 @@ impl Coordinator for Refuser {
         _: JobId,
         _: bool,
     ) -> Result<Answer<LocatedInputs>, ApiError> {
+        Err(ApiError::unavailable("no leader"))
+    }
+
+    async fn next_push(
+        &self,
+        _: Option<String>,
+        _: SignedRequest,
+        _: bool,
+    ) -> Result<Answer<Option<LocatedPush>>, ApiError> {
         Err(ApiError::unavailable("no leader"))
     }
 }

@@ -134,6 +134,9 @@ fn note(Observation { at, fact }: &Observation, trace: bool) {
         Fact::Lease { step: Step::Ended(outcome), .. } => {
             format!("lease {}", format!("{outcome:?}").split(' ').next().unwrap_or_default())
         }
+        Fact::Lease { step: Step::DeliveringAhead { valid }, .. } => {
+            format!("{} sent on a notice", if *valid { "proof" } else { "forgery" })
+        }
         Fact::Submitted(submitted) => match &submitted.answer {
             Ok(_) => "batch accepted".into(),
             Err(code) => format!("batch refused: {code}"),

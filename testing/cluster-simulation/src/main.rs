@@ -23,7 +23,7 @@ struct Arguments {
     /// leaders also censor, and operators misdeclare their work. From 30000000 whole machines are
     /// restored from backups. From 40000000 disks fail reads and syncs. From 50000000 coordinators
     /// have remote workers, which fail too. From 70000000 rollups have programs and witnesses. From
-    /// 80000000 each batch draws its number of leaves
+    /// 80000000 each batch draws its number of leaves. From 90000000 every batch is tight
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// Start no more seeds once one has failed

@@ -11,6 +11,7 @@ use coppice_lab::scenario::{Leaves, Overrides, Scenario};
 use coppice_market::{Policy, Rules, Span, Timestamp};
 use coppice_proof::{Address, Depth, JobId, Tree};
 use coppice_protocol::{GenesisFile, Key, Member};
+use coppice_testbed::Lie;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -43,6 +44,9 @@ const UNEVEN_SEEDS: Range<u64> = 80_000_000..90_000_000;
 const PROGRAM_SEEDS: Range<u64> = 70_000_000..80_000_000;
 /// In these the coordinators amend the rules, add a proof system, and may suspend the stand-in.
 const AMENDMENT_SEEDS: Range<u64> = 100_000_000..110_000_000;
+/// In these runs every batch is tight, and all check who loses stake. The odd ones have workers,
+/// and in half of the rest the first founder lies to provers about pushes and notices.
+const TIGHT_SEEDS: Range<u64> = 90_000_000..100_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -99,7 +103,13 @@ impl Plot {
         if PROGRAM_SEEDS.contains(&seed.0) {
             scenario.work.witness_bytes = pick(extra, [0, 1_000, 10_000]);
         }
-        if WORKER_SEEDS.contains(&seed.0) {
+        if TIGHT_SEEDS.contains(&seed.0) {
+            let window = Duration::from_secs(extra.random_range(4..=6));
+            scenario.rollups.iter_mut().for_each(|rollup| rollup.window = window);
+            // The short merges are proved before their offers come, and the long ones after.
+            scenario.work.merge = Duration::from_millis(pick(extra, [2, 10, 40, 300]));
+        }
+        if has_workers(seed) {
             scenario.work.proof_bytes = PLACED_BYTES;
             scenario.work.witness_bytes = pick(extra, [0, 0, PLACED_BYTES]);
         }
@@ -114,7 +124,7 @@ impl Plot {
         let key = |number| Key::from_seed(&seed.bytes("coordinator", number));
         let keys: Vec<_> = (0..size + spares).map(key).collect();
         let mut rules = rules(draws);
-        if HOSTILE_SEEDS.contains(&seed.0) || WORKER_SEEDS.contains(&seed.0) {
+        if checks_stakes(seed) {
             // A daemon needs the usual times to get past a failed coordinator.
             let lease_allowance = Rules::default().lease_allowance;
             rules = Rules { lease_allowance, ..rules };
@@ -148,7 +158,18 @@ impl Plot {
     }
 
     pub(crate) fn has_workers(&self) -> bool {
-        WORKER_SEEDS.contains(&self.seed.0)
+        has_workers(self.seed)
+    }
+
+    /// What the first founder tells provers that is not so.
+    pub(crate) fn lie(&self) -> Option<Lie> {
+        let lies = [Lie::NO_PUSHES, Lie::FALSE_PUSHES, Lie::FALSE_CHILDREN, Lie::SWAPPED_NOTICES];
+        let has_liar = TIGHT_SEEDS.contains(&self.seed.0) && self.seed.0 % 4 == 2;
+        has_liar.then(|| pick(&mut self.seed.draws("lie", 0), lies))
+    }
+
+    pub(crate) fn checks_stakes(&self) -> bool {
+        checks_stakes(self.seed)
     }
 
     pub(crate) fn has_programs(&self) -> bool {
@@ -192,6 +213,14 @@ impl Plot {
     pub(crate) fn largest_minority(&self) -> usize {
         (self.size() - 1) / 2
     }
+}
+
+fn has_workers(Seed(seed): Seed) -> bool {
+    WORKER_SEEDS.contains(&seed) || TIGHT_SEEDS.contains(&seed) && seed % 2 == 1
+}
+
+fn checks_stakes(Seed(seed): Seed) -> bool {
+    [HOSTILE_SEEDS, WORKER_SEEDS, TIGHT_SEEDS].iter().any(|seeds| seeds.contains(&seed))
 }
 
 pub(crate) fn pick<T: Copy, const N: usize>(draws: &mut Draws, choices: [T; N]) -> T {

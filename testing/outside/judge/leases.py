@@ -42,7 +42,7 @@ def requests(r, want):
             request = getattr(action(c), name)
             if (key := lease_key(request.lease)) not in r.offers or kind(c.answer) == "not_needed": continue
             want(r.is_by(c, r.offers[key].task.prover), "P36 only the holder claims, delivers or gives back", name, key, c.who)
-            want(request.terms in (b"", r.terms[key]), "P36 other terms have no effect", name, key)
+            want(not request.terms or r.are_true(name, key, request.terms), "P36 other terms have no effect", name, key)
     for name in "order", "submit", "abandon", "claim", "give_back", "deliver":
         for calls in grouped(((c.request.payload, c.request.signature), c) for c in r.calls[name]).values():
             done = min((c for c in calls if c.answer is not None and kind(c.answer) != "not_needed"), key=lambda c: c.end, default=None)

@@ -101,7 +101,8 @@ def slashes(r, want):
         want(not who.startswith(("honest", "patient", "replayer", "mistaken", "farm")), "P7 honest provers lose nothing", key, who, r.after(entries[0].time / 1000 - 20))
         want(not who.startswith("daemon"), "P43 the stock daemon loses nothing, restarted or not", key, who, r.after(entries[0].time / 1000 - 20))
         if who.startswith("daemon") or key not in r.reports: continue
-        if not want(offer and r.claims[key] and offer.task.prover == places[0][1], "P7 the slashed prover claimed the lease", key): continue
+        claimed = offer and (r.claims[key] or kind(slash.evidence) == "forgery" and r.claiming(key))
+        if not want(claimed and offer.task.prover == places[0][1], "P7 the slashed prover claimed the lease", key): continue
         if kind(slash.evidence) == "forgery":
             want(any(c.data == r.reports[key].proof and not proof_id(offer.task, c.data) for c in r.deliveries[key]), "P7 a forgery was signed for, and bad", key)
             full = max(10 * offer.bond, STAKE)  # It leaves the bonds of other leases, which here come to less than a tenth of that.

@@ -9,11 +9,11 @@ use coppice_market::{
     AccountView, Amount, Announcement, Claim, Delivery, GiveBack, LeaseOutcome, LeaseRecord,
     Receipt, Refusal,
 };
-use coppice_proof::Address;
+use coppice_proof::{Address, Digest, ProofId};
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
 use coppice_protocol::{
-    ApiError, Call, Enclosure, Errand, JobInputs, Notice, ProofUpload, Reply, SignedRequest, Wire,
-    WorkReport, WorkUpdate, proto,
+    ApiError, Call, Enclosure, Errand, JobInputs, Notice, ProofUpload, PushedInputs, Reply,
+    SignedRequest, Wire, WorkReport, WorkUpdate, proto,
 };
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
@@ -36,6 +36,8 @@ use tower::{ServiceExt, service_fn};
 pub enum Lie {
     /// Rewrites each notice.
     Notices(fn(Notice) -> Vec<Notice>),
+    /// Rewrites or withholds each push of inputs, and any notice that comes with it.
+    Pushes(fn(PushedInputs) -> Option<PushedInputs>),
     /// Applies an order or a claim, and rewrites its receipt.
     Receipts(fn(Receipt) -> Result<Receipt, Refusal>),
     /// Drops every proof, and says that it won.
@@ -104,6 +106,29 @@ impl Lie {
         other => Ok(other),
     });
 
+    /// Inputs are said to be pushed, and never are.
+    pub const NO_PUSHES: Lie = Lie::Pushes(|_| None);
+
+    /// Pushed inputs are false, and a notice has their digest.
+    pub const FALSE_PUSHES: Lie = Lie::Pushes(|mut push| {
+        push.inputs = false_inputs(100);
+        push.notice.iter_mut().for_each(|it| it.input_digest = Some(push.inputs.digest()));
+        Some(push)
+    });
+
+    /// Every notice names other children than it brings.
+    pub const FALSE_CHILDREN: Lie = Lie::Pushes(|mut push| {
+        push.notice.iter_mut().for_each(|it| it.task.children = Some([ProofId(Digest::ZERO); 2]));
+        Some(push)
+    });
+
+    /// Every notice names its sibling's lease, under which an honest proof of its task would be a forgery.
+    pub const SWAPPED_NOTICES: Lie = Lie::Pushes(|mut push| {
+        let jobs = push.notice.iter_mut().map(|it| &mut it.lease.job);
+        jobs.for_each(|job| job.position = job.position.sibling());
+        Some(push)
+    });
+
     /// Stands in front of `node`, and lies to whoever comes by the `incoming` connections.
     pub fn tell<Io>(
         self,
@@ -152,6 +177,22 @@ async fn relay_work(
     Ok(Response::new(stream::select(updates, swallowed).map_ok(Wire::to_wire).boxed()))
 }
 
+async fn relay_pushes(
+    rewrite: fn(PushedInputs) -> Option<PushedInputs>,
+    node: Channel,
+    call: http::Request<Body>,
+) -> http::Response<Body> {
+    let rewrite = move |push: proto::PushedInputs| {
+        let push = rewrite(Wire::from_wire(push).expect("both ends are sound"));
+        ready(Ok(push.map(Wire::<proto::PushedInputs>::to_wire)))
+    };
+    let relay = async |hello: Request<proto::SignedRequest>| {
+        let pushes = CoordinatorClient::new(node.clone()).watch_inputs(hello).await?.into_inner();
+        Ok(Response::new(pushes.try_filter_map(rewrite)))
+    };
+    Grpc::new(ProstCodec::default()).server_streaming(service_fn(relay), call).await
+}
+
 fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
     if road == Road::Calls || matches!(lie, Lie::Refuses("GetInputs")) {
         update.enclosures.clear();
@@ -178,6 +219,7 @@ fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
         }
         Lie::SwallowsProofs
         | Lie::CallsProofsLate
+        | Lie::Pushes(_)
         | Lie::KeepsGiveBacks(_)
         | Lie::SwallowsRenewals
         | Lie::FinalProof(_)
@@ -236,6 +278,7 @@ async fn answer(
             let relay = |call: Request<_>| relay_work((lie, road), node.clone(), call.into_inner());
             Grpc::new(ProstCodec::default()).streaming(service_fn(relay), call).await
         }
+        (Lie::Pushes(rewrite), "WatchInputs") => relay_pushes(rewrite, node, call).await,
         (Lie::Receipts(rewrite), "Send") => {
             let relay = async |call: Request<proto::SignedRequest>| {
                 let receipt = Receipt::from_wire(stub().send(call).await?.into_inner())

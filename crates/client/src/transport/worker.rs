@@ -36,6 +36,7 @@ impl Road {
         match uri.path().rsplit('/').next()? {
             "Deliver" => Some(Uri::from_static("/coppice.v1.Worker/Deliver")),
             "GetInputs" => Some(Uri::from_static("/coppice.v1.Worker/GetInputs")),
+            "WatchInputs" => Some(Uri::from_static("/coppice.v1.Worker/WatchInputs")),
             _ => None,
         }
     }
@@ -90,7 +91,7 @@ impl Transport {
     }
 
     /// Whether calls to the coordinator at `index` can take a road to its worker.
-    pub(super) fn has_road(&self, index: Index) -> bool {
+    pub(crate) fn has_road(&self, index: Index) -> bool {
         self.roads.lock().get(&index).is_some_and(|road| road.strong_count() > 0)
     }
 }

@@ -9,10 +9,11 @@ use coppice_proof::{Address, JobId, MachineName};
 use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::log::Request;
 use coppice_protocol::{ApiError, Hello, SignedRequest};
-use coppice_worker::{Answer, Coordinator, LocatedInputs, link};
+use coppice_worker::{Answer, Coordinator, LocatedInputs, LocatedPush, link};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Node;
+use crate::replica::Push;
 use crate::storage::Attachment;
 
 impl Node {
@@ -111,5 +112,23 @@ impl Coordinator for Linked {
             self.answer(demand, self.node.reads.locate_inputs(job, has_room)).await?;
         let too_long = || ApiError::unavailable("this leaf is too long for a link");
         Ok(Answer { era, outcome: outcome.transpose().ok_or_else(too_long)? })
+    }
+
+    async fn next_push(
+        &self,
+        demand: Option<String>,
+        hello: SignedRequest,
+        waits: bool,
+    ) -> Result<Answer<Option<LocatedPush>>, ApiError> {
+        let next = async {
+            let queue = self.node.work.pushes(&hello)?;
+            if !waits {
+                return Ok(None);
+            }
+            let Push { job, inputs, notice } = queue.next().await?;
+            let inputs = self.node.reads.locate_pushed(inputs).await.ok();
+            Ok(inputs.map(|inputs| LocatedPush { job, inputs, notice }))
+        };
+        self.answer(demand, next).await
     }
 }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use coppice_market::{Amount, Delivery, LeaseId, LeaseTime, Market, Signed};
+use coppice_market::{Amount, Delivery, LeaseId, LeaseTime, Market, RequestKind, Signed};
 use coppice_proof::{Address, Digest};
 
 use crate::storage::{Gauge, Watermark};
@@ -78,7 +78,8 @@ impl Forgeries {
     fn owed_by(&self, prover: Address, market: &Market) -> Amount {
         let own = self.pledges.get(&prover).into_iter().flatten();
         let owing = own.filter(|(_, pledge)| pledge.surcharge > Amount::ZERO);
-        let open = owing.filter(|((lease, _), _)| market.expiry(*lease).is_some());
+        let open =
+            owing.filter(|((lease, _), _)| market.awaits(*lease, RequestKind::Delivery).is_some());
         open.map(|(_, pledge)| pledge.surcharge).sum()
     }
 

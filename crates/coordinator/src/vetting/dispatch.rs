@@ -110,7 +110,12 @@ impl Gatherer {
         }
         let soonest = |market: &Market| {
             let times = waiting.iter().map(|it| time_to_last_call(&it.case.request, market));
-            times.min().filter(|_| market.membership().stage().is_none()).unwrap_or_default()
+            let mut leases = waiting.iter().filter_map(|it| it.case.request.for_lease());
+            let is_tight = leases.any(|it| market.is_tight(it.lease.job.batch));
+            times
+                .min()
+                .filter(|_| !is_tight && market.membership().stage().is_none())
+                .unwrap_or_default()
         };
         self.replica.look(soonest).await
     }

@@ -26,6 +26,7 @@ mod lying_holder;
 mod membership;
 mod network;
 mod new_disk;
+mod notices;
 mod old_disks;
 mod overload;
 mod programs;

@@ -102,7 +102,11 @@ impl<'run> Books<'run> {
             }
             _ if at < self.arena.start() => {}
             Fact::Entry(entry) => self.post(at, entry),
-            Fact::Lease { prover, step: Step::Worked { work, .. }, .. } => {
+            Fact::Lease {
+                prover,
+                step: Step::Worked { work, .. } | Step::WorkedAhead { work, .. },
+                ..
+            } => {
                 let work = Work(work.mul_f64(COST_OF_PROVING).as_millis() as u64);
                 let costs = self.rules.price.scaled(work.0, 1_000);
                 self.takings(*prover).costs += costs;

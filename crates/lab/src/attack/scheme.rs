@@ -78,6 +78,8 @@ pub(crate) struct Offer {
     pub(crate) size: f64,
     /// How long the newest copy in honest hands has been running.
     pub(crate) outsider: Option<Duration>,
+    /// Whether this is a merge's notice, or the offer that followed one.
+    pub(crate) has_notice: bool,
     /// A fresh draw between 0 and 1.
     pub(crate) chance: f64,
 }

@@ -42,8 +42,14 @@ fn slashed_by(Payment { read_at, made_at, .. }: Payment, story: &Story) -> Durat
 
 /// Holds the slash against what the prover really did.
 fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
-    let claimed = lease.claim_sent.ok_or("an offer that it had not claimed, or was done with")?;
-    require(!lease.declined || lease.granted.is_some(), "though its claim was declined")?;
+    let is_forgery = |slash: &Slash| matches!(slash.evidence, Evidence::Forgery { .. });
+    let is_expiry = matches!(lease.outcome(), Some(LeaseOutcome::Expired { .. }))
+        || lease.evidence.as_deref().is_some_and(|it| !is_forgery(it));
+    // A forgery may have been its own claim, but no expiry follows from that.
+    let claimed = lease.claim_sent.or(lease.forgery_sent.filter(|_| !is_expiry));
+    let claimed = claimed.ok_or("an offer that it had not claimed, or was done with")?;
+    let is_bound = lease.granted.is_some() || lease.forgery_sent.is_some() && !is_expiry;
+    require(!lease.declined || is_bound, "though its claim was declined")?;
     require(lease.rewards.is_empty(), "which had won")?;
     match lease.outcome() {
         Some(LeaseOutcome::Cancelled) => return Err("which was cancelled"),
@@ -58,7 +64,6 @@ fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
     if lease.forgery_sent.is_some() {
         return Ok(());
     }
-    let is_forgery = |slash: &Slash| matches!(slash.evidence, Evidence::Forgery { .. });
     let accused = matches!(lease.outcome(), Some(LeaseOutcome::Forged { .. }))
         || lease.evidence.as_deref().is_some_and(is_forgery);
     require(!accused, "for a forgery that it never sent")?;

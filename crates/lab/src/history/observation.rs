@@ -223,6 +223,20 @@ pub enum Step {
     GivenBack,
     /// The delivery's receipt, or a notice, said how the lease ended.
     Ended(LeaseOutcome),
+    /// As `Worked`, on a notice alone. The offer may go to another machine, or be for other children.
+    WorkedAhead {
+        /// What the prover had drawn.
+        conduct: Conduct,
+        /// The time spent, multiplied by the prover's speed.
+        work: Duration,
+        /// The time spent.
+        took: Duration,
+    },
+    /// As `Delivering`, on a notice alone.
+    DeliveringAhead {
+        /// False for a forgery.
+        valid: bool,
+    },
 }
 
 /// Interleaves records, each in order of time, into one history.

@@ -35,11 +35,11 @@ impl CriticalPaths {
     pub(super) fn review(&mut self, job: &JobStory, story: &Story) -> Option<()> {
         let (_, submitted) = story.batches.get(&job.id.batch)?.accepted.as_ref()?;
         let (accepted, winner) = job.first_win().filter(|_| !job.reopened)?;
-        let (scenario, proving) = (&story.run.scenario, winner.proving.clone()?);
+        let (scenario, proving) = (&story.run.scenario, job.winning_proving()?);
         let received = proving.end + scenario.network.rtt;
         let since_seal = |moment: Duration| Span::from(moment.saturating_sub(submitted.sealed));
         let times = StepTimes {
-            offered: since_seal(winner.offered.unwrap_or(proving.start)),
+            offered: since_seal(winner.offered.map_or(proving.start, |at| at.min(proving.start))),
             started: since_seal(proving.start),
             proved: since_seal(proving.end),
             received: since_seal(received),

@@ -30,7 +30,7 @@ impl Handovers {
         let Fact::Lease { lease, step, .. } = fact else { return };
         let JobId { batch, position } = lease.job;
         match step {
-            Step::Delivering { valid: true } => {
+            Step::Delivering { valid: true } | Step::DeliveringAhead { valid: true } => {
                 let tree = story.rollups.get(&batch.rollup).map(|it| it.tree(batch.sequence));
                 let Some(parent) = tree.and_then(|tree| tree.parent(position)) else { return };
                 let merge = self.merges.entry(batch.job(parent)).or_default();

@@ -110,8 +110,7 @@ impl Judge {
         self.handovers.settle(job.id);
         self.paths.review(job, &self.story);
         self.course.review(job);
-        let losers = job.leases.iter().filter(|lease| lease.won_at().is_none());
-        self.wasted_work += losers.map(|lease| lease.honest_work).sum::<Duration>();
+        self.wasted_work += job.wasted_work();
         self.redone_jobs += u64::from(job.redone_by().is_some());
         if job.leases.len() > self.most_live_leases {
             self.most_live_leases = self.most_live_leases.max(most_live_leases(job, &self.story));

@@ -132,6 +132,19 @@ fn refusals_count_against_the_worst_rollup_only() {
 }
 
 #[test]
+fn a_head_start_is_extra_work_unless_its_proof_won() {
+    let mut run = Transcript::new("", 1);
+    run.submit(0, 0, Ok(admission(0)));
+    let (conduct, work) = (Conduct::Honest, Duration::from_millis(767));
+    // The winner had to start again, and the other prover was never offered the job.
+    for prover in [0, 0, 1] {
+        run.step(prover, Step::WorkedAhead { conduct, work, took: work });
+    }
+    run.step(0, Step::Ended(LeaseOutcome::Won { reward: Amount(1) }));
+    assert!((run.0.finish().extra_work - 0.002).abs() < 1e-12);
+}
+
+#[test]
 fn extra_work_is_what_honest_losers_spent() {
     let mut run = Transcript::new("", 1);
     run.submit(0, 0, Ok(admission(0)));

@@ -106,7 +106,9 @@ impl World<'_> {
         let size = work.0 as f64 / rollup.settings.leaf_work.0 as f64;
         let chance = self.provers[prover].character.chance();
         let due_in = self.time_to_due(lease);
-        match scheme.answer(&Offer { lease, plan, expires_in, due_in, size, outsider, chance }) {
+        let has_notice = self.noticed(lease) == Some(prover);
+        let offer = Offer { lease, plan, expires_in, due_in, size, outsider, has_notice, chance };
+        match scheme.answer(&offer) {
             Answer::Take(plan) => {
                 if plan.delivers_after.is_none() && scheme.names().renames == Renames::AfterMiss {
                     self.send_after(due_in, prover, Request::Rename(machine));

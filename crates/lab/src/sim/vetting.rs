@@ -45,7 +45,10 @@ impl World<'_> {
     pub(super) fn vet(&mut self, lease: LeaseId, storing: Duration, is_valid: bool) -> Docket {
         *self.dockets.entry(lease).or_insert_with(|| {
             let received_at = Some(self.market.lease_time() + Span::from(storing));
-            let held = self.market.assignment(lease).filter(|it| received_at < it.expires_at);
+            let held = self
+                .market
+                .assignment(lease)
+                .filter(|it| it.expires_at.is_none() || received_at < it.expires_at);
             let (kind, digest) = (RequestKind::Delivery, Digest::ZERO);
             let request = |account| LeaseRequest { lease, kind, digest, account, signer: account };
             let checking = self.delays.check(self.now, self.cluster.quorum_workers());

@@ -10,8 +10,11 @@ use crate::{
 
 impl Market {
     /// The deadline for this `kind` of request, if one that came before then could still save the lease's bond.
+    /// For a delivery that would be its claim, that is the soonest expiry that the lease could get.
     pub fn awaits(&self, id: LeaseId, kind: RequestKind) -> Option<LeaseTime> {
-        Some(kind.deadline(self.rollups.find_lease(id).ok()?.1.awaits(kind)?, &self.rules))
+        let lease = self.rollups.find_lease(id).ok()?.1;
+        let deadline = lease.awaits(kind).map(|term| kind.deadline(term, &self.rules));
+        lease.takes(kind).then(|| deadline.unwrap_or(self.clock.lease_time() + lease.time_allowed))
     }
 
     /// Whether `coordinator`'s receipt for this `request` would be taken, and has not been.
@@ -59,7 +62,7 @@ impl Market {
     /// A receipt takes the vote of each member with a gap, so it counts only for a request that the prover has signed.
     fn takes_receipts(&self, request: &LeaseRequest) -> bool {
         let Ok((_, lease)) = self.rollups.find_lease(request.lease) else { return false };
-        lease.awaits(request.kind).is_some()
+        lease.takes(request.kind)
             && request.account == lease.prover
             && self.accounts.may_have_worked(lease.prover, request.signer, lease.offered_at)
     }
@@ -97,6 +100,9 @@ impl Market {
             (RequestKind::Delivery, Some(_), None) => LeaseEvent::Withdrawn,
             _ => return,
         };
+        if event != LeaseEvent::Withdrawn {
+            self.claim_by_delivery(id);
+        }
         self.scheduler.lease_changed(id, event);
     }
 }

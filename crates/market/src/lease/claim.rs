@@ -1,6 +1,6 @@
 //! The request by which a prover takes an offer, or keeps it open.
 
-use coppice_proof::Digest;
+use coppice_proof::{Digest, Task};
 
 use crate::{Assignment, Blob, Delivery, LeaseId, Span};
 
@@ -34,6 +34,12 @@ impl Claim {
     /// The delivery of `proof` under the same lease and terms.
     pub fn deliver(self, proof: Blob) -> Delivery {
         Delivery { lease: self.lease, terms: self.terms, proof }
+    }
+
+    /// The terms for a delivery that is its claim too. They name only the `task`, so the delivery can
+    /// be signed before the offer is made. It is refused if the offer is for any other task.
+    pub fn by_delivery(lease: LeaseId, task: &Task) -> Claim {
+        Claim { terms: Some(task.digest()), ..lease.into() }
     }
 
     /// The terms for a [`GiveBack`](crate::GiveBack) that holds only while the offer is unclaimed. A gateway could keep

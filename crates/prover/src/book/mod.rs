@@ -184,6 +184,10 @@ impl Book {
         self.draining && self.in_progress().next().is_none()
     }
 
+    pub(crate) fn holds(&self, id: LeaseId) -> bool {
+        self.held.contains_key(&id)
+    }
+
     pub(crate) fn is_claiming(&self, id: LeaseId) -> bool {
         self.held.get(&id).is_some_and(|lease| lease.expires_at.is_none())
     }

@@ -134,6 +134,11 @@ impl Prudence {
         verdict
     }
 
+    /// Whether the offer that a `notice` foretells would be taken, as things stand.
+    pub(crate) fn would_take(&self, notice: &Assignment, now: Instant) -> bool {
+        !self.memory.rules_out(notice, now) && self.check_risk(notice.bond).is_ok()
+    }
+
     /// What the market should hear of a pass. A guess from earlier jobs is no evidence about this
     /// one, and neither are the bonds of other jobs.
     pub(crate) fn report(&self, offer: &Assignment, qualm: Qualm) -> Option<FailureCause> {
@@ -328,6 +333,7 @@ impl Prudence {
                 }
             }
             Step::Delivering
+            | Step::DeliveringAhead
             | Step::Leased { .. }
             | Step::Delivered { .. }
             | Step::GivingBack(_) => {}

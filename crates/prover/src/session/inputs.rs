@@ -48,6 +48,9 @@ impl Session<'_> {
             job.inherit(&kept.arrival);
             kept.until = until;
         }
+        if self.work.is_pushed(lease.job) {
+            job.expect_push(self.inbox.expect(self.work.pushes()));
+        }
         job.share_programs(Arc::clone(&self.programs));
 
         let fetching = || self.proving.values().map(|(_, it)| &**it).filter(|it| it.is_fetching());

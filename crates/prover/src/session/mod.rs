@@ -3,6 +3,7 @@
 mod endings;
 mod inputs;
 mod interruption;
+mod notices;
 mod offers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,10 +23,12 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use self::inputs::Kept;
+use self::notices::{ClaimingDelivery, Fallback, HeadStart};
 use crate::book::{Action, Book};
 use crate::programs::Programs;
 use crate::promises::{Finding, Promises};
 use crate::prudence::{Audit, Prudence, Statement};
+use crate::pushed::Inbox;
 use crate::retry::until_answered;
 use crate::shelf::Shelf;
 use crate::upkeep::Upkeep;
@@ -39,6 +42,10 @@ enum Done {
     /// With the time since the inputs came.
     Proof(Result<Bytes, GaveUp>, Option<Duration>),
     Delivery(Result<LeaseOutcome, Error>, Duration),
+    /// As `Proof`, for a merge that began on its notice.
+    HeadStart(Arc<Job>, Result<Bytes, GaveUp>, Option<Duration>),
+    /// A delivery that was its claim too, on these terms, has been answered.
+    ClaimingDelivery(Claim, Result<LeaseOutcome, Error>, Duration),
     GiveBack(Result<(), Error>),
     /// The report of a pass has been sent. If it was lost, the next pass makes another.
     PassReported,
@@ -69,6 +76,9 @@ pub(crate) struct Session<'a> {
     proving: BTreeMap<LeaseId, (AbortHandle, Arc<Job>)>,
     /// Those among them whose claim waits for their inputs.
     unclaimed: BTreeSet<LeaseId>,
+    inbox: Inbox,
+    head_starts: BTreeMap<LeaseId, HeadStart>,
+    claiming: BTreeMap<LeaseId, ClaimingDelivery>,
     /// Oldest first.
     kept: Vec<Kept>,
     shelf: Option<Arc<Shelf>>,
@@ -105,6 +115,9 @@ impl<'a> Session<'a> {
             tasks: JoinSet::new(),
             proving: BTreeMap::new(),
             unclaimed: BTreeSet::new(),
+            inbox: Inbox::new(slots),
+            head_starts: BTreeMap::new(),
+            claiming: BTreeMap::new(),
             programs: Arc::default(),
             kept: Vec::new(),
             shelf,
@@ -124,6 +137,7 @@ impl<'a> Session<'a> {
             self.audit();
             let look_at = self.promises.next_look(self.book.is_drained());
             let wake_at = self.rests_until();
+            let (pushes, stale_at) = (self.work.pushes(), self.first_head_start_ends());
             let may_retry = !self.postponed.is_empty()
                 && self.audits.is_empty()
                 && self.has_room_for_an_offer();
@@ -147,6 +161,7 @@ impl<'a> Session<'a> {
                     self.looks.spawn(self.promises.look(signer, self.slots, is_leaving));
                 }
                 () = until(wake_at) => self.wake(),
+                () = until(stale_at) => self.drop_stale_head_starts(),
                 () = self.upkeep.neglected() => {
                     tracing::info!("offers may have lapsed, so another gateway is tried");
                     self.change_gateway();
@@ -160,6 +175,7 @@ impl<'a> Session<'a> {
                     Err(error @ Error::Unreachable { .. }) => tracing::warn!(%error, "still trying"),
                     Err(refusal) => return Err(refusal),
                 },
+                pushed = pushes.next() => self.take_push(pushed),
             }
             self.act();
             self.work.working_on(self.book.in_progress().collect());
@@ -292,6 +308,10 @@ impl<'a> Session<'a> {
                 self.proved(lease, proof, took);
                 self.claim_all_that_wait();
             }
+            Done::HeadStart(job, proof, took) => self.finish_head_start(&job, proof, took),
+            Done::ClaimingDelivery(terms, answer, took) => {
+                self.finish_claiming_delivery(terms, answer, took)
+            }
             Done::Delivery(Ok(outcome), took) => {
                 self.report(lease, Step::Delivered { outcome, took });
                 self.book.ended(lease, outcome);
@@ -338,7 +358,10 @@ impl<'a> Session<'a> {
         }
         match proof {
             Ok(proof) => {
-                job.iter().for_each(|job| self.claim_if_waiting(job));
+                if let Some(job) = &job {
+                    self.overtake_claim(job, &proof);
+                    self.claim_if_waiting(job);
+                }
                 self.book.proved(lease, proof)
             }
             Err(reason) => {
@@ -372,6 +395,9 @@ impl<'a> Session<'a> {
         let step = if assignment.expires_at.is_some() { Step::Resumed } else { Step::Offered };
         self.report(lease, step(&assignment));
         self.promises.make(&assignment);
+        if self.adopt(&assignment) {
+            return;
+        }
         let job = Arc::new(self.prepare(assignment));
         let (executor, kept) = (Arc::clone(&self.executor), Arc::clone(&job));
         let task = self.tasks.spawn(async move {
@@ -379,9 +405,13 @@ impl<'a> Session<'a> {
             (lease, Done::Proof(proof, job.proving_time()))
         });
         self.proving.insert(lease, (task, kept));
+        self.yield_slots();
     }
 
     fn claim(&mut self, lease: LeaseId, extra_time: Span) {
+        if self.keep_back(lease, Fallback::Claim { extra_time }) {
+            return;
+        }
         self.report(lease, Step::Claiming);
         let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
         let claim = Claim { extra_time: Some(extra_time), ..terms };
@@ -391,6 +421,9 @@ impl<'a> Session<'a> {
     }
 
     fn deliver(&mut self, lease: LeaseId, proof: Bytes) {
+        if self.keep_back(lease, Fallback::Deliver(proof.clone())) {
+            return;
+        }
         self.report(lease, Step::Delivering);
         let (signer, sent) = (self.work.signer().clone(), Instant::now());
         let terms = self.promises.terms(lease);

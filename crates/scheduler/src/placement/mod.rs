@@ -6,6 +6,7 @@
 //!
 //! | except | its machine |
 //! |---|---|
+//! | a merge with a [notice](crate::notices) | the one that has the notice |
 //! | a batch's first few merges, which have the most slack | one that is owed a trial |
 //! | a job that finds only slow machines idle | one that is owed a trial, and may be fast |
 //! | a job that the trusted machines would make late | a far faster one, whatever its misses |
@@ -94,6 +95,24 @@ pub(crate) fn must_leave(
     !candidate.leaves_room((forecast.fleet.score(machine, forecast.params), machine))
 }
 
+/// Whether a merge that is not ready yet will probably be a trial. Those are a batch's first few.
+/// A fleet's first batch is slow enough without them.
+pub(crate) fn is_kept_for_trial(
+    forecast: Forecast<'_>,
+    shares: &Shares,
+    reserve: &Reserve,
+    JobId { batch: id, position }: JobId,
+) -> bool {
+    let (batch, untouched) = (&*forecast.rollup.batches[&id], Job::default());
+    let place = batch.place(position, Need::Machine);
+    position.level == 1
+        && forecast.fleet.usual_pace.get().is_some()
+        && u64::from(position.index) < batch.trials_left
+        && Candidate::new(forecast, shares, reserve, (id, batch), place, &untouched)
+            .trial()
+            .is_some()
+}
+
 /// A waiting job.
 struct Candidate<'a> {
     forecast: Forecast<'a>,
@@ -143,6 +162,9 @@ impl<'a> Candidate<'a> {
         let forecast @ Forecast { params, fleet, .. } = self.forecast;
         let purpose = if self.is_race { Purpose::Race } else { Purpose::Prove };
         let offer = |(_, machine): Scored| Decision::Offer(self.id, machine, purpose);
+        if let Some(noticed) = self.noticed() {
+            return Some(offer(noticed));
+        }
         if let Some(machine) = self.trial().filter(|&it| !self.is_barred(it)) {
             return Some(Decision::Offer(self.id, machine, Purpose::Trial));
         }
@@ -189,6 +211,17 @@ impl<'a> Candidate<'a> {
             1 => offer(best),
             _ => offer(self.best_by_lot(score).unwrap_or(best)),
         })
+    }
+
+    /// The machine that may have started on it already, if that can take its first offer.
+    fn noticed(&self) -> Option<Scored> {
+        let Forecast { params, fleet, .. } = self.forecast;
+        let id = *self.batch.notices.get(&self.id.position)?;
+        let machine = (self.job.offers == 0 && fleet.contains(id)).then(|| fleet.get(id))?;
+        let scored = (fleet.score(id, params), id);
+        let can_take = machine.slots.free > 0 && machine.capabilities.contains(self.batch.needs());
+        let is_fit = !self.is_barred(id) && !self.forecast.is_slow(scored.0);
+        (can_take && is_fit && self.leaves_room(scored)).then_some(scored)
     }
 
     fn is_too_slow(&self, machine: MachineId) -> bool {

@@ -20,8 +20,8 @@ use super::WORKER_TIMEOUT;
 use super::rpc::{Caller, End, Server};
 use super::{CoordinatorCall, Greeting, Relayed, Whence, WorkerCall, hear, say};
 use crate::{
-    Abstention, Checked, Coordinator, Lane, LocatedInputs, Origin, Source, Sweep, Worker,
-    WorkerStatus,
+    Abstention, Checked, Coordinator, Lane, LocatedInputs, LocatedPush, Origin, Source, Sweep,
+    Worker, WorkerStatus,
 };
 
 /// Serves the link of the worker that has proved to be called `name`, until it ends, and says why.
@@ -125,6 +125,11 @@ impl Server for CoordinatorServer {
 
     async fn answer(&self, call: CoordinatorCall, _: Bytes) -> (Bytes, Bytes) {
         let (coordinator, mut attachment) = (&self.coordinator, Bytes::new());
+        let mut pack = |LocatedInputs { inputs, blobs, size }| {
+            let inputs = inputs.map(Wire::<proto::JobInputs>::to_wire);
+            attachment = inputs.unwrap_or_default().encode_to_vec().into();
+            (blobs, size)
+        };
         let reply = match call {
             CoordinatorCall::Recognize(hello) => codec::encode(&coordinator.recognize(hello).await),
             CoordinatorCall::IsRevoked { account, signer } => {
@@ -135,12 +140,15 @@ impl Server for CoordinatorServer {
                 codec::encode(&Relayed::new(answer, |receipt| receipt))
             }
             CoordinatorCall::Inputs(demand, job, has_room) => {
-                let pack = |LocatedInputs { inputs, blobs, size }| {
-                    let inputs = inputs.map(Wire::<proto::JobInputs>::to_wire);
-                    attachment = inputs.unwrap_or_default().encode_to_vec().into();
-                    (blobs, size)
-                };
                 codec::encode(&Relayed::new(coordinator.inputs(demand, job, has_room).await, pack))
+            }
+            CoordinatorCall::NextPush(demand, hello, waits) => {
+                let pack =
+                    |push: Option<LocatedPush>| push.map(|it| (it.job, it.notice, pack(it.inputs)));
+                codec::encode(&Relayed::new(
+                    coordinator.next_push(demand, hello, waits).await,
+                    pack,
+                ))
             }
         };
         (reply, attachment)

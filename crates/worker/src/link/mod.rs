@@ -109,6 +109,8 @@ enum CoordinatorCall {
     Received(Option<String>, SignedRequest, Blob),
     /// The reply has the blobs and the size. Its attachment is the inputs, as protobuf, if any.
     Inputs(Option<String>, JobId, bool),
+    /// The reply has the job and the notice, and is otherwise as for `Inputs`.
+    NextPush(Option<String>, SignedRequest, bool),
 }
 
 /// An [`Answer`], or why there is none.

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use super::rpc::{Caller, End, Server};
 use super::{CONNECT_TIMEOUT, COORDINATOR_TIMEOUT, REDIAL_INTERVAL};
 use super::{CoordinatorCall, Greeting, Relayed, WorkerCall, hear, say};
-use crate::{Answer, Coordinator, LocatedInputs, Worker, WorkerStatus};
+use crate::{Answer, Coordinator, LocatedInputs, LocatedPush, Source, Worker, WorkerStatus};
 
 /// The link that is up, or why there is none.
 pub struct Uplink(Mutex<Result<Arc<Caller>, String>>);
@@ -120,14 +120,30 @@ impl Coordinator for Uplink {
     ) -> Result<Answer<LocatedInputs>, ApiError> {
         let (reply, inputs) =
             self.call::<Relayed<_>>(CoordinatorCall::Inputs(demand, job, has_room)).await?;
-        reply.open(|(blobs, size)| {
-            let inputs = match inputs.is_empty() {
-                true => None,
-                false => Some(JobInputs::from_wire(proto::JobInputs::decode(inputs).ok()?).ok()?),
-            };
-            Some(LocatedInputs { inputs, blobs, size })
+        reply.open(|located| unpack(located, inputs))
+    }
+
+    async fn next_push(
+        &self,
+        demand: Option<String>,
+        hello: SignedRequest,
+        waits: bool,
+    ) -> Result<Answer<Option<LocatedPush>>, ApiError> {
+        let call = CoordinatorCall::NextPush(demand, hello, waits);
+        let (reply, inputs) = self.call::<Relayed<_>>(call).await?;
+        reply.open(|push| {
+            let Some((job, notice, located)) = push else { return Some(None) };
+            Some(Some(LocatedPush { job, inputs: unpack(located, inputs)?, notice }))
         })
     }
+}
+
+fn unpack((blobs, size): (Vec<(Blob, Vec<Source>)>, u64), inputs: Bytes) -> Option<LocatedInputs> {
+    let inputs = match inputs.is_empty() {
+        true => None,
+        false => Some(JobInputs::from_wire(proto::JobInputs::decode(inputs).ok()?).ok()?),
+    };
+    Some(LocatedInputs { inputs, blobs, size })
 }
 
 struct WorkerServer(Arc<dyn Worker>);

@@ -77,7 +77,7 @@ struct Deeds {
 impl Stakes {
     pub(super) fn inspect(&mut self, world: &World) {
         let now = world.now();
-        if !(world.plot.is_hostile() || world.plot.has_workers()) || now < self.next_glance {
+        if !world.plot.checks_stakes() || now < self.next_glance {
             return;
         }
         self.next_glance = now + GLANCE;
@@ -151,7 +151,7 @@ impl Stakes {
 
     /// Demands that no stock daemon lost stake while it could reach a majority.
     pub(crate) fn judge_the_honest(&self, world: &World, history: &[Observation]) -> Result<()> {
-        let (stage, deeds) = (&world.plot.stage, deeds_in(history));
+        let (stage, deeds) = (&world.plot.stage, deeds_in(history, &self.leases));
         for (id, lease) in &self.leases {
             let mut honest = stage.cast.provers.iter().filter(|it| it.group.name == HONEST);
             let prover = honest.find(|it| stage.address_of(it) == lease.last.prover);
@@ -197,7 +197,7 @@ impl Stakes {
 
     /// Demands that each lease which brought nothing, or only a forgery, was slashed in time.
     pub(crate) fn judge_the_guilty(&self, world: &World, history: &[Observation]) -> Result<()> {
-        let (deeds, unheard_of) = (deeds_in(history), Deeds::default());
+        let (deeds, unheard_of) = (deeds_in(history, &self.leases), Deeds::default());
         let limit = Duration::from(world.plot.genesis.rules.slash_delay) + TO_SLASH;
         let audit = history.iter().rfind(|it| it.fact == Fact::ProbeStopped);
         for (id, lease) in &self.leases {
@@ -235,8 +235,12 @@ impl Stakes {
     }
 }
 
-fn deeds_in(history: &[Observation]) -> BTreeMap<LeaseId, Deeds> {
+fn deeds_in(
+    history: &[Observation],
+    leases: &BTreeMap<LeaseId, Lease>,
+) -> BTreeMap<LeaseId, Deeds> {
     let (mut deeds, mut began) = (BTreeMap::<_, Deeds>::new(), BTreeMap::new());
+    let mut sent_ahead = BTreeMap::new();
     for &Observation { at, ref fact } in history {
         match *fact {
             Fact::Slash(ref slash) => deeds.entry(slash.lease).or_default().is_slashed = true,
@@ -245,18 +249,30 @@ fn deeds_in(history: &[Observation]) -> BTreeMap<LeaseId, Deeds> {
                     deeds.entry(lease).or_default().is_won = true;
                 }
             }
-            Fact::Lease { lease, step, .. } => {
+            Fact::Lease { step: Step::WorkedAhead { .. }, .. } => {}
+            Fact::Lease { prover, lease, step: Step::DeliveringAhead { valid }, .. } => {
+                sent_ahead.insert((lease, prover), (at, valid));
+            }
+            Fact::Lease { prover, lease, step, .. } => {
                 let (done, began) =
                     (deeds.entry(lease).or_default(), began.entry(lease).or_insert(at));
                 match step {
                     Step::Worked { .. } => (done.worked_for, done.worked_until) = (at - *began, at),
                     Step::Delivering { valid: true } => _ = done.valid_proof.get_or_insert(at),
                     Step::Delivering { valid: false } => _ = done.forgery.get_or_insert(at),
+                    // Any proof that was sent on a notice has been refused or lost.
+                    Step::Claiming => _ = sent_ahead.remove(&(lease, prover)),
                     Step::GivingBack => _ = done.give_back.get_or_insert(at),
                     _ => {}
                 }
             }
             _ => {}
+        }
+    }
+    for ((id, prover), (at, is_valid)) in sent_ahead {
+        if leases.get(&id).is_some_and(|lease| lease.last.prover == prover) {
+            let done = deeds.entry(id).or_default();
+            (if is_valid { &mut done.valid_proof } else { &mut done.forgery }).get_or_insert(at);
         }
     }
     deeds

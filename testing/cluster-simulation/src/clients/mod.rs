@@ -22,6 +22,7 @@ use coppice_lab::live::{Clock, Recorder};
 use coppice_market::RefusalCode;
 use coppice_proof::{BatchId, Digest};
 use coppice_protocol::LedgerQuery;
+use coppice_testbed::LyingDialer;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use tokio::sync::{oneshot, watch};
@@ -76,7 +77,10 @@ impl Play {
         let true_work: Understatement = Arc::new(move |job| drawn.understatement(job));
         let true_work = plot.is_hostile().then_some(true_work);
         for prover in &plot.stage.cast.provers {
-            let dialer = dialer(&self.network, prover.number as usize);
+            let mut dialer = dialer(&self.network, prover.number as usize);
+            if let Some(lie) = plot.lie() {
+                dialer = Arc::new(LyingDialer::new(dialer, "node-0:1", lie));
+            }
             let (stage, genesis, recorder) = (&plot.stage, &plot.genesis, recorder.clone());
             provers.spawn(life_of(prover, stage, genesis, dialer, true_work.clone(), recorder));
         }

@@ -13,6 +13,7 @@ mod difference;
 mod extra_time;
 mod holders;
 mod leaves;
+mod notices;
 mod objections;
 mod programs;
 mod receipts;
@@ -40,6 +41,7 @@ const STEPS: &[Step] = &[
     amendments::step,
     holders::step,
     check_queue::step,
+    notices::step,
 ];
 
 /// The previous release's state, as this release's.

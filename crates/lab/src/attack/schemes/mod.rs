@@ -19,6 +19,7 @@ mod laundering;
 mod loafing;
 mod machine_names;
 mod many_rollups;
+mod notices;
 mod overstating;
 mod picking_leaves;
 mod self_rescue;
@@ -140,6 +141,10 @@ pub enum Attack {
     FreeRiding,
     /// The same, but only where an honest copy is about to win.
     CarefulFreeRiding,
+    /// In tight batches, taking each merge's notice and letting its offer lapse.
+    DroppingNotices,
+    /// In tight batches, answering each notice with a forgery that is its own claim.
+    ForgingOnNotice,
 }
 
 impl Attack {
@@ -198,6 +203,8 @@ impl Attack {
             Self::DecliningShortLeaves => &picking_leaves::Declines::Short,
             Self::FreeRiding => &free_riding::FreeRiding::EveryRace,
             Self::CarefulFreeRiding => &free_riding::FreeRiding::LostRaces,
+            Self::DroppingNotices => &notices::Notices::Vanishing,
+            Self::ForgingOnNotice => &notices::Notices::Forging,
         }
     }
 }

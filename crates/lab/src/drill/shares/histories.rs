@@ -78,7 +78,11 @@ impl Histories {
 /// Provers' requests are the only ones that are compared with answers on another machine. Stamping
 /// them earlier by the clocks' error keeps every "answered before it was sent" true.
 fn backdated(mut observation: Observation, clock_error: Duration) -> Observation {
-    if let Fact::Lease { step: Step::Claiming | Step::Delivering { .. }, .. } = observation.fact {
+    if let Fact::Lease {
+        step: Step::Claiming | Step::Delivering { .. } | Step::DeliveringAhead { .. },
+        ..
+    } = observation.fact
+    {
         observation.at = observation.at.saturating_sub(clock_error);
     }
     observation

@@ -16,6 +16,10 @@ pub(crate) struct JobStory {
     pub(crate) reopened: bool,
     /// One for each lease and prover. Two provers under one lease would make two.
     pub(crate) leases: Vec<LeaseStory>,
+    /// The honest proving that each head start did before any offer: by whom, how much at speed 1, and when.
+    worked_ahead: Vec<(Address, Duration, Range<Duration>)>,
+    /// The proofs that were sent on notices: by whom, when, and whether each was valid.
+    sent_ahead: Vec<(Address, Duration, bool)>,
     pub(super) last_heard: Duration,
 }
 
@@ -36,6 +40,7 @@ pub(crate) struct LeaseStory {
     pub(crate) honest_work: Duration,
     pub(crate) valid_proof_sent: Option<Duration>,
     pub(crate) forgery_sent: Option<Duration>,
+    was_sent_ahead: bool,
     pub(crate) give_back_sent: Option<Duration>,
     pub(crate) give_back_acknowledged: Option<Duration>,
     /// When the latest proof was sent. A daemon that restarts proves and sends again, and can get
@@ -63,13 +68,49 @@ pub(crate) struct Payment {
 
 impl JobStory {
     pub(super) fn new(id: JobId, reopened: bool) -> Self {
-        Self { id, reopened, leases: Vec::with_capacity(1), last_heard: Duration::ZERO }
+        let (worked_ahead, sent_ahead, last_heard) = Default::default();
+        Self { id, reopened, leases: Vec::with_capacity(1), worked_ahead, sent_ahead, last_heard }
+    }
+
+    /// Takes in what `prover` did on a notice. A proof counts for the first offer, if that is its prover's.
+    pub(super) fn absorb_ahead(&mut self, at: Duration, prover: Address, step: Step) {
+        match step {
+            Step::WorkedAhead { conduct: Conduct::Honest, work, took } => {
+                self.worked_ahead.push((prover, work, at.saturating_sub(took)..at))
+            }
+            Step::DeliveringAhead { valid } => {
+                self.sent_ahead.push((prover, at, valid));
+                self.leases.iter_mut().for_each(|it| it.absorb_sent_ahead((prover, at, valid)));
+            }
+            _ => {}
+        }
+    }
+
+    /// The honest proving that did not go into the proof that won.
+    pub(crate) fn wasted_work(&self) -> Duration {
+        let losers = self.leases.iter().filter(|lease| lease.won_at().is_none());
+        let ahead = self.worked_ahead.iter().map(|it| it.1);
+        losers.map(|lease| lease.honest_work).chain(ahead).sum::<Duration>()
+            - self.winning_head_start().map_or(Duration::ZERO, |it| it.1)
+    }
+
+    /// When the proof that won was made.
+    pub(crate) fn winning_proving(&self) -> Option<Range<Duration>> {
+        self.first_win()?.1.proving.clone().or_else(|| Some(self.winning_head_start()?.2.clone()))
+    }
+
+    /// A winner that did no work under its offer had done it all in its last head start.
+    fn winning_head_start(&self) -> Option<&(Address, Duration, Range<Duration>)> {
+        let (_, winner) = self.first_win().filter(|(_, lease)| lease.proving.is_none())?;
+        self.worked_ahead.iter().rfind(|it| it.0 == winner.prover)
     }
 
     pub(super) fn lease(&mut self, id: LeaseId, prover: Address) -> &mut LeaseStory {
         let is_it = |lease: &LeaseStory| lease.id.attempt == id.attempt && lease.prover == prover;
         let index = self.leases.iter().position(is_it).unwrap_or_else(|| {
-            self.leases.push(LeaseStory::new(id, prover));
+            let mut lease = LeaseStory::new(id, prover);
+            self.sent_ahead.iter().for_each(|&sent| lease.absorb_sent_ahead(sent));
+            self.leases.push(lease);
             self.leases.len() - 1
         });
         &mut self.leases[index]
@@ -87,7 +128,12 @@ impl JobStory {
     pub(crate) fn redone_by(&self) -> Option<&LeaseStory> {
         let acknowledged = if self.reopened { Duration::ZERO } else { self.first_win()?.0 };
         self.leases.iter().find(|lease| {
-            lease.granted.is_some() && lease.claim_sent.is_some_and(|sent| sent > acknowledged)
+            // A claim that follows its own winning delivery is answered as a repeat.
+            let is_repeat = lease.won_at().is_some()
+                && lease.valid_proof_sent.is_some_and(|sent| sent <= acknowledged);
+            !is_repeat
+                && lease.granted.is_some()
+                && lease.claim_sent.is_some_and(|sent| sent > acknowledged)
         })
     }
 
@@ -113,6 +159,7 @@ impl LeaseStory {
             honest_work: Duration::ZERO,
             valid_proof_sent: None,
             forgery_sent: None,
+            was_sent_ahead: false,
             give_back_sent: None,
             give_back_acknowledged: None,
             last_sent: Duration::ZERO,
@@ -125,11 +172,25 @@ impl LeaseStory {
         }
     }
 
+    fn absorb_sent_ahead(&mut self, (prover, at, valid): (Address, Duration, bool)) {
+        if (self.id.attempt, self.prover) == (0, prover) {
+            self.was_sent_ahead = true;
+            self.note_sent(at, valid);
+        }
+    }
+
+    fn note_sent(&mut self, at: Duration, valid: bool) {
+        (if valid { &mut self.valid_proof_sent } else { &mut self.forgery_sent }).get_or_insert(at);
+        self.last_sent = at;
+    }
+
     pub(super) fn absorb(&mut self, at: Duration, machine: u16, step: Step) {
         fn first<T>(known: &mut Option<T>, value: T) {
             known.get_or_insert(value);
         }
-        if *self.machines[0].get_or_insert(machine) != machine {
+        // A proof that one machine sent on a notice also fits an offer to another of the same prover.
+        let may_be_a_sibling = self.was_sent_ahead && matches!(step, Step::Ended(_));
+        if !may_be_a_sibling && *self.machines[0].get_or_insert(machine) != machine {
             first(&mut self.machines[1], machine);
         }
         match step {
@@ -146,10 +207,8 @@ impl LeaseStory {
                     self.honest_work += work;
                 }
             }
-            Step::Delivering { valid } => {
-                first(if valid { &mut self.valid_proof_sent } else { &mut self.forgery_sent }, at);
-                self.last_sent = at;
-            }
+            Step::WorkedAhead { .. } | Step::DeliveringAhead { .. } => {}
+            Step::Delivering { valid } => self.note_sent(at, valid),
             Step::GivingBack => first(&mut self.give_back_sent, at),
             Step::GivenBack => first(&mut self.give_back_acknowledged, at),
             Step::DeliveryRefused => first(&mut self.delivery_refused, self.last_sent..at),
@@ -188,7 +247,8 @@ impl LeaseStory {
                 self.slashed() >= slashed
             }
             Some(_) => true,
-            None if self.claim_sent.is_none() => true,
+            // A prover that has had no answer to its proof may yet claim.
+            None if self.claim_sent.is_none() => self.valid_proof_sent.is_none(),
             None => self.declined || !self.rewards.is_empty() || !self.slashes.is_empty(),
         }
     }

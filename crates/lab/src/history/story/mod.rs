@@ -21,7 +21,7 @@ pub(crate) use faults::Faults;
 pub(crate) use job::{JobStory, LeaseStory, Payment};
 
 use crate::cast::{Cast, Rollup};
-use crate::history::{Fact, Observation, Timeline};
+use crate::history::{Fact, Observation, Step, Timeline};
 use crate::scenario::Scenario;
 
 /// A settled job's story stays open this long, for answers that were on their way.
@@ -87,6 +87,12 @@ impl Story {
     pub(crate) fn absorb(&mut self, &Observation { at, ref fact }: &Observation) {
         self.now = self.now.max(at);
         match fact {
+            &Fact::Lease {
+                prover,
+                lease,
+                step: step @ (Step::WorkedAhead { .. } | Step::DeliveringAhead { .. }),
+                ..
+            } => self.job(lease.job).absorb_ahead(at, prover, step),
             &Fact::Lease { prover, machine, lease, step } => {
                 self.lease(lease, prover).absorb(at, machine, step)
             }
@@ -149,11 +155,15 @@ impl Story {
     }
 
     fn lease(&mut self, lease: LeaseId, prover: Address) -> &mut LeaseStory {
-        let job = self.jobs.entry(lease.job).or_insert_with(|| {
-            let batch = self.batches.get(&lease.job.batch);
-            JobStory::new(lease.job, batch.is_some_and(|batch| batch.is_closed(lease.job.position)))
+        self.job(lease.job).lease(lease, prover)
+    }
+
+    fn job(&mut self, id: JobId) -> &mut JobStory {
+        let job = self.jobs.entry(id).or_insert_with(|| {
+            let batch = self.batches.get(&id.batch);
+            JobStory::new(id, batch.is_some_and(|batch| batch.is_closed(id.position)))
         });
         job.last_heard = self.now;
-        job.lease(lease, prover)
+        job
     }
 }

@@ -36,7 +36,7 @@ pub(super) struct Actor {
     stand_in: StandIn,
     /// What it runs instead of the stand-in, if anything.
     backend: Option<Arc<dyn ProofSystem>>,
-    /// Leases whose latest proof is bad, until it is sent or the lease ends.
+    /// Leases whose latest proof is bad, until the lease ends.
     forged: Mutex<BTreeSet<LeaseId>>,
     recorder: Recorder,
 }
@@ -93,7 +93,7 @@ impl Actor {
 
     /// Makes the proof that `plan` calls for, in the time that it allows.
     async fn make_proof(&self, job: &Job, plan: Plan, start: Duration) -> Result<Bytes, GaveUp> {
-        let _effort = Effort { actor: self, lease: job.assignment().lease, plan, start };
+        let _effort = Effort { actor: self, job, plan, start };
         let proof = match plan.conduct {
             Conduct::Forge(forgery) => self.forge(job, forgery).await?,
             _ => self.honest.prove(job).await?,
@@ -170,7 +170,7 @@ impl Executor for Actor {
                 && inputs.leaf_input(None).is_some_and(|it| is_poisoned(&it.transactions)),
         });
         if let Some(delay) = plan.gives_back_after {
-            let _effort = Effort { actor: self, lease: assignment.lease, plan, start };
+            let _effort = Effort { actor: self, job, plan, start };
             self.keep_busy_until(start + plan.proving).await;
             clock.sleep_until(start + delay).await;
             return Err(GaveUp::failed(FailureCause::OutOfMemory, "the scenario fails this job"));
@@ -200,18 +200,19 @@ impl Executor for Actor {
 impl Observer for Actor {
     fn observe(&self, lease: LeaseId, step: coppice_prover::Step<'_>) {
         use coppice_prover::Step as Told;
-        let take_forged = || self.forged.lock().remove(&lease);
+        let is_valid = || !self.forged.lock().contains(&lease);
         let step = match step {
             Told::Offered(assignment) => Step::Offered { time_allowed: assignment.time_allowed },
             Told::Claiming => Step::Claiming,
             Told::Leased { expires_at } => Step::Leased { expires_at },
             Told::Declined => Step::Declined,
-            Told::Delivering => Step::Delivering { valid: !take_forged() },
+            Told::Delivering => Step::Delivering { valid: is_valid() },
+            Told::DeliveringAhead => Step::DeliveringAhead { valid: is_valid() },
             Told::DeliveryRefused => Step::DeliveryRefused,
             Told::GivingBack(_) => Step::GivingBack,
             Told::GivenBack => Step::GivenBack,
             Told::Ended(outcome) => {
-                take_forged();
+                self.forged.lock().remove(&lease);
                 Step::Ended(outcome)
             }
             Told::Passed(_)
@@ -227,7 +228,7 @@ impl Observer for Actor {
 /// Reports the work spent on a lease when it is dropped, whether the proof was finished or not.
 struct Effort<'a> {
     actor: &'a Actor,
-    lease: LeaseId,
+    job: &'a Job,
     plan: Plan,
     start: Duration,
 }
@@ -236,7 +237,11 @@ impl Drop for Effort<'_> {
     fn drop(&mut self) {
         let spent = self.actor.recorder.clock.now().saturating_sub(self.start);
         let work = spent.min(self.plan.proving).mul_f64(self.actor.speed);
-        self.actor
-            .record(self.lease, Step::Worked { conduct: self.plan.conduct, work, took: spent });
+        let conduct = self.plan.conduct;
+        let step = match self.job.is_notice() {
+            true => Step::WorkedAhead { conduct, work, took: spent },
+            false => Step::Worked { conduct, work, took: spent },
+        };
+        self.actor.record(self.job.assignment().lease, step);
     }
 }

@@ -18,7 +18,7 @@ macro_rules! meets_its_expectations {
 
 meets_its_expectations!(calm, stragglers, heavy, sabotage, storm, bare_majority, overload);
 meets_its_expectations!(shared_hour, fast_fleet, few_gpus, long_jobs, heavy_tails);
-meets_its_expectations!(uneven_leaves, thrift);
+meets_its_expectations!(uneven_leaves, thrift, one_block, real_time);
 
 #[test]
 fn poison_costs_no_stake_and_no_other_batch_its_deadline() {

@@ -116,7 +116,15 @@ mod tests {
 
     #[test]
     fn every_method_that_only_reads_has_a_path_and_the_documents_give_it() {
-        let writes = ["Send", "SubmitBatch", "UploadBlob", "Work", "Deliver", "ShowPromotion"];
+        let writes = [
+            "Send",
+            "SubmitBatch",
+            "UploadBlob",
+            "Work",
+            "WatchInputs",
+            "Deliver",
+            "ShowPromotion",
+        ];
         for method in json::service().methods() {
             let has_path = READS.iter().any(|(_, name, _)| *name == method.name());
             assert_ne!(has_path, writes.contains(&method.name()), "{}", method.name());

@@ -11,10 +11,11 @@ use coppice_client::Client;
 use coppice_market::{Assignment, FailureCause, FailureReason, LeaseTime, Objection};
 use coppice_proof::{Blob, Capabilities, Digest, GuestProgram, SystemName};
 use coppice_protocol::{AttemptsQuery, JobInputs};
-use tokio::sync::{Mutex, OnceCell, watch};
+use tokio::sync::{Mutex, OnceCell, SetOnce, watch};
 use tokio::time::Instant;
 
 use crate::programs::Programs;
+use crate::pushed::Expected;
 use crate::retry::until_answered;
 use crate::shelf::Shelf;
 
@@ -86,7 +87,14 @@ pub struct LeaseTimes {
 /// One offer or lease, and the way to its inputs.
 #[derive(Debug)]
 pub struct Job {
+    /// Its offer or lease, or else its notice.
     assignment: Assignment,
+    /// If it began on a notice, the offer that followed.
+    later_offer: Option<Box<SetOnce<Assignment>>>,
+    /// Set if its inputs are said to be pushed.
+    push: Option<Expected>,
+    /// Pushed inputs get one try.
+    may_be_pushed: AtomicBool,
     client: Client,
     inputs: Mutex<Option<JobInputs>>,
     arrival: watch::Sender<Option<Arrival>>,
@@ -124,6 +132,9 @@ impl Job {
     pub(crate) fn new(assignment: Assignment, client: Client, inputs: Option<JobInputs>) -> Self {
         let arrival = inputs.as_ref().and_then(|inputs| check(&assignment, inputs, None));
         Self {
+            later_offer: None,
+            push: None,
+            may_be_pushed: AtomicBool::new(true),
             shelf: None,
             programs: Arc::default(),
             program: OnceCell::new(),
@@ -138,6 +149,45 @@ impl Job {
             ahead: parking_lot::Mutex::default(),
             taken_at: Instant::now(),
         }
+    }
+
+    /// A merge that begins before its offer.
+    pub(crate) fn on_notice(notice: Assignment, client: Client, inputs: JobInputs) -> Self {
+        Self { later_offer: Some(Box::default()), ..Self::new(notice, client, Some(inputs)) }
+    }
+
+    /// Whether it has only a notice so far. Nothing is at stake, and its task may be a gateway's lie.
+    pub fn is_notice(&self) -> bool {
+        self.later_offer.as_ref().is_some_and(|offer| !offer.initialized())
+    }
+
+    /// Whether `other` asks for the same proof, from the same inputs.
+    pub(crate) fn is_for(&self, other: &Assignment) -> bool {
+        let own = &self.assignment;
+        (&own.task, own.input_digest) == (&other.task, other.input_digest)
+    }
+
+    /// Goes on under the `offer` that its notice foretold.
+    pub(crate) fn take_offer(&self, offer: Assignment) {
+        assert!(self.is_for(&offer), "a proof of another task would be slashed as a forgery");
+        _ = self.later_offer.as_ref().expect("it began on a notice").set(offer);
+    }
+
+    /// Waits until it is more than a notice.
+    pub(crate) async fn until_offered(&self) {
+        if let Some(offer) = &self.later_offer {
+            offer.wait().await;
+        }
+    }
+
+    /// Has it wait for pushed inputs before it fetches any.
+    pub(crate) fn expect_push(&mut self, push: Expected) {
+        self.push = Some(push);
+    }
+
+    /// Whether its gateway has treated its batch as tight.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.push.is_some() || self.later_offer.is_some()
     }
 
     /// Takes over the inputs that came for another offer, if they are its own.
@@ -166,7 +216,7 @@ impl Job {
 
     /// What to prove, and on what terms.
     pub fn assignment(&self) -> &Assignment {
-        &self.assignment
+        self.later_offer.as_ref().and_then(|offer| offer.get()).unwrap_or(&self.assignment)
     }
 
     /// Has it take its program from the daemon's cache.
@@ -267,7 +317,14 @@ impl Job {
             }
         }
         let began = Instant::now();
-        let fetched = self.fetch(|| self.client.inputs(lease.job)).await?;
+        let push = self.push.as_ref().filter(|_| self.may_be_pushed.swap(false, Ordering::Relaxed));
+        let fetched = if let Some(push) = push
+            && let Some(pushed) = push.inputs(&self.assignment).await
+        {
+            pushed
+        } else {
+            self.fetch(|| self.client.inputs(lease.job)).await?
+        };
         // The digest may be the lie, so inputs that do not have it are tried all the same.
         if let Some(arrival) = check(&self.assignment, &fetched, Some(began..Instant::now())) {
             self.shelve(&arrival).await;
@@ -391,74 +448,4 @@ fn check(
 }
 
 #[cfg(test)]
-mod tests {
-    use coppice_market::Span;
-
-    use super::*;
-    use crate::prudence::Prudence;
-    use crate::{Caution, Qualm};
-
-    /// A job with a lease of 70 s, whose inputs were downloaded in these `seconds` from now.
-    fn fetched(is_merge: bool, seconds: Range<u64>) -> Job {
-        let mut offer = *crate::book::tests::offer(0);
-        (offer.time_allowed, offer.work) = (Span::seconds(70), coppice_proof::Work(1_000));
-        offer.task.children = is_merge.then_some([coppice_proof::ProofId(Digest::ZERO); 2]);
-        let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
-        let at = |seconds| Instant::now() + Duration::from_secs(seconds);
-        let (inputs, download) =
-            (JobInputs::Leaf(Bytes::new()), Some(at(seconds.start)..at(seconds.end)));
-        let arrival = Arrival { inputs, digest: Digest::ZERO, download, at: Instant::now() };
-        job.arrival.send_replace(Some(arrival));
-        job
-    }
-
-    fn verdict(is_merge: bool, seconds: u64) -> Result<(), Qualm> {
-        Prudence::new(Caution::default()).check_line(&fetched(is_merge, 0..seconds))
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_lease_needs_time_for_a_second_download_and_for_a_second_proof_if_it_had_any() {
-        let is_enough = |proving, fetching| {
-            let mut job = fetched(false, 0..fetching);
-            job.assignment.input_bytes = Some(1_000_000);
-            let paces = [(job.assignment().task.profile.system, proving)].into();
-            Prudence::new(Caution { paces, ..Caution::default() }).extra_time(&job) == Span::ZERO
-        };
-        assert!(is_enough(10.0, 30) && !is_enough(10.0, 31));
-        assert!(is_enough(30.0, 10) && !is_enough(30.0, 11));
-        assert!(is_enough(50.0, 10) && !is_enough(50.0, 11));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_a_proof_that_was_ready_with_half_of_its_lease_to_spare_had_enough_time() {
-        let cases =
-            [(25, 160_000, None, true), (26, 160_000, None, false), (1, 800_000, None, false)];
-        let resumed = (1, 1_000, Some(LeaseTime::default()), false);
-        for (seconds, bytes, expires_at, had_time) in cases.into_iter().chain([resumed]) {
-            let (mut job, mut prudence) = (fetched(false, 0..0), Prudence::new(Caution::default()));
-            job.assignment.expires_at = expires_at;
-            let lease = job.assignment.lease;
-            prudence.follow(lease, crate::Step::Offered(job.assignment()), Instant::now());
-            tokio::time::sleep(Duration::from_secs(seconds)).await;
-            prudence.has_proof(&job, bytes);
-            assert_eq!(prudence.had_enough_time(lease), had_time, "{bytes} bytes at {seconds} s");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn downloads_that_shared_the_line_are_counted_once() {
-        let fit = |seconds: &[Range<u64>]| {
-            let jobs = Vec::from_iter(seconds.iter().map(|it| fetched(false, it.clone())));
-            Prudence::new(Caution::default()).could_fetch_all_again(jobs.iter())
-        };
-        assert!(fit(&[0..30, 0..30, 5..35]) && fit(&[0..20, 100..115]));
-        assert!(!fit(&[0..20, 20..40]));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_slow_download_rules_out_only_a_merge_whose_proof_could_not_be_sent_in_time() {
-        assert_eq!([verdict(false, 600), verdict(true, 120)], [Ok(()), Ok(())]);
-        let (expected, allowed) = (Span::seconds(65), Span::seconds(70));
-        assert_eq!(verdict(true, 130), Err(Qualm::TooLargeToSend { expected, allowed }));
-    }
-}
+mod tests;

@@ -1,0 +1,73 @@
+//! What gateways do for tight batches: they give notices, and hold deliveries until their offers are made.
+//!
+//! The market says who has each notice and what it holds, as it does for a real coordinator.
+
+use std::time::Duration;
+
+use coppice_market::{Blob, Child, LeaseId};
+use coppice_proof::{Digest, JobId, ProofId};
+use rustc_hash::FxHashMap;
+
+use super::connections::{Client, Line};
+use super::leases::Notice;
+use super::{Happening, World};
+
+#[derive(Default)]
+pub(super) struct Notices {
+    /// The first proof of each job that the next merge's gateway has found valid, until its lease ends.
+    checked: FxHashMap<JobId, (LeaseId, Child)>,
+    /// The prover and the task of each unproved merge's latest notice.
+    given: FxHashMap<JobId, (usize, Digest)>,
+}
+
+impl World<'_> {
+    /// The prover that has been told the notice of this offer.
+    pub(super) fn noticed(&self, offer: LeaseId) -> Option<usize> {
+        self.notices.given.get(&offer.job).filter(|_| offer.attempt == 0).map(|it| it.0)
+    }
+
+    /// A valid proof is at the gateway of `line` after `delay`, and goes on to the next merge's gateway.
+    pub(super) fn spread(&mut self, lease: LeaseId, line: Line, mut delay: Duration) {
+        if self.market.is_tight(lease.job.batch) {
+            let merger = self.market.noticed_above(lease.job).map(|it| self.prover_numbers[&it]);
+            let merger = merger.and_then(|it| self.connections.line(Client::Prover(it)));
+            if merger.is_none_or(|it| it.gateway != line.gateway) {
+                delay += self.delays.transfer(self.proof_bytes());
+            }
+            self.after(delay + self.scenario.work.check, Happening::Checked(lease));
+        }
+    }
+
+    pub(super) fn note_checked(&mut self, lease: LeaseId) {
+        let Some(task) = self.market.task(lease) else { return };
+        let blob = Blob { digest: task.digest(), size: self.proof_bytes() };
+        let child = Child { task, id: ProofId(blob.digest), blob };
+        self.notices.checked.entry(lease.job).or_insert((lease, child));
+        self.give_notice(lease.job);
+    }
+
+    pub(super) fn forget_checked(&mut self, lease: LeaseId, has_won: bool) {
+        if self.notices.checked.get(&lease.job).is_some_and(|it| it.0 == lease) {
+            self.notices.checked.remove(&lease.job);
+        }
+        if has_won {
+            self.notices.given.remove(&lease.job);
+        }
+        if self.market.has_short_window() {
+            self.give_notice(lease.job);
+        }
+    }
+
+    fn give_notice(&mut self, child: JobId) {
+        let checked = |job| self.notices.checked.get(&job).map(|it| it.1.clone());
+        let Some((notice, _)) = self.market.notice_above(child, checked) else { return };
+        let prover = self.prover_numbers[&(notice.prover(), notice.machine)];
+        let given = (prover, notice.task.digest());
+        if let Some(line) = self.connections.line(Client::Prover(prover))
+            && self.notices.given.insert(notice.lease.job, given) != Some(given)
+        {
+            let delay = self.delays.transfer(notice.input_bytes.unwrap_or(0));
+            self.after(delay, Happening::Notice(line, Notice::Ahead(Box::new(notice))));
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! A delivery that is its claim too.
+
+use coppice_market::*;
+
+use crate::punctual::give;
+use crate::world::*;
+
+pub(crate) fn as_claim(
+    world: &World,
+    offer: &Assignment,
+    valid: bool,
+) -> Vetted<Delivery, ProofFinding> {
+    let vetted = world.delivery(offer, valid);
+    let delivery =
+        Claim::by_delivery(offer.lease, &offer.task).deliver(vetted.signed.request.proof);
+    Vetted { signed: signed(offer.prover(), delivery), ..vetted }
+}
+
+pub(crate) fn send(world: &mut World, offer: &Assignment, valid: bool) -> Answer {
+    world.apply(Command::Deliver(as_claim(world, offer, valid)))
+}
+
+/// Ada has been offered the only job of a batch.
+fn offered() -> (World, Assignment) {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let offer = world.offer_to(ADA);
+    (world, offer)
+}
+
+fn receive(world: &mut World, offer: &Assignment, holders: usize, stands: bool) {
+    let request = (&as_claim(world, offer, true).signed).into();
+    let at = stands.then(|| world.market.lease_time());
+    COORDINATORS[..holders].iter().for_each(|&by| give(world, by, request, at));
+}
+
+#[test]
+fn a_valid_proof_wins_an_offer_that_was_never_claimed() {
+    let (mut world, offer) = offered();
+    assert_eq!(refused(world.deliver(&offer)), RefusalCode::NotClaimed);
+    let mut too_few = as_claim(&world, &offer, true);
+    too_few.verdicts.pop();
+    world.apply(Command::Deliver(too_few)).unwrap_err();
+
+    let won = LeaseOutcome::Won { reward: offer.reward };
+    assert_eq!(send(&mut world, &offer, true), Ok(Receipt::Delivered(won)));
+    assert!(world.ended(&offer).unwrap().term.is_some());
+}
+
+#[test]
+fn a_proof_of_another_task_is_refused_and_not_slashed() {
+    let (mut world, offer) = offered();
+    let mut told = offer.clone();
+    told.task.statement.after = told.task.statement.before;
+    let misled =
+        Vetted { signed: as_claim(&world, &told, false).signed, ..world.delivery(&offer, false) };
+    assert_eq!(refused(world.apply(Command::Deliver(misled))), RefusalCode::WrongTerms);
+}
+
+#[test]
+fn a_forgery_costs_the_same_whether_its_offer_is_claimed_open_lapsed_or_gone_to_another() {
+    let cost = |prepare: fn(&mut World, &Assignment)| {
+        let (mut world, offer) = offered();
+        prepare(&mut world, &offer);
+        send(&mut world, &offer, false).unwrap();
+        assert_eq!(world.market.account(ADA).stake, STAKE - world.slashes()[0].amount);
+        world.slashes()[0].amount
+    };
+    let claimed = cost(|world, offer| _ = world.claim(offer));
+    assert_eq!(cost(|_, _| {}), claimed);
+    assert_eq!(cost(|world, _| world.wait(Span::seconds(5))), claimed);
+    let gone = cost(|world, _| {
+        world.wait(Span::seconds(5));
+        world.join(BEN, 1);
+        world.take(BEN);
+    });
+    assert_eq!(gone, claimed);
+}
+
+#[test]
+fn a_lapsed_offer_needs_a_claim_of_its_own() {
+    let (mut world, offer) = offered();
+    world.wait(Span::seconds(5));
+    assert_eq!(refused(send(&mut world, &offer, true)), RefusalCode::NotClaimed);
+    world.market.preview_delivery(&as_claim(&world, &offer, true).signed).unwrap_err();
+    world.claim(&offer).unwrap();
+    send(&mut world, &offer, true).unwrap();
+}
+
+#[test]
+fn a_majority_s_receipts_keep_the_offer_alive_and_a_minority_s_do_not() {
+    for (holders, is_kept) in [(2, false), (3, true)] {
+        let (mut world, offer) = offered();
+        world.join(BEN, 1);
+        receive(&mut world, &offer, holders, true);
+        world.wait(Span::seconds(3));
+        assert_eq!(world.assignments(BEN).is_empty(), is_kept);
+        assert_eq!(send(&mut world, &offer, true).is_ok(), is_kept);
+    }
+}
+
+#[test]
+fn receipts_that_no_verdicts_follow_cost_no_bond() {
+    let (mut world, offer) = offered();
+    receive(&mut world, &offer, 3, true);
+    receive(&mut world, &offer, 3, false);
+    world.wait(offer.time_allowed + Span::seconds(60));
+    assert_eq!(world.outcome(&offer), Some(LeaseOutcome::Excused));
+    assert_eq!(world.market.account(ADA).stake, STAKE);
+}

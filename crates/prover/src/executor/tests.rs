@@ -1,0 +1,70 @@
+//! How a job gets its inputs.
+
+use coppice_market::Span;
+
+use super::*;
+use crate::prudence::Prudence;
+use crate::{Caution, Qualm};
+
+/// A job with a lease of 70 s, whose inputs were downloaded in these `seconds` from now.
+fn fetched(is_merge: bool, seconds: Range<u64>) -> Job {
+    let mut offer = *crate::book::tests::offer(0);
+    (offer.time_allowed, offer.work) = (Span::seconds(70), coppice_proof::Work(1_000));
+    offer.task.children = is_merge.then_some([coppice_proof::ProofId(Digest::ZERO); 2]);
+    let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
+    let at = |seconds| Instant::now() + Duration::from_secs(seconds);
+    let (inputs, download) =
+        (JobInputs::Leaf(Bytes::new()), Some(at(seconds.start)..at(seconds.end)));
+    let arrival = Arrival { inputs, digest: Digest::ZERO, download, at: Instant::now() };
+    job.arrival.send_replace(Some(arrival));
+    job
+}
+
+fn verdict(is_merge: bool, seconds: u64) -> Result<(), Qualm> {
+    Prudence::new(Caution::default()).check_line(&fetched(is_merge, 0..seconds))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_needs_time_for_a_second_download_and_for_a_second_proof_if_it_had_any() {
+    let is_enough = |proving, fetching| {
+        let mut job = fetched(false, 0..fetching);
+        job.assignment.input_bytes = Some(1_000_000);
+        let paces = [(job.assignment().task.profile.system, proving)].into();
+        Prudence::new(Caution { paces, ..Caution::default() }).extra_time(&job) == Span::ZERO
+    };
+    assert!(is_enough(10.0, 30) && !is_enough(10.0, 31));
+    assert!(is_enough(30.0, 10) && !is_enough(30.0, 11));
+    assert!(is_enough(50.0, 10) && !is_enough(50.0, 11));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_proof_that_was_ready_with_half_of_its_lease_to_spare_had_enough_time() {
+    let cases = [(25, 160_000, None, true), (26, 160_000, None, false), (1, 800_000, None, false)];
+    let resumed = (1, 1_000, Some(LeaseTime::default()), false);
+    for (seconds, bytes, expires_at, had_time) in cases.into_iter().chain([resumed]) {
+        let (mut job, mut prudence) = (fetched(false, 0..0), Prudence::new(Caution::default()));
+        job.assignment.expires_at = expires_at;
+        let lease = job.assignment.lease;
+        prudence.follow(lease, crate::Step::Offered(job.assignment()), Instant::now());
+        tokio::time::sleep(Duration::from_secs(seconds)).await;
+        prudence.has_proof(&job, bytes);
+        assert_eq!(prudence.had_enough_time(lease), had_time, "{bytes} bytes at {seconds} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn downloads_that_shared_the_line_are_counted_once() {
+    let fit = |seconds: &[Range<u64>]| {
+        let jobs = Vec::from_iter(seconds.iter().map(|it| fetched(false, it.clone())));
+        Prudence::new(Caution::default()).could_fetch_all_again(jobs.iter())
+    };
+    assert!(fit(&[0..30, 0..30, 5..35]) && fit(&[0..20, 100..115]));
+    assert!(!fit(&[0..20, 20..40]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_download_rules_out_only_a_merge_whose_proof_could_not_be_sent_in_time() {
+    assert_eq!([verdict(false, 600), verdict(true, 120)], [Ok(()), Ok(())]);
+    let (expected, allowed) = (Span::seconds(65), Span::seconds(70));
+    assert_eq!(verdict(true, 130), Err(Qualm::TooLargeToSend { expected, allowed }));
+}

@@ -1,0 +1,200 @@
+//! Merges that start on a notice, and deliveries that are their claims. `docs/real-time.md` has the protocol.
+//!
+//! ```text
+//! notice ─ check both children, prove ─┬─ proved first ── deliver, which claims too ─ won
+//!                                      └─ offered first ─ claim, and prove on as for any offer
+//! ```
+//!
+//! A notice is one gateway's word, so nothing is promised on it. The delivery names the task that was
+//! proved, and the market refuses it for any other. If it is refused, the daemon claims and delivers as usual.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_client::Error;
+use coppice_market::{Assignment, Claim, LeaseId, LeaseOutcome, Span};
+use coppice_proof::Capabilities;
+use coppice_protocol::{JobInputs, PushedInputs};
+use tokio::task::AbortHandle;
+use tokio::time::Instant;
+
+use super::{Done, Session, endings};
+use crate::pushed::LIFETIME;
+use crate::retry::until_answered;
+use crate::{GaveUp, Job, Step};
+
+/// A merge that has begun on its notice, and has had no offer yet.
+pub(super) struct HeadStart {
+    job: Arc<Job>,
+    task: AbortHandle,
+    proof: Option<Bytes>,
+    /// When to stop waiting for the offer.
+    until: Instant,
+}
+
+/// A delivery that is its claim too, and has had no answer yet.
+pub(super) struct ClaimingDelivery {
+    terms: Claim,
+    /// What to send if it is refused.
+    fallback: Option<Fallback>,
+}
+
+pub(super) enum Fallback {
+    Claim { extra_time: Span },
+    Deliver(Bytes),
+}
+
+impl Session<'_> {
+    pub(super) fn take_push(&mut self, PushedInputs { inputs, notice, .. }: PushedInputs) {
+        let digest = self.inbox.put(inputs.clone());
+        if let Some(notice) = notice.filter(|it| it.input_digest == Some(digest)) {
+            self.start_ahead(*notice, inputs);
+        }
+    }
+
+    fn start_ahead(&mut self, notice: Assignment, inputs: JobInputs) {
+        let lease = notice.lease;
+        if self.head_starts.get(&lease).is_some_and(|it| it.job.is_for(&notice)) {
+            return;
+        }
+        // The log has accepted a rival's child.
+        self.drop_head_start(lease);
+        let is_wanted = !lease.job.position.is_leaf()
+            && notice.expires_at.is_none()
+            && notice.prover() == self.signer.machine().address
+            && self.executor.capabilities().contains(Capabilities::NOTICES)
+            && self.executor.systems().contains(&notice.task.profile.system)
+            && self.prudence.as_ref().is_none_or(|it| it.would_take(&notice, Instant::now()));
+        let is_free = !self.book.is_draining() && self.room() > self.running_ahead().count();
+        if !is_wanted || !is_free || self.book.knows(lease) {
+            return;
+        }
+        let job = Arc::new(Job::on_notice(notice, self.signer.client().clone(), inputs));
+        let (executor, running) = (Arc::clone(&self.executor), Arc::clone(&job));
+        let task = self.tasks.spawn(async move {
+            let mut proof = running.run(&*executor).await;
+            // The notice may have been false. If it was not, the failure must count as any other does.
+            if proof.is_err() && running.is_notice() {
+                running.until_offered().await;
+                proof = running.run(&*executor).await;
+            }
+            let took = running.proving_time();
+            (lease, Done::HeadStart(running, proof, took))
+        });
+        let until = Instant::now() + LIFETIME;
+        self.head_starts.insert(lease, HeadStart { job, task, proof: None, until });
+    }
+
+    fn running_ahead(&self) -> impl Iterator<Item = LeaseId> {
+        self.head_starts.iter().filter(|(_, it)| it.proof.is_none()).map(|(&lease, _)| lease)
+    }
+
+    fn drop_head_start(&mut self, lease: LeaseId) {
+        self.head_starts.remove(&lease).inspect(|it| it.task.abort());
+    }
+
+    /// Stops as many head starts as the offers and leases need slots.
+    pub(super) fn yield_slots(&mut self) {
+        for lease in Vec::from_iter(self.running_ahead().skip(self.room())) {
+            self.drop_head_start(lease);
+        }
+    }
+
+    pub(super) fn first_head_start_ends(&self) -> Option<Instant> {
+        self.head_starts.values().map(|it| it.until).min()
+    }
+
+    /// Drops the head starts whose offers must have gone elsewhere.
+    pub(super) fn drop_stale_head_starts(&mut self) {
+        let stale = self.head_starts.extract_if(.., |_, it| it.until <= Instant::now());
+        stale.for_each(|(_, it)| it.task.abort());
+    }
+
+    /// Makes the head start of an `offer` its proving. Says no if there is none for exactly its task.
+    pub(super) fn adopt(&mut self, offer: &Assignment) -> bool {
+        let lease = offer.lease;
+        let is_stale = |it: &ClaimingDelivery| it.terms != Claim::by_delivery(lease, &offer.task);
+        if self.claiming.get(&lease).is_some_and(is_stale) {
+            self.claiming.remove(&lease);
+        }
+        let Some(HeadStart { job, mut task, proof, .. }) = self.head_starts.remove(&lease) else {
+            return false;
+        };
+        if !job.is_for(offer) {
+            task.abort();
+            return false;
+        }
+        job.take_offer(offer.clone());
+        if let Some(proof) = proof {
+            let done = Done::HeadStart(Arc::clone(&job), Ok(proof), None);
+            task = self.tasks.spawn(async move { (lease, done) });
+        }
+        self.proving.insert(lease, (task, job));
+        true
+    }
+
+    /// The `job` may have been dropped since, and another begun under the same lease.
+    pub(super) fn finish_head_start(
+        &mut self,
+        job: &Arc<Job>,
+        proof: Result<Bytes, GaveUp>,
+        took: Option<Duration>,
+    ) {
+        let lease = job.assignment().lease;
+        if self.proving.get(&lease).is_some_and(|(_, it)| Arc::ptr_eq(it, job)) {
+            return self.finish(lease, Done::Proof(proof, took));
+        }
+        let own = self.head_starts.get_mut(&lease).filter(|it| Arc::ptr_eq(&it.job, job));
+        if let (Some(head_start), Ok(proof)) = (own, proof) {
+            head_start.proof = Some(proof.clone());
+            self.report(lease, Step::DeliveringAhead);
+            self.deliver_as_claim(job, proof);
+        }
+    }
+
+    /// In a tight batch a proof does not wait for the answer to its claim.
+    pub(super) fn overtake_claim(&mut self, job: &Job, proof: &Bytes) {
+        let lease = job.assignment().lease;
+        if job.is_urgent() && self.book.is_claiming(lease) && !self.claiming.contains_key(&lease) {
+            self.report(lease, Step::Delivering);
+            self.deliver_as_claim(job, proof.clone());
+        }
+    }
+
+    fn deliver_as_claim(&mut self, job: &Job, proof: Bytes) {
+        let Assignment { lease, ref task, .. } = *job.assignment();
+        let (signer, terms) = (self.work.signer().clone(), Claim::by_delivery(lease, task));
+        self.claiming.insert(lease, ClaimingDelivery { terms, fallback: None });
+        let sent = Instant::now();
+        self.tasks.spawn(async move {
+            let answer = until_answered(|| endings::deliver(&signer, terms, proof.clone())).await;
+            (lease, Done::ClaimingDelivery(terms, answer, sent.elapsed()))
+        });
+    }
+
+    /// Keeps a request back if a delivery that is on its way would make it needless. Says if it did.
+    pub(super) fn keep_back(&mut self, lease: LeaseId, request: Fallback) -> bool {
+        self.claiming.get_mut(&lease).map(|it| it.fallback = Some(request)).is_some()
+    }
+
+    pub(super) fn finish_claiming_delivery(
+        &mut self,
+        terms: Claim,
+        answer: Result<LeaseOutcome, Error>,
+        took: Duration,
+    ) {
+        let lease = terms.lease;
+        let own = self.claiming.extract_if(lease..=lease, |_, it| it.terms == terms).next();
+        let fallback = own.and_then(|(_, it)| it.fallback).filter(|_| self.book.holds(lease));
+        match (answer, fallback) {
+            (Ok(outcome), _) => {
+                self.drop_head_start(lease);
+                self.finish(lease, Done::Delivery(Ok(outcome), took));
+            }
+            (Err(_), Some(Fallback::Claim { extra_time })) => self.claim(lease, extra_time),
+            (Err(_), Some(Fallback::Deliver(proof))) => self.deliver(lease, proof),
+            (Err(refusal), None) => tracing::debug!(%lease, %refusal, "a delivery was no claim"),
+        }
+    }
+}

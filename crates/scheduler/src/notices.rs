@@ -1,0 +1,96 @@
+//! Which machine may start a merge before its offer. `docs/real-time.md` has the whole protocol.
+//!
+//! In a tight batch, the machine that gets the first offer of a merge's left child has the merge's
+//! *notice*. The merge runs in the slot that the child leaves, so a notice reserves nothing, and a
+//! machine has at most one for each job that it is given. A notice is void unless that offer wins the
+//! child, with a proof that was not held back. So only a machine that has just done well gets a merge this way.
+//!
+//! The merge waits for its turn like any job, and goes elsewhere if the slot has been taken by then.
+
+use coppice_proof::{BatchId, Capabilities, JobId, LeaseId, Position, Span};
+
+use crate::batch::Batch;
+use crate::forecast::Forecast;
+use crate::pool::Pool;
+use crate::{MachineId, Offer, Purpose, placement};
+
+/// A batch is tight if its window has at most this long for each level of its tree. Across continents
+/// a level takes about half of that, beyond its proving, if its prover fetches and claims.
+const TIGHT_LEVEL: Span = Span::seconds(3);
+/// The levels of a tree of 1,024 leaves, which is the largest.
+const MOST_LEVELS: u64 = 11;
+
+impl Forecast<'_> {
+    pub(crate) fn is_tight(&self, batch: &Batch) -> bool {
+        let terms = self.rollup.terms;
+        terms.hurry && terms.window <= TIGHT_LEVEL.scaled(u64::from(batch.depth()) + 1, 1)
+    }
+}
+
+impl Batch {
+    /// The merge whose left child is at `position`.
+    fn merge_led_by(&self, position: Position) -> Option<Position> {
+        let tree = self.tree();
+        let merge = tree.parent(position)?;
+        (tree.children(merge)?[0] == position).then_some(merge)
+    }
+}
+
+impl Pool {
+    /// Whether a rollup has ever registered a window in which a batch could be tight.
+    pub(crate) fn has_short_window(&self) -> bool {
+        self.reserve.shortest_window.is_some_and(|it| it <= TIGHT_LEVEL.scaled(MOST_LEVELS, 1))
+    }
+
+    pub(crate) fn is_tight(&self, id: BatchId) -> bool {
+        let forecast = self.forecast(id.rollup);
+        forecast.rollup.batches.get(&id).is_some_and(|batch| forecast.is_tight(batch))
+    }
+
+    pub(crate) fn notice(&self, merge: JobId) -> Option<MachineId> {
+        let batch = self.rollups[&merge.batch.rollup].batches.get(&merge.batch)?;
+        batch.notices.get(&merge.position).copied()
+    }
+
+    /// Gives the machine of a job's first `offer` the notice of the merge above, if it deserves that.
+    pub(crate) fn give_notice(&mut self, offer: &Offer) {
+        if let Some(merge) = self.merge_to_notice(offer) {
+            let batch = offer.job.batch;
+            self.rollup_mut(batch.rollup).batch_mut(batch).notices.insert(merge, offer.machine);
+        }
+    }
+
+    fn merge_to_notice(&self, &Offer { job, machine, purpose, .. }: &Offer) -> Option<Position> {
+        let forecast = self.forecast(job.batch.rollup);
+        let batch = &*forecast.rollup.batches[&job.batch];
+        let is_able = || self.fleet.get(machine).capabilities.contains(Capabilities::NOTICES);
+        if !forecast.is_tight(batch) || purpose != Purpose::Prove || !is_able() {
+            return None;
+        }
+        let merge = batch.merge_led_by(job.position)?;
+        // A notice saves about the overhead, which a slow machine would lose again.
+        let work = forecast.work(batch, merge);
+        let is_quick = work * self.fleet.score(machine, &self.params)
+            <= forecast.expected(work, forecast.usual_pace() * self.params.slack_machine);
+        let is_for_a_trial = || {
+            placement::is_kept_for_trial(
+                forecast,
+                &self.shares,
+                &self.reserve,
+                job.batch.job(merge),
+            )
+        };
+        (is_quick && !is_for_a_trial()).then_some(merge)
+    }
+
+    /// Voids the notice that came with a lease, which has not won, or has won far too late.
+    pub(crate) fn void_notice(&mut self, LeaseId { job, attempt }: LeaseId) {
+        let batch = self.rollup_mut(job.batch.rollup).batch_mut(job.batch);
+        if attempt == 0
+            && !batch.notices.is_empty()
+            && let Some(merge) = batch.merge_led_by(job.position)
+        {
+            batch.notices.remove(&merge);
+        }
+    }
+}
