@@ -10,6 +10,7 @@ mod check_queue;
 mod checkers;
 mod claiming;
 mod clock;
+mod damage;
 mod declarations;
 mod estimates;
 mod expiry;

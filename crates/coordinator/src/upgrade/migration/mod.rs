@@ -6,6 +6,7 @@
 //! are deleted when the next release begins, as this release then runs them itself.
 
 mod amendments;
+mod bounded_commands;
 mod capabilities;
 mod check_queue;
 mod declarations;
@@ -15,6 +16,7 @@ mod holders;
 mod leaves;
 mod notices;
 mod objections;
+mod pages;
 mod programs;
 mod receipts;
 mod tree;
@@ -31,6 +33,7 @@ type Step = fn(&mut Value) -> Result<(), String>;
 
 /// In the order in which they run.
 const STEPS: &[Step] = &[
+    pages::step,
     declarations::step,
     capabilities::step,
     leaves::step,
@@ -41,12 +44,15 @@ const STEPS: &[Step] = &[
     amendments::step,
     holders::step,
     check_queue::step,
+    bounded_commands::step,
     notices::step,
 ];
 
 /// The previous release's state, as this release's.
 pub(super) fn migrate(state: Value) -> Result<Handover, String> {
-    run_steps(state, STEPS)
+    let mut handover: Handover = run_steps(state, STEPS)?;
+    handover.snapshot.market.recount_all_space();
+    Ok(handover)
 }
 
 /// The result must encode to the tree that it came from. So a forgotten step is an error, even where
