@@ -14,10 +14,12 @@ pub(crate) struct Estimator {
 }
 
 impl Estimator {
+    #[inline]
     pub(crate) fn get(&self) -> Option<Ratio> {
         (self.weight > Ratio::ZERO).then_some(self.mean)
     }
 
+    #[inline]
     pub(crate) fn add(&mut self, sample: Ratio, weight: Ratio, memory: u64) {
         let error = self.get().map_or(Ratio::ZERO, |mean| (sample - mean).max(mean - sample));
         self.weight = (self.weight + weight).min(Ratio::of(memory, 1));

@@ -17,31 +17,37 @@ impl Ratio {
     pub(crate) const MAX: Ratio = Ratio(u64::MAX);
 
     /// `numerator / denominator`.
+    #[inline]
     pub const fn of(numerator: u64, denominator: u64) -> Ratio {
         Ratio(scale(MILLION, numerator, denominator))
     }
 
     /// In thousandths, rounded down.
+    #[inline]
     pub const fn thousandths(self) -> u64 {
         self.0 / 1_000
     }
 
+    #[inline]
     pub(crate) fn times(self, count: u64) -> Ratio {
         Ratio(self.0.saturating_mul(count))
     }
 
     /// Multiplies first, so that a small fraction of a large number is not lost.
+    #[inline]
     pub(crate) fn scaled(self, numerator: u64, denominator: u64) -> Ratio {
         Ratio(scale(self.0, numerator, denominator))
     }
 
     /// Rounded up to three binary digits, so by less than a quarter.
+    #[inline]
     pub(crate) fn rounded_up(self) -> Ratio {
         let unit = 1 << self.0.max(4).ilog2().saturating_sub(2);
         Ratio(self.0.div_ceil(unit).saturating_mul(unit))
     }
 
     /// One step of a moving average: `gain` of the way to `sample`.
+    #[inline]
     pub(crate) fn approach(&mut self, sample: Ratio, gain: Ratio) {
         *self = *self + (sample - *self) * gain - (*self - sample) * gain;
     }
@@ -51,6 +57,7 @@ macro_rules! arithmetic {
     ($($trait:ident $method:ident: $left:ident, $right:ident => $formula:expr;)*) => {$(
         impl $trait<$right> for $left {
             type Output = $left;
+            #[inline]
             fn $method(self, other: $right) -> $left {
                 $left($formula(self.0, other.0))
             }
