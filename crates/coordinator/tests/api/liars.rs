@@ -122,11 +122,35 @@ async fn waiting_for_a_batch_ends_as_a_majority_says() -> Result<()> {
     let mut view = stage.abandoned_batch().await?;
     let finality = Finality { at: Timestamp(1), refund: Amount::ZERO, root: ProofId(Digest::ZERO) };
     (view.record.finality, view.record.abandonment) = (Some(finality), None);
-    let client = stage.deceived(move |call| match call.method() {
-        "GetBatch" => Ok(call.answer::<proto::BatchStatus>(view.clone())),
-        _ => Err(call),
-    })?;
+    let client =
+        stage.deceived(move |call| match call.method() {
+            "GetBatch" => Ok(call.answer::<proto::BatchStatus>(view.clone())),
+            "WatchFinality" => Ok(call
+                .answer_raw(&proto::FinalityUpdate { record: view.record.to_wire(), proof: None })),
+            _ => Err(call),
+        })?;
     assert!(client.wait_final(batch(0)).await.is_err_and(|it| it.is(ErrorCode::Abandoned)));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_proxy_s_limit_on_a_body_is_named_and_not_retried() -> Result<()> {
+    let stage = Stage::set().await?;
+    stage.proxies.follow(|call| async {
+        if call.method() != "SubmitBatch" {
+            return call.forward().await;
+        }
+        let mut reply = Reply::new(tonic::body::Body::new(String::from("<html>too large</html>")));
+        *reply.status_mut() = 413.try_into().unwrap();
+        reply
+    });
+    let signer = Signer::new(Client::new(stage.proxies.urls())?, Key::random());
+    signer.order(Instruction::Faucet).await?;
+    let mut operator = Operator::register(signer, kestrel()).await?;
+    let error = operator.submit(&transactions("first")).await.unwrap_err();
+    assert!(error.is(ErrorCode::Unsupported) && error.to_string().contains("HTTP 413"), "{error}");
+    stage.proxies.mend();
+    assert_eq!(operator.submit(&transactions("first")).await?.batch, batch(0));
     Ok(())
 }
 
