@@ -1,17 +1,29 @@
 //! Linearizable reads on any replica.
 //!
-//! The leader confirms with a majority that it still leads and names its commit point; the reader
-//! waits until its own replica has applied that far. No clock is trusted. One such exchange serves
-//! all the readers that arrived before it began.
+//! The leader names its commit point, a majority confirms that it has voted for no later leader,
+//! and the reader waits until its own replica has applied that far. This is Raft's ReadIndex, except
+//! that the reader asks the leader and the other voters itself, side by side, in one round trip.
+//! Every answer is given after the read began. So no later leader had been elected by then, and the
+//! commit point covers all that had been committed. No clock is trusted.
+//!
+//! If that fails or is slow, the reader has the leader collect the confirmations, in two round trips.
+//! One exchange serves all the readers that arrived before it began.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use crate::node::Node;
 use crate::peers::leader;
-use crate::peers::wire::Request;
-use crate::{Haste, Unavailable, bundler};
+use crate::peers::wire::{Answer, Refusal, Request};
+use crate::raft::{LeaderId, LogId, Raft};
+use crate::{Haste, NodeId, Unavailable, bundler};
 
 const MAX_WAITING_READERS: usize = 1 << 16;
 
@@ -38,11 +50,78 @@ impl ReadBarrier {
 }
 
 async fn release(node: Arc<Node>, readers: Vec<Reader>) {
-    let caught_up = tokio::time::timeout(leader::PATIENCE, async {
-        let committed = leader::ask(&node, || Request::ReadIndex).await?;
-        node.applied_through(committed).await;
+    let caught_up = timeout(leader::PATIENCE, async {
+        node.applied_through(read_index(&node).await?).await;
         Ok(())
     });
     let outcome = caught_up.await.unwrap_or(Err(Unavailable::TimedOut));
     readers.into_iter().for_each(|reader| _ = reader.send(outcome));
+}
+
+/// The entry that a read must see.
+async fn read_index(node: &Node) -> Result<LogId, Unavailable> {
+    let mut direct = pin!(ask_voters(node).fuse());
+    if let Ok(Some(committed)) = timeout(node.config.election_timeout, &mut direct).await {
+        return Ok(committed);
+    }
+    tokio::select! {
+        biased;
+        Some(committed) = direct => Ok(committed),
+        answer = leader::ask(node, || Request::ReadIndex) => answer,
+    }
+}
+
+/// What a voter tells a reader.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct View {
+    /// The voter has granted no later vote.
+    vote: LeaderId,
+    lead: Option<Lead>,
+}
+
+/// What a leader adds, once an entry of its own is committed.
+#[derive(Serialize, Deserialize)]
+struct Lead {
+    committed: LogId,
+    /// One set of voters, or two in the middle of a change.
+    voters: Vec<BTreeSet<NodeId>>,
+}
+
+/// A node that may have forgotten a vote gives no view.
+pub(crate) async fn view(node: &Node, raft: &Raft) -> Answer<View> {
+    node.is_open().then_some(()).ok_or(Refusal::Gated)?;
+    let vote = node.saved_vote().ok_or(Refusal::Stopped)?;
+    if vote.node_id != node.config.id {
+        return Ok(View { vote, lead: None });
+    }
+    let lead = raft.with_raft_state(|state| {
+        let is_own = |entry: &LogId| entry.leader_id == state.vote_ref().leader_id;
+        let committed = state.cluster_committed().copied().filter(is_own)?;
+        let voters = state.membership_state.effective().membership().get_joint_config().clone();
+        state.server_state.is_leader().then_some(Lead { committed, voters })
+    });
+    Ok(View { vote, lead: lead.await.or(Err(Refusal::Stopped))? })
+}
+
+/// The commit point of this node's leader, if a majority still follows that leader.
+async fn ask_voters(node: &Node) -> Option<LogId> {
+    let status = node.status.borrow().clone();
+    let leader = status.leader.filter(|_| coppice_disk::x!("X_VIEW", 1) == 1)?;
+    let ask = |voter| leader::ask_member(node, &status, voter, Request::View).map(move |it| (voter, it));
+    let mut views: FuturesUnordered<_> = status.voters.keys().copied().map(ask).collect();
+    let (mut votes, mut lead) = (BTreeMap::new(), None);
+    while let Some((voter, view)) = views.next().await {
+        let view: Option<View> = view.ok();
+        votes.extend(view.as_ref().map(|view| (voter, view.vote)));
+        if voter == leader {
+            lead = Some(view?.lead?);
+        }
+        if let Some(Lead { committed, voters }) = &lead {
+            let follows = |voter: &&NodeId| votes.get(voter) == Some(&committed.leader_id);
+            if voters.iter().all(|set| 2 * set.iter().filter(follows).count() > set.len()) {
+                return Some(*committed);
+            }
+        }
+    }
+    None
 }

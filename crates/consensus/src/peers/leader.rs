@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout_at};
 
 use crate::node::Node;
 use crate::peers::serve;
 use crate::peers::wire::{self, Answer, Refusal, Request};
 use crate::raft::LogId;
-use crate::{Member, Status, Unavailable};
+use crate::{Member, NodeId, Status, Unavailable};
 
 /// The longest that a proposal or a read is kept waiting.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
@@ -40,10 +41,15 @@ pub(crate) async fn ask(node: &Node, request: impl Fn() -> Request) -> Result<Lo
 
 async fn attempt(node: &Node, status: &Status, request: Request) -> Answer<LogId> {
     let leader = status.leader.ok_or(Refusal::NotLeader)?;
-    if leader == node.config.id {
-        return wire::decode(&serve::answer(node, leader, request).await?)?;
+    ask_member(node, status, leader, request).await
+}
+
+/// Asks one member, who may be this node.
+pub(crate) async fn ask_member<T: DeserializeOwned>(node: &Node, status: &Status, member: NodeId, request: Request) -> Answer<T> {
+    if member == node.config.id {
+        return wire::decode(&serve::answer(node, member, request).await?)?;
     }
-    let contact = status.contact(leader).ok_or(Refusal::Unreachable)?;
+    let contact = status.contact(member).ok_or(Refusal::Unreachable)?;
     // A request lost on a link that is otherwise well gets a second chance.
-    node.peers.ask(&Member::new(leader, contact), &request, PATIENCE / 2).await
+    node.peers.ask(&Member::new(member, contact), &request, PATIENCE / 2).await
 }

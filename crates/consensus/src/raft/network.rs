@@ -17,7 +17,7 @@ use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{LogId, Snapshot, SnapshotData, Types, Vote, transfer};
 use crate::fork::Lineage;
@@ -30,7 +30,11 @@ use crate::{Member, NodeId, Status};
 
 /// Appends in flight to one follower. When all are taken, the next carries everything that has
 /// piled up meanwhile, so a slow link or disk costs latency but never builds a backlog.
-const APPEND_WINDOW: usize = 16;
+const APPEND_WINDOW: usize = 40;
+/// The least average time between two appends to one follower. Each costs a call, a sync and several
+/// wake-ups, and carries all the entries and the commit point that came meanwhile. With the window,
+/// this keeps a round trip of 200 ms full.
+const APPEND_SPACING: Duration = Duration::from_millis(5);
 const APPEND_PATIENCE: Duration = Duration::from_secs(3);
 const CONTROL_PATIENCE: Duration = Duration::from_secs(1);
 /// A follower campaigns after 900 ms of silence at the earliest. This leaves two round trips.
@@ -194,6 +198,19 @@ impl Link {
     }
 }
 
+/// Raft makes each append only when it is asked for, so a pause merges appends. After a lull two go
+/// without a pause: an entry, and the news of its commit.
+fn paced<T>(appends: impl Stream<Item = T> + Unpin) -> impl Stream<Item = T> {
+    let spacing = coppice_disk::xms!("X_APPEND", APPEND_SPACING);
+    futures::stream::unfold((appends, Instant::now()), move |(mut appends, booked_until)| async move {
+        if booked_until > Instant::now() + spacing {
+            sleep_until(booked_until - spacing).await;
+        }
+        let append = appends.next().await?;
+        Some((append, (appends, booked_until.max(Instant::now()) + spacing)))
+    })
+}
+
 impl RaftNetworkV2<Types> for Link {
     type SnapshotData = SnapshotData;
 
@@ -215,8 +232,8 @@ impl RaftNetworkV2<Types> for Link {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let link = &*self;
-        let answers = appends.enumerate().map(|(place, append)| link.append(append, place > 0));
-        let answers = Some(answers.buffered(APPEND_WINDOW).boxed());
+        let answers = paced(appends).enumerate().map(|(place, append)| link.append(append, place > 0));
+        let answers = Some(answers.buffered(coppice_disk::x!("X_WINDOW", APPEND_WINDOW as u64) as usize).boxed());
         let until_failure = futures::stream::unfold(answers, async |answers| {
             let mut answers = answers?;
             let answer = answers.next().await?;

@@ -54,6 +54,51 @@ fn a_busy_wide_area_cluster_answers_in_about_two_round_trips() {
     });
 }
 
+/// The median of 41 tries of `call` on a follower of a busy cluster, in round trips of simulated time.
+async fn round_trips(call: impl AsyncFn(&Cluster, u64)) -> f64 {
+    let mut cluster = Cluster::new(5, WAN, 0);
+    cluster.load_every = Some(SECOND / 200);
+    let cluster = cluster.launch().await;
+    let (follower, mut times) = (cluster.followers().await[0], Vec::new());
+    for pause in 0..41 {
+        sleep(pause * LAN).await;
+        let start = Instant::now();
+        call(&cluster, follower).await;
+        times.push(start.elapsed());
+    }
+    times.sort();
+    println!("from {:?} to {:?}, median {:?}", times[0], times[40], times[20]);
+    times[20].div_duration_f64(WAN)
+}
+
+#[test]
+fn a_write_waits_little_behind_those_that_are_on_a_long_wire() {
+    let took = simulate(round_trips(async |cluster, id| cluster.write(id, 1).await));
+    assert!(took < 2.2, "{took}");
+}
+
+#[test]
+fn a_follower_s_read_takes_one_round_trip() {
+    let read = async |cluster: &Cluster, id| cluster.replica(id).read_barrier().await.unwrap();
+    let took = simulate(round_trips(read));
+    assert!(took < 1.2, "{took}");
+}
+
+#[test]
+fn a_deposed_leader_and_its_last_follower_serve_no_read() {
+    simulate(async {
+        let cluster = Cluster::started(5).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        cluster.write(leader, 1).await;
+        for near in [leader, followers[0]].map(NodeId) {
+            let links = followers[1..].iter().flat_map(|&far| [(near, NodeId(far)), (NodeId(far), near)]);
+            cluster.network.lock().cut.extend(links);
+        }
+        let reads = [leader, followers[0]].map(|id| cluster.replica(id).read_barrier());
+        assert!(join_all(reads).await.iter().all(Result::is_err));
+    });
+}
+
 #[test]
 fn a_leader_that_is_cut_off_serves_no_read_and_soon_refuses_at_once() {
     simulate(async {

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
 use crate::divergence::{catch_up_by_snapshot, mislead, order};
-use crate::network::{Manner, Tamper, body};
+use crate::network::{CONFIRMATION, Manner, ONE_WAY, Tamper, body, is_pushed_digest};
 use crate::stage::Stage;
 
 /// Demands for a quarter of a minute that `node` answers at once, and refuses only while it is not ready.
@@ -80,11 +80,46 @@ async fn readiness_follows_the_confirmations_though_no_client_calls() {
     stays(true, 30).await;
 }
 
+/// Loses every question about an entry, and every subscription.
+struct Unasked;
+
+impl Tamper for Unasked {
+    fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
+        const DIGEST: u8 = 4;
+        let is_question = matches!((message[33], body(&message)), (DIGEST, [0, ..]) | (CONFIRMATION, [1, ..]));
+        (!is_question).then_some(message)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_is_confirmed_though_nobody_is_asked() {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    (0..5).for_each(|node| stage.tamper(node, Arc::new(Unasked)));
+    sleep(Duration::from_secs(1)).await;
+    let request = order(&stage, Instruction::Authorize(None));
+    stage.nodes[stage.follower()].writes.send(request).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn digests_that_were_lost_are_pushed_again() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    (0..3).for_each(|node| stage.tamper(node, Arc::new(Mute)));
+    let write = stage.nodes[0].writes.send(order(&stage, Instruction::Authorize(None)));
+    let mut write = std::pin::pin!(write);
+    assert!(timeout(30 * ONE_WAY, &mut write).await.is_err());
+    stage.network.tampers.lock().clear();
+    timeout(Duration::from_millis(200), write).await.unwrap().unwrap();
+}
+
 /// Confirms nothing, and counts how often it is asked who the members are.
 #[derive(Default)]
 struct Asked(AtomicUsize);
 
 impl Tamper for Asked {
+    fn outgoing(&self, message: Bytes) -> Option<Bytes> {
+        Mute.outgoing(message)
+    }
+
     fn answer(&self, lane: Lane, message: &Bytes, answer: Bytes) -> Bytes {
         const STANDING: u8 = 5;
         self.0.fetch_add(usize::from(message[33] == STANDING), Ordering::Relaxed);
@@ -112,6 +147,10 @@ fn is_testimony(message: &Bytes, answer: &Bytes) -> bool {
 struct Mute;
 
 impl Tamper for Mute {
+    fn outgoing(&self, message: Bytes) -> Option<Bytes> {
+        (!is_pushed_digest(&message)).then_some(message)
+    }
+
     fn answer(&self, _: Lane, message: &Bytes, answer: Bytes) -> Bytes {
         if is_testimony(message, &answer) { Bytes::new() } else { answer }
     }
@@ -124,6 +163,14 @@ struct Flatterer {
 }
 
 impl Tamper for Flatterer {
+    fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
+        // Only the dupe is in reach, and gets its own subscriptions and digests back.
+        if message[33] == CONFIRMATION {
+            self.dupe.answer_peer(self.liar, message.clone()).now_or_never();
+        }
+        Some(message)
+    }
+
     fn answer(&self, _: Lane, message: &Bytes, answer: Bytes) -> Bytes {
         let dupe_s = || self.dupe.answer_peer(self.liar, message.clone()).now_or_never()?.ok();
         is_testimony(message, &answer).then(dupe_s).flatten().unwrap_or(answer)

@@ -21,6 +21,8 @@ use crate::stage::PROOF_BYTES;
 use crate::worker_host::{WorkerLinks, WorkerPlug};
 
 pub(crate) const ONE_WAY: Duration = Duration::from_millis(2);
+/// The topic of pushed digests, and of subscriptions to them.
+pub(crate) const CONFIRMATION: u8 = 13;
 
 /// How a node treats what its peers send it. Unless it says otherwise, its part in consensus is sound.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,6 +57,11 @@ pub(crate) trait Tamper: Send + Sync {
         Some(message)
     }
 
+    /// What a peer gets instead of a `message` from the node. If nothing, the node is left waiting.
+    fn outgoing(&self, message: Bytes) -> Option<Bytes> {
+        Some(message)
+    }
+
     /// What the caller gets instead of the node's `answer`.
     fn answer(&self, _: Lane, _message: &Bytes, answer: Bytes) -> Bytes {
         answer
@@ -64,6 +71,11 @@ pub(crate) trait Tamper: Send + Sync {
 /// A message without the network's id, the version and the topic.
 pub(crate) fn body(message: &Bytes) -> &[u8] {
     &message[size_of::<NetworkId>() + 2..]
+}
+
+/// Whether a message is a member's digest of an entry. It ends with that digest.
+pub(crate) fn is_pushed_digest(message: &Bytes) -> bool {
+    message[size_of::<NetworkId>() + 1] == CONFIRMATION && body(message)[0] == 0
 }
 
 /// The calls made and the bytes sent in each lane.
@@ -136,7 +148,12 @@ impl Network for Plug {
             sleep(Duration::from_secs(2)).await;
         }
         // As on a real network, the sender's own bytes are let go once they have left.
-        let message = Bytes::from(Vec::from(message));
+        let mut message = Bytes::from(Vec::from(message));
+        let own = self.links.tampers.lock().get(&self.owner).cloned();
+        if let Some(tamper) = own {
+            let Some(sent) = tamper.outgoing(message) else { return pending().await };
+            message = sent;
+        }
         let tamper = self.links.tampers.lock().get(&peer).cloned();
         let Some(tamper) = tamper else { return self.carry(peer, lane, message).await };
         let Some(message) = tamper.message(lane, message) else { return pending().await };
