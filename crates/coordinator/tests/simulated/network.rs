@@ -22,7 +22,7 @@ use crate::worker_host::{WorkerLinks, WorkerPlug};
 
 pub(crate) const ONE_WAY: Duration = Duration::from_millis(2);
 /// The topic of pushed digests, and of subscriptions to them.
-pub(crate) const CONFIRMATION: u8 = 13;
+pub(crate) const CONFIRMATION: u8 = 14;
 
 /// How a node treats what its peers send it. Unless it says otherwise, its part in consensus is sound.
 #[derive(Clone, Copy, PartialEq, Eq)]
