@@ -11,7 +11,7 @@ use std::time::Duration;
 use coppice_consensus::Haste;
 use coppice_market::{MonotonicClock, Reading, Space, Span, Timestamp, Workload};
 use coppice_protocol::log::Record;
-use tokio::time::{self, Instant, MissedTickBehavior};
+use tokio::time::{self, Instant};
 
 use crate::log::{Identity, Log};
 use crate::receipts::watermark;
@@ -60,11 +60,12 @@ impl Timekeeper {
     pub(crate) async fn run(self) {
         let (mut clock, mut patience) = (MonotonicClock::default(), Patience::default());
         let booted = Instant::now();
-        let mut ticks = time::interval(self.reading_interval.into());
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut due = booted;
         loop {
-            ticks.tick().await;
+            time::sleep_until(due).await;
             let started = Instant::now();
+            due = started + time_to_next_reading(self.replica.wall_time(), self.reading_interval);
+            if coppice_disk::x!("X_ALIGN", 1) == 0 { due = started + Duration::from_millis(99); }
             let mut committed = pin!(self.commit_reading(&mut clock, booted));
             if time::timeout(patience.limit(), &mut committed).await.is_err() {
                 self.replica.set_in_service(false);
@@ -126,9 +127,25 @@ impl Timekeeper {
     }
 }
 
+/// Readings fall on multiples of the `interval` by the wall clock. So the members' readings reach the
+/// leader together, and share their appends and syncs, which are most of an idle node's work.
+fn time_to_next_reading(now: Timestamp, Span(interval): Span) -> Duration {
+    // A reading that is a little early stands for the multiple that follows it.
+    let earliness = interval / 4;
+    Span(interval + earliness - now.0.wrapping_add(earliness) % interval).into()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn readings_meet_on_multiples_of_the_interval() {
+        for (now, next) in [(1_000, 1_100), (1_003, 1_100), (1_074, 1_100), (1_099, 1_200)] {
+            let wait = time_to_next_reading(Timestamp(now), Span(100));
+            assert_eq!(wait, Duration::from_millis(next - now));
+        }
+    }
 
     #[test]
     fn patience_grows_with_a_slow_log_and_soon_forgets_an_outage() {

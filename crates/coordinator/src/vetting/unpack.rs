@@ -27,6 +27,8 @@ impl Examiner {
         if cases.len() > MAX_GROUP {
             return None;
         }
+        // A node that is catching up gives no verdict, and needs its cores for the log.
+        timeout(CATCH_UP, self.replica.until_in_service_is(true)).await.ok()?;
         let own = |(sealed, it): (_, Carriage<_>)| (sealed, it.map(|data| encoded.slice_ref(data)));
         let (cases, opener) = (cases.into_iter().map(own).collect(), self.opener.clone());
         let opened = self.quick_pool.map(cases, move |(sealed, it)| open(sealed, it, &opener));

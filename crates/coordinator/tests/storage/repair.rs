@@ -55,6 +55,23 @@ async fn neither_a_frozen_nor_a_lying_peer_holds_up_a_fetch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn many_tiny_blobs_are_repaired_without_a_request_for_each() {
+    let mut world = World::of(3).await;
+    let contents = Vec::from_iter((0..1_500).map(|seed| noise(seed, 300)));
+    let blobs = join_all(contents.iter().map(|bytes| world.vet(&[1, 2], bytes))).await;
+    world.set_conduct(&[1], Conduct::LosesBlobs);
+    world.set_conduct(&[2], Conduct::Garbles);
+    world.need(&blobs);
+    wait(7).await;
+
+    world.set_conduct(&[1, 2], Conduct::Unreachable);
+    world.restart(0).await;
+    for (blob, bytes) in blobs.into_iter().zip(contents) {
+        assert_eq!(world.node(0).read(blob).await, Ok(bytes));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn repair_stops_asking_for_what_has_been_pruned_meanwhile() {
     let world = World::of(3).await;
     let pruned = Vec::from_iter((0..1000).map(|seed| Blob::of(&noise(seed, 300))));

@@ -20,7 +20,7 @@ const PARTS_READ_AT_ONCE: usize = 32;
 /// A request for prefixes is answered for this many blobs, which covers the largest tree.
 const MAX_PREFIXES: usize = 2_048;
 /// A longer part is read as a whole blob.
-const MAX_PREFIX_BYTES: usize = 4 << 10;
+pub(in crate::storage) const MAX_PREFIX_BYTES: usize = 4 << 10;
 
 /// So many bytes from the start of a blob, at most.
 pub(in crate::storage) type Prefix = (Blob, usize);
@@ -51,6 +51,7 @@ impl Storage {
         let (root, parts) = (blob_at(tree.root()), parts.collect());
         let assembly = Arc::new(Assembly { system, proved, start: record.admission.start, parts });
 
+        self.mend_in_bulk(&Vec::from_iter(assembly.parts.iter().map(|(blob, _)| *blob))).await;
         let mut own = self.own_prefixes(&assembly.parts).await;
         if let Some(place) = assembly.parts.iter().position(|(blob, _)| *blob == root)
             && own[place].is_none()

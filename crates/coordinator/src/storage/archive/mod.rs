@@ -21,7 +21,7 @@ use coppice_protocol::codec::decode;
 use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub(super) use self::assemble::Prefix;
+pub(super) use self::assemble::{MAX_PREFIX_BYTES, Prefix};
 use super::{
     Stopped, Storage, Unavailable, Watermark, history::Key, keepsake::Keepsake, peers::Request,
 };

@@ -1,13 +1,17 @@
 //! Reading a blob wherever it is.
 
-use std::ops::Range;
+use std::{future::ready, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime};
 use coppice_proof::Address;
+use futures::{StreamExt, future::try_join_all, stream};
+use tokio::time::timeout;
 
+use super::survey::MENDED_AT_ONCE;
 use crate::storage::{
     Content, Storage, Unavailable, Watermark,
+    archive::MAX_PREFIX_BYTES,
     blobs::{WHOLE, clamp},
     peers::Request,
 };
@@ -17,6 +21,12 @@ pub(in crate::storage) const DOWNLOAD_BUDGET: u32 = 128 << 20;
 /// How many of them may be for repair, which nobody waits for. A node that has been away lacks
 /// gigabytes, and its peers are busy with its share of the work.
 pub(in crate::storage) const MENDING_BUDGET: u32 = 4 << 20;
+/// One request for tiny blobs brings no more than that.
+const MOST_IN_BULK: usize = MENDING_BUDGET as usize / MAX_PREFIX_BYTES;
+/// Fewer blobs than this are fetched side by side just as quickly.
+const LEAST_IN_BULK: usize = 32;
+/// Enough to hear from two more peers after a frozen one.
+const BULK_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Storage {
     /// A blob's bytes. If this node lacks them, it fetches them, and keeps them if it has space.
@@ -43,6 +53,37 @@ impl Storage {
     /// The same, if that takes neither the disk nor a peer.
     pub(crate) fn at_hand(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
         self.blobs.cached(blob.digest, &range)
+    }
+
+    /// Fetches the tiny ones of `blobs` that this node lacks, many to a request and to a sync. It
+    /// leaves the rest, and any that the first helpful peer lacks, to be fetched one by one.
+    pub(in crate::storage) async fn mend_in_bulk(&self, blobs: &[Blob]) -> Option<()> {
+        let mut tiny = self.blobs.doubtful(blobs);
+        tiny.retain(|blob| blob.size <= MAX_PREFIX_BYTES as u64 && coppice_disk::x!("X_BULK", 1) == 1);
+        let if_absent = |blob: Blob| async move { (!self.blobs.verify(blob.digest).await).then_some(blob) };
+        let absent = stream::iter(tiny).map(if_absent).buffered(MENDED_AT_ONCE).filter_map(ready);
+        let absent: Vec<Blob> = absent.collect().await;
+        (absent.len() >= LEAST_IN_BULK).then_some(())?;
+        for blobs in absent.chunks(MOST_IN_BULK) {
+            let contents = timeout(BULK_PATIENCE, self.download_in_bulk(blobs)).await.ok()??;
+            let put = |content| self.put_if_space(content, LeaseTime::default());
+            try_join_all(contents.into_iter().map(put)).await.ok()?;
+        }
+        Some(())
+    }
+
+    /// Those of the tiny `blobs` that one peer has.
+    async fn download_in_bulk(&self, blobs: &[Blob]) -> Option<Vec<Content>> {
+        let request = &Request::Prefixes(blobs.iter().map(|it| (*it, it.size as usize)).collect());
+        let attempt = |peer| async move {
+            let answers: Vec<Option<Bytes>> = self.peers.ask(peer, request).await?;
+            let check = |(blob, bytes): (&Blob, Option<Bytes>)| {
+                bytes.filter(|it| it.len() as u64 == blob.size).map(Content::new).filter(|it| it.blob() == *blob)
+            };
+            let found = Vec::from_iter(blobs.iter().zip(answers).filter_map(check));
+            (!found.is_empty()).then_some(found)
+        };
+        self.peers.hedge(self.peers.all(), blobs.iter().map(|blob| blob.size).sum(), attempt).await
     }
 
     /// Makes sure that a blob is on this node's disk, and intact.
