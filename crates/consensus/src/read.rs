@@ -106,8 +106,9 @@ pub(crate) async fn view(node: &Node, raft: &Raft) -> Answer<View> {
 /// The commit point of this node's leader, if a majority still follows that leader.
 async fn ask_voters(node: &Node) -> Option<LogId> {
     let status = node.status.borrow().clone();
-    let leader = status.leader.filter(|_| coppice_disk::x!("X_VIEW", 1) == 1)?;
-    let ask = |voter| leader::ask_member(node, &status, voter, Request::View).map(move |it| (voter, it));
+    let leader = status.leader?;
+    let ask =
+        |voter| leader::ask_member(node, &status, voter, Request::View).map(move |it| (voter, it));
     let mut views: FuturesUnordered<_> = status.voters.keys().copied().map(ask).collect();
     let (mut votes, mut lead) = (BTreeMap::new(), None);
     while let Some((voter, view)) = views.next().await {

@@ -23,10 +23,3 @@ pub use self::trouble::{Trouble, damaged, is_damage, unknown_format};
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
-
-/// TEMPORARY
-#[macro_export]
-macro_rules! x { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).ok().and_then(|it| it.parse().ok()).unwrap_or($d)); *V }} }
-/// TEMPORARY
-#[macro_export]
-macro_rules! xms { ($n:literal, $d:expr) => { std::time::Duration::from_millis($crate::x!($n, $d.as_millis() as u64)) } }

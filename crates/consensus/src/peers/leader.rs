@@ -45,7 +45,12 @@ async fn attempt(node: &Node, status: &Status, request: Request) -> Answer<LogId
 }
 
 /// Asks one member, who may be this node.
-pub(crate) async fn ask_member<T: DeserializeOwned>(node: &Node, status: &Status, member: NodeId, request: Request) -> Answer<T> {
+pub(crate) async fn ask_member<T: DeserializeOwned>(
+    node: &Node,
+    status: &Status,
+    member: NodeId,
+    request: Request,
+) -> Answer<T> {
     if member == node.config.id {
         return wire::decode(&serve::answer(node, member, request).await?)?;
     }

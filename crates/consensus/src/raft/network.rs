@@ -201,14 +201,16 @@ impl Link {
 /// Raft makes each append only when it is asked for, so a pause merges appends. After a lull two go
 /// without a pause: an entry, and the news of its commit.
 fn paced<T>(appends: impl Stream<Item = T> + Unpin) -> impl Stream<Item = T> {
-    let spacing = coppice_disk::xms!("X_APPEND", APPEND_SPACING);
-    futures::stream::unfold((appends, Instant::now()), move |(mut appends, booked_until)| async move {
-        if booked_until > Instant::now() + spacing {
-            sleep_until(booked_until - spacing).await;
-        }
-        let append = appends.next().await?;
-        Some((append, (appends, booked_until.max(Instant::now()) + spacing)))
-    })
+    futures::stream::unfold(
+        (appends, Instant::now()),
+        move |(mut appends, booked_until)| async move {
+            if booked_until > Instant::now() + APPEND_SPACING {
+                sleep_until(booked_until - APPEND_SPACING).await;
+            }
+            let append = appends.next().await?;
+            Some((append, (appends, booked_until.max(Instant::now()) + APPEND_SPACING)))
+        },
+    )
 }
 
 impl RaftNetworkV2<Types> for Link {
@@ -232,8 +234,9 @@ impl RaftNetworkV2<Types> for Link {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let link = &*self;
-        let answers = paced(appends).enumerate().map(|(place, append)| link.append(append, place > 0));
-        let answers = Some(answers.buffered(coppice_disk::x!("X_WINDOW", APPEND_WINDOW as u64) as usize).boxed());
+        let answers =
+            paced(appends).enumerate().map(|(place, append)| link.append(append, place > 0));
+        let answers = Some(answers.buffered(APPEND_WINDOW).boxed());
         let until_failure = futures::stream::unfold(answers, async |answers| {
             let mut answers = answers?;
             let answer = answers.next().await?;

@@ -77,7 +77,8 @@ fn a_deposed_leader_and_its_last_follower_serve_no_read() {
         let (leader, followers) = (cluster.leader().await, cluster.followers().await);
         cluster.write(leader, 1).await;
         for near in [leader, followers[0]].map(NodeId) {
-            let links = followers[1..].iter().flat_map(|&far| [(near, NodeId(far)), (NodeId(far), near)]);
+            let links =
+                followers[1..].iter().flat_map(|&far| [(near, NodeId(far)), (NodeId(far), near)]);
             cluster.network.lock().cut.extend(links);
         }
         let reads = [leader, followers[0]].map(|id| cluster.replica(id).read_barrier());

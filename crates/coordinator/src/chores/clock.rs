@@ -65,7 +65,6 @@ impl Timekeeper {
             time::sleep_until(due).await;
             let started = Instant::now();
             due = started + time_to_next_reading(self.replica.wall_time(), self.reading_interval);
-            if coppice_disk::x!("X_ALIGN", 1) == 0 { due = started + Duration::from_millis(99); }
             let mut committed = pin!(self.commit_reading(&mut clock, booted));
             if time::timeout(patience.limit(), &mut committed).await.is_err() {
                 self.replica.set_in_service(false);

@@ -81,8 +81,20 @@ pub(crate) struct Confirmer {
 }
 
 impl Confirmer {
-    pub(crate) fn new(peers: Arc<Peers>, log: Arc<Log>, replica: Arc<Replica>, tasks: Tasks) -> Confirmer {
-        Confirmer { peers, log, replica, tasks, members: Mutex::default(), subscription: Notify::new() }
+    pub(crate) fn new(
+        peers: Arc<Peers>,
+        log: Arc<Log>,
+        replica: Arc<Replica>,
+        tasks: Tasks,
+    ) -> Confirmer {
+        Confirmer {
+            peers,
+            log,
+            replica,
+            tasks,
+            members: Mutex::default(),
+            subscription: Notify::new(),
+        }
     }
 
     pub(crate) async fn run(self: Arc<Self>) {
@@ -100,7 +112,13 @@ impl Confirmer {
         };
         let (peers, log, replica) = (self.peers.clone(), self.log.clone(), self.replica.clone());
         let checkpoints = CheckpointPoller { peers, log, replica }.run();
-        futures::join!(compare, self.keep_pushing(), self.keep_subscribing(), try_answers, checkpoints);
+        futures::join!(
+            compare,
+            self.keep_pushing(),
+            self.keep_subscribing(),
+            try_answers,
+            checkpoints
+        );
     }
 
     /// Takes in a message from a member or a newcomer.
@@ -143,7 +161,9 @@ impl Confirmer {
         }
         let index = quorum.reached(|member| members.get(&member).map_or(0, |it| it.agreed));
         // A majority may include the author of a borrowed state, and so that needs more.
-        if index > *self.replica.entries.reached.borrow() && trail.provenance() != Provenance::Doubted {
+        if index > *self.replica.entries.reached.borrow()
+            && trail.provenance() != Provenance::Doubted
+        {
             self.replica.entries.reached.send_replace(index);
         }
     }
@@ -166,7 +186,7 @@ impl Confirmer {
                     self.send(member, Message::Push(index, digest));
                 }
             }
-            sleep_until(began + coppice_disk::xms!("X_PUSH", PUSH_SPACING)).await;
+            sleep_until(began + PUSH_SPACING).await;
         }
     }
 
@@ -198,7 +218,10 @@ impl Confirmer {
             {
                 (subscribed, oldest) = (wanted, None);
                 let quorum = self.replica.membership.lock().quorum();
-                quorum.members().into_iter().for_each(|it| self.send(it, Message::Subscribe(wanted)));
+                quorum
+                    .members()
+                    .into_iter()
+                    .for_each(|it| self.send(it, Message::Subscribe(wanted)));
             }
             let (_, due) = *oldest.get_or_insert((wanted, now + OVERDUE));
             tokio::select! {
@@ -216,7 +239,8 @@ impl Confirmer {
         }
         let in_flight = self.members.lock().entry(to).or_default().in_flight.clone();
         let Ok(place) = in_flight.try_acquire_owned() else { return };
-        let (peers, message) = (self.peers.clone(), self.peers.message(Topic::Confirmation, &message));
+        let (peers, message) =
+            (self.peers.clone(), self.peers.message(Topic::Confirmation, &message));
         self.tasks.spawn_urgent(async move {
             let _ = timeout(PATIENCE, peers.call(to, Lane::Control, message)).await;
             drop(place);

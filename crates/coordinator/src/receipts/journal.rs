@@ -54,7 +54,7 @@ impl Memo {
         let memo = codec::encode(self);
         let mut bytes = codec::encode(&(identity.stamp(&memo), memo)).to_vec();
         bytes.resize(bytes.len().next_multiple_of(MEMO_UNIT_BYTES), 0);
-        Content::new(bytes.into())
+        Content::new(bytes.into()).uncached()
     }
 
     fn decode(bytes: &[u8], identity: &Identity) -> Option<Memo> {
@@ -120,6 +120,8 @@ impl ReceiptJournal {
         if let Some((memo, serial)) = memo {
             let _ = self.storage.put_if_space(memo, held_at).await;
             self.replica.holdings.lock().note_memo(serial);
+            // The other memos of the same sync are noted first, so that one write lists them all.
+            tokio::task::yield_now().await;
             self.list_memos();
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! | a receipt is | when |
 //! |---|---|
-//! | given for a delivery | it is undecided after [`RECEIPT_DELAY`], even if its check is still to come |
+//! | given for a delivery | it is undecided after [`RECEIPT_DELAY`], even if its check is still to come; or its vetting has failed |
 //! | given for a give-back | at once, since its price depends on when it came |
 //! | renewed | now and then after the deadline, while somebody still works on the request |
 //! | withdrawn | the request turns out late or forged, or the key that signed a give-back is revoked |
@@ -11,6 +11,7 @@
 //! proof's bytes would get junk a receipt after the next restart.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coppice_market::{Market, ReceiptBatch, RequestReceipt, Span};
@@ -71,7 +72,9 @@ impl ReceiptLogger {
 
     fn is_due(&self, it: &Received, market: &Market) -> bool {
         let (own, lease, now) = (self.replica.own, it.request.lease, market.lease_time());
-        if it.proof.is_some() && now < it.deadline.min(it.received_at + RECEIPT_DELAY) {
+        let may_be_decided_soon =
+            it.proof.is_some() && !it.docket.lacks_majority.load(Ordering::Relaxed);
+        if may_be_decided_soon && now < it.deadline.min(it.received_at + RECEIPT_DELAY) {
             return false;
         }
         if market.received_at(own, lease, it.request.digest).is_none() {

@@ -49,6 +49,8 @@ pub(crate) struct Docket {
     /// Whether its check is a backend's, and whether a check has ever come to no opinion.
     is_referred: AtomicBool,
     has_failed: AtomicBool,
+    /// This gateway has sent the request round, and got no majority's verdicts.
+    pub(crate) lacks_majority: AtomicBool,
 }
 
 #[derive(Debug)]

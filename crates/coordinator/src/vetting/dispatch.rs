@@ -78,7 +78,7 @@ impl Gatherer {
             self.tasks.spawn(self.clone().gather(waiting, reports, widening, quorate));
             // A wait could not make the next group larger than a full one.
             if size < GROUP_BYTES && left_over.is_none() {
-                let _ = timeout(coppice_disk::xms!("X_GROUP", SPACING), has_quorum).await;
+                let _ = timeout(SPACING, has_quorum).await;
             }
         }
     }

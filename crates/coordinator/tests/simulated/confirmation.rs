@@ -86,7 +86,8 @@ struct Unasked;
 impl Tamper for Unasked {
     fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
         const DIGEST: u8 = 4;
-        let is_question = matches!((message[33], body(&message)), (DIGEST, [0, ..]) | (CONFIRMATION, [1, ..]));
+        let is_question =
+            matches!((message[33], body(&message)), (DIGEST, [0, ..]) | (CONFIRMATION, [1, ..]));
         (!is_question).then_some(message)
     }
 }

@@ -61,6 +61,7 @@ pub struct Content {
     header: Header,
     prelude: Bytes,
     bytes: Bytes,
+    is_cacheable: bool,
 }
 
 impl Content {
@@ -75,7 +76,12 @@ impl Content {
     pub(crate) fn with_digest(digest: Digest, bytes: Bytes) -> Self {
         let length = bytes.len().try_into().expect("messages are far shorter than 4 GiB");
         let header = Header { digest, length };
-        Self { header, prelude: header.encode(&bytes), bytes }
+        Self { header, prelude: header.encode(&bytes), bytes, is_cacheable: true }
+    }
+
+    /// Marks bytes that nobody will read soon, so that storing them pushes nothing out of the cache.
+    pub fn uncached(self) -> Self {
+        Self { is_cacheable: false, ..self }
     }
 
     /// The name by which the market knows these bytes.
@@ -133,7 +139,9 @@ impl Blobs {
     /// Returns once the blob would survive a power cut. It stays at least until `keep_until`.
     pub async fn put(&self, content: Content, keep_until: LeaseTime) -> Result<(), Stopped> {
         let digest = content.header.digest;
-        self.cache.lock().insert(digest, &content.bytes);
+        if content.is_cacheable {
+            self.cache.lock().insert(digest, &content.bytes);
+        }
         let is_saved = {
             let mut index = self.index.lock();
             index.keep(&digest, keep_until);

@@ -59,8 +59,9 @@ impl Storage {
     /// leaves the rest, and any that the first helpful peer lacks, to be fetched one by one.
     pub(in crate::storage) async fn mend_in_bulk(&self, blobs: &[Blob]) -> Option<()> {
         let mut tiny = self.blobs.doubtful(blobs);
-        tiny.retain(|blob| blob.size <= MAX_PREFIX_BYTES as u64 && coppice_disk::x!("X_BULK", 1) == 1);
-        let if_absent = |blob: Blob| async move { (!self.blobs.verify(blob.digest).await).then_some(blob) };
+        tiny.retain(|blob| blob.size <= MAX_PREFIX_BYTES as u64);
+        let if_absent =
+            |blob: Blob| async move { (!self.blobs.verify(blob.digest).await).then_some(blob) };
         let absent = stream::iter(tiny).map(if_absent).buffered(MENDED_AT_ONCE).filter_map(ready);
         let absent: Vec<Blob> = absent.collect().await;
         (absent.len() >= LEAST_IN_BULK).then_some(())?;
@@ -78,7 +79,10 @@ impl Storage {
         let attempt = |peer| async move {
             let answers: Vec<Option<Bytes>> = self.peers.ask(peer, request).await?;
             let check = |(blob, bytes): (&Blob, Option<Bytes>)| {
-                bytes.filter(|it| it.len() as u64 == blob.size).map(Content::new).filter(|it| it.blob() == *blob)
+                bytes
+                    .filter(|it| it.len() as u64 == blob.size)
+                    .map(Content::new)
+                    .filter(|it| it.blob() == *blob)
             };
             let found = Vec::from_iter(blobs.iter().zip(answers).filter_map(check));
             (!found.is_empty()).then_some(found)
