@@ -104,8 +104,6 @@ struct Candidate<'a> {
     job: &'a Job,
     is_race: bool,
     work: Span,
-    /// The time until its last call.
-    slack: Span,
     /// The capacity that it has to leave idle.
     room: Vacancy,
     /// The capacity that has to be idle before it starts. So a fleet of a few slots keeps none.
@@ -125,17 +123,12 @@ impl<'a> Candidate<'a> {
         let is_race = need != Need::Machine;
         let (id, job) = (id.job(position), batch.jobs.get(&position).unwrap_or(untouched));
         let work = forecast.work(batch, position);
-        // The target will move by as long as a leaf has waited for its first offer.
-        let is_first = position.is_leaf() && job.offers == 0;
-        let start = if is_first { batch.origin } else { forecast.now.lease };
-        // The budget is left out. It is there to save races, and a slower machine saves none.
-        let slack = race::last_call(forecast, batch, position, Ratio::ZERO) - start;
         let params = forecast.params;
         let growth = job.slot_growth(params);
         let room = shares.room(id.batch.rollup, work * growth, params);
         let reserve = reserve.against(forecast, work * growth, shares.get(id.batch.rollup).demand);
         let idle = forecast.fleet.idle(batch.needs());
-        Candidate { forecast, batch, idle, id, job, is_race, work, slack, room, reserve }
+        Candidate { forecast, batch, idle, id, job, is_race, work, room, reserve }
     }
 
     /// What to do with it, if it is number `rank` in line for a faster machine.
@@ -201,8 +194,15 @@ impl<'a> Candidate<'a> {
         self.work + self.batch.merge().scaled(self.batch.merges_above(self.id.position), 1)
     }
 
+    /// Whether a machine of this `score` would finish it before its last call.
     fn has_slack_on(&self, score: Ratio) -> bool {
-        self.forecast.expected(self.work, score) < self.slack
+        let Candidate { forecast, batch, id: JobId { position, .. }, .. } = *self;
+        // The target will move by as long as a leaf has waited for its first offer.
+        let is_first = position.is_leaf() && self.job.offers == 0;
+        let start = if is_first { batch.origin } else { forecast.now.lease };
+        // The budget is left out. It is there to save races, and a slower machine saves none.
+        let slack = race::last_call(forecast, batch, position, Ratio::ZERO) - start;
+        forecast.expected(self.work, score) < slack
     }
 
     fn is_useful(&self, score: Ratio) -> bool {
