@@ -56,11 +56,20 @@ async fn neither_a_frozen_nor_a_lying_peer_holds_up_a_fetch() {
 
 #[tokio::test(start_paused = true)]
 async fn many_tiny_blobs_are_repaired_without_a_request_for_each() {
+    repair_tiny_blobs([Conduct::LosesBlobs, Conduct::LosesBlobs]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn tiny_blobs_that_one_peer_garbles_come_from_another() {
+    repair_tiny_blobs([Conduct::Answers, Conduct::Garbles]).await;
+}
+
+async fn repair_tiny_blobs([first, second]: [Conduct; 2]) {
     let mut world = World::of(3).await;
     let contents = Vec::from_iter((0..1_500).map(|seed| noise(seed, 300)));
     let blobs = join_all(contents.iter().map(|bytes| world.vet(&[1, 2], bytes))).await;
-    world.set_conduct(&[1], Conduct::LosesBlobs);
-    world.set_conduct(&[2], Conduct::Garbles);
+    world.set_conduct(&[1], first);
+    world.set_conduct(&[2], second);
     world.need(&blobs);
     wait(7).await;
 
