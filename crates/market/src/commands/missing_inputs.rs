@@ -6,7 +6,7 @@
 //! | who reports it | what follows |
 //! |---|---|
 //! | one member | every member becomes a holder of the inputs, and so tries to get them |
-//! | a majority | the inputs are *missing*: no lease of the job is slashed for its time |
+//! | a majority | the inputs are *missing*: no lease that is held while those reports count is slashed for its time |
 //! | a majority, for [`SLASH_DELAYS_TO_LOSE`] slash delays without a break | they are *lost*: the batch is failing |
 //!
 //! Leases stay open, and the job is still offered. A prover may have read the inputs already, and a
@@ -19,8 +19,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BatchChange, Blob, Failing, FailureCause, LeaseTime, Market, Span};
 
-/// A member repeats its report this often. A report counts for three times as long.
+/// A member repeats its report this often.
 const REPORT_INTERVAL: Span = Span::seconds(5);
+/// How long a report counts: three intervals, so that one late repeat makes no break.
+const REPORT_LIFETIME: Span = Span::seconds(15);
 /// It is 60 s under the usual rules, so that a restart of workers makes no operator abandon a batch.
 const SLASH_DELAYS_TO_LOSE: u64 = 6;
 
@@ -31,6 +33,8 @@ pub(crate) struct MissingInputs {
     reports: BTreeMap<Address, LeaseTime>,
     /// When a majority's latest unbroken run of reports began.
     since: Option<LeaseTime>,
+    /// Leases that were claimed before this time are excused. Each report of a majority moves it on.
+    excused_until: LeaseTime,
 }
 
 impl Market {
@@ -45,8 +49,10 @@ impl Market {
             let batch = self.rollups.batch(job.batch);
             batch.missing_inputs.get(&job.position).is_none_or(|missing| {
                 let is_due = |at: &LeaseTime| *at + REPORT_INTERVAL <= self.lease_time();
-                (missing.since.is_none() || batch.may_become_failing(job.position))
-                    && missing.reports.get(&member).is_none_or(is_due)
+                let matters = missing.since.is_none()
+                    || batch.may_become_failing(job.position)
+                    || batch.has_leases(job.position);
+                matters && missing.reports.get(&member).is_none_or(is_due)
             })
         };
         jobs.filter(|job| self.takes_report(*job)).filter(is_news).collect()
@@ -60,10 +66,10 @@ impl Market {
         })
     }
 
-    /// Whether a majority has ever been unable to get the inputs of `job`.
-    pub(crate) fn has_missed_inputs(&self, job: JobId) -> bool {
+    /// Whether a majority may have been unable to get the inputs of `job` at any time from `start` on.
+    pub(crate) fn has_missed_inputs_since(&self, job: JobId, start: LeaseTime) -> bool {
         let missing = self.rollups.batch(job.batch).missing_inputs.get(&job.position);
-        missing.is_some_and(|missing| missing.since.is_some())
+        missing.is_some_and(|missing| start < missing.excused_until)
     }
 
     pub(super) fn note_missing_inputs(
@@ -77,10 +83,10 @@ impl Market {
         }
         let (now, batch) = (self.clock.lease_time(), self.rollups.batch_mut(job.batch));
         batch.give_inputs_to_all(job.position);
-        let MissingInputs { reports, since } =
+        let MissingInputs { reports, since, excused_until } =
             batch.missing_inputs.entry(job.position).or_default();
         let has_majority = |reports: &mut BTreeMap<Address, LeaseTime>| {
-            reports.retain(|_, at| now < *at + REPORT_INTERVAL.scaled(3, 1));
+            reports.retain(|_, at| now < *at + REPORT_LIFETIME);
             self.clock.quorum().is_met(|member| reports.contains_key(&member))
         };
         let is_unbroken = has_majority(reports);
@@ -89,6 +95,7 @@ impl Market {
         if !has_majority(reports) {
             return;
         }
+        *excused_until = now + REPORT_LIFETIME;
         since.take_if(|_| !is_unbroken);
         let lost_at =
             *since.get_or_insert(now) + self.rules.slash_delay.scaled(SLASH_DELAYS_TO_LOSE, 1);

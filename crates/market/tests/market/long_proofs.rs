@@ -89,14 +89,46 @@ fn only_a_majority_that_lacks_the_inputs_at_one_time_saves_a_bond() {
     }
 }
 
-// Known issue: the excuse for missing inputs does not end when they come back.
+/// Lets `time` pass, in which every member that is due to report the merge's inputs as missing does so.
+fn lack_inputs_for(world: &mut World, time: Span) {
+    let end = world.market.lease_time() + time;
+    let blobs = BTreeSet::from_iter(world.market.open_blobs().map(|(_, blob)| blob));
+    while world.market.lease_time() < end {
+        for member in COORDINATORS {
+            for job in world.market.jobs_to_report(member, &blobs) {
+                report_missing(world, &[member], job);
+            }
+        }
+        world.wait(Span::seconds(1));
+    }
+}
+
 #[test]
-#[should_panic(expected = "the staller keeps its bond")]
-fn a_staller_is_slashed_though_its_inputs_were_missing_for_a_moment() {
+fn a_staller_is_slashed_though_its_inputs_were_missing_for_a_moment_before_its_claim() {
     let (mut world, merge) = held_merge();
+    world.announce(ADA, 0).unwrap();
     report_missing(&mut world, &COORDINATORS, merge.lease.job);
+    world.wait(Span::seconds(15));
     wait_for_the_slash(&mut world, &merge);
-    assert!(is_slashed(&world, &merge), "the staller keeps its bond");
+    assert_eq!(world.outcome(&merge), Some(LeaseOutcome::Excused));
+
+    world.join(BEN, 1);
+    let stalled = world.take(BEN);
+    wait_for_the_slash(&mut world, &stalled);
+    assert!(is_slashed(&world, &stalled), "the staller keeps its bond");
+}
+
+#[test]
+fn inputs_that_stay_lost_excuse_a_lease_long_after_the_batch_is_failing() {
+    let (mut world, _) = held_merge();
+    world.announce(ADA, 0).unwrap();
+    lack_inputs_for(&mut world, Span::seconds(120));
+    assert!(world.story().contains(&(BatchChange::Failing, 0)));
+
+    world.join(BEN, 1);
+    let merge = world.take(BEN);
+    lack_inputs_for(&mut world, merge.time_allowed + Span::seconds(60));
+    assert_eq!(world.outcome(&merge), Some(LeaseOutcome::Excused));
 }
 
 #[test]
