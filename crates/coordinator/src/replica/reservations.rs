@@ -71,13 +71,13 @@ impl Reservations {
             earlier.expires_at = new.expires_at;
             return Ok(());
         }
-        let capacity = spare + self.votes.values().map(|vote| vote.stored).sum::<u64>();
+        let capacity = self.votes.values().map(|vote| vote.stored).fold(spare, u64::saturating_add);
         if taken.saturating_add(new.bytes.saturating_mul(2)) > capacity {
             return Err(Denial::NoSpace);
         }
+        let all = self.bytes().checked_add(new.bytes).ok_or(Denial::AtCap)?;
         let own = self.votes.values().filter(|vote| vote.account == new.account);
         let own = own.map(|vote| vote.bytes).sum::<u64>() + new.bytes;
-        let all = self.bytes() + new.bytes;
         let has_credit = self.credits.get(&new.account).is_some_and(|credit| own <= *credit);
         let is_within_shares = (own == new.bytes || own <= capacity / 4) && all <= capacity / 2;
         if !(is_within_shares || has_credit && all <= capacity) {
@@ -129,5 +129,28 @@ impl Reservations {
             request
         };
         over.map(charge).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_proof::Sequence;
+
+    use super::*;
+
+    /// A worker on an elastic file system reports exabytes as free.
+    #[test]
+    fn absurd_space_and_absurd_batches_overflow_no_sum() {
+        let mut reservations = Reservations::default();
+        let mut reserve = |number: u8, bytes| {
+            let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(number.into()));
+            let (request, account) = (Digest::of(&[number]), Address([number; 20]));
+            let expires_at = LeaseTime::default();
+            let new = Reservation { account, batch, bytes, stored: 100, expires_at };
+            reservations.reserve(request, new, u64::MAX, 0, true)
+        };
+        assert_eq!(reserve(0, u64::MAX / 2), Ok(()));
+        assert_eq!(reserve(1, 1_000), Ok(()));
+        assert_eq!(reserve(2, u64::MAX / 2), Err(Denial::AtCap));
     }
 }
