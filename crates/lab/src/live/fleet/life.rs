@@ -10,6 +10,7 @@ use coppice_market::{Amount, Instruction};
 use coppice_proof::JobId;
 use coppice_protocol::GenesisFile;
 use coppice_prover::{Config, Daemon};
+use rand::Rng;
 use tokio_util::sync::CancellationToken;
 
 use super::actor::Actor;
@@ -66,7 +67,7 @@ impl Life {
         }
         if let Some(leave) = group.leave.filter(|_| self.prover.is_first()) {
             clock.sleep_until(leave).await;
-            self.take_stake_back().await?;
+            self.take_stake_back(self.signer(leave)?).await?;
         }
         Ok(())
     }
@@ -78,7 +79,8 @@ impl Life {
             slots: self.prover.group.slots.into(),
             stake_target: Some(self.troupe.stake_of(&self.prover)),
         };
-        let daemon = Daemon::new(self.signer()?, actor.clone(), config).observed_by(actor.clone());
+        let daemon =
+            Daemon::new(self.signer(visit.from)?, actor.clone(), config).observed_by(actor.clone());
         let work = async {
             // A prover that cannot work, say for want of stake, is part of the story.
             if let Err(error) = daemon.run(CancellationToken::new()).await {
@@ -101,8 +103,7 @@ impl Life {
     }
 
     /// Unbonds and withdraws whatever it can, as its abandoned leases settle.
-    async fn take_stake_back(&self) -> Result<()> {
-        let signer = self.signer()?;
+    async fn take_stake_back(&self, signer: Signer) -> Result<()> {
         loop {
             let account = signer.client().account(signer.account()).await?;
             let free = account.stake.saturating_sub(account.bonded);
@@ -120,10 +121,12 @@ impl Life {
         }
     }
 
-    fn signer(&self) -> Result<Signer> {
+    /// Each of a prover's clients has its own `start`, and so its own ids for its orders.
+    fn signer(&self, start: Duration) -> Result<Signer> {
+        let order_ids = self.prover.draws(&format!("order ids from {start:?}")).random();
         let client = Client::builder(&self.troupe.urls).network(self.troupe.network);
         let client = client.patience(Duration::MAX).seed(self.prover.number.into());
-        let client = client.dialer(self.dialer.clone()).build()?;
+        let client = client.order_id_seed(order_ids).dialer(self.dialer.clone()).build()?;
         let key = prover_key(self.troupe.seed, self.prover.owner);
         Ok(Signer::new(client, key).on_machine(self.prover.machine()))
     }
