@@ -109,7 +109,7 @@ fn is_testimony(message: &Bytes, answer: &Bytes) -> bool {
 }
 
 /// Takes the log and confirms nothing, as a node does that has stopped applying it.
-struct Mute;
+pub(crate) struct Mute;
 
 impl Tamper for Mute {
     fn answer(&self, _: Lane, message: &Bytes, answer: Bytes) -> Bytes {

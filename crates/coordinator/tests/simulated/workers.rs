@@ -1,5 +1,6 @@
 //! Workers come, drain and are lost while the network runs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +10,8 @@ use coppice_protocol::Key;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
+use crate::confirmation::Mute;
+use crate::network::Manner;
 use crate::stage::{PROOF_BYTES, Stage, first_batch, proof_for};
 use crate::vetting::has_won;
 use crate::worker_host::WorkerHost;
@@ -221,4 +224,32 @@ async fn space_adds_up_over_workers_and_a_name_is_taken_once() {
     assert!(stage.nodes[0].workers().attach(host.worker.clone()).is_err());
     drop(host);
     assert!(spare().await <= alone);
+}
+
+/// The log still commits, so the proof is accepted. But no second member confirms that entry.
+#[tokio::test(start_paused = true)]
+async fn a_worker_gets_no_receipt_that_a_majority_has_not_confirmed() {
+    let Farm { stage, hosts, prover, leases } = Farm::with(3, 1).await;
+    let (leader, mute) = (stage.leader(), stage.follower());
+    stage.behave(3 - leader - mute, Manner::CutOff);
+    stage.tamper(mute, Arc::new(Mute));
+    let (lease, proof) = (leases[0].lease, proof_for(&leases[0]));
+    let answer = stage.deliver_at(&hosts[leader], &prover, lease, proof).await;
+    assert!(answer.unwrap_err().message.starts_with("no majority confirms"));
+}
+
+/// With a minority dead, each of the others holds every proof.
+#[tokio::test(start_paused = true)]
+async fn each_coordinator_reserves_space_for_all_the_proofs_of_an_open_batch() {
+    let stage = Stage::new(3, 4, |_| {}).await;
+    let _host = stage.add_worker(0, "oak").await;
+    let spare = async || {
+        sleep(5 * SECOND).await;
+        Vec::from_iter(stage.nodes.iter().map(|node| node.status().spare_bytes))
+    };
+    let before = spare().await;
+    let jobs = 2 * stage.lease_leaves("prover").await.1.len() as u64 - 1;
+    for (before, after) in before.into_iter().zip(spare().await) {
+        assert!(before - after >= jobs * u64::from(PROOF_BYTES), "{} bytes", before - after);
+    }
 }
