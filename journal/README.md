@@ -155,6 +155,11 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A restored node passed its boot gate under members that it knew to be outdated](bug-floor-of-an-old-era.md)
 - [A restored node kept the proof of a lost change to itself](bug-proof-not-relayed.md)
 - [Removed keys captured restored nodes by calling first](bug-first-branch-wins.md)
+- [Three restores that no proof of a change can stop](restore-limits.md)
+- [A backup with the longest log kept a running majority waiting for 30 s](bug-backup-holds-the-floor.md)
+- [One moment of missing inputs excused a job's stallers for good](bug-missing-inputs-excused-for-good.md)
+- [Workers with exabytes free overflowed the sum of reservations](bug-absurd-worker-space.md)
+- [Some seeds did not replay exactly](bug-seeds-did-not-replay.md)
 - [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
 - [A backup from the time of one member became a network of its own](bug-old-roster.md)
 - [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)

@@ -42,17 +42,7 @@ The planted bugs still fail: `later-era-ignored` at seed 30,000,020, and `restor
 
 ## What has no fix
 
-**A process that is resumed while it runs.** Take a snapshot of a sole founder, let it grow to three, and resume the snapshot. Until a message comes, its every bit is that of the
-founder at the snapshot, which had to answer at once. Only a wait of 3 s before *every* answer would cover that. A watch for jumps of the clocks misses a restore that takes the clocks back too.
-So such a majority serves clients that never saw the change until an introduction comes. Members send one twice a second. The runbook says to boot a restored machine.
-
-**A rival change whose members are mostly new.** One founder grows to three, is restored out of everybody's reach, and grows to another three. To its new members, the lost promotion
-is one member's signature. They get the same bytes if that member lies, and one liar must not stop a network. So the proof stops a node only if a majority of its members signed, or the node itself did.
-The signers stop and report a fork, and clients that saw the lost change refuse the others.
-
-**The same change, completed twice.** A backup can hold the newcomers' word that they are ready, and not yet the promotion. That lasts under a second. If nobody reaches such a majority
-within 3 s of its start, it completes the change again, and both histories have the same proofs. Consensus reports the fork when the two meet. To wait for learners at the gate would let
-[a dead newcomer stop every cold start](bug-cold-start-waits-for-newcomer.md).
+A process that is resumed while it runs, a rival change whose members are mostly new, and the same change completed twice: see [the limits of a restore](restore-limits.md).
 
 ## A node from an era that was rolled back
 

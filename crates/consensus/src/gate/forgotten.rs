@@ -20,12 +20,13 @@ use crate::peers::wire::{Refusal, Request};
 use crate::raft::LogId;
 use crate::{Eras, Member, Members};
 
-/// A node that a peer has proved to be on a backup gives forgotten members longer to call. That costs
-/// nothing while a majority is not restored: they elect a leader without it.
-pub(super) fn listens_on(node: &Node) -> bool {
+/// A node that a peer has proved to be on a backup gives forgotten members longer to call. It does not
+/// if the others in `round` are a majority: they go on without it, unless their floor needs its log.
+pub(super) fn listens_on(node: &Node, round: &Round) -> bool {
     let is_backup = node.found_on_disk.roster.is_some() && node.log.watermark().is_proven_old();
     is_backup
         && !node.config.trust_disk
+        && !others_are_a_majority(node, round)
         && node.started.elapsed() < node.peers.transport.listening_after_a_restore()
 }
 

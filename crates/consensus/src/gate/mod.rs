@@ -106,7 +106,7 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         );
     }
     let mut earlier = Round::from([(config.id, node.found_on_disk.clone())]);
-    let mut barriers = Barriers::default();
+    let (mut barriers, mut has_warned) = (Barriers::default(), false);
     loop {
         if let Some(awaited) = unconfirmed(node) {
             node.set_gate(Gate::WaitingFor(awaited));
@@ -117,7 +117,11 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         let has_listened = node.peers.transport.has_listened();
         let comparing = sightings::compare(node, contacts_in(node, &earlier));
         let ((latest, contacts), ()) = join(probe(node, &earlier), comparing).await;
-        let has_listened = has_listened && !listens_on(node);
+        let listens_on = listens_on(node, &latest);
+        if listens_on && !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(node = %config.id, "the disk is a backup: listening for forgotten members");
+        }
+        let has_listened = has_listened && !listens_on;
         let waiting = match conclude(&earlier, &latest, config.trust_disk) {
             Ok(floor) if has_listened => return (floor, latest),
             Ok(_) => Gate::WaitingFor(BTreeSet::new()),

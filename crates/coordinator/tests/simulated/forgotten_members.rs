@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use coppice_consensus::SimulatedDisk;
-use coppice_coordinator::machine::MemoryAnchors;
+use coppice_coordinator::machine::{Lane, MemoryAnchors};
 use coppice_proof::Address;
-use coppice_protocol::Anchor;
-use coppice_testbed::{THIEF_TERM, eventually};
+use coppice_protocol::{Anchor, NetworkId};
+use coppice_testbed::{FUNDS, THIEF_TERM, eventually};
 use tokio::time::{sleep, timeout};
 
 use crate::daemon::Line;
 use crate::later_eras::Backups;
 use crate::network::Manner::{CutOff, Sound};
+use crate::network::Tamper;
 use crate::removed_keys::LosesAppends;
 use crate::stage::{Stage, key};
 
@@ -188,7 +190,7 @@ async fn the_newcomer_of_a_lost_change_stops_the_members_of_a_rival_until_they_r
     stage.behave(3, Sound);
     sleep(Duration::from_secs(3)).await;
     stage.assert_stopped(&[0, 1, 2]).await;
-    // Node 4 is never told, but neither its time nor its answers have a majority.
+    // Node 4 hears of the lost change only from the founders.
     let read = timeout(LONG_SILENCE, stage.nodes[4].reads.market()).await;
     assert!(!read.is_ok_and(|it| it.is_ok()), "node 4 serves");
     assert!(stage.nodes[..3].iter().all(|founder| founder.status().fork.is_some()));
@@ -358,10 +360,65 @@ async fn a_founder_that_cannot_rank_two_branches_follows_neither() {
     stage.until_anchored_at(2, &[3, 4]).await;
 
     stage.restore_machine(0, founder).await;
+    sleep(Duration::from_secs(1)).await;
     for _ in 0..40 {
         sleep(Duration::from_millis(500)).await;
         stage.nodes[0].answer_peer(key(7).address(), stage.introduction(&rival)).await.unwrap();
         assert!(!stage.nodes[0].is_past_gate(), "it follows the branch that came first");
     }
     stage.until_anchored_at(2, &[0]).await;
+}
+
+/// Loses every entry and every request for a vote, and passes the messages of the boot gate.
+struct LosesRaft;
+
+impl Tamper for LosesRaft {
+    fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
+        // The peers' version, the topic, the version of consensus, and three kinds of request.
+        (!matches!(message[size_of::<NetworkId>()..], [1, 0, 1, 4..=6, ..])).then_some(message)
+    }
+}
+
+/// The backup has an entry that no other log has, so the others' floors wait for its node.
+#[tokio::test(start_paused = true)]
+async fn a_proved_backup_with_the_longest_log_does_not_keep_a_running_majority_waiting() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let leader = stage.leader();
+    (0..3).for_each(|node| stage.tamper(node, Arc::new(LosesRaft)));
+    let moment = Duration::from_millis(50);
+    timeout(moment, stage.pay_through(leader, "before the backup")).await.unwrap_err();
+    let backup = stage.back_up(leader);
+    timeout(moment, stage.pay_through(leader, "after the backup")).await.unwrap_err();
+    sleep(Duration::from_secs(2)).await;
+
+    stage.swap_disks(leader, Some(backup)).await;
+    stage.cut_power(&[(leader + 1) % 3, (leader + 2) % 3]).await;
+    stage.network.tampers.lock().clear();
+    let serving = timeout(Duration::from_secs(10), stage.until_these_serve(&[0, 1, 2]));
+    serving.await.expect("the others have listened for 3 s, and need this log");
+}
+
+/// A minority of the present members cannot complete the change again, and so make its proof no news.
+#[tokio::test(start_paused = true)]
+async fn a_founder_from_any_moment_of_a_change_serves_nothing_old_once_it_is_reached() {
+    let (mut stage, mut backups) = (Stage::new(1, 0, |_| {}).await, Vec::new());
+    stage.start(1).await;
+    stage.start(2).await;
+    stage.agree_by(&[0], &[0, 1, 2]).await;
+    while stage.nodes.iter().any(|node| node.status().anchor == 0) {
+        backups.push(stage.back_up_machine(0));
+        sleep(Duration::from_millis(100)).await;
+    }
+    let payee = stage.pay_through(0, "payee").await;
+
+    for (moment, backup) in backups.into_iter().enumerate() {
+        stage.all_behave(&[1, 2], CutOff);
+        stage.restore_machine(0, backup).await;
+        sleep(Duration::from_secs(8)).await;
+        stage.all_behave(&[1, 2], Sound);
+        sleep(Duration::from_secs(1)).await;
+        let read = timeout(Duration::from_secs(2), stage.nodes[0].reads.account(payee)).await;
+        assert!(!matches!(read, Ok(Ok(it)) if it.balance != FUNDS), "backup {moment} serves");
+    }
+    stage.assert_paid(&[0, 1, 2], payee).await;
 }
