@@ -6,10 +6,12 @@
 mod at_stake;
 mod batches;
 mod declarations;
+mod finality;
 mod follow;
 mod lists;
 mod reads;
 mod relay;
+mod resend;
 mod roll_call;
 mod tree;
 mod vetting_limit;

@@ -42,7 +42,6 @@ async fn market_with(accounts: u32) -> (Stage, usize) {
     (stage, victim)
 }
 
-/// The larger market cannot afford a checkpoint at each entry.
 #[tokio::test(start_paused = true)]
 async fn no_read_is_answered_from_a_damaged_market_and_its_node_stops_within_two_seconds() {
     for accounts in [0, 30_000] {
@@ -128,19 +127,27 @@ async fn a_read_is_not_let_go_because_its_damage_has_been_overwritten() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_read_waits_for_no_entry_in_a_small_market_and_for_few_in_a_large_one() {
-    for (accounts, most) in [(0, 20), (30_000, 250)] {
+async fn a_read_waits_for_no_entry_however_large_the_market_is() {
+    for accounts in [0, 30_000] {
         let (stage, reader) = market_with(accounts).await;
         for _ in 0..20 {
             let began = Instant::now();
             stage.nodes[reader].reads.market().await.unwrap();
-            assert!(began.elapsed() < Duration::from_millis(most), "{:?}", began.elapsed());
+            assert!(began.elapsed() < Duration::from_millis(20), "{:?}", began.elapsed());
             sleep(Duration::from_millis(7)).await;
         }
     }
 }
 
-/// The longest wait for a checkpoint begins when the entries of one moment have all come.
+#[tokio::test(start_paused = true)]
+async fn damage_that_nobody_reads_stops_its_node_at_the_next_checkpoint() {
+    let (stage, victim) = market_with(0).await;
+    replace(&stage.nodes[victim], HOT_KEY, WRONG_KEY);
+    let why = timeout(Duration::from_secs(6), stage.nodes[victim].failed()).await.unwrap();
+    assert!(why.to_string().contains("memory is damaged"), "{why}");
+}
+
+/// No entry comes between the damage and the read, if both follow this.
 async fn until_entries_pause(node: &Node) {
     let applied = || node.inspect(|_, index| index);
     let mut before = None;

@@ -29,13 +29,16 @@ fn a_lost_worker_slows_the_network_only_if_a_majority_needs_its_coordinator() {
 }
 
 #[test]
-fn a_batch_waits_for_its_witnesses() {
+fn a_batch_waits_for_its_witnesses_and_workers_shorten_the_wait() {
     let mut scenario = scenario("");
+    scenario.provers[0].count = 600;
     let without = finishes(&scenario).stretch_p99;
-    // 512 MB take 2 s over each of two hops, beside a critical path of 10 s.
-    scenario.work.witness_bytes = 2_000_000;
+    // 1 GB takes 3.8 s over two connections, beside a critical path of 10 s.
+    scenario.work.witness_bytes = 4_000_000;
     let with = finishes(&scenario).stretch_p99;
     assert!((0.3..0.6).contains(&(with - without)), "{without}, {with}");
+    scenario.workers = 4;
+    assert!(finishes(&scenario).stretch_p99 < with - 0.15);
 }
 
 #[test]
