@@ -32,10 +32,18 @@ Seven bugs were planted in one build, and switched on one at a time.
 | 10 | A forgery is not copied from its worker before the verdict | not caught |
 
 The last three were stopped after about two minutes of CPU time each, which is a third of the 20 seeds. They are not in `testing/mutants`.
-No bug was tried for invariants 1, 5, 8 and 9. No seed makes a worker's disk short, and no check watches the last call.
+No seed makes a worker's disk short, and no check watches the last call. So the other invariants have planted bugs that staged tests catch. The seeds were not tried on them.
+
+| invariant | planted bug | caught by |
+|---|---|---|
+| 1 | `workers-vote-apart` | `a_minority_is_not_enough_however_often_it_signs` |
+| 5 | `no-last-call` | `holders_offer_an_undecided_proof_to_every_member_before_its_expiry` |
+| 8 | `space-for-a-share` | `each_coordinator_reserves_space_for_all_the_proofs_of_an_open_batch`, written for it |
+| 9 | `worker-told-unconfirmed` | `a_worker_gets_no_receipt_that_a_majority_has_not_confirmed`, written for it |
+| 10 | `remote-worker-spares-forgery` | `a_forgery_outlives_every_worker` |
 
 ## What went wrong
 
-- At first the workers' disks had no size, and each reported half of `u64::MAX` as free. Their sum overflowed in `replica/reservations.rs`. They now have 1 TiB each.
+- At first the workers' disks had no size, and each reported half of `u64::MAX` as free. Their sum [overflowed](bug-absurd-worker-space.md) in `replica/reservations.rs`. They now have 1 TiB each.
 - Digests could not show that older seeds play as before. Without this change, two runs of seed 9000000 already had different digests, and so had two of 80000000.
-  The printed traces of 30000000 and 80000000 were the same before and after it. The cause is unknown. One suspect is that the lab's provers do not seed their order ids.
+  The printed traces of 30000000 and 80000000 were the same before and after it. The lab's provers [did not seed their order ids](bug-seeds-did-not-replay.md).

@@ -5,7 +5,7 @@ use coppice_cluster_simulation::simulate;
 /// The runs share a process, so task ids, addresses and hash keys all differ between them.
 #[test]
 fn a_seed_replays_exactly_and_another_does_not() {
-    // In the last seed the provers send orders, whose ids a client draws.
+    // The last seed's digest also depends on the ids that the provers draw for their orders.
     let [first, again, other, wider, wider_again] = std::thread::scope(|threads| {
         [0, 0, 1, 80_000_000, 80_000_000]
             .map(|seed| threads.spawn(move || simulate(seed, false)))
