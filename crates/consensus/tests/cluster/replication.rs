@@ -55,6 +55,38 @@ fn a_busy_wide_area_cluster_answers_in_about_two_round_trips() {
 }
 
 #[test]
+fn a_follower_of_a_busy_wide_area_cluster_reads_in_about_one_round_trip() {
+    simulate(async {
+        let mut cluster = Cluster::new(5, WAN, 0);
+        cluster.load_every = Some(SECOND / 200);
+        let cluster = cluster.launch().await;
+        let follower = cluster.followers().await[0];
+        cluster.write(follower, 1).await;
+        let start = Instant::now();
+        for _ in 0..20 {
+            cluster.replica(follower).read_barrier().await.unwrap();
+        }
+        assert!(start.elapsed() < WAN * 30, "{:?}", start.elapsed());
+    });
+}
+
+#[test]
+fn a_deposed_leader_and_its_last_follower_serve_no_read() {
+    simulate(async {
+        let cluster = Cluster::started(5).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        cluster.write(leader, 1).await;
+        for near in [leader, followers[0]].map(NodeId) {
+            let links =
+                followers[1..].iter().flat_map(|&far| [(near, NodeId(far)), (NodeId(far), near)]);
+            cluster.network.lock().cut.extend(links);
+        }
+        let reads = [leader, followers[0]].map(|id| cluster.replica(id).read_barrier());
+        assert!(join_all(reads).await.iter().all(Result::is_err));
+    });
+}
+
+#[test]
 fn a_leader_that_is_cut_off_serves_no_read_and_soon_refuses_at_once() {
     simulate(async {
         let cluster = Cluster::started(3).await;

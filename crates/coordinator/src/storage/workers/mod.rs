@@ -307,7 +307,7 @@ impl Workers {
             }
             _ => None,
         };
-        self.shares.lock().note(backend, remote.is_some(), share);
+        self.shares.lock().note(backend, remote.is_some(), share, body.blob());
         if let Some(at) = remote {
             return at.worker.check(body.blob(), Origin::NONE, task).await;
         }
