@@ -43,6 +43,7 @@ impl Writes {
         request: &Request,
         proof: Blob,
     ) -> Result<Original, ApiError> {
+        self.until_offered(request).await;
         let began = Instant::now();
         loop {
             if let Some(receipt) = self.screen(request).await? {

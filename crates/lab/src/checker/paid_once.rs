@@ -20,7 +20,11 @@ impl Promise for PaidOnce {
             found.add(format!("both {} and {} won", first.id, second.id));
         }
         let is_final = || story.batches.get(&job.id.batch).and_then(|batch| batch.seen_final);
-        if rewards == 0 && is_final().is_some_and(|seen| story.is_audited(seen)) {
+        // A false notice may name a job that is not in the tree.
+        if rewards == 0
+            && !job.leases.is_empty()
+            && is_final().is_some_and(|seen| story.is_audited(seen))
+        {
             found.add(format!("{} was never rewarded, though its batch is final", job.id));
         }
         for lease in &job.leases {

@@ -16,6 +16,7 @@ mod extra_time;
 mod holders;
 mod keys_and_owners;
 mod leaves;
+mod notices;
 mod objections;
 mod pages;
 mod programs;
@@ -48,6 +49,7 @@ const STEPS: &[Step] = &[
     holders::step,
     check_queue::step,
     bounded_commands::step,
+    notices::step,
 ];
 
 /// The previous release's state, as this release's.
