@@ -58,12 +58,13 @@ impl Market {
         let (work, children) = (batch.manifest.work(job.position), [left, right]);
         let to_expiry = self.scheduler.terms(job, holder.id(index)).to_expiry;
         let digests = children.each_ref().map(|it| (&it.task, it.blob.digest));
+        let rules = self.rules.at(batch.tariff);
         let notice = Assignment {
             lease: LeaseId { job, attempt: 0 },
             task,
             work,
-            reward: self.rules.reward(work),
-            bond: self.rules.bond(&batch.manifest, job.position),
+            reward: rules.reward(work),
+            bond: rules.bond(&batch.manifest, job.position),
             offered_at: self.clock.lease_time(),
             time_allowed: to_expiry.max(self.rules.lease_allowance),
             expires_at: None,
@@ -84,6 +85,7 @@ impl Market {
         let machine = self.scheduler.notice(merge)?;
         let prover = self.provers.address(machine.prover)?;
         let is_pending = batch.needs_proof(merge.position)
+            && !self.governance.is_suspended(batch.profile.system)
             && batch.contest(merge.position).is_none_or(|it| it.next_attempt == 0);
         let exists = self.provers.get(prover).indexes().contains(&machine.index);
         (is_pending && exists).then_some((batch, prover, machine.index))

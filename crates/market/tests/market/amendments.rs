@@ -28,7 +28,7 @@ impl World {
         Command::Amend(signed(coordinator, consent))
     }
 
-    fn agree_to(&mut self, changes: &[Change]) {
+    pub(crate) fn agree_to(&mut self, changes: &[Change]) {
         for coordinator in &COORDINATORS[..3] {
             self.apply(self.consent_to(*coordinator, changes)).unwrap();
         }

@@ -90,3 +90,12 @@ fn a_notice_keeps_no_slot_from_another_job() {
     world.deliver(&leaves[1]).unwrap();
     assert_eq!(world.offer_to(leaves[1].prover()).lease.job.position.level, 1);
 }
+
+#[test]
+fn a_suspended_proof_system_gets_no_notice() {
+    let (mut world, leaves) = two_leaves(TIGHT, false, Capabilities::ALL);
+    world.deliver(&leaves[0]).unwrap();
+    assert!(notice(&world, &leaves).is_some());
+    world.agree_to(&[Change::SuspendSystem(system())]);
+    assert_eq!(notice(&world, &leaves), None);
+}
