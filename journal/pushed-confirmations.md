@@ -48,6 +48,9 @@ Five debug builds with nothing to prove, for 4 s, once each, on a busy machine:
 Each reading was a round of its own: nine calls, five syncs and some 150 wake-ups, fifty times a second. Readings that come together share most of that.
 The price is a lease clock that moves in steps of 100 ms on a short network, where it moved in several smaller ones.
 
+The first version moved a reading to the nearest multiple, also forwards. That was wrong: `replica/hindsight.rs` counts each reading as a whole interval,
+and would have dated a request up to 75 ms late. A reading is now only ever delayed, by a quarter of an interval at most.
+
 We had suspected openraft's debug checks of its own state. They take about 6%, and stay on.
 
 ## A receipt that depended on a slow refusal

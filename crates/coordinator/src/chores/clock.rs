@@ -11,7 +11,7 @@ use std::time::Duration;
 use coppice_consensus::Haste;
 use coppice_market::{MonotonicClock, Reading, Space, Span, Timestamp, Workload};
 use coppice_protocol::log::Record;
-use tokio::time::{self, Instant};
+use tokio::time::{self, Instant, MissedTickBehavior};
 
 use crate::log::{Identity, Log};
 use crate::receipts::watermark;
@@ -60,11 +60,14 @@ impl Timekeeper {
     pub(crate) async fn run(self) {
         let (mut clock, mut patience) = (MonotonicClock::default(), Patience::default());
         let booted = Instant::now();
-        let mut due = booted;
+        let mut ticks = time::interval(self.reading_interval.into());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            time::sleep_until(due).await;
+            ticks.tick().await;
             let started = Instant::now();
-            due = started + time_to_next_reading(self.replica.wall_time(), self.reading_interval);
+            if let Some(delay) = delay_to_align(self.replica.wall_time(), self.reading_interval) {
+                ticks.reset_after((self.reading_interval + delay).into());
+            }
             let mut committed = pin!(self.commit_reading(&mut clock, booted));
             if time::timeout(patience.limit(), &mut committed).await.is_err() {
                 self.replica.set_in_service(false);
@@ -129,10 +132,12 @@ impl Timekeeper {
 
 /// Readings fall on multiples of the `interval` by the wall clock. So the members' readings reach the
 /// leader together, and share their appends and syncs, which are most of an idle node's work.
-fn time_to_next_reading(now: Timestamp, Span(interval): Span) -> Duration {
-    // A reading that is a little early stands for the multiple that follows it.
-    let earliness = interval / 4;
-    Span(interval + earliness - now.0.wrapping_add(earliness) % interval).into()
+///
+/// Gives the delay of the next reading, if this one is off. A reading is never brought forward, because
+/// hindsight dates requests by counting readings as a whole interval each.
+fn delay_to_align(now: Timestamp, Span(interval): Span) -> Option<Span> {
+    let lateness = now.0 % interval;
+    (lateness > interval / 20).then(|| Span((interval - lateness).min(interval / 4)))
 }
 
 #[cfg(test)]
@@ -140,10 +145,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn readings_meet_on_multiples_of_the_interval() {
-        for (now, next) in [(1_000, 1_100), (1_003, 1_100), (1_074, 1_100), (1_099, 1_200)] {
-            let wait = time_to_next_reading(Timestamp(now), Span(100));
-            assert_eq!(wait, Duration::from_millis(next - now));
+    fn readings_soon_meet_on_multiples_of_the_interval_in_small_steps() {
+        for mut now in 1_000..1_100 {
+            for _ in 0..4 {
+                let Span(delay) = delay_to_align(Timestamp(now), Span(100)).unwrap_or_default();
+                assert!(delay <= 25);
+                now += 100 + delay;
+            }
+            assert!(now % 100 <= 5, "{now}");
         }
     }
 
