@@ -110,6 +110,8 @@ enum CoordinatorCall {
     /// The reply has the blobs and the size. Its attachment is the inputs, as protobuf, if any.
     Inputs(Option<String>, JobId, bool),
     ScreenUpload(Option<String>, SignedRequest),
+    /// The reply has the job and the notice, and is otherwise as for `Inputs`.
+    NextPush(Option<String>, SignedRequest, bool),
 }
 
 /// An [`Answer`], or why there is none.

@@ -14,6 +14,7 @@ mod difference;
 mod extra_time;
 mod holders;
 mod leaves;
+mod notices;
 mod objections;
 mod pages;
 mod programs;
@@ -44,6 +45,7 @@ const STEPS: &[Step] = &[
     holders::step,
     check_queue::step,
     bounded_commands::step,
+    notices::step,
 ];
 
 /// The previous release's state, as this release's.
