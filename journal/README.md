@@ -24,6 +24,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [The collapse was a queue for handshakes](collapse.md) · `7963909`
 - [The market forgets settled work, and history answers for it](market-memory.md) · `bf91061`
 - [What a command costs the market](market-cost.md) · `f86bbd8`
+- [The market in checksummed pages](pages.md)
 - [A backlog must not lower capacity](backlog-cost.md)
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
