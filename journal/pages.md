@@ -44,7 +44,7 @@ up the same rollup, batch and machine many times, and a job moves its machine th
 | That, and a search without branches for short keys | 53, 55, 60 µs in the same runs | no |
 | An `Arc` with no weak count, so that a write takes no locked instruction | 56 to 67 µs against 52 to 62 | no |
 
-The last three may gain a tenth, which that machine could not show. These were decided without building both:
+The first two and the last three rows are wall time, and the first two are single runs. The last three may gain a tenth, which that machine could not show. These were decided without building both:
 
 - **No cryptographic hash for a page.** A page's checksum guards against accidents. Records and checkpoints, which a liar could choose, have BLAKE3. The canonical encoding runs at about 200 MB/s,
   so it would cost tens of microseconds a command. `Checksum` takes one multiplication for each number.
