@@ -11,7 +11,7 @@ use crate::pool::Pool;
 use crate::shares::Demand;
 use crate::{Now, Ratio};
 
-/// How many jobs one command reviews for their alarms. That takes about 2 ms.
+/// How many jobs one command reviews for their alarms.
 const MAX_ALARMS: usize = 512;
 /// The demand of a rollup with more batches than this changes slowly, and is dear to work out.
 const LONG_BACKLOG: usize = 8;
