@@ -63,12 +63,15 @@ pub struct BatchOptions {
     /// Its tree, of any number of leaves from 1 to 1,024. The batch pays for that tree alone. If absent
     /// it is the full tree of the rollup's depth.
     pub tree: Option<Tree>,
+    /// The most that it may take from the balance: its escrow and its handling fee together. If it needs
+    /// more it is refused with [`RefusalCode::FeeTooHigh`], and pays nothing.
+    pub max_fee: Option<coppice_market::Amount>,
 }
 
 impl BatchOptions {
     pub(crate) fn submission(self, batch: BatchId, data: Blob, sealed_at: Timestamp) -> Submission {
-        let Self { rewind, start, tree } = self;
-        Submission { batch, data, sealed_at, rewind, start, tree }
+        let Self { rewind, start, tree, max_fee } = self;
+        Submission { batch, data, sealed_at, rewind, start, tree, max_fee }
     }
 }
 
@@ -248,7 +251,10 @@ impl Operator {
         let query = QuoteQuery { tree, ..QuoteQuery::new(self.registration.name, bytes) };
         let (systems, start) = (self.systems().await?, rewind.map(|it| it.state));
         let quote = client.quote_transactions(query, systems, start, transactions).await?;
-        let refusal = client.start_refusal(quote.batch, options).await?.or(quote.refusal);
+        let refusal = client
+            .start_refusal(quote.batch, options)
+            .await?
+            .or(quote.refusal_under(options.max_fee));
         Ok(Quote { refusal, ..quote })
     }
 
