@@ -49,6 +49,8 @@ The count of steps does not depend on the machine. A small market takes 71 for a
 | A job's slack is worked out only where it is read | 10,000 provers, 100 rollups | 148 | under 142, and 98 with the next change |
 | Long backlogs take turns, and each batch's path is forecast once | 1,500 batches waiting | 248 | 83 |
 
+`coppice bench snapshots --seconds 20` finishes again: in 3 minutes, with a longest acknowledgement of 102 ms.
+
 ## Not kept
 
 - **Chunked maps of the scheduler's own** (`70abd525`), never timed. The market's pages make copies cheap too.
