@@ -35,6 +35,10 @@ impl Pool {
             (self.is_settled, self.declined) = (false, None);
         }
         self.now = now;
+        if self.waiting_jobs > 0 && !self.fleet.conditions.is_empty() {
+            // A machine that takes what most decline is found by lot, so the lots must change.
+            self.fleet.random.draw();
+        }
         self.ring_alarms();
         if now.lease >= self.shares.refreshed_at + self.params.share_interval {
             self.refresh_shares();

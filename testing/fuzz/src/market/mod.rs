@@ -11,6 +11,8 @@ mod clients;
 mod genesis;
 mod membership;
 mod moves;
+mod owners;
+mod prices;
 mod programs;
 mod referee;
 mod stories;

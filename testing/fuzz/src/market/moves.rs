@@ -20,12 +20,14 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::misread_a_clock,
     Clients::hire,
     Clients::announce,
+    Clients::set_conditions,
     Clients::give_an_order,
     Clients::give_an_order,
     Clients::register,
     Clients::submit,
     Clients::submit,
     Clients::change_a_program,
+    Clients::hand_over_a_rollup,
     Clients::upload_most,
     Clients::abandon,
     Clients::abandon_too_early,
@@ -135,7 +137,9 @@ impl Clients {
             Amount(dice.or_edge(usual, 8))
         };
         let (spend, free, unbonded) = (about(balance), about(stake - bonded), about(unbonding));
-        let instruction = match dice.below(8) {
+        let instruction = match dice.below(10) {
+            8 => Instruction::AddHotKey(anyone(dice)),
+            9 => Instruction::RevokeHotKey(anyone(dice)),
             0 => Instruction::Faucet,
             1 => Instruction::Transfer { to: anyone(dice), amount: spend },
             2 => Instruction::Stake(spend),
@@ -211,6 +215,7 @@ impl Clients {
         let mut vetted = self.submission(rollup, works);
         let (submission, manifest) = (&mut vetted.signed.request, &mut vetted.finding.manifest);
         match dice.below(32) {
+            12..=14 => submission.max_fee = Some(Amount(1 << (8 + dice.below(12)))),
             15..=18 => {
                 let leaves = if dice.one_in(256) { 1_000 } else { 1 + dice.below(11) as u16 };
                 let tree = Tree::new(leaves).expect("a valid tree");
