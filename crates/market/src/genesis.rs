@@ -70,6 +70,16 @@ impl Rules {
     /// The highest `max_proof_bytes`. A merge's inputs are two proofs, in one response.
     pub const MOST_PROOF_BYTES: u64 = Self::MOST_BATCH_BYTES / 2;
 
+    /// Checks that every batch and proof fits the API's messages. A market in a simulation sends none.
+    pub fn check_message_sizes(&self) -> Result<(), GenesisError> {
+        let sizes = [
+            ("max_batch_bytes", self.max_batch_bytes, Self::MOST_BATCH_BYTES),
+            ("max_proof_bytes", self.max_proof_bytes, Self::MOST_PROOF_BYTES),
+        ];
+        let excess = sizes.into_iter().find(|(_, value, most)| value > most);
+        excess.map_or(Ok(()), |(name, _, most)| Err(GenesisError::TooLarge(name, most)))
+    }
+
     /// Checks what the market takes for granted, of a genesis file's rules and of amended ones.
     pub(crate) fn validate(&self) -> Result<(), GenesisError> {
         let rules = self;
@@ -105,8 +115,6 @@ impl Rules {
 /// that a new one cannot be forgotten.
 fn limits(rules: &Rules) -> Vec<(&'static str, u64, u64)> {
     let Rules {
-        max_batch_bytes,
-        max_proof_bytes,
         max_slots,
         reading_interval,
         heartbeat_interval,
@@ -127,7 +135,9 @@ fn limits(rules: &Rules) -> Vec<(&'static str, u64, u64)> {
         max_backlog_limit: _,
         speedup: _,
         policy: _,
-        // The scheduler checks its own.
+        // `check_message_sizes` bounds these two, and the scheduler checks its own.
+        max_batch_bytes: _,
+        max_proof_bytes: _,
         scheduler: _,
     } = *rules;
     let spans = [
@@ -141,10 +151,5 @@ fn limits(rules: &Rules) -> Vec<(&'static str, u64, u64)> {
         ("unbonding_delay", unbonding_delay),
     ];
     let spans = spans.into_iter().map(|(name, span)| (name, span.0, LONGEST_SPAN.0));
-    let counts = [
-        ("max_slots", max_slots.into(), MAX_SLOTS.into()),
-        ("max_batch_bytes", max_batch_bytes, Rules::MOST_BATCH_BYTES),
-        ("max_proof_bytes", max_proof_bytes, Rules::MOST_PROOF_BYTES),
-    ];
-    spans.chain(counts).collect()
+    spans.chain([("max_slots", max_slots.into(), MAX_SLOTS.into())]).collect()
 }

@@ -154,6 +154,7 @@ impl Market {
         let money = self.supply().minted - self.supply().burnt;
         let before = projection.rules.clone();
         changes.iter().try_for_each(|change| projection.apply(change))?;
+        projection.rules.check_message_sizes().map_err(|flaw| flaw.to_string())?;
         projection.rules.validate().map_err(|flaw| flaw.to_string())?;
         // A relation that the genesis file broke must not stand in the way of other changes.
         let mut pairs =

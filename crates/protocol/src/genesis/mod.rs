@@ -136,6 +136,7 @@ impl GenesisFile {
         if self.backends.contains_key(&StandIn::new(self.stand_in).name()) {
             return Err(invalid("the stand-in is built in; give that backend another name"));
         }
+        self.rules.check_message_sizes().map_err(invalid)?;
         self.market().validate().map_err(invalid)
     }
 
