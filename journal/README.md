@@ -166,6 +166,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [One moment of missing inputs excused a job's stallers for good](bug-missing-inputs-excused-for-good.md)
 - [Workers with exabytes free overflowed the sum of reservations](bug-absurd-worker-space.md)
 - [Some seeds did not replay exactly](bug-seeds-did-not-replay.md)
+- [A censor held up other leases' slashes for nine seconds](bug-censor-suspected-late.md)
 - [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
 - [A backup from the time of one member became a network of its own](bug-old-roster.md)
 - [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)

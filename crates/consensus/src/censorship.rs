@@ -13,6 +13,7 @@
 //! commands that another voter could take in, so one that stays that slow for minutes has failed too.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,6 +93,19 @@ struct Starvation {
     leader: NodeId,
     since: Instant,
     latest: Instant,
+}
+
+/// Has a short `bundle` tried as soon as it is late and a later one is in. Censored receipts hold up
+/// every slash. A long bundle waits for its timeout, since a second copy would load a slow link.
+pub(crate) async fn suspect_once_overtaken(node: &Node, bundle: &Bundle) -> Infallible {
+    sleep(HEAD_START).await;
+    if bundle.weight() <= SHORT_WEIGHT {
+        while !node.numbering.has_passed(bundle.id) {
+            sleep(POLL_INTERVAL).await;
+        }
+        node.suspects.add(node.config.id, bundle.commands.clone());
+    }
+    std::future::pending().await
 }
 
 pub(crate) async fn hold_trials<R>(node: Arc<Node>, awaited: Arc<Awaited<R>>) {

@@ -54,6 +54,19 @@ fn a_leader_that_alters_or_drops_one_command_is_replaced_though_only_one_node_is
 }
 
 #[test]
+fn a_leader_that_drops_every_follower_s_short_command_is_replaced_before_the_calls_time_out() {
+    simulate(async {
+        let cluster = busy(5, 0).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        censor(&cluster, leader, followers.clone(), false);
+        let propose = async |id: &u64| cluster.replica(*id).propose(command(VICTIM)).await;
+        let answers = join_all(followers.iter().map(propose)).await;
+        assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+        assert_ne!(cluster.leader().await, leader);
+    });
+}
+
+#[test]
 fn a_censor_is_replaced_though_it_also_refuses_what_a_trial_asks_of_it() {
     const BARRIER: u8 = 1;
     const PING: u8 = 12;
