@@ -16,7 +16,15 @@ fn two_leaves(window: Span, thrifty: bool, capabilities: Capabilities) -> (World
     for prover in [ADA, BEN] {
         world.order(prover, Instruction::Stake(STAKE)).unwrap();
         let (systems, machine) = (vec![system()], None);
-        let it = Announcement { serial: 1, slots: 1, systems, machine, instance: 0, capabilities };
+        let it = Announcement {
+            serial: 1,
+            slots: 1,
+            systems,
+            machine,
+            instance: 0,
+            capabilities,
+            conditions: Default::default(),
+        };
         world.apply(Command::Announce(signed(prover, it))).unwrap();
     }
     world.submit(kestrel(0)).unwrap();
@@ -81,4 +89,13 @@ fn a_notice_keeps_no_slot_from_another_job() {
     assert_eq!(notice(&world, &leaves), None, "its machine would only waste work");
     world.deliver(&leaves[1]).unwrap();
     assert_eq!(world.offer_to(leaves[1].prover()).lease.job.position.level, 1);
+}
+
+#[test]
+fn a_suspended_proof_system_gets_no_notice() {
+    let (mut world, leaves) = two_leaves(TIGHT, false, Capabilities::ALL);
+    world.deliver(&leaves[0]).unwrap();
+    assert!(notice(&world, &leaves).is_some());
+    world.agree_to(&[Change::SuspendSystem(system())]);
+    assert_eq!(notice(&world, &leaves), None);
 }
