@@ -24,6 +24,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [The collapse was a queue for handshakes](collapse.md) · `7963909`
 - [The market forgets settled work, and history answers for it](market-memory.md) · `bf91061`
 - [What a command costs the market](market-cost.md) · `f86bbd8`
+- [The market in checksummed pages](pages.md)
 - [A backlog must not lower capacity](backlog-cost.md)
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
@@ -100,6 +101,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Real power cuts, partitions and full disks](power-cuts.md)
 - [Failover under load, and two things that made it slow](failover.md) · `977a0f6`
 - [A failover that follows the round trip](election-timeout.md)
+- [One block over real TCP](real-tcp.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
