@@ -23,7 +23,7 @@ Means of 32 seeds, before merges could start ahead of their offers:
 **With notices,** every batch of 24 seeds was on time.
 
 **Not kept.** A noticed merge neither fetches nor waits for its claim, so `e5b6b4eb` raced it half of the overhead sooner. That took the median from 5.50 to 5.42 s and the slowest batch from 8.12 to 7.76 s.
-In one run, 21 failed merges got their second offer after 0.64 to 1.25 s. But provers that drop notices then kept 6.6% of the work, where honest work got 8.6%, and their test demands under half of that.
-The early copy probably wins before the dropped offer counts as a miss. That has to be mended first.
+In one run, 21 failed merges got their second offer after 0.64 to 1.25 s. It was set aside because provers that drop notices kept 6.6% of the work, where honest work got 8.6%.
+That was a wrong guess: without the rule, the same build gave 7.2% and 10.4%. So the rule is worth another try, with the full tests.
 
 **What remains.** A claimed job that stalls looks like a sound one until its proof is due. Without a notice, a merge of 0.2 s takes 0.9 to 1.0 s at these round trips, and is raced after 1.2 to 1.4 s.
