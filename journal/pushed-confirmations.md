@@ -57,3 +57,43 @@ We had suspected openraft's debug checks of its own state. They take about 6%, a
 
 `a_proof_is_not_slashed_if_it_never_was_in_two_places_and_its_last_holder_dies` began to fail. It wipes a proof's only holder 300 ms after that holder has refused the delivery,
 and a receipt took 250 to 450 ms. A gateway whose vetting fails now gives its receipt in the next round, without the 250 ms.
+
+## A status read
+
+Fifty readers beside 600 provers and three rollups, with 30 ms between coordinators, on four cores of an overloaded machine. One run each:
+
+| | median | p99 |
+|---|---|---|
+| `5f755797`, optimized | 271 ms | 614 ms |
+| `49f819c5`, a debug build | 121 ms | 434 ms |
+
+## Tiny proofs: no gain
+
+`coppice bench` on 32 idle cores, in turn, three runs each. The goal of 1.3 times `5f755797` **is not met.**
+
+| | jobs/s | coordinators' µs a job |
+|---|---|---|
+| `5f755797` | 6,612, 6,382, 6,557 | 2,958, 2,998, 2,993 |
+| `c8c44736` | 6,182, 5,706, 6,282 | 3,137, 3,294, 3,109 |
+| without paced appends | 6,299, 5,618, 6,429 | 3,076, 3,256, 3,073 |
+| with the old gaps between bundles | 5,597, 5,747, 6,511 | 3,247, 3,281, 2,999 |
+| with pushes 10 ms apart | 5,893, 6,514, 6,201 | 3,110, 2,937, 3,148 |
+| with appends, pushes and bundles all 10 ms apart | 6,301, 6,676, 5,994 | 2,976, 2,865, 3,252 |
+| `5f755797`, later, under `perf` | 6,463, 6,545, 6,030 | 3,002, 2,853, 3,050 |
+| `49f819c5`, with hashed pages too, under `perf` | 6,124, 5,510, 5,523 | 3,109, 3,210, 3,254 |
+
+We had guessed that calls and syncs for each entry were the cost. No spacing changes more than the noise, so the cost is for each job, and streams between peers were not built.
+The profile is flat: signatures take 24% and the kernel 21%. Memos now stay out of the blob cache, and a group's memos share one write of the watermark. Neither change has been timed.
+Still untried: one memo for each group, and keeping a request decoded from its vetting to its entry.
+
+## A node that was paused
+
+One node was stopped for 10 s during the same benchmark. Seconds from its waking until its log said that its data was whole:
+
+| | the first time | the last time |
+|---|---|---|
+| `5f755797` | 12, 8, 10 | 28, 39, 10 |
+| `49f819c5` | 8, 10, 13 | 12, 41, 13 |
+
+The new build's later episodes were repairs of a single blob. It fetches tiny blobs 1,024 to a request, and opens no parcel while it is out of service.
+These runs show no gain from either. They had no network delay, where a call for each blob costs least.
