@@ -58,6 +58,11 @@ We had suspected openraft's debug checks of its own state. They take about 6%, a
 `a_proof_is_not_slashed_if_it_never_was_in_two_places_and_its_last_holder_dies` began to fail. It wipes a proof's only holder 300 ms after that holder has refused the delivery,
 and a receipt took 250 to 450 ms. A gateway whose vetting fails now gives its receipt in the next round, without the 250 ms.
 
+## A read that outran its peers
+
+`a_node_with_no_space_stays_up_while_the_others_go_on_and_catches_up_afterwards` failed too. A node without history asks its peers, and they refused a search
+that reached an entry which they had yet to apply. Slower reads had hidden that. A search now waits for that entry, for half a second at most.
+
 ## A status read
 
 Fifty readers beside 600 provers and three rollups, with 30 ms between coordinators, on four cores of an overloaded machine. One run each:

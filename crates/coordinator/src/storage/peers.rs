@@ -17,7 +17,7 @@ use coppice_protocol::codec::{decode, encode};
 use coppice_worker::{Lane, Transport};
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Storage, archive::Prefix, history::Search, keepsake::Keepsake};
 
@@ -29,6 +29,9 @@ const PATIENCE: u32 = 50;
 /// so often, and given up on if it stays silent for this long.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_PATIENCE: Duration = Duration::from_secs(4);
+/// A peer may ask about an entry that it has applied a moment sooner. So long its search waits for that entry.
+const CATCH_UP: Duration = Duration::from_millis(500);
+const CATCH_UP_PAUSE: Duration = Duration::from_millis(10);
 /// What a healthy link carries at the least: 20 MB a second.
 const BYTES_PER_MILLISECOND: u64 = 20_000;
 
@@ -109,6 +112,12 @@ impl Storage {
             Request::Keepsake(keepsake) => encode(&self.kept(keepsake).await.ok()?),
             Request::Holdings(keepsakes) => encode(&self.holdings(&keepsakes).await),
             Request::Search(search, range) => {
+                let give_up_at = Instant::now() + CATCH_UP;
+                while self.history.coverage().await.ok()?.next < range.end
+                    && Instant::now() < give_up_at
+                {
+                    sleep(CATCH_UP_PAUSE).await;
+                }
                 let view = self.history.view().await.ok()?;
                 view.coverage.covers(&range).then_some(())?;
                 let mut hits = view.search(search).await?;
