@@ -6,8 +6,8 @@ use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AbandonReceipt, Admission, Announcement, Blob, Claim, FailureCause, GiveBack,
-    LeaseOutcome, LeaseTime, Receipt, RefusalCode, Rewind, Submission, Timestamp,
+    Abandon, AbandonReceipt, Admission, Announcement, Blob, Claim, Conditions, FailureCause,
+    GiveBack, LeaseOutcome, LeaseTime, Receipt, RefusalCode, Rewind, Submission, Timestamp,
 };
 use coppice_proof::{
     Address, BatchId, BatchQuery, Capabilities, Digest, Epoch, MachineName, Profile, RollupName,
@@ -35,6 +35,7 @@ pub struct Signer {
     machine: Option<MachineName>,
     instance: u64,
     capabilities: Capabilities,
+    conditions: Arc<Conditions>,
     /// Holding this is the turn to give an order.
     pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
     pub(crate) doubts: Arc<Mutex<Doubts>>,
@@ -65,6 +66,7 @@ impl Signer {
             machine,
             instance,
             capabilities: Capabilities::NONE,
+            conditions: Arc::default(),
             turn,
             doubts,
             admitted_epochs,
@@ -94,6 +96,11 @@ impl Signer {
     /// Announces these `capabilities`, and so may be offered the jobs that need them.
     pub fn with_capabilities(self, capabilities: Capabilities) -> Self {
         Self { capabilities, ..self }
+    }
+
+    /// Announces these `conditions`, and so is offered no job that they exclude.
+    pub fn with_conditions(self, conditions: Conditions) -> Self {
+        Self { conditions: Arc::new(conditions), ..self }
     }
 
     /// The machine that it acts as.
@@ -136,10 +143,11 @@ impl Signer {
         Ok(self.sign_for(self.client.network().await?, action, Some(expires_at)))
     }
 
-    /// An announcement with this machine's name, instance and capabilities.
+    /// An announcement with this machine's name, instance, capabilities and conditions.
     pub fn announcement(&self, serial: u64, slots: u32, systems: Vec<SystemName>) -> Announcement {
         let &Self { machine, instance, capabilities, .. } = self;
-        Announcement { serial, slots, systems, machine, instance, capabilities }
+        let conditions = Conditions::clone(&self.conditions);
+        Announcement { serial, slots, systems, machine, instance, capabilities, conditions }
     }
 
     /// Signs an announcement that expires in about a minute.

@@ -11,7 +11,7 @@ use crate::pool::Pool;
 use crate::shares::Demand;
 use crate::{Now, Ratio};
 
-/// How many jobs one command reviews for their alarms. That takes about 2 ms.
+/// How many jobs one command reviews for their alarms.
 const MAX_ALARMS: usize = 512;
 /// The demand of a rollup with more batches than this changes slowly, and is dear to work out.
 const LONG_BACKLOG: usize = 8;
@@ -35,6 +35,10 @@ impl Pool {
             (self.is_settled, self.declined) = (false, None);
         }
         self.now = now;
+        if self.waiting_jobs > 0 && !self.fleet.conditions.is_empty() {
+            // A machine that takes what most decline is found by lot, so the lots must change.
+            self.fleet.random.draw();
+        }
         self.ring_alarms();
         if now.lease >= self.shares.refreshed_at + self.params.share_interval {
             self.refresh_shares();

@@ -7,6 +7,7 @@ use coppice_proof::{Address, Digest};
 
 use super::books::Books;
 use super::clients::data_of;
+use super::prices::Prices;
 use super::stories::Stories;
 use crate::dice::Dice;
 
@@ -19,6 +20,7 @@ pub(super) struct Referee {
     /// Commits to what the market has made of every command.
     pub(super) outcomes: Digest,
     books: Books,
+    prices: Prices,
     first_rules: Rules,
     /// A replica that was restored from the latest snapshot, and has had every command since.
     restored: Option<Market>,
@@ -39,6 +41,7 @@ impl Referee {
             commands: 0,
             outcomes: Digest::ZERO,
             books,
+            prices: Prices::default(),
             first_rules: genesis.rules.clone(),
             restored: None,
             accepted,
@@ -128,6 +131,7 @@ impl Referee {
             super::amendments::check(&self.first_rules, &self.market);
         }
         self.books.follow(events, &self.market);
+        self.prices.follow(command, events, &self.market);
         self.stories.follow(command, events, &self.market);
     }
 
@@ -196,7 +200,9 @@ fn check_authority(command: &Command, before: &Market, events: &[Event]) {
         Command::Abandon(signed) | Command::VoidAbandon(signed) => {
             let Signed { account, signer, request, .. } = signed;
             assert_eq!(before.rollup(request.rollup).map(|it| it.operator), Some(*account));
-            return assert!(signer == account || before.account(*account).hot_key == Some(*signer));
+            return assert!(
+                signer == account || before.account(*account).hot_keys().contains(signer)
+            );
         }
         Command::Submit(vetted) if !events.is_empty() => &vetted.verdicts,
         Command::Upload(it) if before.preview_upload(&it.signed) == Ok(Preview::Vet(())) => {
