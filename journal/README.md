@@ -16,6 +16,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Each leaf has its own work, and each batch its own tree](uneven-batches.md) · `89595c8`
 - [Any number of leaves, and machines that say what they can do](any-number-of-leaves.md)
 - [Racing a first batch, and an offer that has no answer](early-races.md)
+- [A level in three round trips: pushed inputs, deliveries that claim, and notices](notices.md)
 - [What short windows change in racing](short-windows.md)
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
 - [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222`
@@ -170,6 +171,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [One moment of missing inputs excused a job's stallers for good](bug-missing-inputs-excused-for-good.md)
 - [Workers with exabytes free overflowed the sum of reservations](bug-absurd-worker-space.md)
 - [Some seeds did not replay exactly](bug-seeds-did-not-replay.md)
+- [A censor held up other leases' slashes for nine seconds](bug-censor-suspected-late.md)
 - [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
 - [A backup from the time of one member became a network of its own](bug-old-roster.md)
 - [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)
