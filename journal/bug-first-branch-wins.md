@@ -21,6 +21,9 @@ must ask the members of the first for the second, so the same keys would show th
 
 Only the eras that the rival lacks count for a branch. A proposal names no era before it, so removed keys can copy a true later change into their own branch.
 
+A model that did not write the fix found a hole in it. A skipped serial reads as a rollback, which voids the rival's earlier eras. So a made-up branch with
+a high serial took away the true branch's rank. A skip now counts only in a branch that has a rank of its own.
+
 **Cost.** A member that starts after it has missed a change rejoins about 3 s later. A newcomer does not wait.
 
 **What has no fix.** If no true member calls in that time, the node gets the same bytes as it would if the era of seven were the present one, and it must then follow that era.

@@ -128,12 +128,19 @@ impl Anchor {
             let word = era.endorsements.iter().find(|it| it.coordinator == member);
             word.is_some_and(|it| is_genuine(it, self.network, era.agreement.proposal.digest()))
         };
-        let rank = |branch: &Anchor, rival: &Anchor| {
+        let latest_endorsed = |branch: &Anchor, counts: &dyn Fn(&Proposal) -> bool| {
             quorums.each_ref().map(|quorum| {
-                let mut own = branch.eras.iter().filter(|era| rival.lacks(&era.agreement.proposal));
+                let mut own = branch.eras.iter().filter(|era| counts(&era.agreement.proposal));
                 let endorsed = own.rfind(|era| quorum.is_met(|member| has_endorsed(era, member)));
                 endorsed.map(|era| era.agreement.proposal.serial)
             })
+        };
+        let rank = |branch: &Anchor, rival: &Anchor| {
+            // Any keys can skip a serial, so only an endorsed rival's rollback voids an era.
+            match latest_endorsed(rival, &|change| !branch.has_era(change)) {
+                [None, None] => latest_endorsed(branch, &|change| !rival.has_era(change)),
+                _ => latest_endorsed(branch, &|change| rival.lacks(change)),
+            }
         };
         rank(left, right).cmp(&rank(right, left))
     }
@@ -161,8 +168,12 @@ impl Anchor {
         let skips_it =
             |step: &[u64]| step[1].saturating_sub(step[0]) > 1 && change.serial < step[1];
         self.incoming() != Some(change)
-            && self.eras.iter().all(|era| era.agreement.proposal != *change)
+            && !self.has_era(change)
             && !serials.windows(2).any(skips_it)
+    }
+
+    fn has_era(&self, change: &Proposal) -> bool {
+        self.eras.iter().any(|era| era.agreement.proposal == *change)
     }
 
     pub(crate) fn network(&self) -> NetworkId {

@@ -100,6 +100,28 @@ fn consents_alone_give_a_newcomer_no_vote_and_begin_no_era() {
 }
 
 #[test]
+fn a_made_up_branch_that_skips_a_serial_ranks_below_the_true_one() {
+    let genesis = GenesisFile::new("grove", [0, 1, 2].map(member).into());
+    let founders = Anchor::of_founders(&genesis);
+    let shared: Change = (&[0, 3, 4], &[0, 1], 1);
+    let genuine = chain(&genesis, &[shared, (&[0, 5, 6], &[0, 3], 2)]);
+
+    let mut forged = chain(&genesis, &[shared]);
+    let proposal = Proposal { serial: 3, ..forged.propose([0, 3, 7].map(member).into()) };
+    let (signed_at, lease_time) = (Timestamp(2), Default::default());
+    let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
+    let sign = |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());
+    let consents = [3, 4].map(|signer| sign(key(signer)).encode()).into();
+    let by_thieves = |stage| endorsed(&genesis, &proposal, stage, &[3, 4, 7]);
+    let endorsements = [Stage::Learning, Stage::Joint].map(by_thieves).concat();
+    let agreement = Agreement { proposal, consents };
+    forged.eras.push(Era { endorsements, ..era(&genesis, signed_at, agreement) });
+
+    let [genuine, forged] = [genuine, forged].map(|it| founders.advanced_to(&it).unwrap());
+    assert!(founders.compare_branches(key(0).address(), &genuine, &forged).is_gt());
+}
+
+#[test]
 fn each_era_needs_the_signatures_of_a_majority_of_the_one_before() {
     let genesis = GenesisFile::new("grove", [0, 1, 2].map(member).into());
     let then = |mut membership: Membership, members: &[u8], signers: &[u8]| {
