@@ -174,8 +174,11 @@ impl Clients {
     ) -> Vetted<Delivery, ProofFinding> {
         let proof = Blob::of(format!("{} {is_valid}", lease.lease).as_bytes());
         let valid = is_valid.then_some(ProofId(proof.digest));
+        // The proof chooses whether the delivery is its claim too, so that no die is spent.
+        let claims = [Claim::from(lease), Claim::by_delivery(lease.lease, &lease.task)];
+        let claim = claims[usize::from(proof.digest.as_bytes()[0] % 2)];
         Vetted {
-            signed: signed(lease.prover(), Claim::from(lease).deliver(proof)),
+            signed: signed(lease.prover(), claim.deliver(proof)),
             finding: ProofFinding { task: lease.task.digest(), valid },
             verdicts: self.verdicts(),
         }

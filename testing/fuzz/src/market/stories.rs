@@ -23,6 +23,8 @@ pub(super) struct Stories {
     abstained_on: BTreeSet<LeaseId>,
     receipts: BTreeMap<LeaseId, Receipts>,
     claimed_at: BTreeMap<LeaseId, LeaseTime>,
+    /// The leases whose delivery was their claim. No expiry of these is slashed.
+    claimed_by_delivery: BTreeSet<LeaseId>,
     boots: BTreeMap<Address, Boots>,
     /// For each lease that was given back, whether that was early enough to be free.
     given_back: BTreeMap<LeaseId, bool>,
@@ -95,14 +97,10 @@ impl Stories {
             match event {
                 Event::Offered(offer) => self.offered(offer, market),
                 Event::Claimed { lease, prover, machine, expires_at } => {
+                    let extra_time = self.claimed(*lease, command, market);
                     let offer = self.open.get_mut(lease).expect("only an open offer is claimed");
                     assert_eq!((offer.prover(), offer.expires_at), (*prover, None));
                     assert_eq!(offer.machine, *machine);
-                    let Command::Claim(claim) = command else {
-                        panic!("only a claim makes a lease")
-                    };
-                    let most = Claim::most_extra_time(offer.input_bytes.unwrap_or(0));
-                    let extra_time = claim.request.extra_time.unwrap_or_default().min(most);
                     assert_eq!(*expires_at, market.lease_time() + offer.time_allowed + extra_time);
                     offer.expires_at = Some(*expires_at);
                     self.claimed_at.insert(*lease, market.lease_time());
@@ -129,6 +127,22 @@ impl Stories {
         }
         let is_in_time = |deadline: &Timestamp| *deadline >= market.now();
         assert!(self.deadlines.values().all(is_in_time), "a late batch was not marked");
+    }
+
+    /// Checks that the `command` may make this lease, and gives the lease's extra time.
+    fn claimed(&mut self, lease: LeaseId, command: &Command, market: &Market) -> Span {
+        let offer = &self.open[&lease];
+        let is_delivered = match command {
+            Command::Claim(claim) => {
+                let most = Claim::most_extra_time(offer.input_bytes.unwrap_or(0));
+                return claim.request.extra_time.unwrap_or_default().min(most);
+            }
+            Command::Deliver(vetted) => is_claim_of(offer, &vetted.signed.request),
+            _ => self.is_received(lease, market),
+        };
+        assert!(is_delivered, "only a claim, or a delivery that a majority has, makes a lease");
+        self.claimed_by_delivery.insert(lease);
+        Span::ZERO
     }
 
     /// The most that abandoned batches may have in escrow.
@@ -254,7 +268,9 @@ impl Stories {
             Command::Deliver(vetted) if vetted.signed.request.lease == lease.lease => {
                 assert_eq!(vetted.signed.account, lease.prover());
                 assert_eq!(vetted.finding.task, lease.task.digest());
-                assert!(lease.expires_at.is_some(), "it was never claimed");
+                let is_forged_claim =
+                    vetted.finding.valid.is_none() && is_claim_of(&lease, &vetted.signed.request);
+                assert!(lease.expires_at.is_some() || is_forged_claim, "it was never claimed");
                 Some(vetted.finding.valid.is_some())
             }
             _ => None,
@@ -267,7 +283,9 @@ impl Stories {
         let is_unchecked = self.abstained_on.contains(&lease.lease);
         let is_in_doubt = |kind| self.is_in_doubt(&lease, kind, market);
         let has_waited_in_vain = has_waited_in_vain(&lease, market);
+        let is_unpromised = self.claimed_by_delivery.contains(&lease.lease);
         let is_deserved = match record.outcome {
+            LeaseOutcome::Expired { .. } if is_unpromised => false,
             LeaseOutcome::Expired { .. } if self.is_received(lease.lease, market) => false,
             outcome if self.given_back.contains_key(&lease.lease) => {
                 let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
@@ -284,6 +302,7 @@ impl Stories {
                     // A winner in the very millisecond of its offer was not slow.
                     LeaseOutcome::GivenBack => {
                         let may_have_come = is_unchecked
+                            || is_unpromised
                             || has_waited_in_vain
                             || is_in_doubt(RequestKind::Delivery);
                         is_free || won_after > Some(&Span::ZERO) || has_expired && may_have_come
@@ -303,7 +322,10 @@ impl Stories {
                     && settles_at.is_some_and(|at| at <= market.lease_time())
             }
             LeaseOutcome::Excused => {
-                (is_unchecked || has_waited_in_vain || KINDS.into_iter().any(is_in_doubt))
+                (is_unchecked
+                    || is_unpromised
+                    || has_waited_in_vain
+                    || KINDS.into_iter().any(is_in_doubt))
                     && lease.expires_at < Some(market.lease_time())
             }
             LeaseOutcome::Cancelled => {
@@ -378,6 +400,11 @@ impl Stories {
             }
         }
     }
+}
+
+/// Whether the `delivery` says that it is the claim of this `offer` too.
+fn is_claim_of(offer: &Assignment, delivery: &Delivery) -> bool {
+    delivery.lease == offer.lease && delivery.terms == Some(offer.task.digest())
 }
 
 /// Whether the lease has waited as long as any does, and no majority has spoken.
