@@ -63,6 +63,23 @@ impl World {
 }
 
 #[test]
+fn a_late_claim_needs_its_old_bond_after_the_minimum_stake_has_fallen() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    world.agree_to(&[set("minimum_stake", 100)]);
+    world.wait_until_due_in(Span::seconds(5));
+    world.submit(kestrel(0)).unwrap();
+    let offer = world.offer_to(ADA);
+    world.wait_until_due_in(Span::ZERO);
+    let left = world.market.rules().minimum_stake;
+    assert!(left < offer.bond);
+    world.order(ADA, Instruction::Unbond(STAKE - left)).unwrap();
+
+    assert_eq!(world.claim(&offer), Ok(Receipt::NotNeeded));
+    world.market.assert_consistent();
+}
+
+#[test]
 fn it_takes_a_majority_of_matching_consents_and_then_the_notice_period() {
     let (mut world, double) = (World::new(Policy::Race, 0), [set("price", 2_000)]);
     assert_eq!(refused(world.apply(world.consent_to(ADA, &double))), RefusalCode::NotCoordinator);
