@@ -107,7 +107,10 @@ fn a_made_up_branch_that_skips_a_serial_ranks_below_the_true_one() {
     let genuine = chain(&genesis, &[shared, (&[0, 5, 6], &[0, 3], 2)]);
 
     let mut forged = chain(&genesis, &[shared]);
-    let proposal = Proposal { serial: 3, ..forged.propose([0, 3, 7].map(member).into()) };
+    let proposal = Proposal {
+        serial: Proposal::ROLLBACK_STRIDE,
+        ..forged.propose([0, 3, 7].map(member).into())
+    };
     let (signed_at, lease_time) = (Timestamp(2), Default::default());
     let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
     let sign = |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());

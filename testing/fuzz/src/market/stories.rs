@@ -138,7 +138,13 @@ impl Stories {
                 return claim.request.extra_time.unwrap_or_default().min(most);
             }
             Command::Deliver(vetted) => is_claim_of(offer, &vetted.signed.request),
-            _ => self.is_received(lease, market),
+            // The majority may be that of former members.
+            _ => self.holders(lease, RequestKind::Delivery).any(|holders| {
+                let mut changes = market.membership().agreements();
+                changes.any(|it| {
+                    Quorum::of([it.proposal.addresses()]).is_met(|it| holders.contains(&it))
+                })
+            }),
         };
         assert!(is_delivered, "only a claim, or a delivery that a majority has, makes a lease");
         self.claimed_by_delivery.insert(lease);
@@ -256,8 +262,16 @@ impl Stories {
     /// Ends the lease if its proof system has been suspended, which must cost its prover nothing.
     fn end_if_suspended(&mut self, record: &LeaseRecord, market: &Market) -> bool {
         use LeaseOutcome::{Cancelled, Excused, GivenBack, Lapsed};
-        is_suspended(market, self.open[&record.lease].task.profile.system)
-            && matches!(record.outcome, Cancelled | Excused | GivenBack | Lapsed)
+        let lease = &self.open[&record.lease];
+        assert_eq!((record.prover, record.machine), (lease.prover(), lease.machine));
+        let fits_its_phase = match record.outcome {
+            Cancelled | Lapsed => lease.expires_at.is_none(),
+            Excused => lease.expires_at.is_some(),
+            GivenBack => self.given_back.contains_key(&record.lease),
+            _ => false,
+        };
+        is_suspended(market, lease.task.profile.system)
+            && fits_its_phase
             && self.open.remove(&record.lease).is_some()
     }
 
