@@ -109,3 +109,20 @@ fn receipts_that_no_verdicts_follow_cost_no_bond() {
     assert_eq!(world.outcome(&offer), Some(LeaseOutcome::Excused));
     assert_eq!(world.market.account(ADA).stake, STAKE);
 }
+
+// Known issue: the revocation voids the forgery, and a lease that a delivery claimed has no expiry slash.
+#[test]
+#[should_panic(expected = "the forgery cost nothing")]
+fn a_forger_whose_check_is_slow_is_slashed_though_it_revokes_its_key() {
+    let (mut world, offer) = offered();
+    world.order(ADA, Instruction::Authorize(Some(STRANGER))).unwrap();
+    let mut forgery = as_claim(&world, &offer, false);
+    forgery.signed.signer = STRANGER;
+    let (request, now) = ((&forgery.signed).into(), world.market.lease_time());
+    COORDINATORS[..3].iter().for_each(|&by| give(&mut world, by, request, Some(now)));
+    world.order(ADA, Instruction::Authorize(None)).unwrap();
+    _ = world.apply(Command::Deliver(forgery));
+    COORDINATORS[..3].iter().for_each(|&by| give(&mut world, by, request, None));
+    world.wait(offer.time_allowed + Span::seconds(60));
+    assert!(world.market.account(ADA).stake < STAKE, "the forgery cost nothing");
+}

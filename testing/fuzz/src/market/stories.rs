@@ -278,17 +278,7 @@ impl Stories {
     fn ended(&mut self, record: &LeaseRecord, command: &Command, market: &Market) {
         let lease = self.open.remove(&record.lease).expect("a lease ends once");
         assert_eq!((record.prover, record.machine), (lease.prover(), lease.machine));
-        let found_valid = match command {
-            Command::Deliver(vetted) if vetted.signed.request.lease == lease.lease => {
-                assert_eq!(vetted.signed.account, lease.prover());
-                assert_eq!(vetted.finding.task, lease.task.digest());
-                let is_forged_claim =
-                    vetted.finding.valid.is_none() && is_claim_of(&lease, &vetted.signed.request);
-                assert!(lease.expires_at.is_some() || is_forged_claim, "it was never claimed");
-                Some(vetted.finding.valid.is_some())
-            }
-            _ => None,
-        };
+        let found_valid = found_valid(&lease, command);
         let abandoned_at = self.abandoned.get(&lease.lease.job.batch).copied();
         let is_proved = self.paid.contains(&lease.lease.job);
         if matches!(record.outcome, LeaseOutcome::Won { .. }) {
@@ -414,6 +404,17 @@ impl Stories {
             }
         }
     }
+}
+
+/// Whether the proof is valid, if the `command` delivers one for this `lease`.
+fn found_valid(lease: &Assignment, command: &Command) -> Option<bool> {
+    let Command::Deliver(Vetted { signed, finding, .. }) = command else { return None };
+    (signed.request.lease == lease.lease).then(|| {
+        assert_eq!((signed.account, finding.task), (lease.prover(), lease.task.digest()));
+        let is_forged_claim = finding.valid.is_none() && is_claim_of(lease, &signed.request);
+        assert!(lease.expires_at.is_some() || is_forged_claim, "it was never claimed");
+        finding.valid.is_some()
+    })
 }
 
 /// Whether the `delivery` says that it is the claim of this `offer` too.
