@@ -71,8 +71,8 @@ Both sizes stop near 1.15 GB/s. One traced run on a busy machine shows three sus
 
 Four workers win 8.5 times what one does only because one did badly: it spent 134 ms a job, for 60 ms of checks. Against what one worker's core allows, the factor is 3.8.
 The first 1,200 proofs queued until their leases were near expiry, so every member was sent them. A member that is off duty should then stand by, but it
-judged by its built-in checker, which was idle. It now judges by the worker that has the proof. In simulated time, 32 such proofs take 10.5 s, where five checks each need 16.
-The benchmark has not been run again since. Next to give out is the shared disk, at about 1,500 jobs a second, or 18 workers each.
+judged by its built-in checker, which was idle. Commit `b167f9a8`, on the branch `plane`, judges by the worker that has the proof. In simulated time, 32 such proofs then take 10.5 s, where five checks each need 16.
+That commit is not merged, and has had no benchmark. Next to give out is the shared disk, at about 1,500 jobs a second, or 18 workers each.
 
 In simulated time, a disk that stores 8 proofs a second gives 7.5 with just enough provers. With three times as many it gives 7.1, with the same median wait, and every delivery wins.
 

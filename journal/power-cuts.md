@@ -61,3 +61,7 @@ each dropped its torn tail, was in service in 2 to 6 s, and reported itself whol
 the one node left no gap of 150 ms in the probe's acknowledgements.
 
 A torn blob segment was left as it was, and so warned of again at each start. It is now cut short.
+
+## With workers
+
+**The question.** Workers now hold the long proofs, and punch holes lazily. Do twenty real power cuts to workers and coordinators, under load, lose anything that was acknowledged?
