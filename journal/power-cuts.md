@@ -65,3 +65,9 @@ A torn blob segment was left as it was, and so warned of again at each start. It
 ## With workers
 
 **The question.** Workers now hold the long proofs, and punch holes lazily. Do twenty real power cuts to workers and coordinators, under load, lose anything that was acknowledged?
+
+**Method.** Three machines of 4 cores each ran a coordinator, and the worker of another coordinator. A fourth machine played 406 provers, which slept, for five minutes.
+Proofs had 250 kB and witnesses 100 kB, at about 57 jobs a second. There were 21 cuts of 3 s: 10 to one machine, and 11 to all three.
+A cut drops the unsynced writes but leaves the machine running, so the watermarks on tmpfs survived. A real reboot would also lose those.
+
+**Answer.** No. All 113 batches became final, no job was redone, and no promise was broken. Writes paused for at most 8.5 s, or 15.7 s where two cuts to all machines came 8 s apart.
