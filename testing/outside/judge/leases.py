@@ -59,6 +59,18 @@ def requests(r, want):
 
 
 @check
+def claiming_deliveries(r, want):
+    clock = [(c.start, c.answer.lease_time) for c in r.good("GetMarket")]
+    for key in list(r.deliveries):
+        if r.claims[key] or not (calls := r.claiming(key)): continue
+        open_until = r.offers[key].offered_at + OFFER_LIFETIME_MS
+        for c in calls:  # A lease time that was read after a refusal is no earlier than the refusal.
+            too_soon = c.refusal == "not_claimed" and any(start > c.end and now < open_until for start, now in clock)
+            want(c.refusal != "wrong_terms" and not too_soon, "P121 an open offer takes a delivery as its claim", key, c.refusal, r.after(c.start))
+        if key in r.leases: want(kind(r.leases[key].outcome) != "expired", "P121 no expiry follows from a delivery alone", key)
+
+
+@check
 def hot_keys(r, want):
     for c in r.calls["order"]:
         if c.request.signer != account(c): want(c.answer is None, "P41 a hot key gives no order", c.who)

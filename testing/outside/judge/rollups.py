@@ -99,6 +99,9 @@ def fees(r, want):
         works, size = declared(r.transactions(key)), b.data.size + witness_bytes(r.transactions(key))
         want((b.admission.fee, b.admission.handling_fee) in [price(rate, rollup_of(key), leaves_of(b.admission), size, works) for rate in charged.get(key, r.prices.values())],
              "P31 the fees follow the formula", key)
+    for key, calls in grouped((batch_key(action(c).submit.batch), c) for c in r.calls["submit"]).items():
+        if key in charged and (answered := [c.end for c in calls if c.answer is not None]):  # By the outside clock, and not by the nodes' `first_entry`.
+            want(charged[key][0] in r.prices_during(min(c.start for c in calls), min(answered)), "P132 a batch pays the price that readers saw meanwhile", key)
     if not r.rested: return
     def charges(e, batch): return batch_key(batch), source(e).balance, e.amount
     for found, field in ([charges(e, e.to.escrow) for e in r.entries["fee"]], "fee"), ([charges(e, e.reason.handling_fee) for e in r.entries["handling_fee"]], "handling_fee"):
