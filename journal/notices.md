@@ -58,3 +58,16 @@ The last two fall on both sides of honest work. Three seeds cannot tell that fro
 - A delivery was to claim a lapsed offer too. But a lapse pauses the machine, and a paused machine gets no lease. The daemon's ordinary claim lifts that pause, so the branch was deleted.
 - Trials get no notices, since a head start would hide the time that they measure. One trial makes its batch about 0.6 s later. In a fleet's first batch that came on top of cold connections, so that batch has none.
 - The history checker took three harmless things for violations: a machine that hears of its sibling's win, a claim that follows its own winning delivery, and a false notice of a job that does not exist.
+
+## The whole files, as drills
+
+Each drill had 20 cores, while the outside check ran on 12 others. Provers slept, eight to a process.
+
+| run | median | p99 |
+|---|--:|--:|
+| `one-block.toml`, before the next row | 6.3 s | 6.8 s |
+| The same on release 0.1.0 | 14.8 s | 15.1 s |
+| `one-block.toml` again | 6.1 s | 7.3 s |
+| `real-time.toml`, the rollup `block`. All 343 batches were on time | 7.6 s | 9.7 s |
+
+The checked proof came 0.1 s after finality. [Over real TCP](real-tcp.md) a block takes longer.
