@@ -62,7 +62,7 @@ takes it from the verdicts as it does the manifest.
 ## What is left
 
 - An `Abandon` that was refused because its batch did not exist yet could succeed later. That has
-  [since been fixed](bug-refused-abandon.md).
+  [since been fixed](bugs/refused-abandon.md).
 - A prover that ignores the epoch *and* states no `terms` delivers bad proofs for a rollup that has
   abandoned. One that states its terms is refused at the claim.
 - History keeps no copy of the operator's signature, so `coppice audit` checks an abandoned batch's

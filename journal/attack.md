@@ -51,7 +51,7 @@ second where the door should have allowed a third of that. That is how the secon
 Seed 38 of the simulation, on the tree of that moment, left a wiped node repairing for over 30 s. It
 asked for a forgery's blob, which everybody had pruned, and would have waited 39 s for a dead peer's
 answer before it asked for the archived copy: patience grows with the bytes on their way, and 13 final
-proofs were. It now asks for both at once. Other reads of what nobody has waited as long, until [peers were probed](bug-read-of-what-nobody-has.md).
+proofs were. It now asks for both at once. Other reads of what nobody has waited as long, until [peers were probed](bugs/read-of-what-nobody-has.md).
 `a_frozen_peer_does_not_keep_a_wiped_node_from_a_forgery_whose_blob_is_pruned` takes 5.1 s without that.
 
 ## Shown, and left
@@ -153,7 +153,7 @@ So any script is allowed, and a name is taken if its skeleton under UTS 39 is. T
 A prover that fills its account's room for uploads with different requests at each node can have each hold
 its valid proof, and no majority vouch for it. With that room made small, it was paid after 150 s for a
 lease of 24 s, and another lease's slash had waited as long. The cure is to ask whether a majority holds
-*this lease's* proof, where readings then carried one time for all leases. [That was done later](bug-slashes-put-off.md).
+*this lease's* proof, where readings then carried one time for all leases. [That was done later](bugs/slashes-put-off.md).
 
 ### Wrong guesses
 

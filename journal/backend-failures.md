@@ -25,7 +25,7 @@ an honest prover who has met a bug. Nobody can tell which, so slashing is out. W
 
 - **Others must not wait.** A crash does not say which call caused it. All the senders of the moment
   go to a second process, one call at a time, and the innocent are cleared there. (Now
-  [no process has two senders](bug-new-accounts-restart-checkers.md).) A sender is a
+  [no process has two senders](bugs/new-accounts-restart-checkers.md).) A sender is a
   prover and not a proof, or it would only change a byte. Each system has its own queues and threads,
   and a group waits 2 s at most for one hung check, since otherwise its report would hold the rest.
 - **The sender must not gain.** It gets no more of that system's jobs while the lease is open, and its

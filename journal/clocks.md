@@ -15,7 +15,7 @@ A reading carries the wall clock and the monotonic clock, and neither feeds the 
 
 - **The time** (`market/clock/wall.rs`) advances with a majority's recent readings, by at most 500 ms for each.
   A longer step, or any step back, needs a majority that was off at one place in the log. That takes three
-  rounds of readings, about 300 ms. Meanwhile [verdicts and reads wait](bug-late-after-a-pause.md).
+  rounds of readings, about 300 ms. Meanwhile [verdicts and reads wait](bugs/late-after-a-pause.md).
 - **The lease clock** follows a majority's monotonic clocks. Verdicts, unbonding, retention, checkups and
   readiness moved onto it. An outage now lengthens them, which is the safe direction for the first three.
 - **A step back voids all consents.** Clients date them by the time, so an expired one would count again.
@@ -48,7 +48,7 @@ These were reasoned through, and not built.
 ## What is left
 
 - After a majority was a year ahead, ledger dates stand still for a year. Batches' dates are true, and each entry
-  [now has its true date too](bug-ledger-dates-stand-still.md).
+  [now has its true date too](bugs/ledger-dates-stand-still.md).
 - With a bare majority up, a slow clock cannot be told from two fast ones. Unless it is behind the market's
   time, and so known to be wrong, it holds the time back until a fourth member returns.
 - A clock that is wrong exactly when it is read, and right in between, counts as wrong throughout.

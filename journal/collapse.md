@@ -123,9 +123,9 @@ and judged from 5 s after those proofs could be done, which is 110 s.
 
 - For a minute after an overload, provers of a node that has over 500 take up to 13 s to leave it if
   it freezes, and a stall is noticed that much later. No lease is at risk: proofs are still hedged
-  within 5 s. ([That proved too slow](bug-two-paused-coordinators.md).)
+  within 5 s. ([That proved too slow](bugs/two-paused-coordinators.md).)
 - Whoever can keep a majority's threads busy can slow the offers, and bring on the grace.
-- A proof that never leaves a starved prover is still late. Slow claims earned a grace then, and [no longer do](bug-grace-from-slow-claims.md).
+- A proof that never leaves a starved prover is still late. Slow claims earned a grace then, and [no longer do](bugs/grace-from-slow-claims.md).
 - `real-bytes.toml --duration 10s` on 4 cores ended on time, but fell from about 30 jobs a second to 10
   for a minute and a half while checks were queued. That was before `423a583`, and was not rerun.
 - Second opinions still cost a handshake for each job of a prover with one slot.

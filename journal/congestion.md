@@ -37,4 +37,4 @@ It did bring wrong slashes back, and [has since been traced and cured](collapse.
 
 **The cost.** Provers who make about half of all claims can bring the grace on by claiming slowly.
 That delays slashes by up to five minutes and excuses late valid proofs. It never excuses a forgery.
-Slow claims [no longer earn it](bug-grace-from-slow-claims.md).
+Slow claims [no longer earn it](bugs/grace-from-slow-claims.md).

@@ -54,7 +54,7 @@ a busy machine:
 | a follower | its own writes waited 2.7 s longer than usual, and it left service once | 0.4 s longer |
 
 We first suspected the sync of the directory for each new file, which was on Raft's thread too.
-It [no longer is](bug-slow-directory-sync.md).
+It [no longer is](bugs/slow-directory-sync.md).
 
 ## Failover
 

@@ -5,7 +5,7 @@
 **Speed.** `coppice bench` ran on the old and a newer commit in turn, three times each, on one busy host of 32 cores. The fixes up to
 `dc32253` cost nothing beyond the noise. Those up to `a598ca6` cost about a quarter of the throughput: 31%, 22% and 18% in the three
 turns, of which the last was the quietest. Those up to `7eebc49` cost 22% at the median, and all of them, at `11911a2`, 24%. The cost was not traced to one fix. The likely ones are that
-[every answer waits for a majority](bug-diverged-replica-serves.md), and that [a memo is synced with each proof](bug-restart-forgets-a-proof.md).
+[every answer waits for a majority](bugs/diverged-replica-serves.md), and that [a memo is synced with each proof](bugs/restart-forgets-a-proof.md).
 
 | commit | jobs a second | p99 acknowledgement, ms | coordinators' CPU a job, µs |
 |---|---|---|---|
@@ -22,45 +22,45 @@ turns, of which the last was the quietest. Those up to `7eebc49` cost 22% at the
 |---|---|---|
 | format | The layout is 26 and the rules' version is 5. An older directory is refused, and cannot be converted | many |
 | protocol | Peers have new messages, so old and new coordinators cannot be mixed. New fields of `coppice.v1` are optional | many |
-| availability | Signing, an audit, and a batch's status or proof need a majority in the client's own reach | [one coordinator's word](bug-one-coordinator-answers.md) |
-| availability | A repeat with `--nonce` or `--sequence` that is refused for a reason that can pass has status 5, not 3 | [refused, then applied](bug-refused-then-applied.md) |
-| availability | A removal is not complete, and its leaver stays up, while the key could mislead an absent member | [removals](bug-removal-reported-early.md) |
-| availability | A node that hears of a later run of its key stops. A cancelled newcomer needs a new key | [old disks](bug-stale-watermark.md), [newcomers](bug-cancelled-newcomer.md) |
-| availability | A daemon that has lost its `max_at_risk` takes no job until its owner raises that, even after a restart | [the limit](bug-over-the-limit.md) |
-| availability | A daemon with a `max_at_risk` needs a majority in its reach | [hidden slashes](bug-hidden-slashes.md) |
-| availability | To read through a gap in its history that it has not filled, a node needs two peers | [one peer's word](bug-one-peers-word.md) |
-| availability | Former members whose URLs a client is given can delay or stop it | [former majorities](bug-former-majority.md) |
-| protocol | An abandon that was refused because its batch did not exist must be signed anew, with the batch's data or an expiry | [refused abandons](bug-refused-abandon.md) |
-| disk | A node really takes 48 MiB, and the space that open batches have reserved | [other programs](bug-others-fill-disks.md) |
-| money | If a hot key is revoked before its delivery has reached the log, the proof counts only after the expiry, when a rival may have won | [revoked deliveries](bug-revocation-voids-a-proof.md) |
-| capacity | Very long jobs leave a part of the fleet idle. With a few fast machines among slow ones, extra work can rise from 9% to 24% | [the reserve](bug-no-slot-for-a-first-batch.md), [slow machines](bug-slow-machines-missed-deadlines.md) |
-| speed | Every read, receipt and notice waits one more round trip and a sync | [divergence](bug-diverged-replica-serves.md), [the commit point](bug-commit-point.md) |
-| speed | Under load a read or a refusal waits for a digest of the whole market: up to 0.1 s at 1 MB, and 0.35 s at 10 MB | [divergence](bug-diverged-replica-serves.md) |
-| speed | A market of over 2 MB or so is saved every 30 s even at rest. A node whose state no majority shares saves nothing, and its log grows | [replay](bug-slow-restart-at-rest.md), [damaged snapshots](bug-damage-spread-by-a-snapshot.md) |
-| money | A proof that only a minority had in time is not paid | [late proofs](bug-late-proof-paid.md) |
-| speed | An order takes five round trips, not two, and a batch four, not one | [one coordinator's word](bug-one-coordinator-answers.md), [expiry](bug-refused-then-applied.md) |
-| speed | A reboot takes two more round trips and a sync. A restart takes a second more if a member is silent | [old disks](bug-stale-watermark.md) |
-| speed | Eight pings a second from each follower | [a deaf leader](bug-deaf-leader.md) |
-| speed | Answers wait about 0.3 s after an outage, and about 0.1 s after a peer's snapshot | [stale time](bug-late-after-a-pause.md), [divergence](bug-diverged-replica-serves.md) |
-| speed | Opening a new keystore takes about 0.2 s more | [keystores](bug-weak-keystores.md) |
-| speed | A job is shown as failing after 32 reports, not 16 | [panels](bug-sound-job-shown-as-failing.md) |
-| speed | The policies `timeout` and `duplicate` notice a stall 9 s later, so their published figures are too good | [short leases](bug-leases-too-short-for-the-network.md) |
-| money | A backend's open batch locks a deposit: at the default rules 40,000 a job, or 20.4 million at depth 8 | [reserved space](bug-unpriced-backend-space.md) |
-| format | A trust anchor holds the proof of each era, so older anchors and clients' notes cannot be read. A change of members takes two more commits | [false anchors](bug-learner-s-false-anchor.md) |
-| availability | After a start, a node shows `repairing` and no slash counts on its word until it has asked the others what it may have lost | [lost memos](bug-slash-on-a-forgetful-word.md) |
-| availability | A daemon with a wrong URL waits, and says why, where it used to exit | [starts in an outage](bug-daemon-starts-in-an-outage.md) |
-| protocol | An offer with large inputs can be held without a bond while they are fetched | [spoilt downloads](bug-dragged-download.md) |
-| speed | After a long overload, offers pick up more slowly: in a model, a burst takes 41 s for 26 | [steep falls](bug-steep-fall.md), [slow seconds](bug-slow-second-holds-offers-back.md) |
-| money | A window that is too tight for its tree pays about 2% more | [short windows](bug-short-window-jumped-the-queue.md) |
-| speed | After an outage, a stalled lease is raced up to 3 s later | [races after an outage](bug-outage-starts-races.md) |
-| disk | A daemon syncs large inputs to its disk before it claims them | [restarts](bug-restart-loses-inputs.md) |
-| speed | Under load, a read of the market or a refusal waits for a digest of it. By calculation that is up to 0.1 s at 1 MB of state, and 0.35 s at 10 MB | [divergence](bug-diverged-replica-serves.md) |
-| availability | Of three members, a leader that has given one a false snapshot can keep the third from serving | [divergence](bug-diverged-replica-serves.md) |
-| disk | A snapshot is saved only once a majority has confirmed it, and a large market is saved at least every 30 s | [spread damage](bug-damage-spread-by-a-snapshot.md), [slow restarts](bug-slow-restart-at-rest.md) |
-| disk | Nodes on one file system take all that open batches reserve, while four times as much stays unused | [other programs](bug-others-fill-disks.md) |
-| speed | An endless job is reported only after 2 to 7 windows, and may hold a part of the fleet until then | [slow fleets](bug-slow-fleet-fails-sound-batches.md) |
-| speed | An expired lease is slashed one round of readings later | [censored reports](bug-report-in-the-grace-censored.md) |
-| speed | A daemon whose download takes over half of the lease gives up its first offer. Each give-back is a call to a majority | [new disks](bug-restart-on-a-new-disk.md), [late proofs](bug-no-report-after-a-late-proof.md) |
-| availability | A follower that is behind takes a list of members only once it has applied the agreement to it | [removed keys](bug-keys-named-by-a-removed-key.md) |
-| memory | Each backend has 3 to 9 checking processes, not 2. On a full disk up to 64 MiB of history waits in memory | [poison](bug-new-accounts-restart-checkers.md), [other programs](bug-others-fill-disks.md) |
-| memory | Up to 512 MiB more for uploads | [room for proofs](bug-batches-crowd-out-proofs.md) |
+| availability | Signing, an audit, and a batch's status or proof need a majority in the client's own reach | [one coordinator's word](bugs/one-coordinator-answers.md) |
+| availability | A repeat with `--nonce` or `--sequence` that is refused for a reason that can pass has status 5, not 3 | [refused, then applied](bugs/refused-then-applied.md) |
+| availability | A removal is not complete, and its leaver stays up, while the key could mislead an absent member | [removals](bugs/removal-reported-early.md) |
+| availability | A node that hears of a later run of its key stops. A cancelled newcomer needs a new key | [old disks](bugs/stale-watermark.md), [newcomers](bugs/cancelled-newcomer.md) |
+| availability | A daemon that has lost its `max_at_risk` takes no job until its owner raises that, even after a restart | [the limit](bugs/over-the-limit.md) |
+| availability | A daemon with a `max_at_risk` needs a majority in its reach | [hidden slashes](bugs/hidden-slashes.md) |
+| availability | To read through a gap in its history that it has not filled, a node needs two peers | [one peer's word](bugs/one-peers-word.md) |
+| availability | Former members whose URLs a client is given can delay or stop it | [former majorities](bugs/former-majority.md) |
+| protocol | An abandon that was refused because its batch did not exist must be signed anew, with the batch's data or an expiry | [refused abandons](bugs/refused-abandon.md) |
+| disk | A node really takes 48 MiB, and the space that open batches have reserved | [other programs](bugs/others-fill-disks.md) |
+| money | If a hot key is revoked before its delivery has reached the log, the proof counts only after the expiry, when a rival may have won | [revoked deliveries](bugs/revocation-voids-a-proof.md) |
+| capacity | Very long jobs leave a part of the fleet idle. With a few fast machines among slow ones, extra work can rise from 9% to 24% | [the reserve](bugs/no-slot-for-a-first-batch.md), [slow machines](bugs/slow-machines-missed-deadlines.md) |
+| speed | Every read, receipt and notice waits one more round trip and a sync | [divergence](bugs/diverged-replica-serves.md), [the commit point](bugs/commit-point.md) |
+| speed | Under load a read or a refusal waits for a digest of the whole market: up to 0.1 s at 1 MB, and 0.35 s at 10 MB | [divergence](bugs/diverged-replica-serves.md) |
+| speed | A market of over 2 MB or so is saved every 30 s even at rest. A node whose state no majority shares saves nothing, and its log grows | [replay](bugs/slow-restart-at-rest.md), [damaged snapshots](bugs/damage-spread-by-a-snapshot.md) |
+| money | A proof that only a minority had in time is not paid | [late proofs](bugs/late-proof-paid.md) |
+| speed | An order takes five round trips, not two, and a batch four, not one | [one coordinator's word](bugs/one-coordinator-answers.md), [expiry](bugs/refused-then-applied.md) |
+| speed | A reboot takes two more round trips and a sync. A restart takes a second more if a member is silent | [old disks](bugs/stale-watermark.md) |
+| speed | Eight pings a second from each follower | [a deaf leader](bugs/deaf-leader.md) |
+| speed | Answers wait about 0.3 s after an outage, and about 0.1 s after a peer's snapshot | [stale time](bugs/late-after-a-pause.md), [divergence](bugs/diverged-replica-serves.md) |
+| speed | Opening a new keystore takes about 0.2 s more | [keystores](bugs/weak-keystores.md) |
+| speed | A job is shown as failing after 32 reports, not 16 | [panels](bugs/sound-job-shown-as-failing.md) |
+| speed | The policies `timeout` and `duplicate` notice a stall 9 s later, so their published figures are too good | [short leases](bugs/leases-too-short-for-the-network.md) |
+| money | A backend's open batch locks a deposit: at the default rules 40,000 a job, or 20.4 million at depth 8 | [reserved space](bugs/unpriced-backend-space.md) |
+| format | A trust anchor holds the proof of each era, so older anchors and clients' notes cannot be read. A change of members takes two more commits | [false anchors](bugs/learner-s-false-anchor.md) |
+| availability | After a start, a node shows `repairing` and no slash counts on its word until it has asked the others what it may have lost | [lost memos](bugs/slash-on-a-forgetful-word.md) |
+| availability | A daemon with a wrong URL waits, and says why, where it used to exit | [starts in an outage](bugs/daemon-starts-in-an-outage.md) |
+| protocol | An offer with large inputs can be held without a bond while they are fetched | [spoilt downloads](bugs/dragged-download.md) |
+| speed | After a long overload, offers pick up more slowly: in a model, a burst takes 41 s for 26 | [steep falls](bugs/steep-fall.md), [slow seconds](bugs/slow-second-holds-offers-back.md) |
+| money | A window that is too tight for its tree pays about 2% more | [short windows](bugs/short-window-jumped-the-queue.md) |
+| speed | After an outage, a stalled lease is raced up to 3 s later | [races after an outage](bugs/outage-starts-races.md) |
+| disk | A daemon syncs large inputs to its disk before it claims them | [restarts](bugs/restart-loses-inputs.md) |
+| speed | Under load, a read of the market or a refusal waits for a digest of it. By calculation that is up to 0.1 s at 1 MB of state, and 0.35 s at 10 MB | [divergence](bugs/diverged-replica-serves.md) |
+| availability | Of three members, a leader that has given one a false snapshot can keep the third from serving | [divergence](bugs/diverged-replica-serves.md) |
+| disk | A snapshot is saved only once a majority has confirmed it, and a large market is saved at least every 30 s | [spread damage](bugs/damage-spread-by-a-snapshot.md), [slow restarts](bugs/slow-restart-at-rest.md) |
+| disk | Nodes on one file system take all that open batches reserve, while four times as much stays unused | [other programs](bugs/others-fill-disks.md) |
+| speed | An endless job is reported only after 2 to 7 windows, and may hold a part of the fleet until then | [slow fleets](bugs/slow-fleet-fails-sound-batches.md) |
+| speed | An expired lease is slashed one round of readings later | [censored reports](bugs/report-in-the-grace-censored.md) |
+| speed | A daemon whose download takes over half of the lease gives up its first offer. Each give-back is a call to a majority | [new disks](bugs/restart-on-a-new-disk.md), [late proofs](bugs/no-report-after-a-late-proof.md) |
+| availability | A follower that is behind takes a list of members only once it has applied the agreement to it | [removed keys](bugs/keys-named-by-a-removed-key.md) |
+| memory | Each backend has 3 to 9 checking processes, not 2. On a full disk up to 64 MiB of history waits in memory | [poison](bugs/new-accounts-restart-checkers.md), [other programs](bugs/others-fill-disks.md) |
+| memory | Up to 512 MiB more for uploads | [room for proofs](bugs/batches-crowd-out-proofs.md) |

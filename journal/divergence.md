@@ -30,4 +30,4 @@ peer that differs earns a warning and nothing more.
 follower: in a payment, in an announcement that causes no event, and in a snapshot.
 
 **Since then.** A node could serve for 5 s on a silently wrong state. So the whole state is now digested on the apply path,
-as often as a budget allows, and [reads wait for that](bug-diverged-replica-serves.md).
+as often as a budget allows, and [reads wait for that](bugs/diverged-replica-serves.md).

@@ -66,5 +66,5 @@ decides whether speed pays.
 ## Left open
 
 Many names for one rollup: sharing by operator fails because accounts are free, and weighting by
-past fees rewards the flood. Neither was built. [Standing](bug-flood-under-many-names.md) came later. The 2% that declining races gains in a fleet with no
+past fees rewards the flood. Neither was built. [Standing](bugs/flood-under-many-names.md) came later. The 2% that declining races gains in a fleet with no
 stalls would need pay for lost races, and work that was never delivered cannot be checked.

@@ -54,4 +54,4 @@ Their tests are in `crates/coordinator/tests/storage`, except for the second, wh
   lsm-tree 3.1.10 writes that file's checksum and never reads it. We now check it before opening. In a
   second run, the only flips that lost rows silently were in the journal, which fjall cuts short there.
   We called that harmless, because the coverage is cut short with it. That is true only of the newest
-  journal: see [what went wrong](bug-history-with-a-hole.md).
+  journal: see [what went wrong](bugs/history-with-a-hole.md).

@@ -71,11 +71,11 @@ whether those proofs had left their starved provers in time. (Moving them hid
 ## Left open
 
 - The shared rates should follow the CPU that is to spare. Handshakes on the peer port ran on Raft's
-  threads, which is probably why that flood hurt most. They [no longer do](bug-peer-handshakes.md).
+  threads, which is probably why that flood hurt most. They [no longer do](bugs/peer-handshakes.md).
 - With a faucet, stake is free, so an attacker can have as many regulars as it likes, and accounts
   grow without bound.
 - An attacker that shares an address with honest newcomers competes with them for handshakes, though
-  [they now wait in line](bug-handshake-line.md).
+  [they now wait in line](bugs/handshake-line.md).
 - A `Hello` does not expire. A coordinator that has seen one can use it to displace that prover's
   streams elsewhere, which costs the prover a reconnection each time. It has since got [a serial](attack.md#the-second-attack),
-  [a coordinator's name and an expiry](bug-refused-then-applied.md).
+  [a coordinator's name and an expiry](bugs/refused-then-applied.md).

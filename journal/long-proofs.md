@@ -44,7 +44,7 @@ for theirs.
 **Left, from a second reading.** The credit comes with the offer and not the claim, so lapses earn it too. And
 the market's version was not raised, since no build with this layout had been released. Nothing forces that
 when a rule changes without a stored type; the comparison of replicas would stop the odd one out.
-These were fixed later: [the credit](bug-credit-for-lapsed-offers.md), [the version](bug-rules-change-unnoticed.md), and [a backend's leaves](bug-leases-too-short-for-the-network.md).
+These were fixed later: [the credit](bugs/credit-for-lapsed-offers.md), [the version](bugs/rules-change-unnoticed.md), and [a backend's leaves](bugs/leases-too-short-for-the-network.md).
 
 **A wrong guess.** We first suspected the change of the same day, by which a proof counts as received only once
 its bytes have been hashed. In six of the seven traced slashes, no node had read the delivery at all.

@@ -49,8 +49,8 @@ balance must match the books at some entry between two readings of the totals.
 
 ## Left
 
-These were open then. Each has its own entry now: [kept requests](bug-refused-then-applied.md) and [claims](bug-kept-claim.md), [hidden leases](bug-hidden-lease.md),
-[made-up offers](bug-swamped-daemon.md), [short leases](bug-leases-too-short-for-the-network.md) and [false ledgers](bug-false-ledger-audit.md).
+These were open then. Each has its own entry now: [kept requests](bugs/refused-then-applied.md) and [claims](bugs/kept-claim.md), [hidden leases](bugs/hidden-lease.md),
+[made-up offers](bugs/swamped-daemon.md), [short leases](bugs/leases-too-short-for-the-network.md) and [false ledgers](bugs/false-ledger-audit.md).
 [The guarantees](../docs/guarantees.md#outside-the-model) say what a liar can still do.
 
 - A signed request stays valid until its nonce is used or its offer is gone. A gateway can keep one

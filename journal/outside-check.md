@@ -258,7 +258,7 @@ Four tests failed in that run, and each was replaced. A later reading found the 
 - A process that restarted by its watermark forgot what was committed after its last snapshot, so a fork could
   overwrite entries that clients had seen. [The watermark](watermark.md) now holds the last applied entry.
 - A prover whose proof stopped the checkers could give the lease back, and so avoid its strike. That is refused
-  once the lease is stuck. A report that reached the log before the abstentions cost only a lapse, [until later](bug-give-back-avoids-the-strike.md).
+  once the lease is stuck. A report that reached the log before the abstentions cost only a lapse, [until later](bugs/give-back-avoids-the-strike.md).
 - An abandoned batch did not count against its operator's share of the disk, though a held lease kept its data there.
 
 No way was found past the anchor by a watermark or a fence, or past the verdicts by a gateway's false rewind.

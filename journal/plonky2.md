@@ -45,7 +45,7 @@ each other down. The keys derived on that machine were the ones committed from a
    bytes in front for what a verifier cannot know: the root's prover and its children's ids.
 4. **A state was any 32 bytes.** A Poseidon hash is four field elements, and reducing would give two
    states one meaning. `describe` refuses the others. So does `validate` at a registration,
-   [now that it is shown the starting state](bug-bad-start-state.md).
+   [now that it is shown the starting state](bugs/bad-start-state.md).
 5. **Admission was free.** Describing a full batch takes the stand-in 2 ms, and this system 405 ms,
    on every coordinator. It also refuses batches, since a circuit has a fixed size.
 6. **The lab's forger could prove anything.** The stand-in seals whatever it is told to. A real

@@ -13,7 +13,7 @@ topped its stake up from its balance, and took the next job, for as long as it h
   that tonight can cost". Earnings only pay the deficit off. If they added room, a good week would
   switch the limit off.
 
-At first it counted from the daemon's start, so each restart renewed the allowance. [The market keeps the count now](bug-over-the-limit.md).
+At first it counted from the daemon's start, so each restart renewed the allowance. [The market keeps the count now](bugs/over-the-limit.md).
 Reaching the limit does not make the daemon exit.
 
 **How to say no.**

@@ -3,8 +3,8 @@
 ## The problem
 
 A coordinator kept to itself that it had a proof, until the lease expired. Each fault in between then needed a way to carry that private knowledge:
-[an inquiry](bug-slash-on-a-forgetful-word.md) after a reboot, doubts with and without a witness, [inherited doubts](bug-change-of-members-slashes-a-proof.md),
-[exhibits](bug-false-answer-to-an-inquiry.md) and [refutations](bug-forgery-unchecked-after-a-restart.md). Three tests still showed a staller that kept its bond.
+[an inquiry](bugs/slash-on-a-forgetful-word.md) after a reboot, doubts with and without a witness, [inherited doubts](bugs/change-of-members-slashes-a-proof.md),
+[exhibits](bugs/false-answer-to-an-inquiry.md) and [refutations](bugs/forgery-unchecked-after-a-restart.md). Three tests still showed a staller that kept its bond.
 And the scheduler could not see that a proof was only waiting for its check.
 
 ## The options

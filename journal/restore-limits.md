@@ -1,6 +1,6 @@
 # Three restores that no proof of a change can stop
 
-A restored node stops when it is [shown the change that it forgot](bug-restored-anchors-fork.md). Three cases escape that. For each we give two runs in which a node has the
+A restored node stops when it is [shown the change that it forgot](bugs/restored-anchors-fork.md). Three cases escape that. For each we give two runs in which a node has the
 same state and gets the same bytes. It must serve in one, so no rule can make it stop in the other.
 
 ## A process that is resumed while it runs
@@ -30,7 +30,7 @@ So the runbook says to boot a restored machine.
 Every signature in the lost history of B is by key 0, 1 or 2, and the thief of A has all three. So it can show whatever nodes 1 and 2 can, including their whole log.
 To judge a proof against the era where the branches part would stop B. It would also let a founder's key stop the network for ever, even after its removal.
 
-What can be done is done. The signers stop, report a fork and [relay the proof](bug-proof-not-relayed.md), which stops all the rest if the signers are a majority.
+What can be done is done. The signers stop, report a fork and [relay the proof](bugs/proof-not-relayed.md), which stops all the rest if the signers are a majority.
 Clients that saw the lost change refuse the rival. Test: `a_lost_change_that_a_minority_of_a_rival_endorsed_stops_only_its_signers`.
 
 ## The same change, completed twice
@@ -49,6 +49,6 @@ empty disks, which may lose data with no change of members too. A restored minor
 | option | verdict |
 |---|---|
 | Sign the log's position, or a boot id, into each endorsement | Not built. It misses the backup above, and what is signed for a change is frozen |
-| Have the boot gate wait for learners | It stops A too: [a dead newcomer would block every cold start](bug-cold-start-waits-for-newcomer.md) |
+| Have the boot gate wait for learners | It stops A too: [a dead newcomer would block every cold start](bugs/cold-start-waits-for-newcomer.md) |
 | Stop a majority when a minority's log contradicts its own | One liar could then stop a network. Consensus reports that fork, and the operator chooses a side |
 | Show the founders their own signed readings from the lost history | Not built. It could tell B from A, but it is no proof of a change: it would be a new guarantee against a majority of old disks |

@@ -99,7 +99,7 @@ a smaller flood that *can* be saved still borrows. That case has not been measur
 
 The first two sets were read to find faults, so the last two were drawn afresh. Only 2 of those 12 misses were cured, by
 the anchor above. So the fall is mostly luck, and the true rate is near 14 in 1,805. The misses that were traced have two causes.
-Both were fixed later: see [slow machines](bug-slow-machines-missed-deadlines.md) and [long jobs](bug-long-jobs-took-the-room.md).
+Both were fixed later: see [slow machines](bugs/slow-machines-missed-deadlines.md) and [long jobs](bugs/long-jobs-took-the-room.md).
 
 - **A few fast machines beside many slow ones** (100355, 100369, 100663, 100747, 100775). A leaf starts on a slow machine, and is
   raced too late. The target follows the best *idle* machine, which is a slow one while the fast ones are busy. Counting busy

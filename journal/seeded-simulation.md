@@ -94,9 +94,9 @@ Every failing seed should be a bug, so each check leaves out exactly what [the g
 - **A stock daemon may be slashed** if it could not reach a sound majority at some moment of its lease, or if it ran out of time and the winner would have fitted in its lease.
   These seeds have the default `lease_allowance`. With the shorter ones of the other seeds, a failover can cost it a bond.
 
-The first 500 hostile seeds found three bugs: [a censor that nobody else could replace](bug-barred-censor-blocks-elections.md),
-[a leader that nobody watched](bug-first-leader-unwatched.md) and [a report that came too late](bug-last-report-too-late.md).
-The first 2,300 wide seeds found one: [a newcomer whose fence was refused](bug-newcomer-s-fence-refused.md).
+The first 500 hostile seeds found three bugs: [a censor that nobody else could replace](bugs/barred-censor-blocks-elections.md),
+[a leader that nobody watched](bugs/first-leader-unwatched.md) and [a report that came too late](bugs/last-report-too-late.md).
+The first 2,300 wide seeds found one: [a newcomer whose fence was refused](bugs/newcomer-s-fence-refused.md).
 
 **A false alarm about an honest slash.** Seed 20000018 slashed a stock daemon that ran out of a lease of 13.8 s, on a job that a rival proved in 7 s. That is a stated limit.
 But the check knew a winner only by what the winner had heard, and this one never heard of its win. The check now takes winners from the ledger.

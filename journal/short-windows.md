@@ -17,7 +17,7 @@ Means of 32 seeds, before merges could start ahead of their offers:
 - An offer counts for the mean claim delay, 0.3 s in which a daemon would renew it, and the network's margin. That is 0.9 s where claims take 0.5 s.
   [An earlier try](early-races.md) did this in every window, and gained nothing in long ones. So the wait is at least 2% of the window, and from 100 s on the lapse comes first.
   The offer stays open and its machine's record is not touched, so a false alarm costs one copy.
-- The grace after an outage ends a tenth of the window after the lease's expected end. To drop it altogether would bring back [wasted proofs](bug-outage-starts-races.md) in long windows.
+- The grace after an outage ends a tenth of the window after the lease's expected end. To drop it altogether would bring back [wasted proofs](bugs/outage-starts-races.md) in long windows.
 - The last row was my first guess, since so little of the budget for races was used. The traces showed why it gains nothing: every level after a stall is raced already.
 
 **With notices,** every batch of 24 seeds was on time.

@@ -46,4 +46,4 @@ schema did not say how the stand-in's settings are encoded. It does now.
 
 Refusals are not remembered and signatures do not expire, so a late copy of a refused request can
 still succeed. `docs/api.md` says what to do about it. An expiry in the request would close this, at
-the price of depending on clients' clocks. Requests have [since got one](bug-refused-then-applied.md), on the market's own clock.
+the price of depending on clients' clocks. Requests have [since got one](bugs/refused-then-applied.md), on the market's own clock.

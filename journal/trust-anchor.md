@@ -62,9 +62,9 @@ then stopped as *diverged*, with advice to empty its disk. Now it stops only if 
 - A node that is past the gate or counts itself, and is cut off from a removal, can be sent further entries by
   that key. It discards nothing, and the others refuse its log and its requests for votes.
 - A present member that leads can put a false state in a snapshot, under true ids and counts, for
-  a node that needs one. That node [waits for the others to confirm it](bug-one-peers-word.md), and stops as diverged.
+  a node that needs one. That node [waits for the others to confirm it](bugs/one-peers-word.md), and stops as diverged.
   Of three nodes with one down, it has to take the leader's word.
-- The commit point is in [the watermark](watermark.md), and [reaches the disk](bug-commit-point.md) within 0.1 s and a sync.
+- The commit point is in [the watermark](watermark.md), and [reaches the disk](bugs/commit-point.md) within 0.1 s and a sync.
 
-Since then, a removal is [reported complete](bug-removal-reported-early.md) only when no member can be misled, and
-[a cancelled newcomer](bug-cancelled-newcomer.md) counts as removed. Each era also [proves that it was completed](bug-learner-s-false-anchor.md).
+Since then, a removal is [reported complete](bugs/removal-reported-early.md) only when no member can be misled, and
+[a cancelled newcomer](bugs/cancelled-newcomer.md) counts as removed. Each era also [proves that it was completed](bugs/learner-s-false-anchor.md).

@@ -45,7 +45,7 @@ It also holds the last applied entry, at one more `pwrite` for each run of entri
 commit point, so a node that had restarted let a removed key, or a present member, overwrite all since its last snapshot.
 
 It is defeated when disk and watermark go back together, by a snapshot of a machine with its memory. `watermark = false`
-is for that. A return to a machine that stayed up with the old directory is [caught by the others](bug-stale-watermark.md).
+is for that. A return to a machine that stayed up with the old directory is [caught by the others](bugs/stale-watermark.md).
 
 ## Reboots: `old_disks`
 

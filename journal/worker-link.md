@@ -8,7 +8,7 @@ The model is Narwhal's workers. The link and the credential are ported from comm
 link lies between them, or nothing for the built-in worker. They differ from that commit's in three ways:
 
 - `Store` names sources, since workers pull from each other. In that commit, repair pushed bytes through coordinators.
-- `Store` can ask for a check that keeps only a forgery. Without that, [late proofs fill disks](bug-late-proofs-fill-disks.md).
+- `Store` can ask for a check that keeps only a forgery. Without that, [late proofs fill disks](bugs/late-proofs-fill-disks.md).
 - A result carries no seal. Seals in the market's state would take 178 kB for each full batch.
 
 ## The link

@@ -44,6 +44,6 @@ No seed makes a worker's disk short, and no check watches the last call. So the 
 
 ## What went wrong
 
-- At first the workers' disks had no size, and each reported half of `u64::MAX` as free. Their sum [overflowed](bug-absurd-worker-space.md) in `replica/reservations.rs`. They now have 1 TiB each.
+- At first the workers' disks had no size, and each reported half of `u64::MAX` as free. Their sum [overflowed](bugs/absurd-worker-space.md) in `replica/reservations.rs`. They now have 1 TiB each.
 - Digests could not show that older seeds play as before. Without this change, two runs of seed 9000000 already had different digests, and so had two of 80000000.
-  The printed traces of 30000000 and 80000000 were the same before and after it. The lab's provers [did not seed their order ids](bug-seeds-did-not-replay.md).
+  The printed traces of 30000000 and 80000000 were the same before and after it. The lab's provers [did not seed their order ids](bugs/seeds-did-not-replay.md).

@@ -61,7 +61,7 @@ A model read the ported code for release 0.2.0. This too is no audit.
 
 | | finding | fate |
 |---|---|---|
-| 12 | `batch verify --program` kept a key that `--settings` gave, and so called another program's proof valid | [Fixed](bug-verify-trusted-the-key.md) |
+| 12 | `batch verify --program` kept a key that `--settings` gave, and so called another program's proof valid | [Fixed](bugs/verify-trusted-the-key.md) |
 | 13 | `build` left overflow checks off. `balance - amount` panicked in the author's native test, and wrapped in the zkVM | Fixed: they are on unless the manifest sets them. `overflow_panics_unless_the_guest_chooses_otherwise`. The merge program and the counter had them on. The EVM guest now says that they are off, so no key changes |
 | 14 | A crash while a leaf is proved, such as a failed allocation, is a rejection, which blames a sound leaf | **Still a rejection.** Its reason now says that the leaf may be sound. `a_crash_while_proving_names_the_host_as_a_possible_cause` |
 | 15 | A proof names no network | Documented. What it states is true on any network, and it names its prover |

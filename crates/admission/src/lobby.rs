@@ -387,7 +387,7 @@ mod tests {
         panic!("no handshake is ever finished");
     }
 
-    /// A limit: see `journal/bug-handshake-line.md`. Whichever of these is the newcomer, the door sees the same.
+    /// A limit: see `journal/bugs/handshake-line.md`. Whichever of these is the newcomer, the door sees the same.
     #[tokio::test(start_paused = true)]
     async fn of_more_connections_from_one_address_than_there_are_seats_some_must_try_again() {
         let door = flooded_by(100).await;

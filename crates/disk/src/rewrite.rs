@@ -2,7 +2,7 @@
 //!
 //! Linux reports a failed write-back once, and marks the pages clean. The bytes stay readable, the
 //! next sync succeeds without them, and a reboot loses them. Only a write makes a page dirty again.
-//! See `journal/bug-failed-sync.md`.
+//! See `journal/bugs/failed-sync.md`.
 
 use std::fs::{self, File, Permissions};
 use std::io;

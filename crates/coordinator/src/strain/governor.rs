@@ -196,7 +196,7 @@ mod tests {
         }
     }
 
-    /// A limit: see `journal/bug-steep-fall.md`. No governor has fewer offers under way at its worst
+    /// A limit: see `journal/bugs/steep-fall.md`. No governor has fewer offers under way at its worst
     /// moment than one that never swings, and none does better after a fall than to offer nothing.
     #[test]
     fn no_governor_that_keeps_a_node_busy_has_short_queues_90_seconds_after_a_steep_fall() {

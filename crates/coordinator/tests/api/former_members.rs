@@ -185,7 +185,7 @@ async fn a_client_finds_the_members_in_its_notes_though_all_that_it_was_given_ar
 }
 
 /// A limit: to a client that can ask nobody else, and has never seen more, it looks like a network
-/// that never grew. See `journal/bug-former-majority.md`.
+/// that never grew. See `journal/bugs/former-majority.md`.
 #[tokio::test]
 #[should_panic(expected = "the founder alone was believed")]
 async fn not_even_to_a_client_that_has_no_other_url() {

@@ -1,0 +1,293 @@
+# Bugs
+
+One file for each: how it showed, its cause, the fix, what that cost, and its test. What is still open of them is in
+[the known issues](../../docs/known-issues.md). [One table](../cost-of-fixes.md) sums up the costs.
+The outside cases that they name were scripts for real processes. Commit `388aeff` has them, in `testing/outside/cases`.
+
+## Lost data, and damage that lasts
+
+- [After one power cut to all, no node had the ledger or the final proofs](power-cut-loses-history.md)
+- [After one flipped bit a node left ledger entries out, or stopped at every start](history-with-a-hole.md)
+- [Five seconds of failed syncs lost final proofs at the next reboot](failed-sync.md)
+- [Each store had its own idea of damage, and destroyed sound data](three-rules-for-one-disk.md)
+- [After one flipped bit a node could serve a final proof with other bytes after it](padded-final-proof.md)
+- [One member's long proposal made every node discard its log](long-entry.md)
+- [A key that went back to its first machine voted on its old disk, and payments were lost](stale-watermark.md)
+- [A machine that was restored with its memory voted on its old disk](restored-memory.md)
+- [A client that had seen a change of members believed founders that had forgotten it](client-believes-restored-founders.md)
+- [A removed key that was half of a restored anchor held the node at its gate](thief-confirms-restored-anchor.md)
+- [A restored node passed its boot gate under members that it knew to be outdated](floor-of-an-old-era.md)
+- [A restored node kept the proof of a lost change to itself](proof-not-relayed.md)
+- [Removed keys captured restored nodes by calling first](first-branch-wins.md)
+- [Three restores that no proof of a change can stop](../restore-limits.md)
+- [A backup with the longest log kept a running majority waiting for 30 s](backup-holds-the-floor.md)
+- [One moment of missing inputs excused a job's stallers for good](missing-inputs-excused-for-good.md)
+- [Workers with exabytes free overflowed the sum of reservations](absurd-worker-space.md)
+- [Some seeds did not replay exactly](seeds-did-not-replay.md)
+- [A censor held up other leases' slashes for nine seconds](censor-suspected-late.md)
+- [Two keys that moved together and went back together lost acknowledged writes](two-keys-go-back.md)
+- [A backup from the time of one member became a network of its own](old-roster.md)
+- [A node that missed a removal and the removed key acknowledge a payment that is then lost](removal-reported-early.md)
+- [One message from a removed key or a newcomer crashes the members for good](last-term.md)
+- [After two changes of members in a row, the members cannot be listed](stale-consent.md)
+- [A refused abandon drops the batch once it exists](refused-abandon.md)
+- [An old disk admits a newcomer whose change was cancelled](cancelled-newcomer.md)
+- [After a reboot, one peer could overwrite committed entries](commit-point.md)
+- [A failed write destroyed a good proof or configuration file](files-overwritten-in-place.md)
+- [`docker compose down` and `up` lost the keys, and could found several networks](compose-down.md)
+- [A restore from one backup waited for ever, and nothing said why](restore-from-one-backup.md)
+- [A restarted node logged "dropped a corrupt blob" on a sound disk](corrupt-blob-on-a-sound-disk.md)
+- [After old backups were restored, no later change of members renewed the anchors](anchor-of-a-lost-change.md)
+- [Keys that came and went while a member was away can mislead it, though their removal was reported complete](era-between-anchors.md)
+- [A node that missed a removal goes on hearing the removed key after it is back in touch](thief-outlasts-the-cut.md)
+- [On a full disk, a new member said that it had history which was only in its memory](ready-with-history-in-memory.md)
+- [Removed keys capture a node as it starts, though all its members are up](stranger-heard-first.md)
+- [Old members whose anchors are restored too can serve without a change that they have forgotten](restored-anchors-fork.md)
+
+## Wrong answers
+
+- [Equal transfers all print "Paid", and only some are paid](equal-transfers.md)
+- ["Refused; nothing changed", and then it applies](refused-then-applied.md)
+- [Following the advice after status 5 pays twice](wrong-nonce-advice.md)
+- [An order applies twice if a clone of the signer goes between](clone-forgets-order.md)
+- [A transfer that has paid exits with 5, and gives no nonce](paid-but-status-5.md)
+- [A command exits with 0 when its reader has gone](closed-pipe.md)
+- [One coordinator makes the command line report what never happened](one-coordinator-answers.md)
+- [After a pause, an overdue batch was reported on time](late-after-a-pause.md)
+- [After all nodes restarted, rewards were dated from before the outage](stale-time-after-a-restart.md)
+- [A sound job was shown as failing, so its operator abandoned it](sound-job-shown-as-failing.md)
+- [A few stallers kept an unprovable job from ever being reported](unprovable-job-never-reported.md)
+- [A job that every daemon passed on was never proved, and never reported](job-that-all-pass-on.md)
+- [A rollup's user could set the operator's fee](user-sets-the-fee.md)
+- [One answer makes the ledger's stream skip entries for good](ledger-stream-gap.md)
+- [One coordinator's false ledger passes the audit](false-ledger-audit.md)
+- [A repairing node took history, a final proof or a snapshot on one peer's word](one-peers-word.md)
+- [The explorer said "On time" while a batch was expected late](batch-at-risk-in-a-long-backlog.md)
+- [A node that was cut off still gave a job's inputs](inputs-from-a-cut-off-node.md)
+- [A replica that had diverged went on answering for some seconds](diverged-replica-serves.md)
+- [After the clocks were a year ahead, the ledger's dates stood still for a year](ledger-dates-stand-still.md)
+- [Stake that was unbonded just after an outage could leave early](early-unbonding.md)
+- [One coordinator made a daemon stake more than its target](false-stake.md)
+- [A founder alone makes a client believe in a payment that never was](former-majority.md)
+- [One coordinator makes `batch watch` say that a sound batch is failing](false-failing.md)
+- [`stake unbond` leaves most of the stake in place](all-of-the-stake.md)
+- [A job whose bond no prover would risk waited, and nobody was told why](bond-above-every-limit.md)
+- [A newcomer that is still learning passes for a voter](learner-s-false-anchor.md)
+- [A command pays, and then fails because it cannot write](paid-but-cannot-print.md)
+- [Clocks that were behind could move the time on, at its very end](end-of-time.md)
+- [A leader with damaged memory taught it to a member that had been away, and then answered wrongly for good](damage-spread-by-a-snapshot.md)
+- [Abandoning a batch that rewound undid the rewind in silence](abandon-undoes-rewind.md)
+- [A prover's welcome, and the receipt for a repeat, could come from damaged memory](welcome-from-damaged-memory.md)
+- [Blank lines were proved as transactions, and a huge file was read whole](blank-lines-proved.md)
+- [The alert for late batches was silent after a long outage](late-alert-after-outage.md)
+- [A withdrawal and an idle farm were given false reasons](false-reasons.md)
+- [A name was dialled as if it had one address](silent-first-address.md)
+- [Behind a proxy, the errors did not say what to do](behind-a-proxy.md)
+- [A call that the network lacked was retried, and reported as unreachable](unimplemented-call-retried.md)
+- [The right password did not open some keystores of ethers and geth](foreign-keystores.md)
+
+## Crashes, hangs, and resources that anybody could use up
+
+- [A removed key can name a stranger to a node that is cut off, and the stranger can then stop the network](keys-named-by-a-removed-key.md)
+- [Free announcements stalled every replica](announcements-woke-every-panel.md)
+- [A backend that was out for a moment idled its daemon for good](backend-flicker.md)
+- [One job with a bad proof took its provers out of service for good](bad-proof-became-the-test.md)
+- [A burst of forgeries took the space that open batches need](burst-of-forgeries.md)
+- [After a power cut, sound members waited for a node that had been removed](cold-start-waits-for-leaver.md)
+- [After a power cut, sound members waited for a dead newcomer](cold-start-waits-for-newcomer.md)
+- [Offers that lapsed earned a connection gigabytes of free traffic](credit-for-lapsed-offers.md)
+- [Small forgeries filled every disk, and single reads took gigabytes](crowded-log-entry.md)
+- [A leader that cannot be dialled is never replaced](deaf-leader.md)
+- [One lost heartbeat could cost an election](lost-heartbeat.md)
+- [One coordinator could stop all the others by saying that their keys had run elsewhere](false-incarnation.md)
+- [A daemon that was leaving made its successor exit too](farewell-evicts-successor.md)
+- [Machine names stayed in every node's memory for good, for nothing](free-machine-names.md)
+- [A full node could not delete what nobody needed, and never recovered](full-node-stays-full.md)
+- [A flood from my own address keeps me from connecting](handshake-line.md)
+- [Offers that lapse filled every disk, for nothing](lapses-fill-disks.md)
+- [A large final proof or slash report could never be fetched on a slow line](large-final-proof.md)
+- [A stranger's call for an empty page of rollups held the market for all of them](last-page-of-rollups.md)
+- [Refused proofs took the disk space that open batches had reserved](late-proofs-fill-disks.md)
+- [A lone broken prover seemed to give one job back for ever](lone-broken-prover.md)
+- [One coordinator idled a daemon for good, by making losses up](made-up-losses.md)
+- [One coordinator could fill the memory of all the others](member-fills-memory.md)
+- [Whoever could crash a backend failed other provers' checks](new-accounts-restart-checkers.md)
+- [A stolen key could not be revoked while the disks were full](no-revocation-on-full-disks.md)
+- [One coordinator that refused twice stopped a daemon](one-refusal-stops-daemon.md)
+- [A leader that reaches only one follower delays the election by seconds](partly-cut-leader.md)
+- [A stranger's handshakes on the peer port slow the whole network](peer-handshakes.md)
+- [A read of something that no node has took 39 s to fail](read-of-what-nobody-has.md)
+- [One coordinator that refused an announcement stopped a daemon](refused-announcement.md)
+- [With a large `max_slots`, two announcements crashed every node](rules-that-overflow.md)
+- [A rebooted node never rejoined beside one dead member and one very slow one](slow-barrier.md)
+- [A checker that was slow to die froze its coordinator](slow-death.md)
+- [A slow disk can cost a leader its place](slow-directory-sync.md)
+- [With `old_disks`, a rebooted node stayed behind its gate for good](stale-partial-survey.md)
+- [One coordinator made a daemon of two slots run 515 threads](swamped-daemon.md)
+- [A thief's machines kept the owner out after its hot key was revoked](thief-keeps-machines.md)
+- [A thief's connections kept a staked client's rates after its key was revoked](thief-keeps-rates.md)
+- [A node stopped because its key had "been started elsewhere", though it had not](unfinished-incarnation.md)
+- [The SDK fails on a value from a later version](unknown-values.md)
+- [A backend's batch reserved 2 GiB for 4,990, and its forgery kept 4 MiB for 200](unpriced-backend-space.md)
+- [A stranger with no key made a node hold gigabytes](unread-answers.md)
+- [A stolen keystore's password was cheap to guess](weak-keystores.md)
+- [A sound majority has no leader for a minute after it has replaced a censor](barred-censor-blocks-elections.md)
+- [A node with a damaged genesis file blamed its data directory](damaged-genesis-file.md)
+- [Others' unpaid batches kept my rollup's first batch out](first-batch-kept-out.md)
+- [One coordinator could keep a daemon idle for good](hidden-offers.md)
+- [A flood of requests for the metrics could hold up the market](metrics-flood.md)
+- [With `old_disks`, a majority that has a newcomer in it never starts again](newcomer-s-fence-refused.md)
+- [A member that missed an addition does not find the newcomers](newcomers-not-found.md)
+- [Another program filled the disks, and the nodes stopped](others-fill-disks.md)
+- [A node stopped for good when its directory's note was cut short](owner-note-cut-short.md)
+- [A node said that it was ready while every call to it hung](ready-while-in-doubt.md)
+- [A rule of the market could change without its version, and an upgrade then stopped replicas](rules-change-unnoticed.md)
+- [Fetching a final proof never ends](split-final-proof.md)
+- [After a steep fall in capacity, queues are long for more than 90 seconds](steep-fall.md)
+- [A node or a daemon crashed when its log could not be written](unwritable-log.md)
+- [One bad batch kept provers in their self-tests](self-test-loop.md)
+- [Output that nobody read froze its writer](unread-log.md)
+- [Provers took every connection](provers-fill-the-door.md)
+- [systemd stopped a unit for its backend's memory, and did not wait for the disk](systemd-units.md)
+- [A backend that was starting outlived a clean stop](backend-outlives-its-host.md)
+- [A daemon that had to leave lost bonds that it could have saved](leaving-daemon-keeps-its-leases.md)
+- [A node crashed if its anchor was renewed while it asked who the members are](anchor-renewed-during-a-survey.md)
+- [A newcomer became a member before it could answer clients](promoted-in-doubt.md)
+- [A network can hang if every machine reboots just as a newcomer gets its vote](growing-from-one-hangs.md)
+- [After reboots beside a dead member, a change of members takes half a minute](change-waits-twice.md)
+- [After a power cut during a change, the members wait for an entry that only a learner holds](floor-that-nobody-reaches.md)
+- [Just after a change of members, a majority of the new ones cannot start without the old](new-members-wait-for-the-old.md)
+- [A node says that it is ready while every call to it fails after 10 s](ready-though-unconfirmed.md)
+- [A restarted daemon never found a network whose members had all been replaced](restart-after-all-members-left.md)
+- [After an outage a client waits 20 s for two dead coordinators](slow-client-after-an-outage.md)
+- [A batch never got through a slow line](slow-upload.md)
+- [One member's malformed answer crashes a node that is leaving](standing-without-an-era.md)
+- [A member that missed a replacement keeps the newcomer out, and nobody serves](voter-not-admitted.md)
+- [Input that crashed a backend held up another rollup's batches](batch-held-for-another-rollup.md)
+- [A node stopped for good when its history met a disk that was full for a moment](full-disk-taken-for-broken.md)
+- [Introductions keep the members from connecting to a node that is not ready](introductions-hold-the-door.md)
+- [After a restore of every disk and anchor, a newcomer of a lost change stops the founders](newcomer-of-a-lost-change.md)
+- [Beside a dead member, a coordinator that was removed is slow to exit](ten-seconds-become-fifteen.md)
+- [A rollup could register a starting state from which it can never submit](bad-start-state.md)
+- [A lying leader can make a follower skip entries](leader-with-two-logs.md)
+- [A long download from the only coordinator in reach never ended](lone-download.md)
+- [A request with a head of 40 kB was taken, where the bound is 32 KiB](long-request-head.md)
+- [A page of another site could not resume a stream of events](preflight-refused.md)
+- [A restart of a large market at rest could take minutes](slow-restart-at-rest.md)
+- [A node that is cut off while it catches up follows a key that is removed meanwhile (open)](thief-leads-a-node-that-catches-up.md)
+
+## Slashes
+
+- [One prover could put off everybody's slashes](slashes-put-off.md)
+- [A leader that kept a proof out of the log had its prover slashed](censored-proof-slashed.md)
+- [A leader that censors one account goes on leading](censoring-leader.md)
+- [An operator that paid nothing had an honest prover slashed](batches-crowd-out-proofs.md)
+- [Two paused coordinators of five got an honest daemon slashed](two-paused-coordinators.md)
+- [Wrong estimates of a job got honest provers slashed](wrong-estimates-slashed-the-honest.md)
+- [A daemon that was restarted at once lost leases that it had time for](restarted-daemon-slashed.md)
+- [One coordinator hid a lease from a restarted daemon, which was slashed](hidden-lease.md)
+- [A large leaf got a daemon on a steady line slashed](large-leaf.md)
+- [A job whose proof was too large slashed every daemon that tried it](oversized-proof.md)
+- [A daemon lost twice its `max_at_risk`](over-the-limit.md)
+- [After a false "won", a daemon took no notice of the slash that followed](false-win-hid-a-slash.md)
+- [Some leases had too little time for the network](leases-too-short-for-the-network.md)
+- [One coordinator's word had a late proof paid](late-proof-paid.md)
+- [Provers could earn minutes of grace for late proofs by claiming slowly](grace-from-slow-claims.md)
+- [A jam on the coordinators' links slowed no offers, and earned provers no grace](jammed-links.md)
+- [A bond stays locked for minutes if its proof came in time and was then lost](bond-waits-for-a-lost-proof.md)
+- [A coordinator could keep a daemon's report of a pass, and have it slashed with that later](pass-held-back.md)
+- [With a very short `slash_delay`, a staller was excused and not slashed](staller-excused-early.md)
+- [A leader that refused the checks on it could keep long records out of the log](censor-of-long-records.md)
+- [A give-back that a leader kept out of the log cost the bond](censored-give-back.md)
+- [One coordinator could cost a daemon its bond by dragging a download out](dragged-download.md)
+- [One coordinator could have a daemon on a slow line slashed, by making a large job look small](false-input-size.md)
+- [A node that started on an empty disk does not help to replace its first leader](first-leader-unwatched.md)
+- [While disks were short, a forgery cost only its bond](forgery-on-short-disks.md)
+- [A prover whose proof crashed the checkers avoided its strike by giving the job back](give-back-avoids-the-strike.md)
+- [A coordinator that hid a daemon's slashes let it pass `max_at_risk`](hidden-slashes.md)
+- [A daemon on a slow line claimed a leaf that nearly fitted in its lease, and was slashed](hopeful-forecast.md)
+- [One coordinator could have an honest daemon slashed, by keeping its claim](kept-claim.md)
+- [A daemon that runs out of time during an election is slashed, though nobody else is quick](last-report-too-late.md)
+- [A staller could keep a free give-back in reserve](parked-give-back.md)
+- [Coordinators that restarted forgot a proof, and its prover was slashed](restart-forgets-a-proof.md)
+- [A prover that revoked its hot key just after delivering kept its bond, and it stayed locked](revoked-delivery-keeps-its-bond.md)
+- [Under very short rules, stallers were excused before the coordinators could report](short-rules-excuse-stallers.md)
+- [A proof that a majority had was slashed, on the word of a coordinator that had lost its disk](slash-on-a-forgetful-word.md)
+- [One lease's slash waited while another's proof was being checked](slash-waits-for-another-check.md)
+- [While a coordinator is down, a prover can withhold a valid proof and keep its bond (a limit)](withheld-proof-in-doubt.md)
+- [A restarted daemon could give back a job that it had already proved, and lose the bond](give-back-voids-a-proof.md)
+- [While disks were short, a power cut made the coordinators forget a proof that they were checking](no-memo-on-short-disks.md)
+- [Revoking a hot key just after it had delivered a valid proof cost the bond](revocation-voids-a-proof.md)
+- [A change of members had a punctual proof slashed](change-of-members-slashes-a-proof.md)
+- [A daemon that was restarted during an outage gave up, and lost its bond](daemon-starts-in-an-outage.md)
+- [After a slow start, a staller was slashed minutes late](first-leases-lasted-minutes.md)
+- [After a restart, junk from a revoked key saved a staller's bond](forgery-unchecked-after-a-restart.md)
+- [After restarts of most coordinators, a late proof at a lagging one saved its bond](late-proof-excused-after-restarts.md)
+- [A proof was slashed if its first holder lost its disk before the second got it](first-holder-loses-its-disk.md)
+- [A daemon that was restarted under a lease could not fetch its inputs again in time](restart-loses-inputs.md)
+- [A coordinator whose machine was suspended could call a punctual proof late](suspended-machine-dates-a-proof-late.md)
+- [One coordinator that lied could save a staller's bond, when another rebooted or the members changed](false-answer-to-an-inquiry.md)
+- [A daemon whose proof came too late was slashed, where a report would have been free](no-report-after-a-late-proof.md)
+- [A proof that was sent in a short outage went unpaid, though the coordinators were back in time](proof-waits-for-a-silent-member.md)
+- [A censoring leader has a daemon slashed whose last report came just after the expiry](report-in-the-grace-censored.md)
+- [A daemon that was restarted on a new or read-only disk lost its bond](restart-on-a-new-disk.md)
+
+## Late batches
+
+- [A job that takes far longer than declared is shown as failing, though it is sound](slow-fleet-fails-sound-batches.md)
+- [A fast minority that held its proofs back made most batches late](sandbaggers-taught-longer-leases.md)
+- [One minimum stake kept every job from an idle fleet](fast-record-outweighed-misses.md)
+- [An outage, or another rollup's endless job, sent idle daemons to rest for minutes](idle-daemons-rest.md)
+- [Long jobs took the slots that a short window needed](long-jobs-took-the-room.md)
+- [Beside 32 waiting rollups, a batch waited while the fleet was idle](only-32-rollups-were-asked.md)
+- [One unprovable batch with a long window tied up the fleet's stake](bonds-waited-for-the-window.md)
+- [A job that was harder than declared was given back for ever](harder-job-never-got-the-time.md)
+- [Jobs started on machines that could not finish in time](slow-machines-missed-deadlines.md)
+- [Stallers could hold all of a job's leases for hours](leases-grew-without-limit.md)
+- [One coordinator's false hints got many jobs done twice](false-hints-doubled-work.md)
+- [One rollup's tiny jobs ruined the records of honest provers](tiny-jobs-ruined-records.md)
+- [A few accounts could make every newcomer's lease last for hours](accounts-compounded-first-leases.md)
+- [Claiming a job and falsely giving it back could earn more than declining it](false-reports-cost-no-more-than-a-lapse.md)
+- [Fast machines stayed idle while batches were late](fast-machines-stayed-idle.md)
+- [Three names that came first left my rollup a twentieth of the fleet](first-names-booked-the-fleet.md)
+- [A flood under many rollup names made my batches late](flood-under-many-names.md)
+- [Free reports of lack of time might let stallers hold a job for minutes](free-reports-lengthen-leases.md)
+- [A machine that dropped all its leases every minute stayed half trusted](habit-of-outages.md)
+- [One proof that was held back bought 13% more time for the next](held-back-proof-bought-time.md)
+- [A flood of long jobs had most of its work done twice](long-jobs-were-all-raced.md)
+- [A rollup that started after very long jobs had filled the fleet waited for them](no-slot-for-a-first-batch.md)
+- [A new prover whose first offer lost a race waited two more minutes for work](outrun-newcomer-lost-its-trial.md)
+- [My long jobs never started while another rollup kept the fleet busy](reserve-starved-long-jobs.md)
+- [A rollup got its batches sooner by declaring a window that it could not keep](short-window-jumped-the-queue.md)
+- [A rollup that paid for a third of its work was served as fast as one that paid in full](understated-work-was-served-as-well.md)
+- [Jobs far harder than declared were each started a dozen times](hard-jobs-were-raced-many-times.md)
+- [On a busy fleet, a lasting flood under many names still made my batches late](tiny-shares-took-whole-slots.md)
+- [A newcomer that sent two batches at once was starved for good](bursts-were-taken-for-a-flood.md)
+- [A fast gang that dragged its leases made batches with short windows late](fast-gang-passed-for-hard-jobs.md)
+- [A prover could hold a large job up for nothing, by renewing its offer](renewal-is-a-free-stall.md)
+- [One slow second held offers back for a minute](slow-second-holds-offers-back.md)
+- [After an outage, the first prover back was given the others' finished jobs](outage-starts-races.md)
+- [Two hoarders in a row made every leaf seem hard](hoarders-made-jobs-seem-hard.md)
+- [A large leaf went round a fleet of very slow lines](leaf-goes-round-slow-lines.md)
+- [An outage of the coordinators made offers lapse](outage-lapses-offers.md)
+- [After one renewal, each lease of a large job was three times as long as the last](renewal-lengthens-leases.md)
+- [The market inferred the time for a second download, so a gateway could hide it and a staller feign it](inferred-download-time.md)
+- [A daemon went on claiming jobs for which it had too little memory](small-machine-never-learns.md)
+- [A prover with an unfit backend was told to start](running-prover-told-to-start.md)
+- [State that outlived its batch, its outage or its process](state-that-outlives.md)
+
+## Tests and tools
+
+- [Tests could hang with no limit, or fail for starting too early](tests-hang-or-race.md)
+- [The check could fail on a newer Rust](unpinned-toolchain.md)
+- [A drill no longer notices one coordinator's wrong answer to a batch](drills-outvoted-a-node.md)
+- [The drill of skewed clocks raced the wall clock](skew-drill-raced-its-admission.md)
+- [The short drills failed on late marks when the machine was starved](drills-judged-a-starved-machine.md)
+- [A test of late inputs failed now and then (no bug in this code)](late-inputs-test.md)
+- [A test of a lying coordinator failed now and then, because its own observer was lied to](onlooker-heard-the-liar.md)
+- [A flipped bit in cached history gave a wrong page](cached-history.md)
+- [`batch verify --program` accepted the proof of another program](verify-trusted-the-key.md)
+- [A worker is a process with one link](../worker-process.md)
+- [Workers in the seeded simulation](../worker-seeds.md)
+- [Formats that never change again](../frozen-formats.md)
+- [Programs, plans and witnesses](../programs-and-witnesses.md)
