@@ -40,7 +40,11 @@ enter() {
 # Stops all that the script started. The folder is kept after a failure, for its logs.
 finish() {
   local status=$?
-  jobs -p | xargs --no-run-if-empty kill 2> /dev/null || true
+  # After one signal, a prover would still finish the jobs that it holds.
+  for _ in 1 2; do
+    jobs -pr | xargs --no-run-if-empty kill 2> /dev/null || true
+    sleep 1
+  done
   wait
   if ((status)); then echo "It failed. The logs are in $work." >&2; else rm -r "$work"; fi
 }
@@ -53,13 +57,21 @@ wait_for() {
   done
 }
 
+# until_true SECONDS COMMAND...
+until_true() {
+  local end=$((SECONDS + $1))
+  until "${@:2}"; do ((SECONDS < end)) && sleep 1 || return 1; done
+}
+
 # Five coordinators, on the first ten ports that no other network has, and a funded wallet.
+# It sets $dev to the id of their parent process.
 start_network() {
   say "\$ coppice dev --scenario network.toml --backend $COPPICE_BACKEND &"
   local port scenario=$root/backends/zkvm/network.toml
   for ((port = first_port; port < first_port + 100; port += 10)); do
     coppice dev --scenario "$scenario" --data-dir network --port "$port" &> dev.log &
-    wait_for $! 'is running [0-9]' dev.log || ! grep -q 'cannot listen' dev.log || continue
+    dev=$!
+    wait_for $dev 'is running [0-9]' dev.log || ! grep -q 'cannot listen' dev.log || continue
     break
   done
   grep 'is running [0-9]' dev.log
@@ -70,8 +82,26 @@ start_network() {
 
 # start_prover NAME [ARGUMENTS]: a prover with its own account. Its log is NAME.log.
 start_prover() {
-  coppice wallet new --account "$1" > /dev/null
+  [[ -e keystores/$1 ]] || coppice wallet new --account "$1" > /dev/null
   coppice wallet faucet --account "$1" > /dev/null
   say "\$ coppice prover run --account $* &"
   coppice prover run --stake 10000000 --account "$@" &> "$1.log" &
+}
+
+# wait_for_prover NAME: until the network can offer it a job.
+wait_for_prover() { until_true 1800 is_ready "$1"; }
+is_ready() { [[ $(coppice prover status "$1" --json 2>&1) == *'"systems":["openvm"]'* ]]; }
+
+# Puts the cheater's backend here, and the hostile guest with which it forges.
+build_cheater() {
+  [[ ${COPPICE_ZKVM_CHEATER:-} ]] || build backends/openvm --example cheater
+  ln -s "${COPPICE_ZKVM_CHEATER:-$root/backends/openvm/target/release/examples/cheater}" cheater
+  coppice-openvm build "$root/backends/openvm/tests/hostile-guest" --out hostile.elf
+}
+
+# A prover that forges one leaf. It is then killed, since each forgery costs as much as a proof.
+start_forger() {
+  start_prover forger --backend 'openvm=./cheater forge hostile.elf'
+  local forger=$!
+  { wait_for $forger 'the proof was bad' forger.log && kill -KILL $forger; } &
 }

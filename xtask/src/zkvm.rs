@@ -1,7 +1,7 @@
 //! Checks of `backends/zkvm`, `backends/openvm` and `backends/evm-rollup`, each a workspace of its own.
 //!
 //! `.ci/run` runs the first three steps, which prove nothing and never optimise OpenVM. The others
-//! make some thirty real proofs, one at a time, in hours of CPU time and 16 GiB of memory.
+//! make some fifty real proofs, one at a time, in hours of CPU time and 16 GiB of memory.
 
 use std::env;
 use std::path::{Path, PathBuf};
@@ -35,6 +35,7 @@ const STEPS: &[(&str, Step)] = &[
     ("network", |root| script(root, "backends/openvm/tests/network")),
     ("conformance", |root| script(root, "backends/openvm/tests/conformance")),
     ("soundness", |root| test_openvm(root, "soundness::")),
+    ("faults", |root| script(root, "backends/evm-rollup/faults/run")),
 ];
 
 /// Runs the `chosen` steps, or all.

@@ -1,11 +1,13 @@
-//! A backend for a dishonest prover, which `tests/network` puts on a network.
+//! A backend for a dishonest prover, which the scripts put on a network.
 //!
-//! It proves each leaf with `tests/hostile-guest`, which publishes the required claim and runs no
-//! transaction. The proof is a real one, of another program.
+//! - `cheater forge ELF` proves each leaf with `tests/hostile-guest`, which publishes the required
+//!   claim and runs no transaction. The proof is a real one, of another program.
+//! - `cheater stall` takes any job, and never finishes it.
 
-use std::{env, fs};
+use std::time::Duration;
+use std::{env, fs, thread};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use coppice_guest::framing;
 use coppice_openvm::{OpenVm, OpenVmProver};
@@ -16,39 +18,57 @@ use coppice_proof::{
 use coppice_zkvm::{Coverage, Envelope, Limits, Prover, ZkvmSystem, leaf_inputs};
 
 fn main() -> Result<()> {
-    let elf = fs::read(env::args().nth(1).expect("the argument is the hostile guest's ELF file"))?;
+    let cheat = match (env::args().nth(1).as_deref(), env::args().nth(2)) {
+        (Some("forge"), Some(file)) => Cheat::Forge { elf: fs::read(file)? },
+        (Some("stall"), None) => Cheat::Stall,
+        _ => bail!("the arguments are `forge ELF` or `stall`"),
+    };
     let honest = ZkvmSystem::new(Limits::new::<OpenVm>()?);
-    Ok(coppice_backend::serve("forger", |_| Forger { honest, elf })?)
+    Ok(coppice_backend::serve("cheater", |_| Cheater { honest, cheat })?)
 }
 
 #[derive(Debug)]
-struct Forger {
-    honest: ZkvmSystem<OpenVm>,
-    elf: Vec<u8>,
+enum Cheat {
+    Forge { elf: Vec<u8> },
+    Stall,
 }
 
-impl Forger {
-    fn forge(&self, task: &Task, coverage: Coverage) -> Result<Bytes> {
+#[derive(Debug)]
+struct Cheater {
+    honest: ZkvmSystem<OpenVm>,
+    cheat: Cheat,
+}
+
+impl Cheater {
+    fn forge(&self, elf: &[u8], task: &Task, coverage: Coverage) -> Result<Bytes> {
         let (claim, prover) = (self.honest.claim(task, &coverage)?, OpenVmProver::start()?);
         let attack = framing::encode(["publish the witness"]).into();
         let inputs = leaf_inputs(&claim, attack, claim.output().to_vec().into());
-        let proof = prover.prove_leaf(&prover.load(&self.elf)?.0, &inputs)?;
+        let proof = prover.prove_leaf(&prover.load(elf)?.0, &inputs)?;
         Ok(Envelope { claim, cuts: coverage.cuts, proof: &proof }.encode())
     }
 }
 
-fn only_leaves() -> CheckError {
-    CheckError::rejected("it only forges leaves")
+fn stall(cancelled: Cancelled<'_>) -> ProveError {
+    while !cancelled() {
+        thread::sleep(Duration::from_millis(100));
+    }
+    ProveError::Cancelled
 }
 
-impl ProofSystem for Forger {
+fn unsupported() -> CheckError {
+    CheckError::rejected("this cheater does not do that")
+}
+
+impl ProofSystem for Cheater {
     fn prove_leaf(
         &self,
         task: &Task,
         input: &LeafInput,
-        _: Cancelled<'_>,
+        cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
-        let forged = self.forge(task, Coverage::leaf(&input.transactions));
+        let Cheat::Forge { elf } = &self.cheat else { return Err(stall(cancelled)) };
+        let forged = self.forge(elf, task, Coverage::leaf(&input.transactions));
         forged.map_err(|error| ProveError::Unable(error.to_string()))
     }
 
@@ -77,8 +97,16 @@ impl ProofSystem for Forger {
         true
     }
 
-    fn merge(&self, _: &Task, _: &[Proof; 2], _: Cancelled<'_>) -> Result<Bytes, ProveError> {
-        Err(only_leaves().into())
+    fn merge(
+        &self,
+        _: &Task,
+        _: &[Proof; 2],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        match self.cheat {
+            Cheat::Forge { .. } => Err(unsupported().into()),
+            Cheat::Stall => Err(stall(cancelled)),
+        }
     }
 
     fn describe(
@@ -88,7 +116,7 @@ impl ProofSystem for Forger {
         _: State,
         _: &Transactions,
     ) -> Result<Manifest, CheckError> {
-        Err(only_leaves())
+        Err(unsupported())
     }
 
     fn check_final(
@@ -100,6 +128,6 @@ impl ProofSystem for Forger {
         _: &Transactions,
         _: &[u8],
     ) -> Result<State, CheckError> {
-        Err(only_leaves())
+        Err(unsupported())
     }
 }
