@@ -7,14 +7,10 @@ use std::collections::BTreeSet;
 
 use coppice_proof::{StandIn, SystemName};
 
-use crate::{Amount, Change, Market, Ratio, Refusal, RuleValue, Rules};
+use crate::{Amount, Change, Market, Refusal, RuleValue, Rules};
 
 /// The most amendments that may wait at once. It bounds the cost of a check.
 const MAX_PENDING: usize = 16;
-/// A genesis file may have zero for these, for tests. On a running network that is a slip.
-const NEVER_ZERO: [&str; 3] = ["price", "lease_allowance", "unbonding_delay"];
-/// A lease's expiry is a multiple of its time. Below one, honest provers would be slashed.
-const LEAST_EXPIRY_MILLIONTHS: u64 = 1_000_000;
 
 /// The network as some amendments would leave it.
 pub(super) struct Projection {
@@ -66,16 +62,10 @@ impl Projection {
 /// Checks one new value, given the value `before` it.
 fn check_value(&RuleValue { ref name, value }: &RuleValue, before: u64) -> Result<(), String> {
     require(value != before, || format!("`{name}` is {value} already, or is about to be"))?;
-    let (least, reason) = match name.as_str() {
-        "max_proof_bytes" => (before, "the proofs of registered rollups must still fit"),
-        "max_slots" => (before, "running provers must still be able to announce themselves"),
-        name if name.ends_with("expiry") => {
-            (LEAST_EXPIRY_MILLIONTHS, "it is in millionths, and no lease may expire early")
-        }
-        name if NEVER_ZERO.contains(&name) => (1, "the market depends on it"),
-        _ => return Ok(()),
-    };
-    require(value >= least, || format!("`{name}` must be at least {least}: {reason}"))
+    let (range, reason) = super::ranges::of(name, before);
+    let (least, most) = range.into_inner();
+    require(value >= least, || format!("`{name}` must be at least {least}: {reason}"))?;
+    require(value <= most, || format!("`{name}` must be at most {most}: {reason}"))
 }
 
 /// Each relation that the rules should keep, and whether they do. `money` is all that exists.
@@ -94,13 +84,24 @@ fn relations(rules: &Rules, money: Amount) -> Vec<(String, bool)> {
     let it = &rules.scheduler;
     let orders = [
         ("lend_until", "`scheduler.urgent_from`", it.lend_until <= it.urgent_from),
-        ("urgent_from", "1000000, a whole window", it.urgent_from <= Ratio::of(1, 1)),
-        ("finish_by", "1000000, a whole window", it.finish_by <= Ratio::of(1, 1)),
+        ("expiry", "`scheduler.most_expiry`", it.expiry <= it.most_expiry),
         ("held_back", "`scheduler.expiry`", it.held_back <= it.expiry),
     ];
     let orders = orders
         .map(|(name, most, holds)| (format!("`scheduler.{name}` must be at most {most}"), holds));
-    charges.into_iter().chain(orders).collect()
+    let least = rules.reading_interval.scaled(2, 1);
+    let times =
+        [("offer_lifetime", rules.offer_lifetime), ("lease_allowance", rules.lease_allowance)];
+    let times = times.map(|(name, time)| {
+        (
+            format!(
+                "`{name}` must be at least {}, or one reading of the clock could end it",
+                least.0
+            ),
+            time >= least,
+        )
+    });
+    charges.into_iter().chain(orders).chain(times).collect()
 }
 
 impl Market {

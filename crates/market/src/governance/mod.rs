@@ -19,6 +19,7 @@ mod check;
 mod consent;
 mod enact;
 mod numbers;
+mod ranges;
 
 use std::collections::BTreeSet;
 
