@@ -83,6 +83,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Rules and proof systems change by amendment](amendments.md)
 - [An operator caps its fee, and a prover sets conditions](naming-a-price.md)
 - [Several hot keys, withdrawals at work, and a rollup's change of operator](keys-and-owners.md)
+- [A rollup changes its terms](changing-terms.md)
 - [Noticing that a replica has gone wrong](divergence.md) · `3392796`
 - [What one lying coordinator could still do](lying-coordinators.md) · `8c79b25`
 - [Clock errors that added up](clocks.md)

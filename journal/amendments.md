@@ -30,6 +30,7 @@ the second would stop running daemons at their next announcement. Six rules of t
 
 ## Costs
 
-- A node no longer refuses a misspelt `--backend` name, since it cannot tell it from one that is about to be added. `coppice status` shows the true name as abstained on.
+- The genesis file cannot tell a misspelt `--backend` name from one that is about to be added. So a node runs each such program once, and stops if its greeting has another name.
+- The first checks listed the values that may not be zero, and `draws = 0` and `raced_time = 0` passed. Now `ranges.rs` lists those that may.
 - A suspension ends leases unpaid, even those whose valid proof is waiting for its check. No verdict of an unsound system can be trusted.
 - A client asks a majority once more to learn the pin of an added system. For a system of the genesis file it asks nothing.

@@ -19,7 +19,3 @@ They were made by reasoning, and no alternative was built.
 
 One point is easy to miss. A former operator's batch may have applied just before the change, with its answer lost. If the repeat were refused with `not_your_rollup`,
 the operator would take a batch that it has paid for as refused. So a rollup remembers its last eight operators, who may repeat a request and upload what it named.
-
-## Not built
-
-A rollup still cannot change its window, its backlog limit or its proof system.

@@ -12,7 +12,7 @@ import { badge, mark } from '../parts/marks.js';
 import { batchLink, rollupLink } from '../parts/names.js';
 import { slashTable } from '../parts/slashes.js';
 import { empty } from '../parts/states.js';
-import { backlogOf } from './rollups.js';
+import { backlogOf, termsOf } from './rollups.js';
 
 const [ROLLUPS, COLUMNS, ROWS, SLASHES] = [6, 24, 4, 6];
 /** How often the rules are read again. */
@@ -87,7 +87,7 @@ function capacity({ headroom: { provers, slots, busy_slots, waiting_jobs, open_b
 }
 
 function tile({ rollup, batches }) {
-  const { name, window, backlog_limit } = rollup.registration;
+  const { name, window, backlog_limit } = { ...rollup.registration, ...termsOf(rollup) };
   const aside = `backlog ${count(backlogOf(rollup))} of ${count(backlog_limit)}`;
   if (!batches.length) return card(rollupLink(name), aside, empty('No batches yet', 'Submit one with `coppice batch submit FILE`.'));
   const open = batches.filter(batch => !batch.isFinal);

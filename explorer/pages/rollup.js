@@ -10,7 +10,7 @@ import { card, figures, heading, link, muted, pager, table } from '../parts/layo
 import { state } from '../parts/marks.js';
 import { hex, name, proverLink } from '../parts/names.js';
 import { empty } from '../parts/states.js';
-import { backlogOf } from './rollups.js';
+import { backlogOf, termsOf } from './rollups.js';
 
 const PAGE = 40;
 
@@ -20,13 +20,13 @@ export async function rollupPage({ rollup: rollupName, before }, { signal, draw 
     const [{ time }, rollup] = await Promise.all([read('market'), read('rollups/{name}', { name: rollupName })]);
     const statuses = await latest({ ...rollup, next_sequence: before ?? rollup.next_sequence });
     const batches = statuses.map(status => assess(status, time));
-    const { profile, window } = rollup.registration;
+    const { profile, system, window } = { ...rollup.registration, ...termsOf(rollup) };
     const oldest = batches.at(-1)?.id.sequence;
     draw(rollupName,
       heading({
         trail: [link('#/rollups', 'Rollups')],
         title: name(rollupName),
-        lead: ['Operated by ', proverLink(rollup.operator), `. A batch that chooses no tree is ${plural(2 ** (profile.depth + 1) - 1, 'job')}, proved with `, name(profile.system), '.', ...rollup.programs.flatMap(program), rollup.epoch > 0 && ` It has abandoned batches ${plural(rollup.epoch, 'time')}.`],
+        lead: ['Operated by ', proverLink(rollup.operator), `. A batch that chooses no tree is ${plural(2 ** (profile.depth + 1) - 1, 'job')}, proved with `, name(system), '.', ...rollup.versions.flatMap(version), rollup.epoch > 0 && ` It has abandoned batches ${plural(rollup.epoch, 'time')}.`],
       }),
       summary(rollup, batches),
       batches.length
@@ -42,9 +42,9 @@ function summary(rollup, batches) {
   const onTime = final.filter(batch => !batch.record.late);
   return figures(
     ['Final batches', count(rollup.next_final), final.length ? `${onTime.length} of the ${final.length} here on time` : 'none on this page'],
-    ['Backlog', count(backlogOf(rollup)), `refused beyond ${count(rollup.registration.backlog_limit)}`],
+    ['Backlog', count(backlogOf(rollup)), `refused beyond ${count(termsOf(rollup).backlog_limit)}`],
     ['Median time', times.length ? length(times[times.length >> 1]) : '–', times.length ? `slowest here ${length(times.at(-1))}` : 'from seal to proof'],
-    ['Window', length(rollup.registration.window), rollup.registration.thrifty ? 'thrifty: on time, at the least cost' : 'hurry: as soon as possible']);
+    ['Window', length(termsOf(rollup).window), rollup.registration.thrifty ? 'thrifty: on time, at the least cost' : 'hurry: as soon as possible']);
 }
 
 const list = (batches, now) => table(batches, [
@@ -56,6 +56,7 @@ const list = (batches, now) => table(batches, [
   ['Time', timing, 'number'],
 ]);
 
-function program({ from, program: { digest }, is_stored }) {
-  return [` From batch ${from} its program is `, hex(digest), is_stored ? '.' : ', which has not been uploaded.'];
+function version({ from, terms, program, awaits_program }) {
+  return [` From batch ${from}: `, name(terms.system), `, a window of ${length(terms.window)} and a backlog limit of ${count(terms.backlog_limit)}`,
+    ...program ? [', with the program ', hex(program.digest)] : [], awaits_program ? ', which has not been uploaded.' : '.'];
 }

@@ -11,6 +11,9 @@ import { empty } from '../parts/states.js';
 const PAGE = 50;
 
 export const backlogOf = rollup => Number(rollup.next_sequence) - Number(rollup.next_final);
+// The terms of a rollup's next batch.
+export const termsOf = ({ registration, versions, next_sequence }) =>
+  versions.findLast(version => Number(version.from) <= Number(next_sequence))?.terms ?? { ...registration, ...registration.profile };
 const nameOf = rollup => rollup.registration.name;
 
 export async function rollupsPage({ after, find }, { signal, draw }) {
@@ -43,9 +46,9 @@ async function search(text, signal) {
 const list = rollups => table(rollups, [
   ['Rollup', rollup => h('b', {}, rollupLink(nameOf(rollup)))],
   ['Operator', rollup => proverLink(rollup.operator), 'wide'],
-  ['Proof system', rollup => name(rollup.registration.profile.system), 'wide'],
-  ['Window', rollup => length(rollup.registration.window), 'number wide'],
+  ['Proof system', rollup => name(termsOf(rollup).system), 'wide'],
+  ['Window', rollup => length(termsOf(rollup).window), 'number wide'],
   ['Mode', rollup => rollup.registration.thrifty ? 'Thrifty' : 'Hurry', 'wide'],
   ['Final batches', rollup => count(rollup.next_final), 'number'],
-  ['Backlog', rollup => `${count(backlogOf(rollup))} of ${count(rollup.registration.backlog_limit)}`, 'number'],
+  ['Backlog', rollup => `${count(backlogOf(rollup))} of ${count(termsOf(rollup).backlog_limit)}`, 'number'],
 ]);

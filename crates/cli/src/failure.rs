@@ -96,7 +96,7 @@ impl From<coppice_client::Error> for Failure {
             Error::Api(_) | Error::StartNeeded { .. } => Exit::Refused,
             Error::Unreachable { .. } | Error::Unsettled(_) => Exit::Unreachable,
             Error::BadUrl(..) | Error::BadBackend { .. } => Exit::BadInput,
-            Error::BadProof { .. } => Exit::Failed,
+            Error::BadProof { .. } | Error::ProfileChanged { .. } => Exit::Failed,
         };
         let failure =
             Self { retry_after_ms: error.retry_after(), ..Self::new(exit, error.code(), &error) };

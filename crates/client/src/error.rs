@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppice_market::{Rewind, Span};
-use coppice_proof::{BatchId, CheckError};
+use coppice_proof::{BatchId, BatchQuery, CheckError, Profile};
 use coppice_protocol::{ApiError, ErrorCode, InvalidUrl, Malformed};
 
 /// Why a call failed.
@@ -56,6 +56,19 @@ pub enum Error {
         /// The rewind that was undone.
         rewind: Rewind,
     },
+    /// The rollup's owner has changed how its batches are proved, and the caller has not accepted that.
+    #[error(
+        "{batch} is proved with {} and the settings {:?}, which is not what you registered; if the \
+         rollup's owner meant that, accept it with `Operator::pin_profile`",
+        profile.system,
+        profile.settings
+    )]
+    ProfileChanged {
+        /// The batch whose proof was not checked.
+        batch: BatchQuery,
+        /// Its profile, on a majority's word.
+        profile: Box<Profile>,
+    },
 }
 
 impl Error {
@@ -86,6 +99,7 @@ impl Error {
             Self::BadProof { .. } => "bad_proof",
             Self::BadBackend { .. } => "bad_backend",
             Self::StartNeeded { .. } => "start_needed",
+            Self::ProfileChanged { .. } => "profile_changed",
         }
     }
 

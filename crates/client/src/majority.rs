@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use coppice_market::{
-    AccountView, Amount, BatchRecord, BatchView, Entry, Membership, ProgramVersion, ProverView,
+    AccountView, Amount, BatchRecord, BatchView, Entry, Membership, TermsVersion, ProverView,
     Registration, RollupEvent, RollupView,
 };
 use coppice_proof::{Address, BatchId, BatchQuery, RollupName};
@@ -28,8 +28,8 @@ pub struct AgreedRollup {
     pub operator: Address,
     /// The name that its next batch must have.
     pub next: BatchId,
-    /// The programs of its open and future batches, oldest first.
-    pub programs: Vec<ProgramVersion>,
+    /// The versions of its open and future batches, oldest first.
+    pub versions: Vec<TermsVersion>,
 }
 
 impl Client {
@@ -95,9 +95,9 @@ impl Client {
         self.agreed(0, |mut stub, _| async move {
             let answer = stub.get_rollup(tonic::Request::new(name.to_wire())).await?;
             let view: RollupView = decode(answer.into_inner())?;
-            let (next, RollupView { registration, operator, programs, .. }) =
+            let (next, RollupView { registration, operator, versions, .. }) =
                 (view.next_batch(), view);
-            Ok(AgreedRollup { registration, operator, next, programs })
+            Ok(AgreedRollup { registration, operator, next, versions })
         })
         .await
     }

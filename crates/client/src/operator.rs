@@ -6,12 +6,12 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AbandonReceipt, Admission, BatchRecord, Instruction, Quote, QuoteQuery, Refusal,
-    RefusalCode, Registration, Rewind, Span, Submission, Timestamp,
+    Abandon, AbandonReceipt, Admission, BatchRecord, BatchTerms, Instruction, Quote, QuoteQuery,
+    Refusal, RefusalCode, Registration, Rewind, Span, Submission, Timestamp,
 };
 use coppice_proof::{
-    BatchId, BatchQuery, Blob, Epoch, GuestProgram, Profile, RollupName, Sequence, Settings, State,
-    Systems, Transactions, Tree,
+    BatchId, BatchQuery, Blob, CheckError, Epoch, GuestProgram, Profile, RollupName, Sequence,
+    Settings, State, Systems, Transactions, Tree,
 };
 use coppice_protocol::ApiError;
 use futures::future::RemoteHandle;
@@ -21,6 +21,7 @@ use crate::finality::{ExpectedProof, in_background};
 use crate::lookahead::Lookahead;
 use crate::settle::HeadStart;
 use crate::signer::sealed;
+use crate::trusted_profiles::TrustedProfiles;
 use crate::uploads::{Acceptance, WitnessUpload};
 use crate::{AgreedRollup, Error, Signer};
 
@@ -35,8 +36,7 @@ pub struct Operator {
     registration: Registration,
     /// The name under which the next batch will be submitted.
     next: BatchId,
-    /// The caller's own settings for checking proofs, by the first batch to which they apply.
-    pinned: BTreeMap<Sequence, Settings>,
+    trusted: TrustedProfiles,
     lookahead: Lookahead,
     /// The final batches that were waited for, and what came with each.
     prefetched: Arc<Mutex<BTreeMap<Sequence, (BatchId, Prefetch)>>>,
@@ -46,8 +46,8 @@ pub struct Operator {
 #[derive(Debug)]
 struct Prefetch {
     proof: ExpectedProof,
-    /// The batch that had the number, and a majority's word on its settings, if those can change.
-    settings: RemoteHandle<Option<(BatchId, Settings)>>,
+    /// A majority's word on the batch's profile if the caller needs that, and the rollup's epoch at the time.
+    profile: RemoteHandle<Option<(Profile, Epoch)>>,
 }
 
 /// What an operator may choose for one batch. To give each of the stand-in's leaves its own work,
@@ -82,17 +82,17 @@ pub struct VerifiedProof {
     pub bytes: Bytes,
     /// The state after the batch, which is the next batch's start.
     pub end: State,
-    /// The settings under which it was checked. If the rollup has a program, they are a majority's
+    /// The profile under which it was checked. If the rollup has a program, the settings are a majority's
     /// word unless you called [`Operator::pin_program`]. The proof binds their key, and does not show
     /// that [`Settings::program`] has that key.
-    pub settings: Settings,
+    pub profile: Profile,
 }
 
 impl Operator {
     fn new(signer: Signer, registration: Registration, next: BatchId) -> Self {
-        let (pinned, prefetched) = Default::default();
+        let trusted = TrustedProfiles::new(Some(registration.profile.clone()));
         let lookahead = Lookahead::start(signer.clone(), next);
-        Self { signer, registration, next, pinned, lookahead, prefetched }
+        Self { signer, registration, next, trusted, lookahead, prefetched: Arc::default() }
     }
 
     /// Registers a rollup, or carries on with it if this account already did so on these terms.
@@ -123,13 +123,21 @@ impl Operator {
         Ok(Self::new(signer, registration, rollup.next))
     }
 
-    /// Carries on with a registered rollup, taking a majority's word for its terms.
+    /// Carries on with a registered rollup, taking a majority's word for the terms of each batch.
     pub async fn open(signer: Signer, name: RollupName) -> Result<Self, Error> {
         let AgreedRollup { registration, next, .. } = signer.client().agreed_rollup(name).await?;
-        Ok(Self::new(signer, registration, next))
+        Ok(Self { trusted: TrustedProfiles::new(None), ..Self::new(signer, registration, next) })
     }
 
-    /// The rollup's terms.
+    /// Does as [`Signer::set_terms`], and [accepts](Operator::pin_profile) proofs on these terms.
+    pub async fn set_terms(&mut self, from: Sequence, terms: BatchTerms) -> Result<(), Error> {
+        let profile = terms.profile(self.registration.profile.depth);
+        self.signer.set_terms(self.registration.name, from, terms).await?;
+        self.trusted.pin_last(from, profile);
+        Ok(())
+    }
+
+    /// The rollup's terms as it registered them.
     pub fn registration(&self) -> &Registration {
         &self.registration
     }
@@ -246,11 +254,13 @@ impl Operator {
         options @ BatchOptions { rewind, tree, .. }: BatchOptions,
         transactions: &Transactions,
     ) -> Result<Quote, Error> {
-        let transactions = &sealed(transactions, &self.registration.profile)?;
+        let rollup = self.signer.client().rollup(self.registration.name).await?;
+        let profile = rollup.next_profile();
+        let transactions = &sealed(transactions, &profile)?;
         let (client, bytes) = (self.signer.client(), transactions.bytes().len() as u64);
         let query = QuoteQuery { tree, ..QuoteQuery::new(self.registration.name, bytes) };
-        let (systems, start) = (self.systems().await?, rewind.map(|it| it.state));
-        let quote = client.quote_transactions(query, systems, start, transactions).await?;
+        let (systems, start) = (self.systems(&profile).await?, rewind.map(|it| it.state));
+        let quote = client.quote_for(rollup, query, systems, start, transactions).await?;
         let refusal = client
             .start_refusal(quote.batch, options)
             .await?
@@ -290,15 +300,16 @@ impl Operator {
 
     fn prefetch(&self, sequence: Sequence) -> Prefetch {
         let (client, query) = (self.signer.client().clone(), self.batch(sequence));
-        let may_change = self.registration.profile.settings.program().is_some()
-            && self.pinned.range(..=sequence).next().is_none();
+        let is_needed = self.trusted.only(sequence).is_none();
         let proof = client.expect_proof(query);
-        let settings = in_background(async move {
-            may_change.then_some(())?;
-            let batch = client.agreed_batch(query).await.ok()?.admission.batch;
-            Some((batch, client.agreed_profile(batch).await.ok()?.settings))
+        let profile = in_background(async move {
+            is_needed.then_some(())?;
+            let rollup = client.agreed_rollup(query.rollup).await.ok()?;
+            // Terms can change until the batch is accepted, and again if it is abandoned.
+            (sequence < rollup.next.sequence).then_some(())?;
+            Some((client.profile_in(&rollup, sequence).await.ok()?, rollup.next.epoch))
         });
-        Prefetch { proof, settings }
+        Prefetch { proof, profile }
     }
 
     /// Accepts only proofs of `program`, from the batch numbered `from` up to the next pin. It changes
@@ -313,8 +324,15 @@ impl Operator {
         key: &[u8],
     ) -> Result<(), Error> {
         let settings = Settings::with_program(program.blob(), key).map_err(Error::malformed)?;
-        self.pinned.insert(from, settings);
+        let last = self.trusted.pinned(from).unwrap_or(&self.registration.profile);
+        self.pin_profile(from, Profile { settings, ..*last });
         Ok(())
+    }
+
+    /// Accepts only proofs of this proof system and these settings, from the batch numbered `from` up to
+    /// the next pin. It changes nothing on the network.
+    pub fn pin_profile(&mut self, from: Sequence, profile: Profile) {
+        self.trusted.pin(from, profile);
     }
 
     /// Fetches a final batch's proof, and checks that it covers `transactions` run from `start`.
@@ -327,7 +345,9 @@ impl Operator {
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
-        let systems = self.systems().await?;
+        let systems = self
+            .systems(self.trusted.pinned(sequence).unwrap_or(&self.registration.profile))
+            .await?;
         self.verified_proof_with(systems, sequence, start, transactions).await
     }
 
@@ -355,30 +375,34 @@ impl Operator {
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
         let (client, query) = (self.signer.client(), self.batch(sequence));
-        let profile = self.registration.profile.for_tree(tree);
         let prefetched = self.prefetched.lock().remove(&sequence);
-        let (proof, known_settings) = match prefetched {
-            Some((finalized, Prefetch { proof, settings })) => {
-                (proof, settings.await.filter(|(batch, _)| *batch == finalized))
+        let (proof, agreed) = match prefetched {
+            Some((finalized, Prefetch { proof, profile })) => {
+                (proof, profile.await.filter(|(_, epoch)| *epoch >= finalized.epoch))
             }
             None => (client.expect_proof(query), None),
         };
-        let settings = match (self.pinned.range(..=sequence).next_back(), known_settings) {
-            (Some((_, pinned)), _) => pinned.clone(),
-            (None, Some((_, known))) => known,
-            (None, None) => client.settings_of_batch(query, &profile.settings).await?,
+        let profile = match (self.trusted.only(sequence), agreed) {
+            (Some(only), _) => only.clone(),
+            (None, Some((agreed, _))) => self.accept(sequence, agreed)?,
+            (None, None) => {
+                self.accept(sequence, client.agreed_profile(query.rollup, sequence).await?)?
+            }
         };
-        let profile = Profile { settings, ..profile };
+        let profile = profile.for_tree(tree);
         let transactions = &sealed(transactions, &profile)?;
         let check = async |batch: BatchId, bytes: Bytes| {
             let (systems, profile) = (systems.clone(), profile.clone());
             let transactions = transactions.clone();
             let check = tokio::task::spawn_blocking(move || {
-                let system = systems.get(profile.system)?;
+                let unlisted = |_| {
+                    CheckError::Unavailable(format!("start the backend for {}", profile.system))
+                };
+                let system = systems.get(profile.system).map_err(unlisted)?;
                 system.wait_until_started();
                 let end =
                     system.check_final(&profile, tree, batch, start, &transactions, &bytes)?;
-                Ok(VerifiedProof { bytes, end, settings: profile.settings })
+                Ok(VerifiedProof { bytes, end, profile })
             });
             let checked = check.await.expect("a proof system never panics");
             checked.map_err(|error| Error::of_check(batch, error))
@@ -392,6 +416,9 @@ impl Operator {
             // A proof that passes speaks for itself. A failure may be this coordinator's lie.
             Err(Error::BadProof { .. } | Error::Api(_)) => {
                 client.move_on();
+                if self.trusted.pinned(sequence).is_none() {
+                    self.accept(sequence, client.agreed_profile(query.rollup, sequence).await?)?;
+                }
                 let batch = client.agreed_batch(query).await?.admission.batch;
                 check(batch, client.agreed_final_proof(batch).await?).await
             }
@@ -399,9 +426,19 @@ impl Operator {
         }
     }
 
-    /// The proof systems, with no backend's program.
-    async fn systems(&self) -> Result<Systems, Error> {
-        Ok(self.signer.client().catalog(&[self.registration.profile.system]).await?.systems())
+    /// The proof systems, among them that of `profile`, with no backend's program.
+    async fn systems(&self, profile: &Profile) -> Result<Systems, Error> {
+        Ok(self.signer.client().catalog(&[profile.system]).await?.systems())
+    }
+
+    /// The `agreed` profile of a batch that has no pin, unless the caller does not trust it.
+    fn accept(&self, sequence: Sequence, agreed: Profile) -> Result<Profile, Error> {
+        match self.trusted.accepts(&agreed) {
+            true => Ok(agreed),
+            false => {
+                Err(Error::ProfileChanged { batch: self.batch(sequence), profile: agreed.into() })
+            }
+        }
     }
 
     fn batch(&self, sequence: Sequence) -> BatchQuery {

@@ -1,9 +1,7 @@
 //! A rollup's guest program: registering, changing and fetching it.
 
-use coppice_market::{
-    Instruction, ProgramChange, ProgramVersion, Registration, Upload, UploadTarget,
-};
-use coppice_proof::{BatchQuery, Blob, GuestProgram, Profile, RollupName, Sequence, Settings};
+use coppice_market::{BatchTerms, Registration, Upload, UploadTarget};
+use coppice_proof::{Blob, GuestProgram, RollupName, Sequence, Settings};
 use coppice_protocol::{ApiError, ProgramQuery, Wire};
 
 use crate::transport::{decode, download::Meter};
@@ -21,29 +19,6 @@ impl Client {
         };
         self.transport.download(ask).await
     }
-
-    /// The profile of an open or final batch, on which a majority agrees. Its settings name the
-    /// batch's own program.
-    pub async fn agreed_profile(&self, batch: impl Into<BatchQuery>) -> Result<Profile, Error> {
-        let batch: BatchQuery = batch.into();
-        self.agreed(0, |mut stub, _| async move {
-            decode(stub.get_batch_profile(tonic::Request::new(batch.to_wire())).await?.into_inner())
-        })
-        .await
-    }
-
-    /// The settings of a batch whose rollup has the `registered` ones. They can differ only if they
-    /// name a program, and only then is a majority asked.
-    pub async fn settings_of_batch(
-        &self,
-        batch: impl Into<BatchQuery>,
-        registered: &Settings,
-    ) -> Result<Settings, Error> {
-        match registered.program() {
-            Some(_) => Ok(self.agreed_profile(batch).await?.settings),
-            None => Ok(registered.clone()),
-        }
-    }
 }
 
 impl Signer {
@@ -56,15 +31,16 @@ impl Signer {
     ) -> Result<(), Error> {
         let upload = Upload { target: UploadTarget::Program(rollup), blob: program.blob() };
         let missing = || async move {
-            let versions = self.client().agreed_rollup(rollup).await?.programs;
-            let is_stored = versions.iter().any(|it| it.program == upload.blob && it.is_stored);
+            let versions = self.client().agreed_rollup(rollup).await?.versions;
+            let is_stored =
+                versions.iter().any(|it| it.program == Some(upload.blob) && !it.awaits_program);
             Ok(Vec::from_iter((!is_stored).then_some(upload)))
         };
         self.upload_all(missing, |_| program.bytes().clone(), |_| {}).await
     }
 
     /// Makes `program`, with this `key`, the program of the rollup's batches numbered `from` on, and
-    /// uploads it. Only the account's own key may do that. It is safe to repeat.
+    /// uploads it. The rest is as for [`Signer::set_terms`].
     pub async fn set_program(
         &self,
         rollup: RollupName,
@@ -73,11 +49,8 @@ impl Signer {
         key: &[u8],
     ) -> Result<(), Error> {
         let settings = Settings::with_program(program.blob(), key).map_err(Error::malformed)?;
-        let versions = self.client().agreed_rollup(rollup).await?.programs;
-        let is_set = |last: &ProgramVersion| last.from <= from && last.settings == settings;
-        if !versions.last().is_some_and(is_set) {
-            self.order(Instruction::SetProgram(ProgramChange { rollup, from, settings })).await?;
-        }
+        let terms = self.client().agreed_rollup(rollup).await?.terms_of_batch(from);
+        self.set_terms(rollup, from, BatchTerms { settings, ..terms }).await?;
         self.upload_program(rollup, program).await
     }
 }
@@ -96,8 +69,8 @@ impl Operator {
         let name = registration.name;
         let operator = Self::register(signer.clone(), registration).await?;
         // The rollup may have changed its program since an earlier call.
-        let versions = signer.client().agreed_rollup(name).await?.programs;
-        if versions.iter().any(|version| version.program == program.blob()) {
+        let versions = signer.client().agreed_rollup(name).await?.versions;
+        if versions.iter().any(|version| version.program == Some(program.blob())) {
             signer.upload_program(name, program).await?;
         }
         Ok(operator)

@@ -1,6 +1,6 @@
 //! What a batch would cost, and when it should be final, before any of it is sent.
 
-use coppice_market::{LeafPlans, Quote, QuoteQuery};
+use coppice_market::{LeafPlans, Quote, QuoteQuery, RollupView};
 use coppice_proof::{CheckError, State, Systems, Transactions};
 use coppice_protocol::ApiError;
 
@@ -23,8 +23,18 @@ impl Client {
         start: Option<State>,
         transactions: &Transactions,
     ) -> Result<Quote, Error> {
-        let rollup = self.rollup(query.rollup).await?;
-        let transactions = sealed(transactions, &rollup.registration.profile)?;
+        self.quote_for(self.rollup(query.rollup).await?, query, systems, start, transactions).await
+    }
+
+    pub(crate) async fn quote_for(
+        &self,
+        rollup: RollupView,
+        query: QuoteQuery,
+        systems: Systems,
+        start: Option<State>,
+        transactions: &Transactions,
+    ) -> Result<Quote, Error> {
+        let transactions = sealed(transactions, &rollup.next_profile())?;
         let tree = query
             .tree
             .or(transactions.planned_tree())

@@ -310,7 +310,7 @@ impl Signer {
         }
         let mut transactions = transactions.clone();
         if transactions.has_stray_declaration() {
-            let profile = self.client.agreed_rollup(batch.rollup).await?.registration.profile;
+            let profile = self.client.agreed_profile(batch.rollup, batch.sequence).await?;
             transactions = sealed(&transactions, &profile)?;
         }
         let (data, tree) = (transactions.bytes(), options.tree.or(transactions.planned_tree()));

@@ -165,10 +165,11 @@ impl Market {
 
         let time = self.now();
         let batch = rollup.next_batch();
-        let deadline =
-            seal_time(query.sealed_at.unwrap_or(time), time) + rollup.registration.window;
+        let terms = rollup.registration.for_scheduler(&rollup.next_terms());
+        let deadline = seal_time(query.sealed_at.unwrap_or(time), time) + terms.window;
         let needs = Capabilities::UNEVEN_TREES.only_if(tree.is_uneven());
-        let duration = self.scheduler.quote(batch, timed_work(rules, tree, needs, work), deadline);
+        let duration =
+            self.scheduler.quote(batch, terms, timed_work(rules, tree, needs, work), deadline);
         Ok(Quote {
             batch,
             time,

@@ -135,14 +135,12 @@ pub enum Refusal {
     WrongStart { expected: State, actual: State },
     #[error("the program of {0}'s next batch is not stored yet; upload the program first")]
     ProgramMissing(RollupName),
-    #[error("only a program can replace a program; register {0} with one, and name one now")]
-    NoProgram(RollupName),
-    #[error("an accepted batch keeps its program; change the program from number {next} on")]
+    #[error("an accepted batch keeps its terms; change the terms from number {next} on")]
     AlreadyAccepted { next: Sequence },
     #[error(
-        "the rollup has {limit} programs in use; wait until the oldest one's batches are final"
+        "the rollup has {limit} versions of its terms in use; wait until the oldest one's batches are final"
     )]
-    TooManyPrograms { limit: u64 },
+    TooManyVersions { limit: u64 },
     #[error("no program and no open batch of the rollup names these bytes; check the file")]
     NotAwaited,
     #[error("{0}")]

@@ -8,8 +8,8 @@ use coppice_proof::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Assignment, BatchRecord, Blob, BootId, LeafPlan, LeaseId, MonotonicTime,
-    ObjectionSummary, ProgramVersion, Registration, Timestamp, Workload,
+    Amount, Assignment, BatchRecord, BatchTerms, Blob, BootId, LeafPlan, LeaseId, MonotonicTime,
+    ObjectionSummary, Registration, TermsVersion, Timestamp, Workload,
 };
 
 /// An account's money. An account that was never used has none.
@@ -143,7 +143,7 @@ pub struct Tally {
 /// A registered rollup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RollupView {
-    /// Its terms.
+    /// Its terms as it registered them. [`RollupView::next_terms`] are those in force.
     pub registration: Registration,
     /// The account that submits and pays.
     pub operator: Address,
@@ -159,8 +159,9 @@ pub struct RollupView {
     pub epoch: Epoch,
     /// What its backend has declared, if it has declared anything.
     pub declaration: Option<Declaration>,
-    /// The programs of its open and future batches, oldest first. Empty if it has no program.
-    pub programs: Vec<ProgramVersion>,
+    /// The terms of its open and future batches, oldest first. Empty if it has no program, and has
+    /// never changed its terms.
+    pub versions: Vec<TermsVersion>,
     /// The account to which its operator has offered it.
     pub offered_to: Option<Address>,
 }
@@ -168,8 +169,12 @@ pub struct RollupView {
 impl RollupView {
     /// The profile of its next batch, if that has the registered tree.
     pub fn next_profile(&self) -> Profile {
-        let registered = &self.registration.profile;
-        ProgramVersion::profile_of_batch(&self.programs, registered, self.next_sequence)
+        self.next_terms().profile(self.registration.profile.depth)
+    }
+
+    /// The terms of its next batch.
+    pub fn next_terms(&self) -> BatchTerms {
+        self.registration.terms_of_batch(&self.versions, self.next_sequence)
     }
 
     /// The name that its next batch must have.

@@ -22,8 +22,8 @@ const MOST_LEVELS: u64 = 11;
 
 impl Forecast<'_> {
     pub(crate) fn is_tight(&self, batch: &Batch) -> bool {
-        let terms = self.rollup.terms;
-        terms.hurry && terms.window <= TIGHT_LEVEL.scaled(u64::from(batch.depth()) + 1, 1)
+        self.rollup.terms.hurry
+            && batch.window <= TIGHT_LEVEL.scaled(u64::from(batch.depth()) + 1, 1)
     }
 }
 

@@ -60,9 +60,9 @@ async def main():
     for n in range(ROUNDS):
         if n:
             for flags in ("--account", "stranger"), ("--from", n - 1):
-                if (await tool("rollup", "set-program", "heron", f"{n}.elf", *flags)).startswith("rc=0"):
+                if (await tool("rollup", "set-terms", "heron", "--program", f"{n}.elf", *flags)).startswith("rc=0"):
                     broken.append(f"the program was changed with {flags}")
-            await insist("rollup", "set-program", "heron", f"{n}.elf")
+            await insist("rollup", "set-terms", "heron", "--program", f"{n}.elf")
         end, count = await submit(n)
         starts.append(end), counts.append(count)
         if n % 2 == 0:

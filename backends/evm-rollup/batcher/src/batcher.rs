@@ -363,7 +363,7 @@ async fn register(options: &Options, node: &Node, signer: &Signer) -> Result<()>
             let profile = rollup.next_profile();
             ensure!(
                 (profile.system, profile.settings) == (guest.system, settings),
-                "{name} has another program; change that with `coppice rollup set-program`"
+                "{name} has another program; change that with `coppice rollup set-terms`"
             );
         }
         Err(error) if error.is(RefusalCode::UnknownRollup) => {

@@ -7,7 +7,7 @@ use coppice_coordinator::{Config, NodeError, Releases, inherited_key};
 use futures::FutureExt;
 
 use crate::failure::Outcome;
-use crate::options::NodeOptions;
+use crate::options::{NodeOptions, misnamed_backend};
 use crate::output::Output;
 use crate::runtime::StopSignals;
 
@@ -51,7 +51,16 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let config = Config { trust_disk: arguments.trust_disk, ..config };
     let mut signals = StopSignals::listen()?;
     let releases = Releases::find();
-    match coppice_coordinator::run(config, key.clone(), signals.next()).await {
+    let misnamed = misnamed_backend(config.backends.clone(), config.genesis.clone());
+    let mut outcome = Ok(());
+    let stop = async {
+        tokio::select! {
+            () = signals.next() => {}
+            failure = misnamed => outcome = Err(failure),
+        }
+    };
+    let ended = coppice_coordinator::run(config, key.clone(), stop).await;
+    match ended {
         Err(NodeError::Superseded) if releases.has_next() => {
             give_way(signals, || releases.execute_next(&key))?;
         }
@@ -63,7 +72,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         Err(removed @ NodeError::Removed(_)) => tracing::warn!("{removed}"),
         ended => ended?,
     }
-    Ok(())
+    outcome
 }
 
 /// Becomes another release's program, unless a stop signal came while the node was stopping.

@@ -1,6 +1,7 @@
 //! Flags that several commands share, each with what it takes to act on it.
 
 mod backend;
+mod backend_names;
 mod card;
 mod keystore;
 mod leaf_work;
@@ -17,6 +18,7 @@ mod transactions;
 use coppice_market::Span;
 
 pub(crate) use backend::BackendOptions;
+pub(crate) use backend_names::misnamed_backend;
 pub(crate) use card::parse_card;
 pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
 pub(crate) use leaf_work::LeafWorkOptions;

@@ -59,11 +59,12 @@ impl Market {
         if size > self.rules.max_batch_bytes {
             return Err(Refusal::TooLarge { size, limit: self.rules.max_batch_bytes });
         }
-        self.check_takes_work(rollup.registration.profile.system)?;
-        if rollup.next_program().is_some_and(|version| !version.is_stored) {
+        let terms = rollup.next_terms();
+        self.check_takes_work(terms.system)?;
+        if rollup.next_version().is_some_and(|version| version.awaits_program) {
             return Err(Refusal::ProgramMissing(rollup.registration.name));
         }
-        let limit = rollup.registration.backlog_limit;
+        let limit = terms.backlog_limit;
         if rollup.backlog() >= u64::from(limit) {
             let oldest = self
                 .batch_id(rollup.registration.name, rollup.next_final)
@@ -144,7 +145,9 @@ impl Market {
 
         let now = self.clock.now();
         let sealed_at = seal_time(sealed_at, now);
-        let deadline = sealed_at + self.rollups.get(id.rollup).registration.window;
+        let rollup = self.rollups.get(id.rollup);
+        let terms = rollup.registration.for_scheduler(&rollup.next_terms());
+        let (deadline, declaration) = (sealed_at + terms.window, rollup.next_declaration());
         let (start, end) = (manifest.start, manifest.end());
         let rewind = signed.request.effective_rewind();
         let admission = Admission {
@@ -170,7 +173,6 @@ impl Market {
             abandonment: None,
             failing: None,
         };
-        let declaration = self.rollups.get(id.rollup).next_declaration();
         self.rollups.admit(Batch::new(
             record,
             finding,
@@ -185,6 +187,7 @@ impl Market {
         self.tell_readers(id, BatchChange::Admitted);
         self.mark_late();
         let work = self.rollups.batch(id).work(&self.rules);
+        self.scheduler.set_terms(id.rollup, terms);
         self.scheduler.add_batch(id, work, deadline);
         for &leaf in self.rollups.batch(id).plan.awaiting() {
             self.scheduler.withhold_leaf(id.job(Position::leaf(leaf)));

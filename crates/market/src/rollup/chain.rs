@@ -58,7 +58,7 @@ impl Rollups {
             data: batch.record.data,
             proofs: batch.tree().positions().map(proof).collect(),
         };
-        rollup.forget_past_programs();
+        rollup.forget_past_versions();
         Some(proved)
     }
 

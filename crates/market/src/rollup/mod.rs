@@ -1,14 +1,14 @@
 //! Rollups, their open batches, and the leases on those.
 //!
 //! `chain` holds every change to a rollup, with the batches' deadlines. `leases` finds leases, and
-//! holds their alarms. `risk` tells readers which batches may be late. `programs` holds its guests.
+//! holds their alarms. `risk` tells readers which batches may be late. `terms` holds what its owner can change.
 //! `owners` hands it to another operator.
 
 mod chain;
 mod leases;
 mod owners;
-mod programs;
 mod risk;
+mod terms;
 mod void_abandons;
 
 use std::ops::Bound::{Excluded, Unbounded};
@@ -21,8 +21,8 @@ use coppice_proof::{
 use serde::{Deserialize, Serialize};
 
 use self::owners::Succession;
-pub use self::programs::ProgramVersion;
 pub use self::risk::AtRiskPage;
+pub use self::terms::{BatchTerms, TermsVersion};
 use self::void_abandons::VoidAbandons;
 use crate::batch::{Batch, Contest};
 use crate::quote::RecentBatches;
@@ -49,8 +49,8 @@ pub(crate) struct Rollup {
     /// Abandoned batches on which a lease is still binding. They are not part of the backlog.
     pub abandoned: PagedMap<BatchId, Page<Batch>>,
     pub void_abandons: VoidAbandons,
-    /// The programs of its open and future batches, oldest first. Empty if it has no program.
-    pub programs: Vec<ProgramVersion>,
+    /// As in [`RollupView::versions`].
+    pub versions: Vec<TermsVersion>,
 }
 
 impl Rollup {
@@ -74,7 +74,7 @@ impl Rollup {
             batches: PagedMap::new(),
             abandoned: PagedMap::new(),
             void_abandons: VoidAbandons::default(),
-            programs: Vec::new(),
+            versions: Vec::new(),
         }
     }
 
@@ -97,7 +97,7 @@ impl Rollup {
         let (registration, declaration) = (self.registration.clone(), self.next_declaration());
         RollupView {
             registration,
-            programs: self.programs.clone(),
+            versions: self.versions.clone(),
             offered_to: self.succession.offered_to,
             operator,
             next_sequence,
@@ -142,9 +142,11 @@ impl Rollups {
     ) {
         let name = registration.name;
         self.by_look.insert(look_of(name), name);
-        let settings = registration.profile.settings.clone();
+        let has_program = registration.profile.settings.program().is_some();
         let mut rollup = Rollup::new(registration, declaration, operator);
-        rollup.set_program(Sequence(0), settings, declaration);
+        if has_program {
+            rollup.start_versions();
+        }
         self.by_name.insert(name, rollup.into());
     }
 
@@ -190,7 +192,7 @@ impl Rollups {
     }
 
     pub(crate) fn system(&self, job: JobId) -> SystemName {
-        self.get(job.batch.rollup).registration.profile.system
+        self.batch(job.batch).profile.system
     }
 
     pub(crate) fn batch(&self, id: BatchId) -> &Batch {

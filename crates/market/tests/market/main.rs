@@ -43,6 +43,7 @@ mod space;
 mod storms;
 mod succession;
 mod systems;
+mod terms;
 mod uneven;
 mod verdicts;
 mod witnesses;

@@ -11,11 +11,8 @@ fn settings(program: u8) -> Settings {
 }
 
 fn change(from: u64, settings: Settings) -> Instruction {
-    Instruction::SetProgram(ProgramChange {
-        rollup: kestrel(0).rollup,
-        from: Sequence(from),
-        settings,
-    })
+    let terms = BatchTerms { settings, ..registration(kestrel(0).rollup, 0).terms() };
+    Instruction::SetTerms(TermsChange { rollup: kestrel(0).rollup, from: Sequence(from), terms })
 }
 
 impl World {
@@ -123,18 +120,21 @@ fn only_the_owner_changes_a_program_and_only_within_bounds() {
     let by_hot_key = world.apply(Command::Order(Signed { signer: BEN, ..order }));
     assert_eq!(refused(by_hot_key), RefusalCode::OwnerOnly);
 
-    assert_eq!(
-        refused(world.order(OPERATOR, change(0, Settings::default()))),
-        RefusalCode::NoProgram
-    );
     let huge = Settings::with_program(Blob { size: u64::MAX, ..blob(2) }, &[]).unwrap();
     assert_eq!(refused(world.order(OPERATOR, change(0, huge))), RefusalCode::OutOfRange);
     (1..4).for_each(|from| _ = world.order(OPERATOR, change(from, settings(2))).unwrap());
     assert_eq!(
         refused(world.order(OPERATOR, change(4, settings(2)))),
-        RefusalCode::TooManyPrograms
+        RefusalCode::TooManyVersions
     );
+}
 
-    let answer = World::new(Policy::Race, 0).order(OPERATOR, change(0, settings(2)));
-    assert_eq!(refused(answer), RefusalCode::NoProgram);
+#[test]
+fn a_program_that_the_rollup_still_has_is_neither_paid_for_nor_uploaded_again() {
+    let mut world = World::with_program();
+    world.upload_program(1).unwrap();
+    let before = world.market.account(OPERATOR).balance;
+    world.order(OPERATOR, change(0, settings(1))).unwrap();
+    assert_eq!(before - world.market.account(OPERATOR).balance, Rules::default().order_fee);
+    world.submit(kestrel(0)).unwrap();
 }

@@ -67,7 +67,10 @@ pub(super) async fn operate(plot: &Plot, nodes: &[Client], clock: Clock) -> Resu
     for (sequence, (transactions, program)) in (0..).map(Sequence).zip(batches) {
         operator.wait_final(sequence).await?;
         let proof = operator.verified_proof(sequence, start, &transactions).await?;
-        ensure!(proof.settings.program() == Some(program), "batch {sequence} had another program");
+        ensure!(
+            proof.profile.settings.program() == Some(program),
+            "batch {sequence} had another program"
+        );
         start = proof.end;
     }
     for node in nodes {

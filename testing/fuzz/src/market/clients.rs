@@ -256,11 +256,13 @@ impl Clients {
     fn backoffs(&self) -> impl Iterator<Item = (Span, BatchId)> {
         let market = self.market();
         market.rollups().flat_map(move |rollup| {
-            let Registration { name, window, .. } = rollup.registration;
+            let name = rollup.registration.name;
             let numbers = (rollup.next_final.0..rollup.next_sequence.0).map(Sequence);
             let open = numbers.filter_map(move |it| market.batch(market.batch_id(name, it)?));
             let failing = open.filter(|it| it.record.late && it.record.failing.is_some());
-            failing.map(move |it| (window, it.record.admission.batch))
+            failing.map(move |it| {
+                (it.record.admission.deadline - it.record.sealed_at, it.record.admission.batch)
+            })
         })
     }
 

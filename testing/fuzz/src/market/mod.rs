@@ -16,6 +16,7 @@ mod prices;
 mod programs;
 mod referee;
 mod stories;
+mod terms;
 
 use coppice_market::{Market, Rules};
 use coppice_proof::Digest;

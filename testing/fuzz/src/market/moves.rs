@@ -26,7 +26,7 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::register,
     Clients::submit,
     Clients::submit,
-    Clients::change_a_program,
+    Clients::change_terms,
     Clients::hand_over_a_rollup,
     Clients::upload_most,
     Clients::abandon,

@@ -1,4 +1,4 @@
-//! Programs and witnesses, of which some are uploaded and some never come.
+//! Changes of terms, and programs and witnesses, of which some are uploaded and some never come.
 
 use std::collections::BTreeSet;
 
@@ -43,13 +43,23 @@ impl Clients {
         }
     }
 
-    pub(super) fn change_a_program(&mut self, dice: &mut Dice) {
+    pub(super) fn change_terms(&mut self, dice: &mut Dice) {
         let Some(rollup) = dice.recall(&Vec::from_iter(self.market().rollups())) else { return };
         let usual = rollup.next_sequence.0 + dice.below(3) as u64;
-        let (from, settings) = (Sequence(dice.or_edge(usual, 8)), settings_with_program(dice));
-        let change = ProgramChange { rollup: rollup.registration.name, from, settings };
+        let terms = BatchTerms {
+            system: dice.pick(&self.systems()),
+            settings: if dice.one_in(2) {
+                settings_with_program(dice)
+            } else {
+                Settings::default()
+            },
+            window: Span(dice.pick(&[60_000, 1, 5_000, 2_592_000_000, 0])),
+            backlog_limit: dice.pick(&[3, 1, 4, 4, 0]),
+        };
+        let from = Sequence(dice.or_edge(usual, 8));
+        let change = TermsChange { rollup: rollup.registration.name, from, terms };
         let owner = if dice.one_in(8) { anyone(dice) } else { rollup.operator };
-        self.order_with_votes(owner, Instruction::SetProgram(change), dice);
+        self.order_with_votes(owner, Instruction::SetTerms(change), dice);
     }
 
     /// Uploads most of what one rollup has named, whether or not that has come before.

@@ -9,6 +9,7 @@ use super::books::Books;
 use super::clients::data_of;
 use super::prices::Prices;
 use super::stories::Stories;
+use super::terms::Terms;
 use crate::dice::Dice;
 
 type Answer = Result<Receipt, Refusal>;
@@ -21,6 +22,7 @@ pub(super) struct Referee {
     pub(super) outcomes: Digest,
     books: Books,
     prices: Prices,
+    terms: Terms,
     first_rules: Rules,
     /// A replica that was restored from the latest snapshot, and has had every command since.
     restored: Option<Market>,
@@ -42,6 +44,7 @@ impl Referee {
             outcomes: Digest::ZERO,
             books,
             prices: Prices::default(),
+            terms: Terms::default(),
             first_rules: genesis.rules.clone(),
             restored: None,
             accepted,
@@ -132,6 +135,7 @@ impl Referee {
         }
         self.books.follow(events, &self.market);
         self.prices.follow(command, events, &self.market);
+        events.iter().for_each(|event| self.terms.follow(event, command, &self.market));
         self.stories.follow(command, events, &self.market);
     }
 

@@ -30,7 +30,7 @@ impl DryRun<'_> {
     pub(super) async fn run(self, signer: &Signer, output: Output) -> Outcome {
         let (client, name) = (signer.client(), self.query.rollup);
         let rollup = client.rollup(name).await?;
-        let system = rollup.registration.profile.system;
+        let system = rollup.next_terms().system;
         let systems = self.backends.checkers(client, &[system]).await?;
         if let Some(reason) = systems.get(system).ok().and_then(|it| it.outage()) {
             if self.backends.programs().contains_key(&system) {

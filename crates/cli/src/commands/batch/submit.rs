@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use coppice_client::{AgreedRollup, BatchOptions, Client, Signer};
+use coppice_client::{BatchOptions, Client, Signer};
 use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Span, Timestamp};
 use coppice_proof::{
     BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Transactions, Tree,
@@ -128,15 +128,19 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         Some(rollup) => rollup,
         None => only_rollup(&signer).await?,
     };
-    let AgreedRollup { registration, next, .. } = signer.client().agreed_rollup(rollup).await?;
-    let registered = registration.profile;
+    let agreed = signer.client().agreed_rollup(rollup).await?;
+    let next = agreed.next;
+    let profile = match arguments.sequence {
+        Some(sequence) => signer.client().agreed_profile(rollup, sequence).await?,
+        None => agreed.terms_of_batch(next.sequence).profile(agreed.registration.profile.depth),
+    };
     let tree = arguments
         .leaves
         .or(arguments.depth.map(Depth::tree))
         .or(plan.as_ref().and_then(PlanFile::tree));
     let transactions = arguments.leaf_work.declare(
-        registered.system,
-        tree.unwrap_or(registered.depth.tree()),
+        profile.system,
+        tree.unwrap_or(profile.depth.tree()),
         transactions,
     )?;
     let transactions =

@@ -43,12 +43,10 @@ impl Standard {
 impl Terms {
     /// The terms on which the network says that it accepted `batch`.
     pub(super) async fn ask(client: &Client, batch: BatchId) -> Outcome<Self> {
-        let (record, rollup) =
-            tokio::try_join!(client.agreed_batch(batch), client.agreed_rollup(batch.rollup))?;
+        let profile = client.agreed_profile(batch.rollup, batch.sequence);
+        let (record, profile) = tokio::try_join!(client.agreed_batch(batch), profile)?;
         let admission = record.admission;
-        let profile = rollup.registration.profile.for_tree(admission.tree);
-        let settings = client.settings_of_batch(batch, &profile.settings).await?;
-        let profile = Profile { settings, ..profile };
+        let profile = profile.for_tree(admission.tree);
         let standard = Standard::of(&client.catalog(&[profile.system]).await?, &profile);
         let previous = match admission.rewind.and(batch.sequence.0.checked_sub(1)) {
             Some(number) => {

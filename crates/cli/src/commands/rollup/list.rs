@@ -22,10 +22,11 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { network }: Arguments, output: Output) -> Outcome {
     let rollups = network.client()?.rollups().await?;
     let mut table = Table::with_header(&["name", "final", "backlog", "window", "mode", "operator"]);
-    for RollupView { registration, operator, next_sequence, next_final, .. } in &rollups {
+    for view @ RollupView { registration, operator, next_sequence, next_final, .. } in &rollups {
+        let terms = view.next_terms();
         let open = next_sequence.0.saturating_sub(next_final.0);
-        let backlog = format!("{open} of {}", registration.backlog_limit);
-        let window = length(registration.window);
+        let backlog = format!("{open} of {}", terms.backlog_limit);
+        let window = length(terms.window);
         let mode = if registration.thrifty { "thrifty" } else { "hurry" };
         table.row(&[&registration.name, next_final, &backlog, &window, &mode, operator]);
     }

@@ -4,7 +4,7 @@ mod accept;
 mod list;
 mod offer;
 mod register;
-mod set_program;
+mod set_terms;
 mod show;
 
 use crate::failure::Outcome;
@@ -21,8 +21,8 @@ Examples:
 pub(crate) enum Command {
     /// Register a rollup, whose batches you will submit and pay for
     Register(Box<register::Arguments>),
-    /// Change a rollup's guest program, from a batch number on
-    SetProgram(Box<set_program::Arguments>),
+    /// Change a rollup's window, backlog limit, proof system or program, from a batch number on
+    SetTerms(Box<set_terms::Arguments>),
     /// Offer a rollup to another account
     Offer(offer::Arguments),
     /// Become the operator of a rollup that was offered to you
@@ -38,7 +38,7 @@ impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
             Self::Register(arguments) => register::run(*arguments, output).await,
-            Self::SetProgram(arguments) => set_program::run(*arguments, output).await,
+            Self::SetTerms(arguments) => set_terms::run(*arguments, output).await,
             Self::Offer(arguments) => offer::run(arguments, output).await,
             Self::Accept(arguments) => accept::run(arguments, output).await,
             Self::Show(arguments) => show::run(arguments, output).await,

@@ -53,7 +53,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     order.give(&signer, Instruction::Register(registration)).await?;
     let output = output.once_applied();
     if let Some(program) = &program {
-        super::set_program::upload(&signer, name, program, output).await?;
+        super::set_terms::upload(&signer, name, program, output).await?;
     }
     if let Err(Failure { message, .. }) = super::show::show(signer.client(), name, output).await {
         tracing::warn!("the order did apply, but the rollup cannot be shown: {message}");

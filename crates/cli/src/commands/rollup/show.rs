@@ -1,7 +1,7 @@
 //! `coppice rollup show`
 
 use coppice_client::Client;
-use coppice_market::{Amount, ProgramVersion, Registration, RollupView};
+use coppice_market::{Amount, BatchTerms, RollupView, TermsVersion};
 use coppice_proof::{Declaration, RollupName, StandInSettings};
 use serde::Serialize;
 
@@ -42,7 +42,7 @@ struct Rollup {
 
 pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> Outcome {
     let (view, rules) = (client.rollup(name).await?, client.rules().await?);
-    let Registration { window, backlog_limit, thrifty, .. } = &view.registration;
+    let BatchTerms { window, backlog_limit, .. } = &view.next_terms();
     let profile = &view.next_profile();
     let fee = StandInSettings::of(profile)
         .map(|settings| {
@@ -50,7 +50,7 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
         })
         .ok();
 
-    let mode = match thrifty {
+    let mode = match view.registration.thrifty {
         true => "thrifty: each deadline at the least cost",
         false => "hurry: the soonest finality",
     };
@@ -74,11 +74,8 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
         let size = format!("{proof_bytes} bytes a proof, and {max_proof_bytes} at most");
         table.field("declared", format!("{size}; {check_micros} µs a check"));
     }
-    for ProgramVersion { from, program, is_stored, .. } in &view.programs {
-        let state =
-            if *is_stored { "" } else { "; NOT UPLOADED: run `coppice rollup set-program`" };
-        let text = format!("{}, {} bytes, from batch {from}{state}", program.digest, program.size);
-        table.field("program", text);
+    for version in &view.versions {
+        table.field("terms", describe(version));
     }
     if let Some(fee) = fee {
         table.field("fee", format!("{fee} a batch of the registered tree and work; what provers do not earn is refunded"));
@@ -91,4 +88,19 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
     table.field("handling fee", handling);
     output.print(&Rollup { view, fee, least_handling_fee, storage_price }, table);
     Ok(())
+}
+
+fn describe(TermsVersion { from, terms, program, awaits_program, .. }: &TermsVersion) -> String {
+    let BatchTerms { system, window, backlog_limit, .. } = terms;
+    let window = length(*window);
+    let program =
+        program.map(|it| format!(", program {}, {} bytes", it.digest, it.size)).unwrap_or_default();
+    let advice = if *awaits_program {
+        "; NOT UPLOADED: run `coppice rollup set-terms --program`"
+    } else {
+        ""
+    };
+    format!(
+        "from batch {from}: {system}, window {window}, backlog limit {backlog_limit}{program}{advice}"
+    )
 }

@@ -6,7 +6,7 @@ use coppice_worker::server::{self, Config, WorkerError};
 use tokio::sync::oneshot;
 
 use crate::failure::Outcome;
-use crate::options::BackendOptions;
+use crate::options::{BackendOptions, misnamed_backend};
 use crate::runtime::StopSignals;
 
 const EXAMPLES: &str = "\
@@ -44,7 +44,9 @@ pub(super) async fn run(Arguments { config, data_dir, backends }: Arguments) -> 
         _ = drain.send(());
         signals.next().await;
     };
+    let misnamed = misnamed_backend(config.backends.clone(), config.genesis.clone());
     tokio::select! {
+        failure = misnamed => Err(failure),
         ended = server::run(config, async { _ = asked_to_drain.await }) => Ok(ended?),
         () = two_signals => Err(WorkerError::Undrained.into()),
     }

@@ -5,3 +5,4 @@ mod conformance;
 mod false_batches;
 mod programs;
 mod supervision;
+mod terms;

@@ -64,7 +64,7 @@ fn a_rollup_changes_its_program_and_the_proofs_of_both_verify_offline() {
         [vec![1; 300_000].into(), Bytes::new(), "short".into(), "short".into(), "odd".into()];
     let middle = prepare(&operator, PROGRAMS[0], ZERO, &witnesses);
     operator.run("coppice batch submit --plan plan.json batch.txt");
-    operator.run(&format!("coppice rollup set-program own second.guest{VM_FLAG}"));
+    operator.run(&format!("coppice rollup set-terms own --program second.guest{VM_FLAG}"));
 
     let (_daemon, owner) = prover(&network);
     let end = prepare(&operator, PROGRAMS[1], middle, &witnesses);
@@ -72,7 +72,7 @@ fn a_rollup_changes_its_program_and_the_proofs_of_both_verify_offline() {
     prepare(&operator, PROGRAMS[0], ZERO, &witnesses);
     let first = prove(&operator, "--sequence 0");
     owner.run("grep -q print ${COPPICE_HOME:-~/.coppice}/inputs/*/*/programs/*");
-    assert_eq!(operator.json("coppice rollup show own")["programs"][0]["from"], 1);
+    assert_eq!(operator.json("coppice rollup show own")["versions"][0]["from"], 1);
     assert_eq!(operator.json(&format!("coppice audit{VM_FLAG}"))["slashes"], 0);
     drop(network);
 
@@ -181,7 +181,7 @@ fn a_bad_program_or_plan_is_named_before_anything_is_paid() {
     let operator = operator(&network);
     let ledger = operator.run("coppice ledger list default");
     operator.run("echo jump > bad.guest && seq 3 > batch.txt");
-    let change = format!("coppice rollup set-program own bad.guest{VM_FLAG}");
+    let change = format!("coppice rollup set-terms own --program bad.guest{VM_FLAG}");
     assert!(operator.fails(&change, BAD_INPUT, "bad_program").contains("`jump`"));
     operator.write("plan.json", r#"{"leaves": [{"transactions": 2}]}"#);
     operator.fails("coppice batch submit --plan plan.json batch.txt", BAD_INPUT, "bad_plan");

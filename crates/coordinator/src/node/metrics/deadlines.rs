@@ -41,7 +41,7 @@ pub(super) fn measure(market: &Market, scrape: &mut Scrape) {
 
 /// The oldest open batch has the nearest deadline, and the newest has the most work ahead of it.
 fn outlook(market: &Market, rollup: &RollupView) -> Outlook {
-    let name = rollup.registration.name;
+    let (name, terms) = (rollup.registration.name, rollup.next_terms());
     let ends = [rollup.next_final, Sequence(rollup.next_sequence.0 - 1)];
     let batches =
         ends.into_iter().filter_map(|sequence| market.batch(market.batch_id(name, sequence)?));
@@ -52,8 +52,8 @@ fn outlook(market: &Market, rollup: &RollupView) -> Outlook {
     Outlook {
         rollup: name,
         backlog: (rollup.next_sequence.0 - rollup.next_final.0) as f64,
-        backlog_limit: rollup.registration.backlog_limit.into(),
-        window: seconds(rollup.registration.window),
+        backlog_limit: terms.backlog_limit.into(),
+        window: seconds(terms.window),
         slack: slacks.fold(f64::INFINITY, f64::min),
         failing: market.failing_batches(name) as f64,
     }

@@ -21,6 +21,7 @@ mod objections;
 mod pages;
 mod programs;
 mod receipts;
+mod terms;
 mod tree;
 
 use ciborium::Value;
@@ -40,6 +41,7 @@ const STEPS: &[Step] = &[
     capabilities::step,
     leaves::step,
     programs::step,
+    terms::step,
     extra_time::step,
     receipts::step,
     objections::step,

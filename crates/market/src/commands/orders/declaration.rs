@@ -13,9 +13,9 @@ impl Market {
     pub fn profile_set_by(&self, instruction: &Instruction) -> Option<Profile> {
         match instruction {
             Instruction::Register(registration) => Some(registration.profile.clone()),
-            Instruction::SetProgram(change) => {
+            Instruction::SetTerms(change) => {
                 let registered = &self.rollups.find(change.rollup).ok()?.registration.profile;
-                Some(Profile { settings: change.settings.clone(), ..*registered })
+                Some(change.terms.profile(registered.depth))
             }
             _ => None,
         }

@@ -22,7 +22,7 @@ pub(super) fn cost(
         // A faucet's money is worthless, and a registration has a fee of its own.
         Instruction::Faucet | Instruction::Register(_) => (Amount::ZERO, Space::Ample),
         Instruction::Transfer { .. }
-        | Instruction::SetProgram(_)
+        | Instruction::SetTerms(_)
         | Instruction::OfferRollup { .. }
         | Instruction::AcceptRollup(_) => (rules.order_fee, Space::Ample),
         // A thief must never keep its power. This happens once for each key that was named.

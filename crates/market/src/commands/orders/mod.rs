@@ -5,7 +5,7 @@ mod fee;
 mod hot_keys;
 mod payments;
 mod register;
-mod set_program;
+mod set_terms;
 mod staking;
 
 use coppice_proof::{Address, Declaration};
@@ -91,8 +91,8 @@ impl Market {
             Instruction::Register(registration) => {
                 register::check(account, registration, self).map(Some)
             }
-            Instruction::SetProgram(change) => {
-                self.check_program_change(account, change).map(|()| None)
+            Instruction::SetTerms(change) => {
+                self.check_terms_change(account, change).map(|()| None)
             }
         }
     }
@@ -124,9 +124,11 @@ impl Market {
     ) {
         match instruction {
             Instruction::Faucet | Instruction::Transfer { .. } => {}
-            Instruction::SetProgram(change) => {
-                self.pay_for_program(account, change.rollup, &change.settings);
-                self.rollups.set_program(change, declaration);
+            Instruction::SetTerms(change) => {
+                self.pay_for_program(account, change.rollup, &change.terms.settings);
+                let registration = &self.rollups.get(change.rollup).registration;
+                self.scheduler.add_rollup(change.rollup, registration.for_scheduler(&change.terms));
+                self.rollups.set_terms(change, declaration);
             }
             Instruction::Withdraw(_) => self.forget_unpaid_machines(account),
             Instruction::Stake(_) => self.stake_changed(account),
@@ -141,7 +143,10 @@ impl Market {
             Instruction::AcceptRollup(rollup) => self.rollups.hand_over(rollup, account),
             Instruction::Register(registration) => {
                 self.pay_for_program(account, registration.name, &registration.profile.settings);
-                self.scheduler.add_rollup(registration.name, register::terms(&registration));
+                self.scheduler.add_rollup(
+                    registration.name,
+                    registration.for_scheduler(&registration.terms()),
+                );
                 self.rollups.register(registration, declaration, account);
             }
         }

@@ -1,0 +1,148 @@
+//! `coppice rollup set-terms`
+
+use std::path::PathBuf;
+
+use coppice_client::{AgreedRollup, Signer};
+use coppice_market::{BatchTerms, RefusalCode, Span};
+use coppice_proof::{GuestProgram, RollupName, Sequence, Settings, StandIn, SystemName};
+
+use crate::failure::{Failure, Outcome};
+use crate::options::{BackendOptions, SignerOptions, parse_settings, parse_span, read_program};
+use crate::output::Output;
+
+const EXAMPLES: &str = "\
+Accepted batches keep their terms, and their proofs still verify. What you leave out stays as it is.
+Only the owner's key may do this. It is safe to repeat, and it also finishes the upload of a program.
+
+Under a new proof system the rollup goes on from the state that it has reached. So both systems
+must mean the same by a state.
+
+Examples:
+  coppice rollup set-terms heron --window 5m --backlog-limit 10
+  coppice rollup set-terms heron --program guest.elf --backend openvm=coppice-openvm
+  coppice rollup set-terms heron --system plonky2 --from 1200";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    /// The rollup
+    name: RollupName,
+    #[command(flatten)]
+    changes: Changes,
+    /// The first batch that has the new terms [default: the next]
+    #[arg(long, value_name = "N")]
+    from: Option<Sequence>,
+    /// Cancel the changes that start at a later batch
+    #[arg(long)]
+    cancel_later: bool,
+    #[command(flatten)]
+    backends: BackendOptions,
+    #[command(flatten)]
+    signing: SignerOptions,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+struct Changes {
+    /// From a batch's seal to its deadline
+    #[arg(long, value_name = "TIME", value_parser = parse_span)]
+    window: Option<Span>,
+    /// The most batches that may be accepted and not yet final
+    #[arg(long, value_name = "N")]
+    backlog_limit: Option<u32>,
+    /// The proof system. A new one takes over neither the settings nor the program
+    #[arg(long, value_name = "NAME")]
+    system: Option<SystemName>,
+    /// The guest program, for a zkVM
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+    /// The proof system's own settings, in hexadecimal. With a program they are its key
+    /// [default: the key that --backend finds]
+    #[arg(long, value_name = "HEX", value_parser = parse_settings)]
+    settings: Option<Settings>,
+}
+
+impl Changes {
+    /// The terms from the batch numbered `from` on, and the program to upload.
+    fn apply(
+        self,
+        rollup: &AgreedRollup,
+        from: Sequence,
+        backends: &BackendOptions,
+    ) -> Outcome<(BatchTerms, Option<GuestProgram>)> {
+        let before = rollup.terms_of_batch(from.max(rollup.next.sequence));
+        let system = self.system.unwrap_or(before.system);
+        let is_stand_in = system.as_str() == StandIn::NAME;
+        // The stand-in takes no empty settings, so a rollup that returns to it has those that it registered.
+        let registered = Some(rollup.registration.terms()).filter(|_| is_stand_in);
+        let mut earlier = [before.clone()].into_iter().chain(registered);
+        let kept = earlier.find(|it| it.system == system).map(|it| it.settings).unwrap_or_default();
+        let (program, settings) = match (&self.program, self.settings, kept.program()) {
+            (Some(path), key, _) => {
+                // The stand-in has no keys, and keeps its own settings.
+                let key = key.or(is_stand_in.then_some(kept));
+                let (program, settings) = read_program(path, system, key.as_ref(), backends)?;
+                (Some(program), settings)
+            }
+            (None, Some(key), Some(program)) if key.program().is_none() => {
+                let settings = Settings::with_program(program, key.own());
+                (None, settings.map_err(|error| Failure::bad_input("bad_program", error))?)
+            }
+            (None, settings, _) => (None, settings.unwrap_or(kept)),
+        };
+        let window = self.window.unwrap_or(before.window);
+        let backlog_limit = self.backlog_limit.unwrap_or(before.backlog_limit);
+        Ok((BatchTerms { system, settings, window, backlog_limit }, program))
+    }
+}
+
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let Arguments { name, changes, from, cancel_later, backends, signing } = arguments;
+    if changes == Changes::default() && !cancel_later {
+        let advice =
+            "name what to change: --window, --backlog-limit, --system, --program or --settings";
+        return Err(Failure::bad_input("usage", advice));
+    }
+    let signer = signing.connect(false).await?;
+    let rollup = signer.client().agreed_rollup(name).await?;
+    let mut first = from.unwrap_or(rollup.next.sequence);
+    let (terms, program) = changes.apply(&rollup, first, &backends)?;
+    let mut later = rollup.versions.iter().filter(|it| it.from > first.max(rollup.next.sequence));
+    if let Some(pending) = later.find(|it| it.terms != terms && !cancel_later) {
+        let advice = format!(
+            "{name} is to change its terms at batch {}, and this would undo that; add \
+             --cancel-later, and then make that change again",
+            pending.from
+        );
+        return Err(Failure::bad_input("change_pending", advice));
+    }
+
+    let answer = loop {
+        match signer.set_terms(name, first, terms.clone()).await {
+            // The rollup's batcher has been quicker. The next try leaves room for as many batches again.
+            Err(error) if from.is_none() && error.is(RefusalCode::AlreadyAccepted) => {
+                let next = signer.client().agreed_rollup(name).await?.next.sequence;
+                first = Sequence(next.0 + next.0.saturating_sub(rollup.next.sequence.0));
+            }
+            answer => break answer,
+        }
+    };
+    answer.map_err(|error| Failure::from(error).if_unanswered("It is safe to run this again."))?;
+    let output = output.once_applied();
+    if let Some(program) = &program {
+        upload(&signer, name, program, output).await?;
+    }
+    super::show::show(signer.client(), name, output).await.map_err(Failure::once_applied)
+}
+
+/// Uploads the program that an order has just named.
+pub(super) async fn upload(
+    signer: &Signer,
+    name: RollupName,
+    program: &GuestProgram,
+    output: Output,
+) -> Outcome {
+    let _progress = output.spinner("uploading the program");
+    let advice = "Only the upload is missing. Finish it with `coppice rollup set-terms --program`.";
+    let answer = signer.upload_program(name, program).await;
+    answer.map_err(|error| Failure::from(error).once_applied().advising(advice))
+}

@@ -1,0 +1,63 @@
+//! The terms of a rollup's batches: changing them, and learning which a batch has.
+
+use coppice_market::{BatchTerms, Instruction, TermsChange};
+use coppice_proof::{BatchQuery, Profile, RollupName, Sequence};
+use coppice_protocol::Wire;
+
+use crate::transport::decode;
+use crate::{AgreedRollup, Client, Error, Signer};
+
+impl AgreedRollup {
+    /// The terms of an open or future batch.
+    pub fn terms_of_batch(&self, sequence: Sequence) -> BatchTerms {
+        self.registration.terms_of_batch(&self.versions, sequence)
+    }
+}
+
+impl Client {
+    /// The profile of a final, open or future batch, on which a majority agrees. It has the registered
+    /// depth: see [`Profile::for_tree`].
+    pub async fn agreed_profile(
+        &self,
+        rollup: RollupName,
+        sequence: Sequence,
+    ) -> Result<Profile, Error> {
+        self.profile_in(&self.agreed_rollup(rollup).await?, sequence).await
+    }
+
+    /// Asks nobody, unless the `rollup` has forgotten the batch's terms.
+    pub(crate) async fn profile_in(
+        &self,
+        rollup: &AgreedRollup,
+        sequence: Sequence,
+    ) -> Result<Profile, Error> {
+        let depth = rollup.registration.profile.depth;
+        if rollup.versions.first().is_none_or(|oldest| oldest.from <= sequence) {
+            return Ok(rollup.terms_of_batch(sequence).profile(depth));
+        }
+        let batch = BatchQuery::latest(rollup.registration.name, sequence);
+        let profile = self.agreed(0, |mut stub, _| async move {
+            decode(stub.get_batch_profile(tonic::Request::new(batch.to_wire())).await?.into_inner())
+        });
+        Ok(Profile { depth, ..profile.await? })
+    }
+}
+
+impl Signer {
+    /// Gives these `terms` to the rollup's batches numbered `from` on, in place of any later change.
+    /// Only the account's own key may do that. It is safe to repeat. If the settings name a new
+    /// program, follow it with [`Signer::upload_program`].
+    pub async fn set_terms(
+        &self,
+        rollup: RollupName,
+        from: Sequence,
+        terms: BatchTerms,
+    ) -> Result<(), Error> {
+        let agreed = self.client().agreed_rollup(rollup).await?;
+        let is_last = agreed.versions.last().is_none_or(|last| last.from <= from);
+        if is_last && agreed.operator == self.account() && agreed.terms_of_batch(from) == terms {
+            return Ok(());
+        }
+        self.order(Instruction::SetTerms(TermsChange { rollup, from, terms })).await
+    }
+}
