@@ -6,15 +6,20 @@ use std::ops::RangeInclusive;
 use coppice_market::{
     AccountView, Amount, Entry, Genesis, LeaseId, Pot, Reason, Slash, Supply, Timestamp,
 };
-use coppice_proof::{Address, BatchId, JobId};
+use coppice_proof::{Address, BatchId, Digest};
+use serde::{Deserialize, Serialize};
 
 use crate::RuleHistory;
+use crate::batch_book::BatchBook;
+
+/// So many of the latest entries are kept whole. A resumed audit reads them again.
+const TAIL_ENTRIES: usize = 100;
 
 /// Why an entry should not have been made.
 type Flaw = &'static str;
 
 /// What one slash took.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Burn {
     pub(crate) prover: Address,
     amount: Amount,
@@ -28,29 +33,33 @@ impl Burn {
 }
 
 /// A refund that kept part of the fee in escrow for held leases.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct PartialRefund {
     pub(crate) time: Timestamp,
     /// The serial of its entry.
     pub(crate) serial: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Books {
     /// The opening balances that have yet to be entered.
     opening: VecDeque<(Address, Amount)>,
     faucet: Amount,
-    last: Option<Entry>,
+    pub(crate) tail: VecDeque<Entry>,
+    /// A hash chain over every entry.
+    pub(crate) digest: Option<Digest>,
     /// Wider than an amount, so that no doctored entry can overflow them.
     pots: BTreeMap<Pot, i128>,
-    /// Who paid each fee, and the serial of that entry.
-    payers: BTreeMap<BatchId, (Address, u64)>,
+    pub(crate) batches: BTreeMap<BatchId, BatchBook>,
+    pub(crate) rewards: usize,
     /// Each first refund that left money in escrow, which only abandoning a batch may do.
-    partial_refunds: BTreeMap<BatchId, PartialRefund>,
-    /// The attempt that won each job.
-    winners: BTreeMap<JobId, u32>,
+    pub(crate) partial_refunds: BTreeMap<BatchId, PartialRefund>,
     /// Each with the serial of its first entry.
     burns: BTreeMap<LeaseId, (Burn, u64)>,
+    /// The batches with a reward or a partial refund that has not been held against their record.
+    pub(crate) unchecked_batches: BTreeSet<BatchId>,
+    /// The slashes that have not been found deserved.
+    pub(crate) unproved_slashes: BTreeSet<LeaseId>,
 }
 
 fn require(holds: bool, flaw: Flaw) -> Result<(), Flaw> {
@@ -72,17 +81,26 @@ impl Books {
     }
 
     pub(crate) fn next_serial(&self) -> u64 {
-        self.last.map_or(0, |last| last.serial + 1)
+        self.tail.back().map_or(0, |last| last.serial + 1)
     }
 
     /// Enters `entry`, even if it is flawed.
     pub(crate) fn post(&mut self, entry: &Entry, history: &RuleHistory) -> Result<(), Flaw> {
         *self.pots.entry(entry.from).or_default() -= i128::from(entry.amount.0);
         *self.pots.entry(entry.to).or_default() += i128::from(entry.amount.0);
-        let previous = self.last.replace(*entry);
+        let previous = self.tail.back().copied();
+        if self.tail.len() == TAIL_ENTRIES {
+            self.tail.pop_front();
+        }
+        self.tail.push_back(*entry);
+        self.digest = Some(Digest::of_value("audited entry", &(self.digest, entry)));
+        let left = self.pots[&entry.from];
+        if left == 0 && matches!(entry.from, Pot::Escrow(_)) {
+            self.pots.remove(&entry.from);
+        }
         self.justify(entry, previous, history)?;
         require(previous.is_none_or(|previous| previous.time <= entry.time), "goes back in time")?;
-        require(entry.from == Pot::Mint || self.pots[&entry.from] >= 0, "overdraws its source")
+        require(entry.from == Pot::Mint || left >= 0, "overdraws its source")
     }
 
     fn justify(
@@ -119,7 +137,8 @@ impl Books {
             ),
             (Reason::ProgramFee(_), Balance(_), Burnt) => Ok(()),
             (Reason::Fee, Balance(operator), Escrow(batch)) => {
-                let earlier = self.payers.insert(batch, (operator, serial));
+                let earlier =
+                    self.batches.entry(batch).or_default().fee.replace((operator, serial));
                 require(earlier.is_none(), "charges for a batch again")
             }
             (Reason::OrderFee, Balance(_), Burnt) => {
@@ -131,15 +150,20 @@ impl Books {
                 require(follows, "does not come with its batch's fee")
             }
             (Reason::Refund, Escrow(batch), Balance(payee)) => {
-                let payer = self.payers.get(&batch).map(|it| it.0);
+                let payer = self.fee(batch).map(|it| it.0);
                 require(payer == Some(payee), "refunds someone who did not pay")?;
                 let refund = PartialRefund { time: entry.time, serial: entry.serial };
                 let is_whole = self.holds(from) == Amount::ZERO;
                 let is_allowed = is_whole || self.partial_refunds.insert(batch, refund).is_none();
+                self.unchecked_batches.extend((!is_whole).then_some(batch));
                 require(is_allowed, "leaves money in escrow again")
             }
             (Reason::Reward(lease), Escrow(batch), Balance(_)) if lease.job.batch == batch => {
-                let earlier = self.winners.insert(lease.job, lease.attempt);
+                let book = self.batches.entry(batch).or_default();
+                let earlier = book.winner(lease.job.position);
+                book.note_winner(lease.job.position, lease.attempt);
+                self.rewards += usize::from(earlier.is_none());
+                self.unchecked_batches.insert(batch);
                 require(earlier.is_none(), "pays for a job again")?;
                 require(!self.burns.contains_key(&lease), "pays a lease that was slashed")
             }
@@ -151,8 +175,11 @@ impl Books {
                 let burn = Burn { prover, amount: Amount::ZERO, time: entry.made_at() };
                 let (burn, _) = self.burns.entry(lease).or_insert((burn, serial));
                 burn.amount = Amount(burn.amount.0.saturating_add(amount.0));
+                self.unproved_slashes.insert(lease);
                 require(is_new || spills, "slashes a lease again")?;
-                require(self.winners.get(&lease.job) != Some(&lease.attempt), "slashes a winner")
+                let winner =
+                    self.batches.get(&lease.job.batch).and_then(|it| it.winner(lease.job.position));
+                require(winner != Some(lease.attempt), "slashes a winner")
             }
             _ => Err("moves money in a way that its reason does not allow"),
         }
@@ -187,22 +214,17 @@ impl Books {
         accounts.into_iter().collect()
     }
 
-    pub(crate) fn rewards(&self) -> usize {
-        self.winners.len()
+    pub(crate) fn slashes(&self) -> usize {
+        self.burns.len()
     }
 
-    /// Every job that was paid for, in order, and so batch by batch.
-    pub(crate) fn paid_jobs(&self) -> Vec<JobId> {
-        self.winners.keys().copied().collect()
+    fn fee(&self, batch: BatchId) -> Option<(Address, u64)> {
+        self.batches.get(&batch)?.fee
     }
 
-    pub(crate) fn partial_refunds(&self) -> BTreeMap<BatchId, PartialRefund> {
-        self.partial_refunds.clone()
-    }
-
-    /// Each slash, with the entries from its batch's fee to itself. The lease was offered among those.
-    pub(crate) fn burns(&self) -> Vec<(LeaseId, Burn, RangeInclusive<u64>)> {
-        let fee = |lease: LeaseId| self.payers.get(&lease.job.batch).map_or(0, |it| it.1);
-        self.burns.iter().map(|(&lease, &(burn, end))| (lease, burn, fee(lease)..=end)).collect()
+    /// A slash, with the entries from its batch's fee to itself. The lease was offered among those.
+    pub(crate) fn burn(&self, lease: LeaseId) -> (Burn, RangeInclusive<u64>) {
+        let (burn, serial) = self.burns[&lease];
+        (burn, self.fee(lease.job.batch).map_or(0, |it| it.1)..=serial)
     }
 }

@@ -10,30 +10,38 @@
 //! The network need not stand still. Totals say at which entry they were taken. A balance does not,
 //! but reads are linearizable, so it must equal the books at some entry between two readings of
 //! the totals.
+//!
+//! An audit that has passed leaves a [`SavedAudit`]. The next reads only the entries since.
 
+mod batch_book;
 mod books;
 mod evidence;
 mod rule_history;
+mod saved;
+mod slashes;
 mod source;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use coppice_client::Error;
-use coppice_market::{AccountView, LeaseId, Membership, Supply};
-use coppice_proof::{Address, JobId, Systems};
-use coppice_protocol::{ErrorCode, GenesisFile};
-use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use coppice_market::{AccountView, Entry, Era, Supply};
+use coppice_proof::{Address, BatchId, Systems};
+use coppice_protocol::{ErrorCode, GenesisFile, MAX_PAGE};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream, try_join};
 use serde::Serialize;
 
-use crate::books::{Books, Burn};
+use crate::books::Books;
 pub use crate::evidence::{Grounds, check_slash};
 pub use crate::rule_history::RuleHistory;
+pub use crate::saved::SavedAudit;
+use crate::slashes::{Judge, Ruling};
 pub use crate::source::Source;
 
-const READS_AT_ONCE: usize = 64;
-const SLASHES_AT_ONCE: usize = 8;
+/// Half of the calls that one connection may have open.
+const READS_AT_ONCE: usize = 1_024;
+/// A coordinator reads four pages at once for a stranger. The rest hide the round trips.
+const PAGES_AT_ONCE: usize = 8;
 /// One false entry can make every later one wrong, so the rest would say nothing new.
 const MAX_OBJECTIONS: usize = 100;
 
@@ -42,6 +50,8 @@ const MAX_OBJECTIONS: usize = 100;
 pub struct Audit {
     /// The totals, as rebuilt from the entries.
     pub supply: Supply,
+    /// How many entries an earlier audit had checked, and this one did not read again.
+    pub resumed_at: u64,
     /// How many accounts were compared.
     pub accounts: usize,
     /// How many jobs were paid for.
@@ -56,32 +66,51 @@ pub struct Audit {
     /// Slashes for forgery that rest on a majority's signatures alone, because the proof's backend
     /// was not at hand.
     pub unchecked: Vec<String>,
+    /// Whether the network has lost or changed what an earlier audit saw.
+    pub is_rewritten: bool,
     /// What is wrong. The audit has passed if there is nothing.
     pub objections: Vec<String>,
 }
 
 /// Audits everything up to about the present. An error means that it could not be finished.
 pub async fn audit(source: &impl Source) -> Result<Audit, Error> {
-    audit_with(source, &source.genesis().await?.systems()).await
+    let systems = source.genesis().await?.systems();
+    Ok(audit_with(source, &systems, Start::Genesis).await?.0)
+}
+
+/// Where an audit starts to read the ledger.
+#[derive(Clone, Debug)]
+pub enum Start {
+    /// At the first entry.
+    Genesis,
+    /// Where this audit ended. It fails unless the ledger still has that audit's last entries.
+    After(SavedAudit),
+    /// At the first entry. It fails unless the ledger still has every entry that this audit saw.
+    Repeating(SavedAudit),
 }
 
 /// Audits as [`audit`] does, and checks bad proofs again with the backends among `systems`.
-pub async fn audit_with(source: &impl Source, systems: &Systems) -> Result<Audit, Error> {
+/// Only an audit that passes can be saved, so whatever fails one also fails the next.
+pub async fn audit_with(
+    source: &impl Source,
+    systems: &Systems,
+    start: Start,
+) -> Result<(Audit, Option<SavedAudit>), Error> {
     let genesis = source.genesis().await?;
     let books = Books::new(&genesis.market());
     let history = RuleHistory::new(&genesis, Vec::new());
-    let mut auditor = Auditor { source, genesis, history, books, found: Audit::default() };
-    if auditor.read_the_past().await? && auditor.compare_accounts().await? {
-        auditor.check_partial_refunds().await?;
-        auditor.check_trees().await?;
-        // Asked for last, so that it covers the time of every slash and amendment.
-        let membership = source.membership().await?;
-        auditor.history.flaws(&membership).into_iter().for_each(|flaw| auditor.object(flaw));
-        auditor.check_slashes(systems, &membership).await?;
+    let (eras, found) = Default::default();
+    let mut auditor = Auditor { source, genesis, history, books, eras, found };
+    if auditor.read_the_past(start).await? && auditor.compare_accounts().await? {
+        auditor.check_records(systems).await?;
     }
-    let Auditor { books, history, found, .. } = auditor;
-    let amendments = history.amendments_in_force();
-    Ok(Audit { supply: books.supply(), rewards: books.rewards(), amendments, ..found })
+    let Auditor { books, history, eras, found, .. } = auditor;
+    let (supply, amendments) = (books.supply(), history.amendments_in_force());
+    let found = Audit { supply, rewards: books.rewards, amendments, ..found };
+    let amendments = history.digest_before(supply.next_serial);
+    let saved = SavedAudit { network: history.network, books, amendments, eras };
+    let saved = found.objections.is_empty().then_some(saved);
+    Ok((found, saved))
 }
 
 struct Auditor<'a, S> {
@@ -90,6 +119,8 @@ struct Auditor<'a, S> {
     /// It covers every entry in the books.
     history: RuleHistory,
     books: Books,
+    /// The members past and present, as of the last slashes that were judged.
+    eras: Vec<Era>,
     found: Audit,
 }
 
@@ -103,35 +134,106 @@ impl<S: Source> Auditor<'_, S> {
         }
     }
 
+    /// Objects unless this `part` of history is as the saved audit saw it, and says whether it is.
+    fn require_unchanged(&mut self, is_same: bool, part: &str) -> bool {
+        if !is_same {
+            self.found.is_rewritten = true;
+            self.object(format!("history has been rewritten: an earlier audit saw other {part}"));
+        }
+        is_same
+    }
+
     /// Catches up for the first time, with no entry left out at the end.
-    async fn read_the_past(&mut self) -> Result<bool, Error> {
+    async fn read_the_past(&mut self, start: Start) -> Result<bool, Error> {
         let agreed = self.source.agreed_length().await?;
-        let is_whole = self.catch_up(&mut BTreeMap::new()).await?;
-        let length = self.books.next_serial();
-        if is_whole && length < agreed {
+        let reported = self.source.supply().await?;
+        let length = reported.next_serial;
+        if length < agreed {
             self.object(format!("the ledger has {length} entries, and a majority's has {agreed}"));
+            return Ok(false);
+        }
+        self.read_amendments().await?;
+        let has_caught_up = match start {
+            Start::Genesis => true,
+            Start::After(saved) => self.fits(&saved, length) && self.resume(saved).await?,
+            Start::Repeating(saved) => self.fits(&saved, length) && self.repeat(saved).await?,
+        };
+        Ok(has_caught_up && self.replay_to(reported, &mut Unmatched::new()).await?)
+    }
+
+    /// Whether the `saved` audit is of this network and its rules, and of at most `length` entries.
+    fn fits(&mut self, saved: &SavedAudit, length: u64) -> bool {
+        if saved.network != self.history.network {
+            self.object(format!("the saved audit is of another network, {}", saved.network));
+            return false;
+        }
+        let end = saved.books.next_serial();
+        self.eras.clone_from(&saved.eras);
+        self.require_unchanged(
+            end <= length,
+            &format!("entries: {end}, and now there are {length}"),
+        ) && self
+            .require_unchanged(self.history.digest_before(end) == saved.amendments, "amendments")
+    }
+
+    async fn resume(&mut self, SavedAudit { books, .. }: SavedAudit) -> Result<bool, Error> {
+        let end = books.next_serial();
+        let from = end - books.tail.len() as u64;
+        let page = self.source.ledger(from..end).await?;
+        let Some(tail) = self.require_agreed(from, page) else { return Ok(false) };
+        (self.books, self.found.resumed_at) = (books, end);
+        Ok(self.require_unchanged(self.books.tail == tail, &format!("entries before {end}")))
+    }
+
+    async fn repeat(&mut self, SavedAudit { books, .. }: SavedAudit) -> Result<bool, Error> {
+        let end = books.next_serial();
+        Ok(self.replay(end, &mut Unmatched::new()).await?
+            && self.require_unchanged(
+                self.books.digest == books.digest,
+                &format!("entries before {end}"),
+            ))
+    }
+
+    fn require_agreed(&mut self, from: u64, page: Option<Vec<Entry>>) -> Option<Vec<Entry>> {
+        if page.is_none() {
+            self.object(format!("the page from entry {from} on is not that of a majority"));
+        }
+        page
+    }
+
+    async fn read_amendments(&mut self) -> Result<(), Error> {
+        self.history = RuleHistory::new(&self.genesis, self.source.amendments().await?);
+        Ok(())
+    }
+
+    /// Replays up to the `reported` totals and compares them. Says whether the ledger went that far.
+    async fn replay_to(
+        &mut self,
+        reported: Supply,
+        unmatched: &mut Unmatched,
+    ) -> Result<bool, Error> {
+        let is_whole = self.replay(reported.next_serial, unmatched).await?;
+        let rebuilt = self.books.supply();
+        if is_whole && rebuilt != reported {
+            self.object(format!("the totals are {reported:?}, and the ledger gives {rebuilt:?}"));
         }
         Ok(is_whole)
     }
 
-    /// Replays up to the present totals and compares them. Says whether the ledger went that far.
-    async fn catch_up(&mut self, unmatched: &mut Unmatched) -> Result<bool, Error> {
-        let reported = self.source.supply().await?;
-        if self.books.next_serial() < reported.next_serial {
-            self.history = RuleHistory::new(&self.genesis, self.source.amendments().await?);
-        }
-        while self.books.next_serial() < reported.next_serial {
+    /// Posts the entries before `end`. Says whether the ledger went that far.
+    async fn replay(&mut self, end: u64, unmatched: &mut Unmatched) -> Result<bool, Error> {
+        let (source, starts) = (self.source, (self.books.next_serial()..end).step_by(MAX_PAGE));
+        let serials = move |from| from..end.min(from + MAX_PAGE as u64);
+        let mut pages =
+            stream::iter(starts).map(|from| source.ledger(serials(from))).buffered(PAGES_AT_ONCE);
+        while let Some(page) = pages.try_next().await? {
             let from = self.books.next_serial();
-            let entries = self.source.ledger(from).await?;
-            if entries.is_empty() || !entries.iter().zip(from..).all(|(it, due)| it.serial == due) {
+            let Some(entries) = self.require_agreed(from, page) else { return Ok(false) };
+            if !entries.iter().map(|entry| entry.serial).eq(serials(from)) {
                 self.object(format!("the ledger has a gap or a repeat from entry {from} on"));
                 return Ok(false);
             }
-            if !self.source.is_agreed(&entries).await? {
-                self.object(format!("the page from entry {from} on is not that of a majority"));
-                return Ok(false);
-            }
-            for entry in entries.iter().take_while(|entry| entry.serial < reported.next_serial) {
+            for entry in &entries {
                 if let Err(flaw) = self.books.post(entry, &self.history) {
                     self.object(format!("entry {} ({}) {flaw}", entry.serial, entry.reason));
                 }
@@ -142,10 +244,6 @@ impl<S: Source> Auditor<'_, S> {
                 }
             }
         }
-        let rebuilt = self.books.supply();
-        if rebuilt != reported {
-            self.object(format!("the totals are {reported:?}, and the ledger gives {rebuilt:?}"));
-        }
         Ok(true)
     }
 
@@ -154,8 +252,12 @@ impl<S: Source> Auditor<'_, S> {
             let views = try_join_all(accounts.iter().map(|&it| self.source.account(it))).await?;
             let mut unmatched: Unmatched = accounts.iter().copied().zip(views).collect();
             unmatched.retain(|&account, view| !self.books.shows(account, view));
-            if !self.catch_up(&mut unmatched).await? {
-                return Ok(false);
+            if !unmatched.is_empty() {
+                let reported = self.source.supply().await?;
+                self.read_amendments().await?;
+                if !self.replay_to(reported, &mut unmatched).await? {
+                    return Ok(false);
+                }
             }
             for (account, AccountView { balance, stake, unbonding, .. }) in unmatched {
                 self.object(format!(
@@ -168,56 +270,29 @@ impl<S: Source> Auditor<'_, S> {
         Ok(true)
     }
 
-    /// Only an abandoned batch keeps part of its fee after a refund, and only from that moment.
-    async fn check_partial_refunds(&mut self) -> Result<(), Error> {
-        for (batch, refund) in self.books.partial_refunds() {
-            let abandonment = match self.source.batch(batch).await {
-                Err(error) if error.is(ErrorCode::NotFound) => None,
-                record => record?.abandonment,
-            };
-            // An entry has the latest time that the market has ever had, which may be ahead of `at`.
-            if abandonment.is_none_or(|it| it.at > refund.time) {
-                let serial = refund.serial;
-                self.object(format!(
-                    "entry {serial} (refund) leaves money in escrow, and {batch} was not abandoned"
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    /// A batch pays only for jobs of its own tree, which may be smaller than its rollup's.
-    async fn check_trees(&mut self) -> Result<(), Error> {
-        let (source, paid_jobs) = (self.source, self.books.paid_jobs());
-        let batches: Vec<_> = paid_jobs.chunk_by(|one, next| one.batch == next.batch).collect();
-        for batches in batches.chunks(READS_AT_ONCE) {
-            let records = join_all(batches.iter().map(|jobs| source.batch(jobs[0].batch))).await;
-            for (jobs, record) in batches.iter().zip(records) {
-                let tree = match record {
-                    Err(error) if error.is(ErrorCode::NotFound) => None,
-                    record => Some(record?.admission.tree),
-                };
-                let is_outside = |job: &&JobId| tree.and_then(|it| it.slot(job.position)).is_none();
-                if let Some(job) = jobs.iter().find(is_outside) {
-                    self.object(format!("{job} was paid for, and is in no accepted batch's tree"));
-                }
-            }
-        }
-        Ok(())
-    }
-
-    async fn check_slashes(
-        &mut self,
-        systems: &Systems,
-        membership: &Membership,
-    ) -> Result<(), Error> {
-        let (source, history) = (self.source, &self.history.clone());
-        let judge = |slash| judge(source, history, systems, membership, slash);
-        let mut rulings = stream::iter(self.books.burns()).map(judge).buffered(SLASHES_AT_ONCE);
-        while let Some((lease, ruling)) = rulings.try_next().await? {
-            self.found.slashes += 1;
+    /// Holds the books against the batches, the consents and the slashes' evidence.
+    async fn check_records(&mut self, systems: &Systems) -> Result<(), Error> {
+        let (source, books, history) = (self.source, &self.books, &self.history);
+        let batches =
+            stream::iter(books.unchecked_batches.clone()).map(|it| check_batch(source, books, it));
+        let slashes = async {
+            // Asked for last, so that it covers the time of every slash and amendment.
+            let membership = source.membership().await?;
+            let rulings = Judge { source, books, history, systems, membership: &membership }
+                .rule_on_all()
+                .await?;
+            Ok((membership, rulings))
+        };
+        let (mut flaws, (membership, rulings)) =
+            try_join!(batches.buffered(READS_AT_ONCE).try_concat(), slashes)?;
+        flaws.extend(history.flaws(&membership));
+        flaws.into_iter().for_each(|flaw| self.object(flaw));
+        self.books.unchecked_batches.clear();
+        self.require_unchanged(membership.eras.starts_with(&self.eras), "members");
+        (self.eras, self.found.slashes) = (membership.eras, self.books.slashes());
+        for (lease, ruling) in rulings {
             match ruling {
-                Ruling::Deserved => {}
+                Ruling::Deserved => _ = self.books.unproved_slashes.remove(&lease),
                 Ruling::Unconfirmed => self.found.unconfirmed.push(lease.to_string()),
                 Ruling::Unchecked => self.found.unchecked.push(lease.to_string()),
                 Ruling::Unfounded(flaw) => self.object(format!("the slash for {lease}: {flaw}")),
@@ -227,41 +302,30 @@ impl<S: Source> Auditor<'_, S> {
     }
 }
 
-enum Ruling {
-    Deserved,
-    Unconfirmed,
-    Unchecked,
-    Unfounded(String),
-}
-
-async fn judge(
+/// A batch pays only for jobs of its own tree. And only an abandoned one keeps part of its fee after a
+/// refund, and only from that moment.
+async fn check_batch(
     source: &impl Source,
-    history: &RuleHistory,
-    systems: &Systems,
-    membership: &Membership,
-    (lease, burn, entries): (LeaseId, Burn, RangeInclusive<u64>),
-) -> Result<(LeaseId, Ruling), Error> {
-    let report = match source.slash(lease).await {
-        Err(error) if error.is(ErrorCode::NotFound) => {
-            return Ok((lease, Ruling::Unfounded("there is no evidence".into())));
-        }
-        report => report?,
+    books: &Books,
+    batch: BatchId,
+) -> Result<Vec<String>, Error> {
+    let record = match source.batch(batch).await {
+        Err(error) if error.is(ErrorCode::NotFound) => None,
+        record => Some(record?),
     };
-    if (report.slash.lease, Burn::of(&report.slash)) != (lease, burn) {
-        return Ok((lease, Ruling::Unfounded("its evidence is for another slash".into())));
+    let mut flaws = Vec::new();
+    // An entry has the latest time that the market has ever had, which may be ahead of `at`.
+    if let Some(refund) = books.partial_refunds.get(&batch)
+        && record.and_then(|it| it.abandonment).is_none_or(|it| it.at > refund.time)
+    {
+        let serial = refund.serial;
+        flaws.push(format!(
+            "entry {serial} (refund) leaves money in escrow, and {batch} was not abandoned"
+        ));
     }
-    let ruling = match check_slash(&report, history, entries, systems, membership) {
-        Err(flaw) => Ruling::Unfounded(format!("{flaw:#}")),
-        // A majority vets a delivery only if its signer may act for the account.
-        Ok(Grounds::Forgery { .. }) => Ruling::Deserved,
-        Ok(Grounds::Verdicts { .. }) => Ruling::Unchecked,
-        Ok(Grounds::Expiry { signer, .. }) if signer == burn.prover => Ruling::Deserved,
-        Ok(Grounds::Expiry { signer, .. }) => {
-            match source.account(burn.prover).await?.hot_keys().contains(&signer) {
-                true => Ruling::Deserved,
-                false => Ruling::Unconfirmed,
-            }
-        }
-    };
-    Ok((lease, ruling))
+    let is_outside = |&job: &_| record.and_then(|it| it.admission.tree.slot(job)).is_none();
+    if let Some(job) = books.batches.get(&batch).and_then(|it| it.paid_jobs().find(is_outside)) {
+        flaws.push(format!("{} was paid for, and is in no accepted batch's tree", batch.job(job)));
+    }
+    Ok(flaws)
 }

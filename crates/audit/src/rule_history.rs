@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use coppice_market::{
     AgreedAmendment, AmendmentConsent, Change, Membership, NewSystem, Quorum, Rules,
 };
-use coppice_proof::Systems;
+use coppice_proof::{Digest, Systems};
 use coppice_protocol::{GenesisFile, NetworkId, SignedRequest};
 
 /// A network's rules through time.
@@ -50,6 +50,13 @@ impl RuleHistory {
     /// How many amendments have come into force.
     pub(crate) fn amendments_in_force(&self) -> usize {
         self.amendments.iter().filter_map(AgreedAmendment::first_entry).count()
+    }
+
+    /// Commits to the amendments that govern any entry before `end`.
+    pub(crate) fn digest_before(&self, end: u64) -> Digest {
+        let governing =
+            self.amendments.iter().filter(|it| it.first_entry().is_some_and(|first| first < end));
+        Digest::of_value("audited amendments", &Vec::from_iter(governing))
     }
 
     /// What is wrong with the amendments.

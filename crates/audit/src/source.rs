@@ -1,16 +1,18 @@
 //! Where an audit gets its answers.
 
+use std::ops::Range;
+
 use coppice_client::{Client, Error};
 use coppice_market::{
-    AccountView, AgreedAmendment, BatchRecord, Entry, LeaseId, Membership, Supply,
+    AccountView, AgreedAmendment, BatchRecord, Entry, LeaseId, Membership, Slash, Supply,
 };
 use coppice_proof::{Address, BatchId};
-use coppice_protocol::{GenesisFile, LedgerQuery, SlashReport};
+use coppice_protocol::{GenesisFile, RecentQuery, SlashReport};
 
 type Answer<T> = Result<T, Error>;
 
-/// The reads that an audit makes. One coordinator may give all but the agreed ones. Those and the
-/// first three are taken on trust.
+/// The reads that an audit makes. The totals, the accounts and a single slash may be one coordinator's
+/// word, since the audit checks those. A client takes all the rest from a majority.
 pub trait Source {
     /// The genesis file, checked against the network's id.
     fn genesis(&self) -> impl Future<Output = Answer<GenesisFile>>;
@@ -24,8 +26,8 @@ pub trait Source {
     /// The ledger's totals.
     fn supply(&self) -> impl Future<Output = Answer<Supply>>;
 
-    /// A page of entries, starting at the serial `from`.
-    fn ledger(&self, from: u64) -> impl Future<Output = Answer<Vec<Entry>>>;
+    /// The entries with these `serials`, a page at most. Nothing if a majority has other entries.
+    fn ledger(&self, serials: Range<u64>) -> impl Future<Output = Answer<Option<Vec<Entry>>>>;
 
     /// How many entries a majority of the coordinators has. A source that has no majority to ask
     /// gives zero.
@@ -33,13 +35,14 @@ pub trait Source {
         async { Ok(0) }
     }
 
-    /// Whether a majority has this very page of entries, if the source has one to ask.
-    fn is_agreed(&self, _page: &[Entry]) -> impl Future<Output = Answer<bool>> {
-        async { Ok(true) }
-    }
-
     /// An account's money.
     fn account(&self, address: Address) -> impl Future<Output = Answer<AccountView>>;
+
+    /// An account's present hot keys.
+    fn hot_keys(&self, address: Address) -> impl Future<Output = Answer<Vec<Address>>>;
+
+    /// A page of the latest slashes among the entries before this `serial`.
+    fn slashes_before(&self, serial: u64) -> impl Future<Output = Answer<Vec<Slash>>>;
 
     /// A batch that was accepted.
     fn batch(&self, batch: BatchId) -> impl Future<Output = Answer<BatchRecord>>;
@@ -65,26 +68,28 @@ impl Source for Client {
         Ok(self.market().await?.supply)
     }
 
-    async fn ledger(&self, from: u64) -> Answer<Vec<Entry>> {
-        Ok(self.ledger(LedgerQuery { from, ..LedgerQuery::default() }).await?.entries)
+    async fn ledger(&self, serials: Range<u64>) -> Answer<Option<Vec<Entry>>> {
+        self.entries_if_agreed(serials).await
     }
 
     async fn agreed_length(&self) -> Answer<u64> {
         self.agreed_ledger_length().await
     }
 
-    async fn is_agreed(&self, page: &[Entry]) -> Answer<bool> {
-        let from = page.first().map_or(0, |entry| entry.serial);
-        let query = LedgerQuery { from, ..LedgerQuery::default() };
-        Ok(self.agreed_entries(query, from + page.len() as u64).await? == page)
-    }
-
     async fn account(&self, address: Address) -> Answer<AccountView> {
         self.account(address).await
     }
 
+    async fn hot_keys(&self, address: Address) -> Answer<Vec<Address>> {
+        self.agreed_account(address, |it| it.hot_keys()).await
+    }
+
+    async fn slashes_before(&self, serial: u64) -> Answer<Vec<Slash>> {
+        self.agreed_slashes(RecentQuery { before: Some(serial), ..RecentQuery::default() }).await
+    }
+
     async fn batch(&self, batch: BatchId) -> Answer<BatchRecord> {
-        Ok(self.batch(batch).await?.record)
+        self.agreed_batch(batch).await
     }
 
     async fn slash(&self, lease: LeaseId) -> Answer<SlashReport> {

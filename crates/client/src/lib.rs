@@ -38,6 +38,7 @@
 //! # }
 //! ```
 
+mod agreed_ledger;
 mod client;
 mod electorate;
 mod errands;

@@ -5,14 +5,11 @@
 
 use bytes::Bytes;
 use coppice_market::{
-    AccountView, Amount, BatchRecord, BatchView, Entry, Membership, TermsVersion, ProverView,
-    Registration, RollupEvent, RollupView,
+    AccountView, Amount, BatchRecord, BatchView, Membership, ProverView, Registration, RollupEvent,
+    RollupView, TermsVersion,
 };
 use coppice_proof::{Address, BatchId, BatchQuery, RollupName};
-use coppice_protocol::{
-    ApiError, AttemptPage, AttemptsQuery, LedgerPage, LedgerQuery, MachineQuery, MarketStatus,
-    WatchQuery, Wire,
-};
+use coppice_protocol::{ApiError, AttemptPage, AttemptsQuery, MachineQuery, WatchQuery, Wire};
 
 use crate::membership::checked_membership;
 use crate::read::final_proof;
@@ -22,13 +19,13 @@ use crate::{Client, Error};
 /// What only its operator can change of a rollup.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AgreedRollup {
-    /// Its terms.
+    /// Its terms as it registered them.
     pub registration: Registration,
     /// Who operates it.
     pub operator: Address,
     /// The name that its next batch must have.
     pub next: BatchId,
-    /// The versions of its open and future batches, oldest first.
+    /// As in [`RollupView::versions`].
     pub versions: Vec<TermsVersion>,
 }
 
@@ -162,45 +159,6 @@ impl Client {
         let ask = move |meter, channel| final_proof(meter, channel, batch.into());
         let download = |index, progress| self.transport.download_from(index, progress, ask);
         self.poll((Haste::Download, 0), download).await
-    }
-
-    /// The ledger's entries that `query` asks for, among those whose serial is below `end`. Fewer
-    /// than a page's worth means that there are no more.
-    pub async fn agreed_entries(&self, query: LedgerQuery, end: u64) -> Result<Vec<Entry>, Error> {
-        // Coordinators need not cut their pages at the same places.
-        self.agreed(0, |mut stub, _| async move {
-            let (mut entries, mut rest) = (Vec::new(), query);
-            while rest.from < end && entries.len() < query.page_size() {
-                let answer = stub.get_ledger(tonic::Request::new(rest.to_wire())).await;
-                let page: LedgerPage = decode(answer.map_err(no_answer)?.into_inner())?;
-                rest.from = page.entries.last().map_or(end, |last| last.serial.saturating_add(1));
-                entries.extend(page.entries);
-            }
-            entries.retain(|entry| entry.serial < end);
-            entries.truncate(query.page_size());
-            Ok(entries)
-        })
-        .await
-    }
-
-    /// How many entries the ledger has, or had at some moment of the call. A busy ledger's length
-    /// is never the same twice, so this asks only whether it has reached one length or another.
-    pub async fn agreed_ledger_length(&self) -> Result<u64, Error> {
-        let has_reached = |length| {
-            self.agreed(0, move |mut stub, _| async move {
-                let answer = stub.get_market(()).await.map_err(no_answer)?;
-                Ok(decode::<MarketStatus, _>(answer.into_inner())?.supply.next_serial >= length)
-            })
-        };
-        let (mut reached, mut unreached) = (0, 1);
-        while has_reached(unreached).await? {
-            (reached, unreached) = (unreached, unreached * 2);
-        }
-        while reached + 1 < unreached {
-            let middle = reached.midpoint(unreached);
-            *(if has_reached(middle).await? { &mut reached } else { &mut unreached }) = middle;
-        }
-        Ok(reached)
     }
 
     /// The coordinators. Signatures show who agreed to a change, but not whether it is complete.

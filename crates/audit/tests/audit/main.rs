@@ -4,6 +4,7 @@
 
 mod amendments;
 mod network;
+mod resuming;
 mod transcript;
 
 use coppice_audit::audit;
@@ -117,7 +118,10 @@ async fn every_doctored_answer_is_caught() {
         doctor(&mut doctored);
         let objections = audit(&doctored).await.unwrap().objections;
         assert!(objections.iter().any(|it| it.contains(expected)), "{expected}: {objections:?}");
+        resuming::assert_same_findings(&truth, &doctored).await;
     }
+    resuming::assert_same_findings(&truth, &truth).await;
+    resuming::assert_rewrites_are_noticed(&truth).await;
 
     let (mut framed, network) = (truth.clone(), truth.genesis.id());
     let slash = &mut framed.expiry().slash;
@@ -126,4 +130,5 @@ async fn every_doctored_answer_is_caught() {
         *claim = SignedRequest::new(&Key::random(), network, slash.prover, offer).encode();
     }
     assert_eq!(audit(&framed).await.unwrap().unconfirmed.len(), 1);
+    resuming::assert_same_findings(&truth, &framed).await;
 }

@@ -1,12 +1,13 @@
 //! Everything that a quiet network would tell an auditor, written down so that it can be altered.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use coppice_audit::Source;
 use coppice_client::Error;
 use coppice_market::{
     AccountView, AgreedAmendment, Amount, BatchRecord, Entry, LeaseId, Membership, Pot, Reason,
-    Supply,
+    Slash, Supply,
 };
 use coppice_proof::{Address, BatchId};
 use coppice_protocol::{ApiError, GenesisFile, SlashReport};
@@ -25,7 +26,7 @@ pub(crate) struct Transcript {
 
 impl Transcript {
     pub(crate) async fn of(source: &impl Source) -> Transcript {
-        let entries = source.ledger(0).await.unwrap();
+        let entries = source.ledger(0..1_000).await.unwrap().unwrap();
         let (mut accounts, mut batches, mut slashes) =
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for entry in &entries {
@@ -43,6 +44,30 @@ impl Transcript {
         let membership = source.membership().await.unwrap();
         let amendments = source.amendments().await.unwrap();
         Transcript { genesis, membership, amendments, supply, entries, accounts, batches, slashes }
+    }
+
+    /// What the network would have told when its ledger had this `length`.
+    pub(crate) fn until(&self, length: usize) -> Transcript {
+        let entries = self.entries[..length].to_vec();
+        let sum = |is_counted: &dyn Fn(&Entry) -> bool| -> Amount {
+            entries.iter().filter(|it| is_counted(it)).map(|it| it.amount).sum()
+        };
+        let total = |is_counted: &dyn Fn(Pot) -> bool| {
+            sum(&|it| is_counted(it.to)) - sum(&|it| is_counted(it.from))
+        };
+        let mut accounts = self.accounts.clone();
+        for (&account, view) in &mut accounts {
+            [view.balance, view.stake, view.unbonding] = [Pot::Balance, Pot::Stake, Pot::Unbonding]
+                .map(|kind| total(&|pot| pot == kind(account)));
+        }
+        let supply = Supply {
+            next_serial: length as u64,
+            minted: sum(&|it| it.from == Pot::Mint),
+            held: total(&|pot| pot.account().is_some()),
+            escrowed: total(&|pot| matches!(pot, Pot::Escrow(_))),
+            burnt: total(&|pot| pot == Pot::Burnt),
+        };
+        Transcript { entries, accounts, supply, ..self.clone() }
     }
 
     pub(crate) fn entry(&mut self, is_wanted: fn(&Entry) -> bool) -> &mut Entry {
@@ -85,8 +110,16 @@ impl Source for Transcript {
         Ok(self.supply)
     }
 
-    async fn ledger(&self, from: u64) -> Result<Vec<Entry>, Error> {
-        Ok(self.entries.iter().filter(|entry| entry.serial >= from).take(4).copied().collect())
+    async fn ledger(&self, serials: Range<u64>) -> Result<Option<Vec<Entry>>, Error> {
+        Ok(Some(self.entries.iter().filter(|it| serials.contains(&it.serial)).copied().collect()))
+    }
+
+    async fn hot_keys(&self, address: Address) -> Result<Vec<Address>, Error> {
+        Ok(self.account(address).await?.hot_keys())
+    }
+
+    async fn slashes_before(&self, _: u64) -> Result<Vec<Slash>, Error> {
+        Ok(self.slashes.values().map(|report| report.slash.clone()).collect())
     }
 
     async fn account(&self, address: Address) -> Result<AccountView, Error> {

@@ -1,36 +1,100 @@
 //! `coppice audit`
 
-use coppice_audit::{Audit, audit_with};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use coppice_audit::{Audit, SavedAudit, Start, audit_with};
 use coppice_market::Supply;
+use coppice_protocol::{NetworkId, durable};
 
 use crate::failure::{Exit, Failure, Outcome};
+use crate::files;
 use crate::options::{BackendOptions, NetworkOptions};
 use crate::output::Output;
 use crate::table::Table;
 
 const EXAMPLES: &str = "\
-Example:
-  coppice audit";
+An audit that passes is saved, and the next reads only the entries since. It still compares every
+balance, and fails if the network has lost what the last one saw.
+
+Examples:
+  coppice audit
+  coppice audit --full";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
+    /// Read every entry and all evidence again, and fail if any entry differs from what the last audit saw
+    #[arg(long)]
+    full: bool,
+    /// Resume from this file, and save the result there [default: in $COPPICE_HOME/audits]
+    #[arg(long, value_name = "FILE")]
+    saved: Option<PathBuf>,
     #[command(flatten)]
     network: NetworkOptions,
     #[command(flatten)]
     backends: BackendOptions,
 }
 
-pub(crate) async fn run(Arguments { network, backends }: Arguments, output: Output) -> Outcome {
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let Arguments { full, saved, network, backends } = arguments;
     let client = network.client()?;
-    let found = audit_with(&client, &backends.checkers(&client, &[]).await?).await?;
+    let id = client.genesis().await?.id();
+    let usual = network.notes_home().join("audits").join(id.to_string());
+    let path = saved.as_ref().unwrap_or(&usual);
+    let start = match load(path, id, saved.is_some())? {
+        Some(earlier) if full => Start::Repeating(earlier),
+        Some(earlier) => Start::After(earlier),
+        None => Start::Genesis,
+    };
+    let (found, result) =
+        audit_with(&client, &backends.checkers(&client, &[]).await?, start).await?;
+    if let Some(Err(error)) = result.map(|result| save(path, &result)) {
+        tracing::warn!("the next audit cannot resume from this one: {}: {error}", path.display());
+    }
     output.print(&found, summary(&found));
     if found.objections.is_empty() {
         return Ok(());
     }
-    let message =
-        "the network's answers do not hold; audit each coordinator's URL alone to see whose";
+    let message = match found.is_rewritten {
+        true => format!(
+            "the network has lost or changed what an earlier audit saw; if you know why, as after \
+             a rollback, delete {}",
+            path.display()
+        ),
+        false => {
+            "the network's answers do not hold; audit each coordinator's URL alone to see whose"
+                .into()
+        }
+    };
     Err(Failure::new(Exit::Failed, "audit_failed", message))
+}
+
+/// A file that the user has named may be anything, so it is replaced only if it holds this network's audit.
+fn load(path: &Path, network: NetworkId, is_named: bool) -> Outcome<Option<SavedAudit>> {
+    if !path.exists() {
+        return Ok(None);
+    }
+    let flaw = match SavedAudit::decode(&files::read(path)?) {
+        Some(saved) if saved.network() == network => return Ok(Some(saved)),
+        Some(saved) => {
+            format!("{} is an audit of another network, {}", path.display(), saved.network())
+        }
+        None => format!("{} is damaged, or is no audit by this release", path.display()),
+    };
+    if is_named {
+        return Err(Failure::bad_input(
+            "bad_saved_audit",
+            format!("{flaw}; name another file, or delete it"),
+        ));
+    }
+    tracing::warn!("{flaw}, so this audit starts at the first entry");
+    Ok(None)
+}
+
+fn save(path: &Path, result: &SavedAudit) -> io::Result<()> {
+    path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
+    durable::replace(path, &result.encode())
 }
 
 fn summary(found: &Audit) -> Table {
@@ -43,6 +107,12 @@ fn summary(found: &Audit) -> Table {
         .field("jobs paid", found.rewards)
         .field("slashes", found.slashes)
         .field("amendments", found.amendments);
+    if found.resumed_at > 0 {
+        table.field(
+            "resumed",
+            format!("at entry {}; --full reads every entry again", found.resumed_at),
+        );
+    }
     for lease in &found.unconfirmed {
         table.field(
             "unconfirmed",

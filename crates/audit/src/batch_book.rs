@@ -1,0 +1,59 @@
+//! What the ledger has shown of one batch. It is kept for good, in about a bit for each job.
+
+use std::collections::BTreeMap;
+
+use coppice_proof::{Address, Position};
+use serde::{Deserialize, Serialize};
+
+const JOBS_PER_WORD: u16 = u64::BITS as u16;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct BatchBook {
+    /// Who paid its fee, and the serial of that entry.
+    pub(crate) fee: Option<(Address, u64)>,
+    /// A bit for each job that was paid for, by level and word.
+    paid: BTreeMap<(u8, u16), u64>,
+    /// The winning attempt of each job that its first attempt did not win.
+    later_winners: BTreeMap<Position, u32>,
+}
+
+fn bit_of(job: Position) -> ((u8, u16), u64) {
+    ((job.level, job.index / JOBS_PER_WORD), 1 << (job.index % JOBS_PER_WORD))
+}
+
+impl BatchBook {
+    /// The attempt that was paid for the `job`.
+    pub(crate) fn winner(&self, job: Position) -> Option<u32> {
+        let (word, bit) = bit_of(job);
+        (self.paid.get(&word)? & bit != 0)
+            .then(|| self.later_winners.get(&job).copied().unwrap_or(0))
+    }
+
+    pub(crate) fn note_winner(&mut self, job: Position, attempt: u32) {
+        let (word, bit) = bit_of(job);
+        *self.paid.entry(word).or_default() |= bit;
+        self.later_winners.extend((attempt > 0).then_some((job, attempt)));
+    }
+
+    pub(crate) fn paid_jobs(&self) -> impl Iterator<Item = Position> {
+        self.paid.iter().flat_map(|(&(level, word), &bits)| {
+            let set = (0..JOBS_PER_WORD).filter(move |bit| bits >> bit & 1 == 1);
+            set.map(move |bit| Position { level, index: word * JOBS_PER_WORD + bit })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_gives_back_exactly_the_winners_that_it_was_given() {
+        let jobs = || coppice_proof::Tree::MAX.positions();
+        let winners = BTreeMap::from_iter(jobs().step_by(3).zip((0..5).cycle()));
+        let mut book = BatchBook::default();
+        winners.iter().for_each(|(&job, &attempt)| book.note_winner(job, attempt));
+        assert!(jobs().all(|job| book.winner(job) == winners.get(&job).copied()));
+        assert!(book.paid_jobs().eq(winners.into_keys()));
+    }
+}

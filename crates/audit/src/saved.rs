@@ -1,0 +1,41 @@
+//! The result of an audit that has passed, from which the next one resumes.
+
+use coppice_market::Era;
+use coppice_proof::Digest;
+use coppice_protocol::{NetworkId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::books::Books;
+
+/// Raise the number whenever a saved type changes, or the audit gains a check of old entries.
+const FORMAT: &[u8] = b"coppice audit 1\n";
+
+/// The auditor's whole books, so a resumed audit judges each new entry as a full one does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedAudit {
+    pub(crate) network: NetworkId,
+    pub(crate) books: Books,
+    /// The digest of the amendments by which the entries were judged.
+    pub(crate) amendments: Digest,
+    /// The members by which the slashes were judged.
+    pub(crate) eras: Vec<Era>,
+}
+
+impl SavedAudit {
+    /// The network that was audited.
+    pub fn network(&self) -> NetworkId {
+        self.network
+    }
+
+    /// The contents of a file, which end with their checksum.
+    pub fn encode(&self) -> Vec<u8> {
+        let body = codec::encode_after(FORMAT, self);
+        [&body[..], Digest::of(&body).as_bytes()].concat()
+    }
+
+    /// Nothing if the file is damaged, or is of another format.
+    pub fn decode(file: &[u8]) -> Option<Self> {
+        let (body, checksum) = file.split_last_chunk()?;
+        (Digest::of(body) == Digest(*checksum)).then(|| codec::decode_after(FORMAT, body))?
+    }
+}
