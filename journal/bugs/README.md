@@ -18,6 +18,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A removed key that was half of a restored anchor held the node at its gate](thief-confirms-restored-anchor.md)
 - [A restored node passed its boot gate under members that it knew to be outdated](floor-of-an-old-era.md)
 - [A restored node kept the proof of a lost change to itself](proof-not-relayed.md)
+- [A member whose anchor was late to give way stopped all the others](overruled-change-stops-members.md)
 - [Removed keys captured restored nodes by calling first](first-branch-wins.md)
 - [Three restores that no proof of a change can stop](../restore-limits.md)
 - [A backup with the longest log kept a running majority waiting for 30 s](backup-holds-the-floor.md)

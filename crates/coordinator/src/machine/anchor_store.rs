@@ -1,12 +1,15 @@
 //! Where the trust anchor is kept. It must outlive the loss or rollback of the data directory.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use async_trait::async_trait;
+use coppice_proof::Digest;
 use coppice_protocol::{Anchor, Promotion, Rollback};
 use parking_lot::Mutex;
 
-/// Holds one [`Anchor`], and beside it at most one [`Promotion`] and one [`Rollback`].
+/// Holds one [`Anchor`], and beside it the changes that it has given up, at most one [`Promotion`]
+/// and at most one [`Rollback`].
 #[async_trait]
 pub trait AnchorStore: Send + Sync {
     /// The anchor that was saved last.
@@ -14,6 +17,12 @@ pub trait AnchorStore: Send + Sync {
 
     /// Replaces it, atomically and durably.
     async fn save(&self, anchor: &Anchor) -> io::Result<()>;
+
+    /// The digests of the changes that the anchor once proved, and has given up for rivals.
+    fn overruled(&self) -> BTreeSet<Digest>;
+
+    /// Replaces them, atomically and durably.
+    async fn save_overruled(&self, changes: &BTreeSet<Digest>) -> io::Result<()>;
 
     /// The promotion that was saved last. The anchor may have passed it since.
     fn promotion(&self) -> Option<Promotion>;
@@ -28,6 +37,7 @@ pub trait AnchorStore: Send + Sync {
 /// A store for simulated machines.
 pub struct MemoryAnchors {
     anchor: Mutex<Anchor>,
+    overruled: Mutex<BTreeSet<Digest>>,
     promotion: Mutex<Option<Promotion>>,
     rollback: Option<Rollback>,
 }
@@ -35,7 +45,8 @@ pub struct MemoryAnchors {
 impl MemoryAnchors {
     /// A store that holds only `anchor`.
     pub fn new(anchor: Anchor) -> Self {
-        Self { anchor: Mutex::new(anchor), promotion: Mutex::default(), rollback: None }
+        let (overruled, promotion) = Default::default();
+        Self { anchor: Mutex::new(anchor), overruled, promotion, rollback: None }
     }
 
     /// The same store, with `rollback` installed.
@@ -53,6 +64,15 @@ impl AnchorStore for MemoryAnchors {
 
     async fn save(&self, anchor: &Anchor) -> io::Result<()> {
         self.anchor.lock().clone_from(anchor);
+        Ok(())
+    }
+
+    fn overruled(&self) -> BTreeSet<Digest> {
+        self.overruled.lock().clone()
+    }
+
+    async fn save_overruled(&self, changes: &BTreeSet<Digest>) -> io::Result<()> {
+        self.overruled.lock().clone_from(changes);
         Ok(())
     }
 

@@ -92,7 +92,7 @@ impl Steward {
                     tracing::warn!("the members have overruled a change that this log has lost");
                 }
                 self.peers.trust(&renewed);
-                match self.anchor.save(&renewed).await {
+                match self.save_anchor(&renewed).await {
                     Ok(()) => tracing::info!(
                         change = renewed.present().serial,
                         promoted = renewed.incoming().map(|it| it.serial),

@@ -50,7 +50,11 @@ impl Steward {
     /// Takes from anybody's `chain` only the first change that the saved anchor lacks. If that is a
     /// rival to one of the anchor's, it also takes the first with a higher serial.
     pub(super) fn hear_chain(&self, chain: &Membership) {
+        // The anchor is read first: it may be renewed meanwhile, and its overruled changes are saved before it.
         let saved = self.anchor.saved();
+        if self.is_overruled_chain(chain) {
+            return;
+        }
         let first = Promotion::all_in(chain).find(|it| saved.lacks(&it.proposal));
         let later =
             Promotion::after(chain, saved.latest().serial).filter(|it| Some(it) != first.as_ref());
@@ -76,6 +80,7 @@ impl Steward {
         saved.has_vote(self.replica.own)
             && self.anchor.rollback().is_none_or(|it| promotion.proposal.serial >= it.next_serial())
             && promotion.outdates(&saved, self.replica.own)
+            && !self.is_overruled(&promotion.proposal)
     }
 
     /// Stops the node or lets it go on, by the kept promotion, or else by the `offered` one.

@@ -11,13 +11,14 @@
 //!
 //! Every node then renews its trust [`anchor`], by which one that slept through a change also finds
 //! its way back, if need be after an [`introduction`]. One that has forgotten a change is stopped by
-//! proof of the [`later_era`], unless a majority has signed for a [`rollback`]. It may have to choose
-//! between [`branches`].
+//! proof of the [`later_era`], unless a majority has signed for a [`rollback`], or its own anchor has
+//! [`overruled`] that change. It may have to choose between [`branches`].
 
 mod anchor;
 mod branches;
 mod introduction;
 mod later_era;
+mod overruled;
 mod readiness;
 mod retirement;
 mod rollback;

@@ -1,10 +1,12 @@
-//! The trust anchor's file, which is outside the data directory, and the two files beside it.
+//! The trust anchor's file, which is outside the data directory, and the files beside it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
+use coppice_proof::Digest;
 use coppice_protocol::{Anchor, GenesisFile, Malformed, Promotion, Rollback};
 use parking_lot::Mutex;
 
@@ -12,12 +14,14 @@ use crate::machine::AnchorStore;
 use crate::{Config, NodeError};
 
 /// These take the place of the extension in the name of the anchor's file.
+const OVERRULED: &str = "overruled";
 const PROMOTION: &str = "promotion.toml";
 const ROLLBACK: &str = "rollback.toml";
 
 pub(super) struct AnchorFile {
     path: PathBuf,
     saved: Mutex<Anchor>,
+    overruled: Mutex<BTreeSet<Digest>>,
     promotion: Mutex<Option<Promotion>>,
     rollback: Option<Rollback>,
 }
@@ -27,6 +31,11 @@ impl AnchorFile {
     pub(super) fn open(config: &Config, genesis: &GenesisFile) -> Result<AnchorFile, NodeError> {
         let path = locate(config)?;
         let anchor = read(&path, genesis)?.ok_or_else(|| NodeError::NoAnchor(path.clone()))?;
+        let overruled = read_beside(&path, OVERRULED, |text| {
+            let digests: Result<BTreeSet<Digest>, _> = text.lines().map(str::parse).collect();
+            digests.map_err(|_| Malformed::new("a line is not a digest"))
+        })?;
+        let overruled = overruled.unwrap_or_default().into();
         let promotion = read_beside(&path, PROMOTION, Promotion::from_toml)?.into();
         let rollback = read_beside(&path, ROLLBACK, |text| {
             let rollback = Rollback::from_toml(text)?;
@@ -36,7 +45,7 @@ impl AnchorFile {
         let draft = draft(&path);
         match File::create(&draft).and_then(|_| fs::remove_file(&draft)) {
             Err(error) if error.kind() != ErrorKind::StorageFull => Err(unusable(&path, error)),
-            _ => Ok(AnchorFile { path, saved: Mutex::new(anchor), promotion, rollback }),
+            _ => Ok(AnchorFile { path, saved: Mutex::new(anchor), overruled, promotion, rollback }),
         }
     }
 }
@@ -51,6 +60,18 @@ impl AnchorStore for AnchorFile {
         let (path, text) = (self.path.clone(), anchor.to_toml());
         tokio::task::spawn_blocking(move || write(&path, &text)).await??;
         self.saved.lock().clone_from(anchor);
+        Ok(())
+    }
+
+    fn overruled(&self) -> BTreeSet<Digest> {
+        self.overruled.lock().clone()
+    }
+
+    async fn save_overruled(&self, changes: &BTreeSet<Digest>) -> io::Result<()> {
+        let path = self.path.with_extension(OVERRULED);
+        let text: String = changes.iter().map(|it| it.to_string() + "\n").collect();
+        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
+        self.overruled.lock().clone_from(changes);
         Ok(())
     }
 
@@ -204,6 +225,15 @@ mod tests {
                 Err(error) => assert!(error.to_string().contains(PROMOTION), "{error}"),
             }
         }
+    }
+
+    #[tokio::test]
+    async fn overruled_changes_outlast_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let (config, genesis, _) = founder(folder.path());
+        let changes = BTreeSet::from([1_u8, 2].map(|it| Digest::of_value("proposal", &it)));
+        AnchorFile::open(&config, &genesis).unwrap().save_overruled(&changes).await.unwrap();
+        assert_eq!(AnchorFile::open(&config, &genesis).unwrap().overruled(), changes);
     }
 
     /// Only the draft ever has bytes that are not synced.

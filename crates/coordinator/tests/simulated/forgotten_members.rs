@@ -23,7 +23,7 @@ const LONG_SILENCE: Duration = Duration::from_secs(40);
 
 impl Stage {
     /// Starts the newcomers among `members`, and waits until every member has saved the change.
-    async fn change_to(&mut self, signers: &[usize], members: &[usize]) {
+    pub(crate) async fn change_to(&mut self, signers: &[usize], members: &[usize]) {
         for &node in members {
             if node == self.nodes.len() {
                 self.start(node).await;

@@ -29,6 +29,7 @@ mod new_disk;
 mod notices;
 mod old_disks;
 mod overload;
+mod overruled;
 mod programs;
 mod punctual;
 mod rates;

@@ -1,0 +1,69 @@
+//! Every disk is restored from before a change of members, the anchors are kept, and a rival change follows.
+
+use std::sync::Arc;
+
+use coppice_coordinator::machine::MemoryAnchors;
+use coppice_protocol::{Anchor, Promotion};
+use coppice_testbed::eventually;
+
+use crate::network::Manner::CutOff;
+use crate::stage::{Stage, key};
+
+const MEMBERS: [usize; 4] = [0, 1, 2, 4];
+
+/// So many changes are `lost`, the first of which added node 3. Then node 4 is added. Gives the anchor of the lost changes.
+async fn overrule(lost: usize) -> (Stage, Anchor) {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[0, 1, 2]);
+    for _ in 0..lost {
+        let signers = stage.anchors[0].saved().present().members.len() / 2 + 1;
+        stage.change_to(&[0, 1, 2][..signers], &[0, 1, 2, 3]).await;
+    }
+    let kept = stage.anchors[0].saved();
+    for node in 0..4 {
+        stage.nodes[node].stop().await;
+        stage.behave(node, CutOff);
+    }
+    stage.trusts_disks = true;
+    for (node, backup) in backups {
+        stage.swap_disks(node, Some(backup)).await;
+    }
+    stage.trusts_disks = false;
+    stage.until_these_serve(&[0, 1, 2]).await;
+    stage.start(4).await;
+    stage.anchors[4] = Arc::new(MemoryAnchors::new(kept.clone()));
+    stage.swap_disks(4, None).await;
+    stage.agree_by(&[0, 1], &MEMBERS).await;
+    let is_renewed = |it: &usize| stage.anchors[*it].saved().present().includes(key(4).address());
+    eventually("the anchors to give way", async || MEMBERS.iter().all(is_renewed).then_some(()))
+        .await;
+    (stage, kept)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_lost_its_disk_before_its_anchor_gave_way_stops_nobody() {
+    for lost in [1, 2] {
+        let (mut stage, kept) = overrule(lost).await;
+        let payee = stage.pay_through(1, "payee").await;
+        stage.anchors[0] = Arc::new(MemoryAnchors::new(kept.clone()));
+        stage.swap_disks(0, None).await;
+        let introduction = stage.introduction(&kept.membership());
+        stage.nodes[1].answer_peer(key(0).address(), introduction).await.unwrap();
+        stage.assert_paid(&MEMBERS, payee).await;
+        stage.cut_power(&MEMBERS).await;
+        stage.assert_paid(&MEMBERS, payee).await;
+    }
+}
+
+/// The second lost change could be the true successor of the rival, which these nodes have forgotten.
+#[tokio::test(start_paused = true)]
+async fn proof_of_an_overruled_change_stops_the_members_only_while_its_serial_is_unused() {
+    let (stage, kept) = overrule(2).await;
+    let proof_after = |serial| Promotion::after(&kept.membership(), serial).unwrap();
+    stage.nodes[0].show_promotion(proof_after(0)).await;
+    let payee = stage.pay_through(0, "payee").await;
+    stage.assert_paid(&MEMBERS, payee).await;
+
+    stage.nodes[0].show_promotion(proof_after(1)).await;
+    stage.assert_stopped(&[0]).await;
+}
