@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and the
 wrong guesses. Each was written at the time, so later entries may overtake earlier figures.
 "The design" is the plan that came before any code. [The architecture](../docs/architecture.md) is what became of it.
-The commit beside an entry is where its code, or the chief part of it, came in. [The bugs](#bugs) are listed apart, at the end.
+The commit beside an entry is where its code, or the chief part of it, came in. [The bugs](bugs/README.md) have a folder of their own.
 
 ## The main job
 

@@ -51,7 +51,7 @@ balance must match the books at some entry between two readings of the totals.
 
 These were open then. Each has its own entry now: [kept requests](bugs/refused-then-applied.md) and [claims](bugs/kept-claim.md), [hidden leases](bugs/hidden-lease.md),
 [made-up offers](bugs/swamped-daemon.md), [short leases](bugs/leases-too-short-for-the-network.md) and [false ledgers](bugs/false-ledger-audit.md).
-[The guarantees](../docs/guarantees.md#outside-the-model) say what a liar can still do.
+[The guarantees](../docs/outside-the-model.md) say what a liar can still do.
 
 - A signed request stays valid until its nonce is used or its offer is gone. A gateway can keep one
   that it said was refused, and send it later. For a claim that works only while the job still
