@@ -13,11 +13,15 @@
 use std::{io, sync::atomic::Ordering::Relaxed};
 
 use coppice_protocol::codec::{decode, encode};
+use futures::future::join_all;
 
 use super::keys::{Key, Topic};
 use super::page::{Page, Pointer};
 use super::{Coverage, Link, View, note_damage};
 use crate::machine::disk::Row;
+
+/// It bounds a scan where many pages without a ledger entry lie between those with one.
+const PAGES_SCANNED_PER_POINTER: usize = 4;
 
 /// A pointer and its page, both intact.
 pub(super) struct Followed {
@@ -47,17 +51,55 @@ impl View<'_> {
     }
 
     /// Follows a pointer's row. It gives nothing if a row is unreadable, or not shown to be intact.
-    pub(super) async fn follow(&self, (key, value): Row) -> Option<Followed> {
+    pub(super) async fn follow(&self, row: Row) -> Option<Followed> {
+        self.follow_among(row, &[]).await
+    }
+
+    /// Follows consecutive `pointers` on a topic. Most pages have a ledger entry, so one scan reads the
+    /// ledger's. Otherwise each page takes two reads, and the hand-over to a thread is most of their cost.
+    pub(super) async fn follow_all(
+        &self,
+        topic: Topic,
+        pointers: Vec<Row>,
+    ) -> Vec<Option<Followed>> {
+        let page_key = |(_, value): &Row| Some(Key::Page(decode::<Pointer>(value)?.page).encode());
+        let mut scanned = Vec::new();
+        if let (Topic::Ledger, [first, .., last]) = (topic, &pointers[..])
+            && let Some((first, last)) = page_key(first).zip(page_key(last))
+            && first < last
+        {
+            let limit = PAGES_SCANNED_PER_POINTER * pointers.len();
+            scanned = self.read(|table| table.scan(first..last, limit)).await.unwrap_or_default();
+        }
+        join_all(pointers.into_iter().map(|row| self.follow_among(row, &scanned))).await
+    }
+
+    async fn follow_among(&self, (key, value): Row, scanned: &[Row]) -> Option<Followed> {
         let Some((Key::Pointer(topic, position), pointer)) =
             decode(&key).zip(decode::<Pointer>(&value))
         else {
             return self.damaged("a pointer does not decode");
         };
-        let page = self.page(pointer.page).await?;
+        let page = match self.intact_among(pointer.page, scanned) {
+            Some(row) => decode(row)?,
+            None => self.page(pointer.page).await?,
+        };
         if page.pointers(pointer.page).get(&topic) != Some(&(position, pointer)) {
             return self.damaged("a pointer does not match its page");
         }
         Some(Followed { position, pointer, page })
+    }
+
+    /// A page's row, if the `scanned` rows hold it and a successor in its run that vouches for it.
+    fn intact_among<'a>(&self, number: u64, scanned: &'a [Row]) -> Option<&'a [u8]> {
+        let key = Key::Page(number).encode();
+        let place = scanned.binary_search_by(|(other, _)| other.cmp(&key)).ok()?;
+        let [(_, row), (next_key, successor), ..] = &scanned[place..] else { return None };
+        self.coverage.has(number).then_some(())?;
+        let link = Link::to(number, row);
+        let run = self.coverage.run_after(&(link.end()..link.end()));
+        (*next_key < Key::Page(run.end).encode() && successor.ends_with(&encode(&link)))
+            .then_some(row)
     }
 
     async fn page(&self, number: u64) -> Option<Page> {

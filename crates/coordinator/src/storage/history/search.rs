@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering::Relaxed};
 
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -83,7 +82,7 @@ impl View<'_> {
     pub(in crate::storage) async fn search(&self, search: Search) -> Option<Hits> {
         let pointers = self.pointers(search.topic, search.from, search.limit()).await?;
         let mut hits = Hits::new();
-        for followed in join_all(pointers.into_iter().map(|row| self.follow(row))).await {
+        for followed in self.follow_all(search.topic, pointers).await {
             let Followed { pointer, mut page, .. } = followed?;
             page.records.retain(|record| search.matches(record));
             hits.insert(pointer.page, page);
