@@ -13,9 +13,17 @@ stake could move to a new account in that time. A price was not chosen, since a 
 
 **Cost.** Fields in the snapshot. A prover that wastes more than its ration gets no offers from any rollup meanwhile.
 
-**What is open.** What is within the ration is still unpaid: about 60 MB a day for each minimum stake, and a stake that claims nothing is never at risk.
-This is a known issue. A price would take money from an honest prover whose offers a gateway hides, and a ration that never refills would in the end idle it.
-To keep one record for a run of lapses would cure it, but every attempt can be read today, and a repeated claim is answered from its record.
-`a_prover_that_lets_offers_lapse_day_and_night_pays_or_leaves_no_more_records` is expected to fail.
+**Second fix.** What was within the ration was still unpaid: about 60 MB a day for each minimum stake. Now an unclaimed offer beyond the 16 leaves no record.
+A run of them is a gap in the job's attempts, which a reader skips by one search. A repeated claim of such an offer needs no record, since its answer is always "not needed".
 
-**Test.** `offers_that_lapse_again_and_again_are_rationed_and_the_rest_ends` and `so_are_offers_that_are_given_back_at_once`.
+| rejected | why |
+|---|---|
+| A price | It would take money from an honest prover whose offers a gateway hides |
+| A ration that never refills | It would in the end idle that prover |
+| One record for each run | The numbers on both sides of the gap say as much. Offers end out of order, so the market would have to keep every open run |
+
+**What is open.** A lease that is claimed and given back at once is free too, and an acknowledged claim is promised to be in history. So only the ration bounds those.
+This is a known issue, and `so_does_one_that_claims_each_offer_and_gives_it_back_at_once` is expected to fail.
+
+**Test.** `a_prover_that_lets_offers_lapse_day_and_night_pays_or_leaves_no_more_records`, `a_run_of_unclaimed_offers_is_a_gap_beyond_the_paid_attempts`,
+`offers_that_lapse_again_and_again_are_rationed_and_the_rest_ends` and `so_are_offers_that_are_given_back_at_once`.

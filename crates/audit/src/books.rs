@@ -159,13 +159,7 @@ impl Books {
                 require(is_allowed, "leaves money in escrow again")
             }
             (Reason::Reward(lease), Escrow(batch), Balance(_)) if lease.job.batch == batch => {
-                let book = self.batches.entry(batch).or_default();
-                let earlier = book.winner(lease.job.position);
-                book.note_winner(lease.job.position, lease.attempt);
-                self.rewards += usize::from(earlier.is_none());
-                self.unchecked_batches.insert(batch);
-                require(earlier.is_none(), "pays for a job again")?;
-                require(!self.burns.contains_key(&lease), "pays a lease that was slashed")
+                self.note_reward(lease)
             }
             (Reason::Slash(lease), Stake(prover) | Unbonding(prover), Burnt) => {
                 // Only what the stake did not cover may follow, and at once.
@@ -183,6 +177,15 @@ impl Books {
             }
             _ => Err("moves money in a way that its reason does not allow"),
         }
+    }
+
+    fn note_reward(&mut self, lease @ LeaseId { job, attempt }: LeaseId) -> Result<(), Flaw> {
+        let book = self.batches.entry(job.batch).or_default();
+        require(book.winner(job.position).is_none(), "pays for a job again")?;
+        book.note_winner(job.position, attempt);
+        self.rewards += 1;
+        self.unchecked_batches.insert(job.batch);
+        require(!self.burns.contains_key(&lease), "pays a lease that was slashed")
     }
 
     fn holds(&self, pot: Pot) -> Amount {

@@ -25,8 +25,8 @@ impl Client {
         self.profile_in(&self.agreed_rollup(rollup).await?, sequence).await
     }
 
-    /// Asks nobody, unless the `rollup` has forgotten the batch's terms.
-    pub(crate) async fn profile_in(
+    /// The same for a `rollup` that is in hand. It asks nobody, unless that has forgotten the batch's terms.
+    pub async fn profile_in(
         &self,
         rollup: &AgreedRollup,
         sequence: Sequence,

@@ -2,8 +2,11 @@
 
 use anyhow::Result;
 use coppice_client::Operator;
-use coppice_market::{Entry, Instruction, LeaseId, LeaseOutcome, OpenPhase, Outlook, Span};
+use coppice_market::{
+    Entry, FailureCause, Instruction, LeaseId, LeaseOutcome, OpenPhase, Outlook, Span,
+};
 use coppice_proof::{Address, Position, Sequence};
+use coppice_proof::{StandInSettings, Work};
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
 use coppice_protocol::{
     AttemptsQuery, BatchesQuery, GenesisFile, LedgerQuery, ProversQuery, RecentQuery, TreeUpdate,
@@ -75,32 +78,55 @@ async fn a_tree_reads_the_same_as_it_fills_in_and_from_history() -> Result<()> {
     Ok(())
 }
 
-/// A cluster whose only prover has let so many offers of one batch lapse.
-async fn after_lapses(depth: u8, lapses: usize) -> Result<Cluster> {
-    let hasty = |genesis: &mut GenesisFile| {
-        (genesis.rules.offer_lifetime, genesis.rules.reading_interval) = (Span(1), Span(10));
+/// A cluster whose only prover has given so many offers of one batch back, some of them unclaimed.
+async fn after_give_backs(depth: u8, count: usize, claims: fn(u32) -> bool) -> Result<Cluster> {
+    let patient = |genesis: &mut GenesisFile| {
+        (genesis.rules.offer_lifetime, genesis.rules.reading_interval) =
+            (Span::seconds(3_600), Span(10));
     };
-    let cluster = Cluster::builder(1).genesis(hasty).start().await;
-    let (client, sleeper) = (cluster.client(), cluster.signer().await);
+    let cluster = Cluster::builder(1).genesis(patient).start().await;
+    let (client, prover) = (cluster.client(), cluster.signer().await);
     let mut rollup = kestrel();
-    rollup.profile.depth = coppice_proof::Depth::new(depth).expect("a valid depth");
+    // Jobs are so long that every give-back is early.
+    let settings = StandInSettings::new(Work(600_000), Work(1_000));
+    rollup.profile = settings.profile(coppice_proof::Depth::new(depth).expect("a valid depth"));
     Operator::register(cluster.signer().await, rollup)
         .await?
         .submit(&transactions("first"))
         .await?;
-    sleeper.order(Instruction::Stake(cluster.genesis().rules.minimum_stake)).await?;
-    for _ in 0..lapses {
-        sleeper.announce(1, vec![kestrel().profile.system]).await?;
-        let report = async || client.prover_report(sleeper.account()).await.ok();
-        eventually("a lapse", async || report().await.filter(|it| it.outlook == Outlook::Paused))
-            .await;
+    prover.order(Instruction::Stake(cluster.genesis().rules.minimum_stake)).await?;
+    for _ in 0..count {
+        prover.announce(1, vec![kestrel().profile.system]).await?;
+        let offered = async || client.prover(prover.account()).await.ok()??.assignments.pop();
+        let offer = eventually("an offer", offered).await;
+        prover.announce(0, vec![kestrel().profile.system]).await?;
+        let expiry = if claims(offer.lease.attempt) { prover.claim(&offer).await? } else { None };
+        for _ in 0..2 {
+            prover.give_back(offer.lease, FailureCause::Other).await?;
+        }
+        assert_eq!(prover.claim(&offer).await?, expiry);
     }
     Ok(cluster)
 }
 
 #[tokio::test]
+async fn a_run_of_unclaimed_offers_is_a_gap_beyond_the_paid_attempts() -> Result<()> {
+    let cluster = after_give_backs(0, 30, |attempt| [20, 21, 25].contains(&attempt)).await?;
+    let job = batch(0).job(Position::leaf(0));
+    let kept = || (0..16).chain([20, 21, 25]);
+    for from in 0..32 {
+        let page = cluster.client().attempts(AttemptsQuery { job, from }).await?;
+        let attempts = page.ended.iter().map(|it| it.lease.attempt);
+        assert!(attempts.eq(kept().filter(|&it| it >= from)) && page.next.is_none(), "{page:?}");
+    }
+    let updates: Vec<_> = watch_tree(&cluster).await?.take(1).try_collect().await?;
+    assert!(updates[0].ended.iter().map(|it| it.lease.attempt).eq(kept()));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_tree_has_more_to_tell_while_any_of_its_jobs_has() -> Result<()> {
-    let cluster = after_lapses(1, 240).await?;
+    let cluster = after_give_backs(1, 240, |_| true).await?;
     let updates: Vec<_> = watch_tree(&cluster).await?.take(2).try_collect().await?;
     let [start, rest] = &updates[..] else { panic!("the batch is still open") };
     assert_eq!((start.more, rest.more), (true, false));
@@ -115,8 +141,8 @@ async fn a_tree_has_more_to_tell_while_any_of_its_jobs_has() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_job_with_more_lapsed_offers_than_fit_in_a_page_is_told_in_full() -> Result<()> {
-    let cluster = after_lapses(0, 120).await?;
+async fn a_job_with_more_leases_than_fit_in_a_page_is_told_in_full() -> Result<()> {
+    let cluster = after_give_backs(0, 120, |_| true).await?;
     let client = cluster.client();
     let job = batch(0).job(Position::leaf(0));
     let first = client.attempts(AttemptsQuery { job, from: 0 }).await?;
@@ -125,7 +151,7 @@ async fn a_job_with_more_lapsed_offers_than_fit_in_a_page_is_told_in_full() -> R
     let ended = [first.ended, last.ended].concat();
     let attempts = ended.iter().map(|it| it.lease).chain(last.open.iter().map(|it| it.lease));
     assert!(attempts.map(|lease| lease.attempt).eq(0..120));
-    assert!(ended.iter().all(|record| record.outcome == LeaseOutcome::Lapsed));
+    assert!(ended.iter().all(|record| record.outcome == LeaseOutcome::GivenBack));
 
     let updates: Vec<_> = watch_tree(&cluster).await?.take(2).try_collect().await?;
     let [start, rest] = &updates[..] else { panic!("the batch is still open") };

@@ -1,16 +1,15 @@
 //! How many offers one prover may waste.
 //!
-//! An offer that lapses or is given back costs its prover nothing, and leaves a record for good. A
-//! batch's handling fee pays for the first attempts at each job. The rest are rationed by stake: a
-//! prover that goes over its ration *rests*, and none of its machines gets an offer meanwhile.
+//! An offer that lapses or is given back costs its prover nothing. A batch's handling fee pays for
+//! the records of the first attempts at each job. The rest are rationed by stake: a prover that goes
+//! over its ration *rests*, and none of its machines gets an offer meanwhile. Of those later
+//! attempts, history keeps only the ones that were claimed or that ended in another way.
 
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, LeaseId, LeaseOutcome, LeaseTime, Market, Pot, Rules, Span};
+use crate::{Amount, LeaseOutcome, LeaseRecord, LeaseTime, Market, Pot, Rules, Span};
 
-/// So many records fill the KiB that each job is billed for.
-const PAID_ATTEMPTS: u32 = 16;
 /// The ration of one minimum stake, for each lifetime of an offer.
 const OFFERS_PER_LIFETIME: u64 = 20;
 /// For how many lifetimes of an offer a ration is saved up.
@@ -43,11 +42,27 @@ fn saved(rules: &Rules) -> Span {
     rules.offer_lifetime.scaled(LIFETIMES_SAVED, 1)
 }
 
+impl LeaseRecord {
+    /// So many records fill the KiB that each job is billed for.
+    pub const PAID_ATTEMPTS: u32 = 16;
+
+    /// Whether nobody has paid for this record.
+    fn is_waste(&self) -> bool {
+        matches!(self.outcome, LeaseOutcome::Lapsed | LeaseOutcome::GivenBack)
+            && self.lease.attempt >= Self::PAID_ATTEMPTS
+    }
+
+    /// Whether history keeps this record. Those that it drops show as a gap in a job's attempts.
+    pub fn is_kept(&self) -> bool {
+        self.term.is_some() || !self.is_waste()
+    }
+}
+
 impl Market {
     /// Counts a lease that has ended against its prover's ration, if nobody has paid for its record.
-    pub(crate) fn count_waste(&mut self, id: LeaseId, prover: Address, outcome: LeaseOutcome) {
-        let is_free = matches!(outcome, LeaseOutcome::Lapsed | LeaseOutcome::GivenBack);
-        if is_free && id.attempt >= PAID_ATTEMPTS {
+    pub(crate) fn count_waste(&mut self, record: &LeaseRecord) {
+        let prover = record.prover;
+        if record.is_waste() {
             let mut waste = self.provers.get(prover).waste;
             waste.add(self.ledger.amount(Pot::Stake(prover)), self.clock.lease_time(), &self.rules);
             self.set_waste(prover, waste);

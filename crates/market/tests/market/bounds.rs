@@ -150,11 +150,31 @@ fn so_are_offers_that_are_given_back_at_once() {
     assert!(records <= 1_200, "{records} records in a minute");
 }
 
-// Known issue: the ration bounds how fast such records come, but not how many, and nobody pays for them.
+#[test]
+fn a_prover_that_lets_offers_lapse_day_and_night_pays_or_leaves_no_more_records() {
+    assert_pays_or_leaves_no_more_records(|world| _ = announce(world, ADA, 0, 64).unwrap());
+}
+
+// Known issue: a claim is always recorded. The ration bounds how fast such records come, but not how many.
 #[test]
 #[should_panic(expected = "records are kept for good, and nobody has paid")]
-fn a_prover_that_lets_offers_lapse_day_and_night_pays_or_leaves_no_more_records() {
-    let waste = |world: &mut World| _ = announce(world, ADA, 0, 64).unwrap();
+fn so_does_one_that_claims_each_offer_and_gives_it_back_at_once() {
+    assert_pays_or_leaves_no_more_records(|world| {
+        announce(world, ADA, 0, 4).unwrap();
+        for offer in world.assignments(ADA) {
+            world.claim(&offer).unwrap();
+            let report = GiveBack {
+                lease: offer.lease,
+                terms: None,
+                cause: FailureCause::Other,
+                objection: None,
+            };
+            world.apply(Command::GiveBack(signed(ADA, report))).unwrap();
+        }
+    });
+}
+
+fn assert_pays_or_leaves_no_more_records(waste: fn(&mut World)) {
     let (_, mut world) = records_left(waste);
     let burnt = world.market.supply().burnt;
     for _ in 0..10 {
@@ -164,7 +184,8 @@ fn a_prover_that_lets_offers_lapse_day_and_night_pays_or_leaves_no_more_records(
             world.wait(Span::seconds(1));
         }
     }
-    let records = world.events.iter().filter(|it| matches!(it, Event::Ended(_))).count();
+    let records =
+        world.events.iter().filter(|it| matches!(it, Event::Ended(it) if it.is_kept())).count();
     assert!(
         records == 0 || world.market.supply().burnt > burnt,
         "in the twelfth minute {records} records are kept for good, and nobody has paid"

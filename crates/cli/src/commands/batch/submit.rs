@@ -130,10 +130,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     };
     let agreed = signer.client().agreed_rollup(rollup).await?;
     let next = agreed.next;
-    let profile = match arguments.sequence {
-        Some(sequence) => signer.client().agreed_profile(rollup, sequence).await?,
-        None => agreed.terms_of_batch(next.sequence).profile(agreed.registration.profile.depth),
-    };
+    let profile =
+        signer.client().profile_in(&agreed, arguments.sequence.unwrap_or(next.sequence)).await?;
     let tree = arguments
         .leaves
         .or(arguments.depth.map(Depth::tree))

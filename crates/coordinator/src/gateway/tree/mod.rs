@@ -1,9 +1,9 @@
 //! A batch's offers and leases, put together from the market and from history.
 //!
 //! The market knows those that are open, and how many each job has had. The rest have ended, and
-//! history finds each by its name. Attempts count from 0 with no gaps, so once the market has
-//! forgotten a batch, the first name that history does not know ends a job's list. Nothing is
-//! written for a reader's sake.
+//! history finds each by its name. Attempts count from 0, and the paid ones have no gaps. So once the
+//! market has forgotten a batch, the first of those that history does not know ends a job's list.
+//! Among later attempts, one search skips a whole run of offers that have left no record.
 
 mod critical_path;
 
@@ -123,6 +123,13 @@ impl Reads {
                 Some(now) => told.hear_open(now, &mut news),
                 None => match self.storage.lease(lease).await? {
                     Some(record) => told.hear_ended(record, &mut news),
+                    None if lease.attempt >= LeaseRecord::PAID_ATTEMPTS => {
+                        match self.end_of_gap(lease, attempts).await? {
+                            Some(next) => told.next = next,
+                            None => told.is_complete = true,
+                        }
+                        continue;
+                    }
                     None if attempts.is_none() => told.is_complete = true,
                     None => return Err(missing_from_history()),
                 },
@@ -130,6 +137,19 @@ impl Reads {
             told.next = told.next.saturating_add(1);
         }
         Ok(news)
+    }
+
+    /// The next attempt to tell of, after an offer that has left no record. Nothing if none can follow.
+    async fn end_of_gap(
+        &self,
+        unrecorded: LeaseId,
+        attempts: Option<&Attempts>,
+    ) -> Result<Option<u32>, ApiError> {
+        let recorded = self.storage.next_recorded_attempt(unrecorded).await?;
+        let in_market = attempts
+            .into_iter()
+            .flat_map(|it| it.open.iter().map(|open| open.lease.attempt).chain([it.count]));
+        Ok(in_market.filter(|&attempt| attempt > unrecorded.attempt).chain(recorded).min())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use coppice_market::LeaseId;
-use coppice_proof::{Address, BatchId, Epoch, RollupName, Sequence};
+use coppice_proof::{Address, BatchId, Epoch, JobId, RollupName, Sequence};
 use coppice_protocol::codec;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub(in crate::storage) enum Topic {
     Proofs(BatchId),
     /// The verdicts that are filed under this lease.
     Verdicts(LeaseId),
+    /// The records of a job beyond its paid attempts. A series, by attempt, which may have gaps.
+    LaterLeases(JobId),
 }
 
 impl Topic {

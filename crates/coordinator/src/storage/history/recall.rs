@@ -1,6 +1,6 @@
 //! What a request needs from history: the answer that it had the first time, or a final state.
 
-use coppice_market::{Receipt, Refusal, Rewind};
+use coppice_market::{LeaseId, LeaseOutcome, LeaseRecord, Receipt, Refusal, Rewind};
 use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
 
@@ -11,9 +11,14 @@ impl Storage {
     /// Answers a request that the market has [forgotten](Refusal::Forgotten).
     pub(crate) async fn recall(&self, request: &Request) -> Result<Receipt, ApiError> {
         // The market does not remember how many offers a finished job had, so a lease that it has
-        // forgotten may be one that never was.
-        let lease = async |id| -> Result<_, ApiError> {
-            Ok(self.lease(id).await?.ok_or(Refusal::UnknownLease(id))?)
+        // forgotten may be one that never was. A later attempt may be an unclaimed offer that left no record.
+        let lease = async |id: LeaseId| -> Result<_, ApiError> {
+            match self.lease(id).await? {
+                None if id.attempt < LeaseRecord::PAID_ATTEMPTS => {
+                    Err(Refusal::UnknownLease(id).into())
+                }
+                record => Ok(record),
+            }
         };
         let answer = match request {
             Request::Order(signed) => {
@@ -36,12 +41,18 @@ impl Storage {
                         .and(Ok(Receipt::Abandoned(end.receipt.load())))
                 })
             }
-            Request::Claim(signed) => Some(lease(signed.request.lease).await?.answer_claim(signed)),
+            Request::Claim(signed) => {
+                let record = lease(signed.request.lease).await?;
+                Some(record.map_or(Ok(Receipt::NotNeeded), |it| it.answer_claim(signed)))
+            }
             Request::GiveBack(signed) => {
-                Some(lease(signed.request.lease).await?.answer_give_back(signed))
+                let record = lease(signed.request.lease).await?;
+                Some(record.map_or(Ok(Receipt::Applied), |it| it.answer_give_back(signed)))
             }
             Request::Deliver(signed) => {
-                Some(lease(signed.request.lease).await?.answer_delivery(signed))
+                let id = signed.request.lease;
+                let lapsed = Refusal::LeaseEnded { lease: id, outcome: LeaseOutcome::Lapsed };
+                Some(lease(id).await?.map_or(Err(lapsed), |it| it.answer_delivery(signed)))
             }
             Request::Announce(_) | Request::Consent(_) | Request::Amend(_) | Request::Upload(_) => {
                 None

@@ -1,7 +1,7 @@
 //! The things that history holds, and the topics under which each is found.
 
 use bytes::Bytes;
-use coppice_market::{Blob, Evidence, LeaseId, Pot, ProvedBatch, Reason, RollupEvent};
+use coppice_market::{Blob, Evidence, LeaseId, LeaseRecord, Pot, ProvedBatch, Reason, RollupEvent};
 use coppice_proof::{BatchId, Epoch, Tree};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ pub(super) enum Record {
     RollupWithTree(Box<RollupEventV1>, Tree),
     /// The event of a batch to which provers object.
     RollupWithObjection(Box<RollupEventV1>, Tree, ObjectionSummaryV1),
+    /// A lease beyond its job's paid attempts. Those before it may have left no record.
+    LaterLease(LeaseRecordV1),
 }
 
 /// What one abandon did, so that answering it again reads none of its other batches.
@@ -44,6 +46,13 @@ pub(super) struct EndOfEpoch {
 }
 
 impl Record {
+    pub(super) fn of_lease(record: LeaseRecord) -> Record {
+        match record.lease.attempt < LeaseRecord::PAID_ATTEMPTS {
+            true => Record::Lease(Stored::store(record)),
+            false => Record::LaterLease(Stored::store(record)),
+        }
+    }
+
     pub(super) fn of_rollup_event(event: RollupEvent) -> Record {
         let objection = event.objection.clone();
         let (admission, stored) = (event.batch.admission, Box::new(Stored::store(event)));
@@ -105,6 +114,10 @@ impl Record {
             Record::Proved(proved) => alone(Topic::Proofs(proved.batch)),
             Record::Unfinished(view) => alone(Topic::Unfinished(view.record.admission.batch)),
             Record::Lease(record) => alone(Topic::Lease(record.lease)),
+            Record::LaterLease(LeaseRecordV1 { lease, .. }) => {
+                let in_series = (Topic::LaterLeases(lease.job), lease.attempt.into());
+                [Some((Topic::Lease(*lease), 0)), Some(in_series), None, None]
+            }
             Record::Slash { slash, .. } => alone(Topic::Slash(slash.lease)),
             Record::Verdicts(lease, _) => alone(Topic::Verdicts(*lease)),
             Record::EndOfEpoch(end) => alone(Topic::EndOfEpoch(end.receipt.next.rollup, end.epoch)),
