@@ -17,13 +17,15 @@ They were made by reasoning. None was a question of speed, so no alternative was
 | How is a batch's pool found? | By a look into each other pool. A network with one system looks at none | A map of the batches that stayed behind: one command could fill it with 10,000 entries |
 | After an abandon? | The number decides, as for programs | The latest terms: a verifier could no longer tell the terms from the number |
 | The state across systems? | The new system starts from the old one's last state. If it rejects that state, the batch is refused for nothing | A new start in the order: the owner could then jump to a state that no proof has reached |
-| Whose word does the SDK take? | `Operator::register` accepts only its own system, or a pin. `Operator::open` takes a majority's word | Always the majority's: whoever held the owner's key could move a rollup to the stand-in, and every check would still pass |
+| Whose word does the SDK take? | `Operator::register` accepts only its own system, or a pin. `Operator::open` takes a majority's word for the changes so far | Always the majority's: whoever held the owner's key could move a rollup to the stand-in, and every check would still pass |
 | `Rollup.registration`? | It never changes | The terms in force: a batcher that starts with `Operator::register` would fail after each change |
 
-## A wrong guess
+## Wrong guesses
 
 We took it that open batches already held all their terms. The market read the proof system of a lease, and the window of a panel or a back-off, from the registration,
 and the scheduler read the window from the rollup. All of these now come from the batch.
+
+`Operator::open` first asked a majority for each batch's profile. A reader that waited from before the admission then had its checked proof after 2.0 round trips, where 1.5 are allowed.
 
 ## Costs
 

@@ -58,7 +58,7 @@ pub enum Error {
     },
     /// The rollup's owner has changed how its batches are proved, and the caller has not accepted that.
     #[error(
-        "{batch} is proved with {} and the settings {:?}, which is not what you registered; if the \
+        "{batch} is proved with {} and the settings {:?}, which is not what you accepted; if the \
          rollup's owner meant that, accept it with `Operator::pin_profile`",
         profile.system,
         profile.settings

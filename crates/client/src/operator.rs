@@ -90,7 +90,7 @@ pub struct VerifiedProof {
 
 impl Operator {
     fn new(signer: Signer, registration: Registration, next: BatchId) -> Self {
-        let trusted = TrustedProfiles::new(Some(registration.profile.clone()));
+        let trusted = TrustedProfiles::new(&registration.profile, &[]);
         let lookahead = Lookahead::start(signer.clone(), next);
         Self { signer, registration, next, trusted, lookahead, prefetched: Arc::default() }
     }
@@ -123,10 +123,12 @@ impl Operator {
         Ok(Self::new(signer, registration, rollup.next))
     }
 
-    /// Carries on with a registered rollup, taking a majority's word for the terms of each batch.
+    /// Carries on with a registered rollup, taking a majority's word for its terms and their changes so far.
     pub async fn open(signer: Signer, name: RollupName) -> Result<Self, Error> {
-        let AgreedRollup { registration, next, .. } = signer.client().agreed_rollup(name).await?;
-        Ok(Self { trusted: TrustedProfiles::new(None), ..Self::new(signer, registration, next) })
+        let AgreedRollup { registration, next, versions, .. } =
+            signer.client().agreed_rollup(name).await?;
+        let trusted = TrustedProfiles::new(&registration.profile, &versions);
+        Ok(Self { trusted, ..Self::new(signer, registration, next) })
     }
 
     /// Does as [`Signer::set_terms`], and [accepts](Operator::pin_profile) proofs on these terms.

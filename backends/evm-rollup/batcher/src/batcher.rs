@@ -208,7 +208,7 @@ impl Batcher {
         let waited = self.waiting_since.get_or_insert_with(Instant::now).elapsed();
         let is_due = once || waited >= max_wait || waiting.get() >= shape.blocks();
         let open = rollup.next_sequence.0 - rollup.next_final.0;
-        if is_due && open < rollup.registration.backlog_limit.into() {
+        if is_due && open < rollup.next_terms().backlog_limit.into() {
             self.submit(rollup, anchor, waiting).await?;
         }
         Ok(false)

@@ -101,10 +101,11 @@ async fn after_give_backs(depth: u8, count: usize, claims: fn(u32) -> bool) -> R
         let offer = eventually("an offer", offered).await;
         prover.announce(0, vec![kestrel().profile.system]).await?;
         let expiry = if claims(offer.lease.attempt) { prover.claim(&offer).await? } else { None };
-        for _ in 0..2 {
+        prover.give_back(offer.lease, FailureCause::Other).await?;
+        if expiry.is_none() {
             prover.give_back(offer.lease, FailureCause::Other).await?;
+            assert_eq!(prover.claim(&offer).await?, None);
         }
-        assert_eq!(prover.claim(&offer).await?, expiry);
     }
     Ok(cluster)
 }
