@@ -23,7 +23,7 @@ const ROUTES = [
   [`batch/${BATCH}`, 'Rollups', batchPage],
   [`job/${JOB}`, 'Rollups', jobPage],
   ['provers', 'Provers', proversPage],
-  ['prover/(?<address>0x[0-9a-fA-F]{40})', 'Provers', proverPage],
+  ['prover/(?<address>0x[0-9a-fA-F]{40})', null, proverPage],
   ['slashes', 'Slashes', slashesPage],
   [String.raw`slash/${JOB}/(?<attempt>\d+)`, 'Slashes', slashPage],
   ['rules', 'Rules', rulesPage],

@@ -14,7 +14,8 @@ x-coppice: &coppice
   pull_policy: never
   environment:
     COPPICE_PASSWORD: play-money
-  restart: on-failure
+  # `on-failure` would leave them down after a restart of Docker or of the host.
+  restart: unless-stopped
 
 x-coordinator: &coordinator
   <<: *coppice
@@ -63,7 +64,10 @@ services:
     entrypoint: [sh, /scripts/join, sh, /scripts/prover]
     depends_on:
       north: { condition: service_healthy }
-    stop_grace_period: 2m
+    # The machine's name, and so its leases and record, come from the host's name.
+    hostname: prover
+    # It finishes the leases in hand, as under systemd.
+    stop_grace_period: 10m
     volumes:
       - prover-home:/var/lib/coppice
       - *cards

@@ -1,7 +1,7 @@
 # promtool test rules alerts-test.yml
 #
 # The alerts that take too long to provoke on a live cluster, and a quiet network that raises none.
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, rollup-alerts.yml]
 evaluation_interval: 1m
 
 tests:
@@ -111,3 +111,27 @@ tests:
     promql_expr_test:
       - { expr: 'count(ALERTS{alertname="CoppiceBatchLate"})', eval_time: 23m, exp_samples: [] }
       - { expr: 'count(ALERTS{alertname="CoppiceBatchLate"})', eval_time: 30m, exp_samples: [] }
+
+  - name: an operator hears of its own troubled rollup, and not of its healthy one
+    interval: 1m
+    input_series:
+      - { series: 'coppice_rollup_readable{rollup="tern"}', values: 1x90 }
+      - { series: 'coppice_rollup_readable{rollup="heron"}', values: 0x90 }
+      - { series: 'coppice_rollup_failing_batches{rollup="tern"}', values: 0x90 }
+      - { series: 'coppice_rollup_failing_batches{rollup="heron"}', values: 1x90 }
+      - { series: 'coppice_rollup_late_batches{rollup="tern"}', values: 0x90 }
+      - { series: 'coppice_rollup_late_batches{rollup="heron"}', values: 1x90 }
+      - { series: 'coppice_rollup_at_risk_batches{rollup="tern"}', values: 0x90 }
+      - { series: 'coppice_rollup_at_risk_batches{rollup="heron"}', values: 1x90 }
+      - { series: 'coppice_rollup_backlog{rollup="tern"}', values: 2x90 }
+      - { series: 'coppice_rollup_backlog{rollup="heron"}', values: 35x90 }
+      - { series: 'coppice_rollup_backlog_limit{rollup="tern"}', values: 40x90 }
+      - { series: 'coppice_rollup_backlog_limit{rollup="heron"}', values: 40x90 }
+      - { series: 'coppice_rollup_funded_batches{rollup="tern"}', values: 400x90 }
+      - { series: 'coppice_rollup_funded_batches{rollup="heron"}', values: 3x90 }
+      - { series: 'coppice_rollup_last_accepted_time_seconds{rollup="tern"}', values: 5000x90 }
+      - { series: 'coppice_rollup_last_accepted_time_seconds{rollup="heron"}', values: 0x90 }
+    promql_expr_test:
+      - expr: count by (rollup) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples: [{ labels: '{rollup="heron"}', value: 7 }]

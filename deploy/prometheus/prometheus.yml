@@ -1,10 +1,11 @@
-# Scrapes a network's coordinators and your own workers and provers. Put your own hosts in the lists.
+# Scrapes a network's coordinators and your own workers, provers and rollups. Put your own hosts in the lists.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
 
 rule_files:
   - alerts.yml
+  - rollup-alerts.yml
 
 scrape_configs:
   # The alerts count a majority among these, so list every coordinator, and only one network's.
@@ -21,3 +22,8 @@ scrape_configs:
   - job_name: coppice-prover
     static_configs:
       - targets: ["prover:7600"]
+
+  # What `coppice rollup monitor --metrics-listen` was given, such as "batcher:7700".
+  - job_name: coppice-rollup
+    static_configs:
+      - targets: []

@@ -17,6 +17,7 @@ from google.rpc.status_pb2 import Status
 from coppice.v1.coordinator_pb2_grpc import CoordinatorStub
 
 SERVER_NAME = "coordinator.coppice.invalid"
+LOOPBACK = ("127.0.0.1", "::1", "localhost")
 OPTIONS = [("grpc.max_receive_message_length", 256 << 20), ("grpc.max_reconnect_backoff_ms", 1000)]
 # gRPC gives these by itself, with no ErrorInfo, and would give them again.
 PERMANENT = {
@@ -33,10 +34,15 @@ class Refused(Exception):
         self.code = code
 
 
+class Impostor(ConnectionError):
+    """The certificate is not that of the coordinator whom the URL names."""
+
+
 class Network:
     def __init__(self, urls: list[str]):
         self.urls = random.sample(urls, len(urls))
         self.stubs = {}
+        self.untrusted = set()
 
     async def call(self, attempt):
         """Awaits `attempt(stub)` on one coordinator after another, until one answers."""
@@ -78,6 +84,13 @@ class Network:
                     raise Refused(info.reason, error.details()) from None
             if error.code() in PERMANENT:
                 raise Refused(PERMANENT[error.code()], error.details()) from None
+        if isinstance(error, Impostor) or "CERTIFICATE_VERIFY_FAILED" in str(error):
+            self.untrusted.add(url)
+        else:
+            self.untrusted.discard(url)
+        if self.untrusted == set(self.urls):
+            advice = "no URL has a trusted certificate; write each as https://ADDRESS@host:port"
+            raise Refused("bad_url", advice) from error
         logging.info("%s gave no answer: %r", url, error)
         self.move_on(url)
         await asyncio.sleep(random.uniform(0.05, 0.2))
@@ -96,11 +109,13 @@ async def connect(url: str) -> grpc.aio.Channel:
     address, _, place = parts.netloc.rpartition("@")
     if parts.scheme == "http":
         return grpc.aio.insecure_channel(place, OPTIONS)
-    if not address:
+    # On this machine nobody can be in between, so any coordinator's own certificate will do.
+    if not address and parts.hostname not in LOOPBACK:
         return grpc.aio.secure_channel(place, grpc.ssl_channel_credentials(), OPTIONS)
     certificate = await asyncio.wait_for(fetch_certificate(parts.hostname, parts.port), 5)
-    if holder(certificate) != address.lower():
-        raise ConnectionError(f"whoever answers at {place} is not {address}")
+    found = holder(certificate)
+    if not found or (address and found != address.lower()):
+        raise Impostor(f"whoever answers at {place} is not {address or 'a coordinator'}")
     root = grpc.ssl_channel_credentials(certificate.public_bytes(Encoding.PEM))
     name = ("grpc.ssl_target_name_override", SERVER_NAME)
     return grpc.aio.secure_channel(place, root, [*OPTIONS, name])

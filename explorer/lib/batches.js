@@ -48,3 +48,16 @@ export function latestBatches(most) {
     return known.get(name);
   };
 }
+
+/** The first of the `others` that rewound to a state from before the batch numbered `sequence`, and so orphaned it. */
+export function orphanedBy(sequence, others) {
+  const passesOver = ({ batch, rewind }) => rewind && Number(rewind.after ?? -1) < Number(sequence) && Number(sequence) < Number(batch.sequence);
+  return others.map(it => it.record.admission).findLast(passesOver)?.batch;
+}
+
+/** The API has no index of rewinds, so only so many later batches are searched for one. It is one page. */
+const REWIND_REACH = 50;
+
+/** The batches just after the one numbered `sequence`, newest first. */
+export const successorsOf = async ({ rollup, sequence }) =>
+  (await read('batches/{rollup}', { rollup, before: Number(sequence) + 1 + REWIND_REACH, limit: REWIND_REACH })).batches;

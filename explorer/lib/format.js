@@ -4,6 +4,7 @@ const pad = number => String(number).padStart(2, '0');
 
 export const count = number => BigInt(number).toLocaleString('en-US');
 export const plural = (number, one, many = `${one}s`) => `${count(number)} ${Number(number) === 1 ? one : many}`;
+export const money = amount => plural(amount, 'unit');
 export const percent = share => `${Math.round(100 * share)}%`;
 export const shorten = hex => `${hex.slice(0, 6)}…${hex.slice(-4)}`;
 export const sum = numbers => numbers.reduce((total, number) => total + number, 0);
@@ -48,7 +49,10 @@ export function size(bytes) {
   return `${Number((Number(bytes) / 1000 ** power).toFixed(1))} ${['B', 'kB', 'MB', 'GB'][power]}`;
 }
 
-export const jobName = ({ level, index }) => `${level ? 'Merge' : 'Leaf'} ${level}.${index}`;
+export const jobName = ({ level, index }) => (level ? `Merge ${index} of level ${level}` : `Leaf ${index}`);
+
+/** A daemon that is stopping announces no slots, and still fills one for each job in hand. */
+export const slotsInUse = (busy, announced) => `${busy} of ${Math.max(busy, announced)}`;
 
 /** A prover's pace is its time over the reference prover's, in thousandths. This is its inverse. */
 export const speed = pace => `${(1000 / Math.max(1, Number(pace))).toFixed(2)}×`;

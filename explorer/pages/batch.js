@@ -1,22 +1,22 @@
 // One batch: its tree filling in, its countdown, what held it up, and its proof.
 
 import { Failure, follow, read, urlOf } from '../lib/api.js';
-import { assess } from '../lib/batches.js';
+import { assess, orphanedBy, successorsOf } from '../lib/batches.js';
 import { h } from '../lib/dom.js';
-import { clock, count, jobName, length, moment, plural, size, timeOfDay, variant } from '../lib/format.js';
+import { clock, count, jobName, length, moment, money, plural, size, timeOfDay, variant } from '../lib/format.js';
 import { to } from '../lib/links.js';
-import { BATCH_STATES, toneOf } from '../parts/batches.js';
+import { BATCH_STATES, ORPHANED, toneOf } from '../parts/batches.js';
 import { facts, heading, link, meter } from '../parts/layout.js';
 import { badge } from '../parts/marks.js';
-import { batchName, hex, trailTo } from '../parts/names.js';
+import { batchLink, batchName, hex, trailTo } from '../parts/names.js';
 import { Crown } from '../tree/crown.js';
 import { Tree } from '../tree/model.js';
 import { criticalPath, incidents, legend, timeSplit } from '../tree/story.js';
 
 export async function batchPage({ rollup, sequence, epoch }, { signal, draw }) {
   const tree = new Tree();
-  let latest, times;
-  const redraw = () => draw(`${rollup} #${sequence}`, describe(latest, tree, crown, times));
+  let latest, times, successors;
+  const redraw = () => draw(`${rollup} #${sequence}`, describe(latest, tree, crown, times, orphanedBy(sequence, successors ?? [])));
   const crown = new Crown(tree, redraw);
   for await (const update of follow('batches/{rollup}/{sequence}/tree', { rollup, sequence, epoch }, signal)) {
     tree.apply(update);
@@ -29,20 +29,23 @@ export async function batchPage({ rollup, sequence, epoch }, { signal, draw }) {
       // A coordinator that has restarted since the seal has no times.
       times = await read('batches/{rollup}/{sequence}/times', admission.batch).catch(() => null);
     }
+    successors ??= await successorsOf(admission.batch);
     redraw();
   }
   const { finality, abandonment } = latest?.status.record ?? {};
   if (!finality && !abandonment) throw Failure.unreachable();
 }
 
-function describe({ status, time, lease_time }, tree, crown, times) {
+function describe({ status, time, lease_time }, tree, crown, times, rewinder) {
   const batch = assess(status, time);
   const { id, record } = batch;
+  const isOrphaned = rewinder && !batch.isAbandoned;
   return [
     heading({
       trail: trailTo(id).slice(0, -1),
       title: batchName(id),
-      badge: badge(BATCH_STATES[batch.state]),
+      badge: [badge(BATCH_STATES[batch.state]), isOrphaned && badge(ORPHANED)],
+      lead: isOrphaned && [batchLink(rewinder), ' starts from an earlier state, so the rollup no longer builds on this batch.'],
       action: h('a.button.primary', {
         href: batch.isFinal && urlOf('batches/{rollup}/{sequence}/proof', id),
         download: `${id.rollup}-${id.sequence}.proof`,
@@ -57,17 +60,17 @@ function describe({ status, time, lease_time }, tree, crown, times) {
         ['Sealed', moment(record.sealed_at)],
         ['Deadline', moment(record.admission.deadline)],
         fee(record),
-        ['Handling fee', `${count(record.admission.handling_fee)}, burnt`],
+        ['Handling fee', `${money(record.admission.handling_fee)}, burnt`],
         ['State', [hex(record.admission.start), ' → ', hex(record.admission.end), rewound(id, record.admission.rewind)]]))),
     times && timeSplit(times),
-    h('div.split', {}, criticalPath(tree, Number(lease_time), batch.expectedIn), incidents(tree)),
+    h('div.split', {}, criticalPath(tree, Number(lease_time), batch), incidents(tree)),
   ];
 }
 
 function fee({ admission, finality, abandonment }) {
-  if (abandonment) return ['Refunded', `${count(abandonment.refund)} of ${count(admission.fee)}`];
-  if (finality) return ['Paid', count(BigInt(admission.fee) - BigInt(finality.refund))];
-  return ['In escrow', `up to ${count(admission.fee)}`];
+  if (abandonment) return ['Refunded', `${count(abandonment.refund)} of ${money(admission.fee)}`];
+  if (finality) return ['Paid', money(BigInt(admission.fee) - BigInt(finality.refund))];
+  return ['In escrow', `up to ${money(admission.fee)}`];
 }
 
 function rewound({ rollup }, rewind) {

@@ -3,13 +3,13 @@
 import { every, read, untilChanged } from '../lib/api.js';
 import { assess, batchesAtRisk, latestBatches } from '../lib/batches.js';
 import { h } from '../lib/dom.js';
-import { count, percent, plural } from '../lib/format.js';
+import { count, money, percent, plural } from '../lib/format.js';
 import { to } from '../lib/links.js';
 import { amendmentsOf, amendmentTable } from '../parts/amendments.js';
 import { BATCH_STATES, deadlineChart, progress, timing } from '../parts/batches.js';
 import { card, figures, heading, link, meter } from '../parts/layout.js';
 import { badge, mark } from '../parts/marks.js';
-import { batchLink, rollupLink } from '../parts/names.js';
+import { batchLink, name, rollupLink } from '../parts/names.js';
 import { slashTable } from '../parts/slashes.js';
 import { empty } from '../parts/states.js';
 import { backlogOf } from './rollups.js';
@@ -22,6 +22,7 @@ export async function overviewPage(_, { signal, draw }) {
   const latest = latestBatches(COLUMNS);
   const recentSlashes = untilChanged(() => read('slashes', { limit: SLASHES }));
   const rules = untilChanged(() => read('rules'));
+  const network = networkName(await read('network'));
   await every(1000, signal, async () => {
     const [market, { rollups }, statusesAtRisk] = await Promise.all([read('market'), read('rollups'), batchesAtRisk()]);
     const atRisk = statusesAtRisk.map(status => assess(status, market.time));
@@ -41,8 +42,8 @@ export async function overviewPage(_, { signal, draw }) {
     ]);
     const coming = amendmentsOf(rulebook).filter(amendment => amendment.isOpen);
     draw('Overview',
-      heading({ title: 'Overview', ...verdict(market.headroom, rulebook, [...atRisk, ...surveys.flatMap(it => it.batches)]) }),
-      capacity(market),
+      heading({ title: ['Overview of ', name(network)], ...verdict(market.headroom, rulebook, [...atRisk, ...surveys.flatMap(it => it.batches)]) }),
+      capacity(market, rulebook),
       coming.length > 0 && card('Coming amendments', link('#/rules', 'All rules'), amendmentTable(coming)),
       surveys.length
         ? h('div.tiles', {}, surveys.map(tile))
@@ -52,6 +53,9 @@ export async function overviewPage(_, { signal, draw }) {
         slashes.length ? slashTable(slashes, market.time) : empty('Nobody has been slashed')));
   });
 }
+
+/** The genesis file is TOML, and its first `name` is the network's. */
+const networkName = ({ genesis }) => genesis.match(/^name = (["']+)(.*)\1$/m)?.[2] || 'the network';
 
 /** A rollup that is keeping up has a few batches open or none, and should keep its place either way. */
 const urgency = rollup => Math.floor(backlogOf(rollup) / ROWS);
@@ -77,13 +81,14 @@ function verdict(headroom, { systems }, batches) {
   return say('On time', 'proved', 'Every rollup is on course for its deadlines.');
 }
 
-function capacity({ headroom: { provers, slots, busy_slots, waiting_jobs, open_batches }, supply }) {
+function capacity({ headroom: { provers, slots, busy_slots, waiting_jobs, open_batches }, supply }, { rules }) {
   const load = Number(busy_slots) / Number(slots) || 0;
   return figures(
     ['Load', [percent(load), meter(load, 'working')], `${count(busy_slots)} of ${plural(slots, 'slot')} busy`],
     ['Provers', count(provers), link('#/provers', 'ready or at work')],
     ['Backlog', plural(open_batches, 'batch', 'batches'), `${plural(waiting_jobs, 'job')} without a prover`],
-    ['In escrow', count(supply.escrowed), `${count(supply.burnt)} burnt so far`]);
+    ['Price', money(rules.find(rule => rule.name === 'price').value), link('#/rules', 'for a second of work')],
+    ['In escrow', count(supply.escrowed), `${money(supply.burnt)} burnt so far`]);
 }
 
 function tile({ rollup, batches }) {

@@ -1,16 +1,20 @@
-// One account: its stake, its record, every movement of its money, and why it has work or none.
+// One account: its rollups, its stake, its record, every movement of its money, and why it has work or none.
 
 import { checksummed } from '../lib/address.js';
 import { every, read, untilChanged } from '../lib/api.js';
 import { h } from '../lib/dom.js';
-import { ago, count, length, moment, percent, plural, shorten, speed, variant } from '../lib/format.js';
+import { ago, count, length, moment, percent, plural, shorten, slotsInUse, speed, variant } from '../lib/format.js';
 import { to, withQuery } from '../lib/links.js';
+import { earningsCard, latestRewards } from '../parts/earnings.js';
 import { card, facts, figures, heading, link, meter, muted, pager, table } from '../parts/layout.js';
 import { mark, state } from '../parts/marks.js';
 import { batchLink, hex, jobLink, longHex, name, proverLink, rollupLink } from '../parts/names.js';
 import { slashTable } from '../parts/slashes.js';
 import { empty, prose } from '../parts/states.js';
+import { backlogOf, rollupsWhere } from './rollups.js';
 
+/** How often the account's rollups and the chart of its rewards are read again. */
+const SURVEY_MS = 20000;
 const [ENTRIES, SLASHES, JOBS] = [15, 5, 8];
 const OUTLOOKS = {
   not_started: ['Not started', 'idle'],
@@ -32,22 +36,28 @@ export async function proverPage({ address: given, before }, { signal, draw }) {
   const address = given.toLowerCase();
   const entries = untilChanged(() => read('ledger/recent', { account: address, before, limit: ENTRIES }));
   const slashes = untilChanged(() => read('slashes', { account: address, limit: SLASHES }));
+  const operated = untilChanged(() => rollupsWhere(rollup => rollup.operator === address, signal));
+  const earned = untilChanged(() => latestRewards(address));
   await every(1000, signal, async () => {
     const [report, { time }] = await Promise.all([read('provers/{address}/report', { address: given }), read('market')]);
     const { account, prover } = report;
     const money = [account.next_nonce, account.balance, account.stake, account.unbonding].join();
-    const [ledger, slashed] = await Promise.all([entries(money), slashes(prover?.tally.slashed)]);
+    const survey = Math.floor(report.lease_time / SURVEY_MS);
+    const [ledger, slashed, rollups, rewards] = await Promise.all([entries(money), slashes(prover?.tally.slashed), operated(survey), prover && earned(survey)]);
+    const isStaker = Boolean(prover) || account.stake !== '0' || account.unbonding !== '0';
+    const [role, ...trail] = prover ? ['Prover ', link('#/provers', 'Provers')] : rollups.length ? ['Operator ', link('#/rollups', 'Rollups')] : ['Account '];
     draw(shorten(checksummed(address)),
-      heading({ trail: [link('#/provers', 'Provers')], title: [prover ? 'Prover ' : 'Account ', hex(address)], lead: longHex(address) }),
+      heading({ trail, title: [role, hex(address)], lead: longHex(address) }),
       (prover || account.stake !== '0') && outlook(report),
-      summary(report),
+      isStaker ? summary(report) : figures(balance(account)),
+      rewards && earningsCard(rewards, Number(time)),
       report.machines.some(machine => machine.name) && machines(report),
       h('div.split', {},
         h('div.stack', {},
           card(prover ? 'Earnings and payments' : 'Payments', null,
             ledger.entries.length ? entryTable(ledger.entries, address, time) : empty('No money has moved')),
           pager(['Newest', before && to.prover(address)], ['Older', ledger.next && withQuery({ before: ledger.next })])),
-        h('div.stack', {}, prover ? [record(report), jobs(report), slashCard(slashed, address, time)] : card('Prover', null, empty('Not a prover', report.explanation)))));
+        h('div.stack', {}, rollups.length > 0 && rollupCard(rollups), prover && [record(report), jobs(report), slashCard(slashed, address, time)])));
   });
 }
 
@@ -63,15 +73,24 @@ function summary({ account, prover }) {
     ['Stake', count(account.stake), account.unbonding === '0' ? `${count(account.bonded)} locked in bonds` : leaving],
     ['Earned', count(rewards), `for ${plural(won, 'job')}`],
     ['Lost', count(slashed), `${plural(expired, 'expiry', 'expiries')}, ${plural(forged, 'forgery', 'forgeries')}`],
-    ['Balance', count(account.balance), account.hot_key ? ['hot key ', hex(account.hot_key), account.other_hot_keys.length ? ` and ${account.other_hot_keys.length} more` : ''] : 'free to spend']);
+    balance(account));
 }
+
+const balance = ({ balance: amount, hot_key, other_hot_keys: others }) =>
+  ['Balance', count(amount), hot_key ? ['hot key ', hex(hot_key), others.length ? ` and ${others.length} more` : ''] : 'units, free to spend'];
+
+const rollupCard = rollups => card('Rollups', null, table(rollups, [
+  ['Rollup', rollup => rollupLink(rollup.registration.name), 'wraps'],
+  ['Final batches', rollup => count(rollup.next_final), 'number'],
+  ['Backlog', rollup => count(backlogOf(rollup)), 'number'],
+]));
 
 function machines({ machines: all }) {
   const each = cell => ({ performance }) => performance.map(cell).join(', ');
   return card('Machines', `${plural(all.length, 'machine')} under one stake`, table(all, [
     ['Name', it => (it.name ? name(it.name) : muted('no name'))],
     ['Outlook', it => state(OUTLOOKS[variant(it.outlook, 'OUTLOOK')]), 'wraps'],
-    ['Slots in use', it => `${it.busy_slots} of ${it.slots}`, 'number'],
+    ['Slots in use', it => slotsInUse(it.busy_slots, it.slots), 'number'],
     ['Speed', each(it => (it.pace === null ? '–' : speed(it.pace))), 'number wide'],
     ['Reliability', each(it => percent(it.reliability / 1000)), 'number wide'],
     ['Earned', it => count(it.tally.rewards), 'number wide'],
@@ -89,7 +108,7 @@ function record({ performance }) {
 
 function jobs({ prover: { assignments, slots }, lease_time }) {
   const expiry = ({ expires_at }) => (expires_at === null ? state(['Offered', 'working']) : length(expires_at - lease_time));
-  return card('In hand', `${assignments.length} of ${plural(slots, 'slot')}`, assignments.length
+  return card('In hand', `Slots in use: ${slotsInUse(assignments.length, slots)}`, assignments.length
     ? table(assignments.slice(0, JOBS), [
       ['Job', it => jobLink(it.lease.job)],
       ['Bond', it => count(it.bond), 'number wide'],
@@ -110,7 +129,7 @@ function entryTable(entries, address, now) {
   };
   return table(entries, [
     ['For', entry => purpose(entry, address), 'wraps'],
-    ['When', entry => muted(ago(entry.corrected_time ?? entry.time, now)), 'number wide'],
+    ['When', entry => muted(entry.reason.genesis ? 'at the genesis' : ago(entry.corrected_time ?? entry.time, now)), 'number wide'],
     ['Amount', amount, 'number'],
   ]);
 }

@@ -1,12 +1,12 @@
 // One rollup, and its batches from the newest backwards.
 
-import { every, read } from '../lib/api.js';
-import { assess, latestBatches } from '../lib/batches.js';
+import { every, read, untilChanged } from '../lib/api.js';
+import { assess, latestBatches, orphanedBy, successorsOf } from '../lib/batches.js';
 import { h } from '../lib/dom.js';
-import { ago, count, length, plural } from '../lib/format.js';
+import { ago, count, length, money, plural } from '../lib/format.js';
 import { to, withQuery } from '../lib/links.js';
-import { BATCH_STATES, deadlineChart, progress, timing } from '../parts/batches.js';
-import { card, figures, heading, link, muted, pager, table } from '../parts/layout.js';
+import { BATCH_STATES, ORPHANED, deadlineChart, progress, timing } from '../parts/batches.js';
+import { card, facts, figures, heading, link, muted, pager, table } from '../parts/layout.js';
 import { state } from '../parts/marks.js';
 import { hex, name, proverLink } from '../parts/names.js';
 import { empty } from '../parts/states.js';
@@ -16,9 +16,11 @@ const PAGE = 40;
 
 export async function rollupPage({ rollup: rollupName, before }, { signal, draw }) {
   const latest = latestBatches(PAGE);
+  const later = untilChanged(() => (before ? successorsOf({ rollup: rollupName, sequence: before - 1 }) : []));
   await every(1000, signal, async () => {
     const [{ time }, rollup] = await Promise.all([read('market'), read('rollups/{name}', { name: rollupName })]);
     const statuses = await latest({ ...rollup, next_sequence: before ?? rollup.next_sequence });
+    const [{ balance }, newer] = await Promise.all([read('accounts/{address}', { address: rollup.operator }), later(rollup.state)]);
     const batches = statuses.map(status => assess(status, time));
     const { profile, window } = rollup.registration;
     const oldest = batches.at(-1)?.id.sequence;
@@ -29,8 +31,9 @@ export async function rollupPage({ rollup: rollupName, before }, { signal, draw 
         lead: ['Operated by ', proverLink(rollup.operator), `. A batch that chooses no tree is ${plural(2 ** (profile.depth + 1) - 1, 'job')}, proved with `, name(profile.system), '.', ...rollup.programs.flatMap(program), rollup.epoch > 0 && ` It has abandoned batches ${plural(rollup.epoch, 'time')}.`],
       }),
       summary(rollup, batches),
+      costs(batches, balance),
       batches.length
-        ? card('Batches', 'Time from seal to proof', deadlineChart(batches, Number(window), PAGE), list(batches, time))
+        ? card('Batches', 'Time from seal to proof', deadlineChart(batches, Number(window), PAGE), list(batches, [...newer, ...batches], time))
         : h('section.card', {}, empty('No batches yet', 'Submit one with `coppice batch submit FILE`.')),
       pager(['Newest', before && to.rollup(rollupName)], ['Older', oldest > 0 && withQuery({ before: oldest })]));
   });
@@ -47,11 +50,26 @@ function summary(rollup, batches) {
     ['Window', length(rollup.registration.window), rollup.registration.thrifty ? 'thrifty: on time, at the least cost' : 'hurry: as soon as possible']);
 }
 
-const list = (batches, now) => table(batches, [
+/** What a final batch cost, or the most that an open one can. */
+const costOf = ({ record: { admission, finality } }) => BigInt(admission.fee) + BigInt(admission.handling_fee) - BigInt(finality?.refund ?? 0);
+
+function costs(batches, balance) {
+  const total = (some, of) => some.reduce((sum, batch) => sum + BigInt(of(batch)), 0n);
+  const final = batches.filter(batch => batch.isFinal);
+  const [paid, transactions] = [total(final, costOf), total(final, batch => batch.record.transaction_count)];
+  return card('Costs', 'Of the batches on this page, with their handling fees', facts(
+    ['Paid', `${money(paid)} for ${plural(final.length, 'final batch', 'final batches')}`],
+    transactions > 0 && ['On average', `${money(paid / BigInt(final.length))} a batch, ${money(paid / transactions)} a transaction`],
+    ['In escrow', money(total(batches.filter(batch => !batch.isFinal), batch => batch.record.admission.fee))],
+    ["Operator's balance", money(balance)]));
+}
+
+const list = (batches, known, now) => table(batches, [
   ['Batch', batch => h('b', {}, link(to.batch(batch.id), `#${batch.id.sequence}`))],
-  ['State', batch => state(BATCH_STATES[batch.state])],
+  ['State', batch => state(orphanedBy(batch.id.sequence, known) ? ORPHANED : BATCH_STATES[batch.state])],
   ['Jobs proved', progress, 'wide stretch'],
   ['Transactions', batch => count(batch.record.transaction_count), 'number wide'],
+  ['Cost', batch => [!batch.isFinal && muted('up to '), count(costOf(batch))], 'number wide'],
   ['Sealed', batch => muted(ago(batch.record.sealed_at, now)), 'number wide'],
   ['Time', timing, 'number'],
 ]);

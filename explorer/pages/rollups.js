@@ -14,8 +14,9 @@ export const backlogOf = rollup => Number(rollup.next_sequence) - Number(rollup.
 const nameOf = rollup => rollup.registration.name;
 
 export async function rollupsPage({ after, find }, { signal, draw }) {
+  const isNamed = rollup => nameOf(rollup).toLowerCase().includes(find.toLowerCase());
   await every(2000, signal, async () => {
-    const found = find ? await search(find, signal) : (await read('rollups', { after })).rollups;
+    const found = find ? await rollupsWhere(isNamed, signal) : (await read('rollups', { after })).rollups;
     if (signal.aborted) return;
     if (find && found.some(rollup => nameOf(rollup) === find)) return location.replace(to.rollup(find));
     const shown = found.slice(0, PAGE);
@@ -29,12 +30,13 @@ export async function rollupsPage({ after, find }, { signal, draw }) {
   });
 }
 
-async function search(text, signal) {
+/** About a page of the rollups that pass a test. */
+export async function rollupsWhere(isWanted, signal) {
   const found = [];
   for (let after; found.length < PAGE && !signal.aborted; ) {
     const { rollups } = await read('rollups', { after });
     if (!rollups.length) break;
-    found.push(...rollups.filter(rollup => nameOf(rollup).toLowerCase().includes(text.toLowerCase())));
+    found.push(...rollups.filter(isWanted));
     after = nameOf(rollups.at(-1));
   }
   return found;

@@ -16,6 +16,8 @@ export const BATCH_STATES = {
   abandoned: ['Abandoned', 'idle'],
 };
 
+export const ORPHANED = ['Orphaned by a rewind', 'idle'];
+
 export const toneOf = batch => BATCH_STATES[batch.state][1];
 
 export const progress = batch => meter(batch.proved / batch.jobs, `${toneOf(batch)}${batch.isFinal ? ' done' : ''}`);

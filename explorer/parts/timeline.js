@@ -8,7 +8,7 @@ import { mark } from './marks.js';
 
 const STEPS = [10, 20, 50, 100, 200, 500, 1e3, 2e3, 5e3, 1e4, 2e4, 3e4, 6e4, 12e4, 3e5, 6e5, 12e5, 36e5];
 const MOST_TICKS = 7;
-const KEY = { offer: 'Offered', working: 'Proving', proved: 'Won', waiting: 'Outrun', stalled: 'Stalled', forged: 'Forged', due: 'Due' };
+const KEY = { offer: 'Offered', working: 'Proving', proved: 'Won', waiting: STATES.cancelled[0], stalled: 'Stalled', forged: 'Forged', due: 'Due' };
 
 /** Each row is `{ label, attempts, aside }`, with a lane for each attempt. Bars are cut at `end`. */
 export function timeline(rows, { start, end, now }) {

@@ -6,7 +6,7 @@ import { childrenOf } from './shape.js';
 export class Tree {
   /** For each level from the leaves up, its jobs from the left. */
   levels = [];
-  /** The jobs that held it up, from the root down. None until one has been offered. */
+  /** The jobs that held it up, from the root down. None until one has been offered, or once it is abandoned. */
   criticalPath = [];
 
   /** Takes in a `TreeUpdate`. */
@@ -21,7 +21,7 @@ export class Tree {
       job.state = this.#stateOf(job);
     }
     const hasBegun = this.levels[0].some(job => job.attempts.length);
-    this.criticalPath = hasBegun ? update.critical_path.map(position => this.at(position)) : [];
+    this.criticalPath = hasBegun && !update.status.record.abandonment ? update.critical_path.map(position => this.at(position)) : [];
   }
 
   /** Children come before their parent. */

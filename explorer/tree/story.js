@@ -28,7 +28,8 @@ export function legend({ jobs }) {
     item(swatch('critical'), 'Slowest path'));
 }
 
-export function criticalPath(tree, now, expectedIn) {
+export function criticalPath(tree, now, { expectedIn, isAbandoned }) {
+  if (isAbandoned) return card('The slowest path', null, empty('None', 'An abandoned batch waits for no job.'));
   const root = tree.criticalPath[0];
   const title = root?.winner ? 'The path that held it up' : 'The path that is holding it up';
   if (!root) return card(title, null, empty('No job has been offered yet', 'Its leaves are waiting for provers.'));

@@ -291,3 +291,4 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Workers in the seeded simulation](../worker-seeds.md)
 - [Formats that never change again](../frozen-formats.md)
 - [Programs, plans and witnesses](../programs-and-witnesses.md)
+- [Nine assumptions about the host: IPv6, SIGHUP, passwords, read errors and cgroups](ordinary-hosts.md)

@@ -19,6 +19,7 @@
 //! the next request at once.
 
 mod bucket;
+mod cgroup;
 mod charges;
 pub mod http;
 mod limits;

@@ -44,7 +44,8 @@ impl Program {
     /// The command that runs it. It parses strangers' bytes, so it is not told the wallet's password.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.path);
-        command.args(&self.arguments).env_remove("COPPICE_PASSWORD");
+        command.args(&self.arguments);
+        command.env_remove("COPPICE_PASSWORD").env_remove("COPPICE_PASSWORD_FILE");
         command
     }
 }
@@ -90,6 +91,13 @@ mod tests {
         let program = Program::new("my provers/run", ["--label", "it's mine"]);
         assert_eq!(program.to_string().parse(), Ok(program));
         assert_eq!(" ".parse::<Program>(), Err(InvalidProgram));
+    }
+
+    #[test]
+    fn a_backend_is_told_neither_the_password_nor_its_file() {
+        let command = Program::new("run", ["--fast"]).command();
+        let removed = command.get_envs().filter(|(_, value)| value.is_none()).map(|(name, _)| name);
+        assert_eq!(Vec::from_iter(removed), ["COPPICE_PASSWORD", "COPPICE_PASSWORD_FILE"]);
     }
 
     #[test]

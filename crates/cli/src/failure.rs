@@ -1,10 +1,12 @@
 //! Why a command did not succeed, in terms that both a person and a script can act on.
 
 use std::fmt::Display;
+use std::io;
 
 use coppice_coordinator::{ConfigError, NodeError};
 use coppice_market::{QuotedRefusal, RefusalCode, Span};
 use coppice_proof::SystemName;
+use coppice_protocol::durable::is_machine_fault;
 use coppice_protocol::keystore::KeystoreError;
 use coppice_protocol::{GenesisFileError, UnlistedBackend};
 use coppice_prover::DaemonError;
@@ -51,6 +53,16 @@ impl Failure {
     /// A fault in what the user gave us.
     pub(crate) fn bad_input(code: &str, message: impl Display) -> Self {
         Self::new(Exit::BadInput, code, message)
+    }
+
+    /// A file that could not be read. Supervisors restart no daemon after [`Exit::BadInput`], so that
+    /// status is only for a `cause` that will last.
+    pub(crate) fn unreadable(code: &str, cause: &io::Error, message: impl Display) -> Self {
+        Self::new(
+            if is_machine_fault(cause) { Exit::Failed } else { Exit::BadInput },
+            code,
+            message,
+        )
     }
 
     /// A backend could not give a verdict, which says nothing about any proof.
@@ -127,10 +139,11 @@ const REMEDIES: [(RefusalCode, &str); 4] = [
 
 impl From<KeystoreError> for Failure {
     fn from(error: KeystoreError) -> Self {
-        let code = match error {
+        let code = match &error {
             KeystoreError::WrongPassword(_) => "wrong_password",
             KeystoreError::Exists(_) => "wallet_exists",
-            KeystoreError::Invalid(..) | KeystoreError::Io(..) => "bad_keystore",
+            KeystoreError::Invalid(..) => "bad_keystore",
+            KeystoreError::Io(_, cause) => return Self::unreadable("bad_keystore", cause, &error),
         };
         Self::bad_input(code, error)
     }
@@ -138,7 +151,10 @@ impl From<KeystoreError> for Failure {
 
 impl From<GenesisFileError> for Failure {
     fn from(error: GenesisFileError) -> Self {
-        Self::bad_input("bad_genesis", error)
+        match &error {
+            GenesisFileError::Io(_, cause) => Self::unreadable("bad_genesis", cause, &error),
+            GenesisFileError::Invalid(_) => Self::bad_input("bad_genesis", error),
+        }
     }
 }
 
@@ -167,7 +183,12 @@ impl From<DaemonError> for Failure {
 
 impl From<ConfigError> for Failure {
     fn from(error: ConfigError) -> Self {
-        Self::bad_input("bad_config", error)
+        match &error {
+            ConfigError::Unreadable { error: cause, .. } => {
+                Self::unreadable("bad_config", cause, &error)
+            }
+            ConfigError::Invalid { .. } => Self::bad_input("bad_config", error),
+        }
     }
 }
 
@@ -186,6 +207,9 @@ impl From<WorkerError> for Failure {
     fn from(error: WorkerError) -> Self {
         match error {
             WorkerError::Genesis(error) => error.into(),
+            WorkerError::Unreadable { ref cause, .. } => {
+                Self::unreadable("bad_config", cause, &error)
+            }
             WorkerError::Undrained => Self::new(Exit::Failed, "not_drained", error),
             _ if error.is_bad_input() => Self::bad_input("bad_config", error),
             _ => Self::new(Exit::Failed, "worker_failed", error),

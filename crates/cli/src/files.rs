@@ -1,19 +1,30 @@
 //! The user's files, with failures that name them.
 
-use std::io::Read;
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::AsFd;
 use std::path::Path;
-use std::{fs, io};
 
 use coppice_protocol::durable::{self, Readers};
 
 use crate::failure::{Failure, Outcome};
 
+/// The path `-` is standard input. It is not opened anew, so this user needs no right to its file.
+pub(crate) fn open(path: &Path) -> io::Result<File> {
+    match path.as_os_str() == "-" {
+        true => io::stdin().as_fd().try_clone_to_owned().map(File::from),
+        false => File::open(path),
+    }
+}
+
 pub(crate) fn read(path: &Path) -> Outcome<Vec<u8>> {
-    fs::read(path).map_err(|error| unreadable(path, &error))
+    let mut contents = Vec::new();
+    let read = open(path).and_then(|mut file| file.read_to_end(&mut contents));
+    read.map(|_| contents).map_err(|error| unreadable(path, &error))
 }
 
 pub(crate) fn read_text(path: &Path) -> Outcome<String> {
-    fs::read_to_string(path).map_err(|error| unreadable(path, &error))
+    open(path).and_then(io::read_to_string).map_err(|error| unreadable(path, &error))
 }
 
 pub(crate) fn write(path: &Path, contents: impl AsRef<[u8]>) -> Outcome {
@@ -36,7 +47,7 @@ pub(crate) fn create_folder(path: &Path) -> Outcome {
 
 pub(crate) fn unreadable(path: &Path, error: &io::Error) -> Failure {
     let message = format!("cannot read {}: {error}; check the path", path.display());
-    Failure::bad_input("cannot_read", message)
+    Failure::unreadable("cannot_read", error, message)
 }
 
 fn unwritable(path: &Path, error: &io::Error) -> Failure {
@@ -47,8 +58,8 @@ fn unwritable(path: &Path, error: &io::Error) -> Failure {
 /// Reads a file, but no more of it than it takes to see that it is over the `limit` in bytes.
 pub(crate) fn read_at_most(path: &Path, limit: u32) -> Outcome<Vec<u8>> {
     let mut contents = Vec::new();
-    let read = |file: std::fs::File| file.take(u64::from(limit) + 1).read_to_end(&mut contents);
-    std::fs::File::open(path).and_then(read).map_err(|error| unreadable(path, &error))?;
+    let read = |file: File| file.take(u64::from(limit) + 1).read_to_end(&mut contents);
+    open(path).and_then(read).map_err(|error| unreadable(path, &error))?;
     if contents.len() > limit as usize {
         let message = format!("{} is over the limit of {limit} bytes", path.display());
         return Err(Failure::bad_input("too_large", message));

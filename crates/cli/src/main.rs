@@ -9,6 +9,7 @@ mod commands;
 mod failure;
 mod files;
 mod logging;
+mod metrics;
 mod options;
 mod output;
 mod runtime;

@@ -56,6 +56,14 @@ impl StopSignals {
         })
     }
 
+    /// The same for a daemon, which SIGHUP does not end either. Supervisors and certificate tools send
+    /// that signal to ask for a reload, and a node follows its certificate's files unasked.
+    pub(crate) fn listen_as_daemon() -> Outcome<Self> {
+        // The handler outlasts the stream.
+        drop(signal(SignalKind::hangup()).context("cannot listen for signals")?);
+        Self::listen()
+    }
+
     /// Waits for the next of either signal.
     pub(crate) async fn next(&mut self) {
         tokio::select! {

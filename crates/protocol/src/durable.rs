@@ -19,6 +19,18 @@ pub enum Readers {
     Usual = 0o666,
 }
 
+/// Whether a file failed through its machine, as with `EIO`, so that another try may succeed. Any
+/// other error lasts until somebody corrects the file's path, owner or contents.
+pub fn is_machine_fault(error: &io::Error) -> bool {
+    use ErrorKind::{
+        AlreadyExists, InvalidData, InvalidFilename, InvalidInput, IsADirectory, NotADirectory,
+        NotFound, PermissionDenied, ReadOnlyFilesystem,
+    };
+    let of_the_path = [NotFound, AlreadyExists, IsADirectory, NotADirectory, InvalidFilename];
+    let of_the_file = [PermissionDenied, ReadOnlyFilesystem, InvalidData, InvalidInput];
+    !of_the_path.contains(&error.kind()) && !of_the_file.contains(&error.kind())
+}
+
 /// Writes a file that must not be there yet.
 pub fn create(path: &Path, contents: &[u8], readers: Readers) -> io::Result<()> {
     let path = absolute(path)?;

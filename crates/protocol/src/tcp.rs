@@ -1,7 +1,7 @@
 //! Dialling a name that may have several addresses, of which some may be silent.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use tokio::net::{TcpStream, lookup_host};
@@ -55,11 +55,41 @@ where
     }
 }
 
+/// Where to listen in order to be reached at `place`, which is `host:port`.
+///
+/// A loopback address stays private. Any other address may lie behind NAT, so it is served on every
+/// interface of its family. A name may lead to either family, now or later, so it is served on both.
+pub fn bind_address(place: &str) -> SocketAddr {
+    let (host, port) = place.rsplit_once(':').expect("the caller has checked the place");
+    let port = port.parse().expect("the caller has checked the port");
+    let ip = match place.parse().map(|address: SocketAddr| address.ip()) {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+        Err(_) if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        Ok(IpAddr::V6(_)) | Err(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    SocketAddr::new(ip, port)
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
+
+    #[test]
+    fn loopback_stays_private_and_a_name_is_served_on_both_families() {
+        for (place, bound) in [
+            ("localhost:7400", "127.0.0.1:7400"),
+            ("127.0.0.2:7500", "127.0.0.2:7500"),
+            ("[::1]:7500", "[::1]:7500"),
+            ("192.0.2.7:7400", "0.0.0.0:7400"),
+            ("[2001:db8::7]:7400", "[::]:7400"),
+            ("one.example.org:7400", "[::]:7400"),
+        ] {
+            assert_eq!(bind_address(place).to_string(), bound);
+        }
+    }
 
     /// A port's number is the milliseconds until it answers. Port 0 refuses.
     async fn race(addresses: &[&str]) -> (io::Result<u16>, u128) {

@@ -1,11 +1,15 @@
 //! The three examples together. Every proof is made in Python, and checked in Rust and in Python.
 
+use std::process::Stdio;
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use coppice_market::{Amount, Policy, Span};
 use coppice_proof::{Address, BatchId};
 use coppice_protocol::{GenesisFile, Key, keystore};
 use coppice_testbed::{Cluster, FUNDS, eventually};
 use tokio::process::Command;
+use tokio::time::timeout;
 
 use crate::program::{Program, Python};
 
@@ -99,6 +103,26 @@ async fn the_examples_carry_on_while_each_coordinator_in_turn_is_killed() -> Res
         market.cluster.ready().await;
     }
     market.close(address).await
+}
+
+#[tokio::test]
+async fn python_takes_the_urls_that_dev_prints_and_gives_up_on_a_wrong_address() -> Result<()> {
+    let Some(python) = Python::find().await? else { return Ok(()) };
+    let cluster = Cluster::start(1).await;
+    let plain = &cluster.genesis().coordinators[0].rpc_url;
+    let wrong = plain.replace("//", &format!("//{}@", Address::ZERO));
+    for (url, is_right) in [(plain, true), (&wrong, false)] {
+        let mut command = python.script("python/rollup.py");
+        command.arg("osprey").env("COPPICE_RPC_URL", url).stdin(Stdio::null()).kill_on_drop(true);
+        let output = timeout(Duration::from_mins(3), command.output()).await??;
+        let errors = String::from_utf8(output.stderr)?;
+        assert_eq!(
+            (output.status.success(), errors.contains("bad_url")),
+            (is_right, !is_right),
+            "{errors}"
+        );
+    }
+    Ok(())
 }
 
 #[tokio::test]

@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use coppice_backend::Program;
+use coppice_backend::Greeting;
 use coppice_lab::dev::{self, DevNetwork, News, Options, Pulse, SetupError};
 use coppice_market::BatchChange;
-use coppice_proof::SystemName;
 use coppice_protocol::RpcUrl;
 use serde_json::json;
 
@@ -45,12 +44,14 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { data_dir, port, scenario, backends } = arguments;
-    let backends = backends.for_the_lab()?;
+    let greetings = backends.greetings()?;
+    let backends = backends.with_greetings(&greetings)?;
     let (program, mut signals) = (this_program()?, StopSignals::listen()?);
     // A signal waits for the founding, which is brief, so that it never leaves half a network.
     let network = DevNetwork::set_up(Options { data_dir, port, scenario, backends }).await?;
+    let tell = |network: &DevNetwork, news| show(network, &greetings, &news, output);
     tokio::select! {
-        breakdown = network.run(&program, |network, news| show(network, &news, output)) => {
+        breakdown = network.run(&program, tell) => {
             return Err(breakdown.into());
         }
         () = signals.next() => {}
@@ -59,11 +60,11 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     Ok(())
 }
 
-fn show(network: &DevNetwork, news: &News, output: Output) {
+fn show(network: &DevNetwork, backends: &[Greeting], news: &News, output: Output) {
     let line = match news {
         News::Ready { provers, rollups } => {
             let rollups: Vec<_> = rollups.iter().map(|name| name.as_str()).collect();
-            return welcome(network, *provers, &rollups, output);
+            return welcome(network, backends, *provers, &rollups, output);
         }
         News::Batch(event) if event.change == BatchChange::Final => {
             format!("{}; its proof checks", batch::describe(event))
@@ -87,7 +88,13 @@ fn describe(Pulse { headroom, jobs, slashed, latest_slash }: &Pulse) -> String {
     }
 }
 
-fn welcome(network: &DevNetwork, provers: usize, rollups: &[&str], output: Output) {
+fn welcome(
+    network: &DevNetwork,
+    backends: &[Greeting],
+    provers: usize,
+    rollups: &[&str],
+    output: Output,
+) {
     let (genesis, directory) = (network.genesis(), network.directory().display().to_string());
     let urls: Vec<_> = genesis.coordinators.iter().map(|member| member.rpc_url.clone()).collect();
     let explorer = RpcUrl::of(&genesis.coordinators[0]).explorer();
@@ -122,7 +129,7 @@ Ctrl-C stops everything. Meanwhile, here is what happens:",
         coordinators = urls.len(),
         names = rollups.join(", "),
         first = urls[0],
-        real_proofs = network.programs().iter().map(how_to_use).collect::<String>(),
+        real_proofs = backends.iter().map(|it| how_to_use(network, it)).collect::<String>(),
         coppice = shell::program(),
     );
     let data = json!({
@@ -132,14 +139,32 @@ Ctrl-C stops everything. Meanwhile, here is what happens:",
     output.print_event(&data, text);
 }
 
-fn how_to_use((system, program): (&SystemName, &Program)) -> String {
+fn how_to_use(network: &DevNetwork, greeting: &Greeting) -> String {
+    let system = greeting.name;
     let (coppice, name) = (shell::program(), shell::quote(system));
-    let backend = shell::quote(format!("{system}={program}"));
+    let backend = shell::quote(format!("{system}={}", network.programs()[&system]));
+    let (how, terms, plan) = match greeting.takes_plans {
+        true => (
+            "given your PROGRAM and a PLAN, as in docs/guides/programs.md",
+            format!("--program PROGRAM --backend {backend}"),
+            " --plan PLAN",
+        ),
+        false => ("in a small tree", "--depth 2".into(), ""),
+    };
+    let prover = match network.has_provers_for(system) {
+        true => String::new(),
+        false => format!(
+            "
+The scenario has NO PROVER for {system}. Give some of its provers `system = \"{system}\"`, or run one:
+  {coppice} prover run --stake 10000000 --backend {backend} &
+"
+        ),
+    };
     format!(
-        "
-Prove it with {system}, in a small tree:
-  {coppice} rollup register {name} --system {name} --depth 2
-  {coppice} batch submit --rollup {name} --wait transactions.txt --backend {backend}
+        "{prover}
+Prove it with {system}, {how}:
+  {coppice} rollup register {name} --system {name} {terms}
+  {coppice} batch submit --rollup {name}{plan} --wait transactions.txt --backend {backend}
 "
     )
 }

@@ -123,6 +123,7 @@ impl Command {
             Self::Node(_)
                 | Self::Prover(prover::Command::Run(_))
                 | Self::Worker(worker::Command::Run(_))
+                | Self::Rollup(rollup::Command::Monitor(_))
                 | Self::Dev(_)
                 | Self::Drill(_)
                 | Self::Bench(_)

@@ -7,7 +7,7 @@ use coppice_coordinator::{Config, NodeError, Releases, inherited_key};
 use futures::FutureExt;
 
 use crate::failure::Outcome;
-use crate::options::NodeOptions;
+use crate::options::{NodeOptions, guard_secrets};
 use crate::output::Output;
 use crate::runtime::StopSignals;
 
@@ -42,6 +42,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    guard_secrets();
     let key = inherited_key().context("cannot take the key from the other release's program")?;
     let (config, key) = arguments.node.load_with(key)?;
     if arguments.print_config {
@@ -49,7 +50,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         return Ok(());
     }
     let config = Config { trust_disk: arguments.trust_disk, ..config };
-    let mut signals = StopSignals::listen()?;
+    let mut signals = StopSignals::listen_as_daemon()?;
     let releases = Releases::find();
     match coppice_coordinator::run(config, key.clone(), signals.next()).await {
         Err(NodeError::Superseded) if releases.has_next() => {

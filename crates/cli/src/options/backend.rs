@@ -68,12 +68,17 @@ impl BackendOptions {
 
     /// The programs for a network that the lab runs, whose processes may start anywhere.
     pub(crate) fn for_the_lab(&self) -> Outcome<Backends> {
+        self.with_greetings(&self.greetings()?)
+    }
+
+    /// The same, once the programs have given their [`Self::greetings`].
+    pub(crate) fn with_greetings(&self, greetings: &[Greeting]) -> Outcome<Backends> {
         let here = std::env::current_dir().map_err(anyhow::Error::from)?;
         let mut backends = Backends::default();
-        for ((_, program), greeting) in self.backend.iter().zip(self.greetings()?) {
+        for ((_, program), greeting) in self.backend.iter().zip(greetings) {
             let mut program = program.clone();
             program.anchor(&here);
-            backends.add(program, &greeting);
+            backends.add(program, greeting);
         }
         Ok(backends)
     }

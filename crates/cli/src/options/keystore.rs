@@ -123,6 +123,13 @@ impl KeystoreOptions {
         })
     }
 
+    /// The same for an account that is to be given something. Nobody has the zero address's key.
+    pub(crate) fn resolve_recipient(&self, text: &str) -> Outcome<Address> {
+        let advice = "nobody owns the zero address, so whatever it gets is lost; check the address";
+        let address = Some(self.resolve(text)?).filter(|&it| it != Address::ZERO);
+        address.ok_or_else(|| Failure::bad_input("bad_address", advice))
+    }
+
     /// Asks for a password only if the keystore does not state its address, as Foundry's do not.
     fn address_in(&self, path: &Path) -> Outcome<Address> {
         match keystore::address(path)? {

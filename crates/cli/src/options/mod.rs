@@ -21,13 +21,13 @@ pub(crate) use card::parse_card;
 pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
 pub(crate) use leaf_work::LeafWorkOptions;
 pub(crate) use network::NetworkOptions;
-pub(crate) use node::{NodeOptions, bind_address};
-pub(crate) use password::PasswordOptions;
+pub(crate) use node::NodeOptions;
+pub(crate) use password::{PasswordOptions, guard_secrets};
 pub(crate) use plan::PlanFile;
 pub(crate) use profile::{ProfileOptions, parse_settings, read_program};
 pub(crate) use report::{ReportOptions, conclude};
 pub(crate) use scenario::ScenarioOptions;
-pub(crate) use signer::{OrderOptions, SignerOptions};
+pub(crate) use signer::{NOTHING_SENT, OrderOptions, SignerOptions};
 pub(crate) use transactions::Format;
 
 /// Reads `3500ms`, `90s` or `7m30s`.

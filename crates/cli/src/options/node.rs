@@ -1,11 +1,12 @@
 //! A coordinator's settings: flags over variables over the config file.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use coppice_coordinator::{Config, TlsFiles};
 use coppice_proof::Address;
+use coppice_protocol::tcp::bind_address;
 use coppice_protocol::{GenesisFile, Key, RpcUrl};
 
 use super::{BackendOptions, KeystoreOptions};
@@ -120,29 +121,4 @@ fn config_file(path: &Path) -> PathBuf {
 fn parse_peer(text: &str) -> Result<(Address, String), String> {
     let (address, place) = text.split_once(',').ok_or("give two parts, with a comma between")?;
     Ok((address.parse().map_err(|error| format!("{error}"))?, place.into()))
-}
-
-/// A loopback endpoint stays private. Any other may be a name or lie behind NAT, so it is served
-/// on every interface.
-pub(crate) fn bind_address(endpoint: &str) -> SocketAddr {
-    let endpoint = endpoint.replace("localhost:", "127.0.0.1:");
-    let port = endpoint.rsplit(':').next().and_then(|port| port.parse().ok());
-    let port = port.expect("a valid genesis file gives every port");
-    let host = match endpoint.parse::<SocketAddr>() {
-        Ok(address) if address.ip().is_loopback() || address.is_ipv6() => address.ip(),
-        _ => IpAddr::V4(Ipv4Addr::UNSPECIFIED),
-    };
-    SocketAddr::new(host, port)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_public_endpoint_is_served_on_every_interface() {
-        assert_eq!(bind_address("localhost:7400").to_string(), "127.0.0.1:7400");
-        assert_eq!(bind_address("127.0.0.2:7500").to_string(), "127.0.0.2:7500");
-        assert_eq!(bind_address("one.example.org:7400").to_string(), "0.0.0.0:7400");
-    }
 }

@@ -5,7 +5,9 @@
 use std::env;
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
+use anyhow::Context;
 use coppice_protocol::{Key, keystore};
 use zeroize::Zeroizing;
 
@@ -13,12 +15,18 @@ use crate::failure::{Failure, Outcome};
 use crate::files;
 
 const VARIABLE: &str = "COPPICE_PASSWORD";
+/// The keystores that Coppice writes have so many independent lanes: scrypt's `p`.
+const SCRYPT_LANES: usize = 5;
 
 #[derive(clap::Args)]
 pub(crate) struct PasswordOptions {
-    /// A file that holds the keystore's password [default: COPPICE_PASSWORD, or else a prompt]
+    /// A file that holds the keystore's password, or - for standard input [default: COPPICE_PASSWORD,
+    /// or else a prompt]
     #[arg(long, env = "COPPICE_PASSWORD_FILE", value_name = "FILE", help_heading = "Wallet")]
     password_file: Option<PathBuf>,
+    /// What that file held. Standard input can be read only once.
+    #[arg(skip)]
+    from_file: OnceLock<Zeroizing<String>>,
 }
 
 impl PasswordOptions {
@@ -26,11 +34,12 @@ impl PasswordOptions {
     pub(crate) fn unlock(&self, path: &Path) -> Outcome<Key> {
         // Nobody should have to type a password only to hear that the file is missing.
         keystore::address(path)?;
+        guard_secrets();
         let password = match self.given()? {
             Some(password) => password,
             None => prompt(&format!("Password for {}: ", path.display()))?,
         };
-        Ok(keystore::load(path, &password)?)
+        Ok(on_several_cores(|| keystore::load(path, &password))??)
     }
 
     /// Encrypts `key` into a new keystore at `path`.
@@ -42,20 +51,42 @@ impl PasswordOptions {
             Some(password) => password,
             None => choose()?,
         };
-        Ok(keystore::save(path, key, &password)?)
+        if password.is_empty() {
+            tracing::warn!("the password is empty, so whoever can read the keystore has its key");
+        }
+        Ok(on_several_cores(|| keystore::save(path, key, &password))??)
     }
 
     fn given(&self) -> Outcome<Option<Zeroizing<String>>> {
         let Some(path) = &self.password_file else {
             return Ok(env::var(VARIABLE).ok().map(Zeroizing::new));
         };
-        let text = files::read_text(path)?;
-        Ok(Some(Zeroizing::new(text).trim_end_matches(['\r', '\n']).to_owned().into()))
+        if self.from_file.get().is_none() {
+            let text = Zeroizing::new(files::read_text(path)?);
+            _ = self.from_file.set(text.trim_end_matches(['\r', '\n']).to_owned().into());
+        }
+        Ok(self.from_file.get().cloned())
     }
+}
+
+/// Closes this process's memory and environment to the user's other processes, such as its backends.
+/// It also keeps the key out of core dumps.
+pub(crate) fn guard_secrets() {
+    #[cfg(target_os = "linux")]
+    nix::sys::prctl::set_dumpable(false).expect("any process may make itself undumpable");
+}
+
+/// Stretching the password is most of a signing command's time. The threads end with the `work`.
+fn on_several_cores<T: Send>(work: impl FnOnce() -> T + Send) -> Outcome<T> {
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(SCRYPT_LANES).build();
+    Ok(threads.context("cannot start threads")?.install(work))
 }
 
 fn choose() -> Outcome<Zeroizing<String>> {
     let password = prompt("Choose a password for the new keystore: ")?;
+    if password.is_empty() {
+        return Err(Failure::bad_input("password_needed", "the password is empty; choose another"));
+    }
     if password != prompt("Type it again: ")? {
         return Err(Failure::bad_input("password_mismatch", "the passwords differ; try again"));
     }

@@ -11,7 +11,8 @@ use crate::account::Account;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
-const NOTHING_SENT: &str = "Nothing new is on its way. It is safe to run the same command again.";
+pub(crate) const NOTHING_SENT: &str =
+    "Nothing new is on its way. It is safe to run the same command again.";
 
 #[derive(clap::Args)]
 pub(crate) struct SignerOptions {
@@ -68,7 +69,12 @@ pub(crate) struct OrderOptions {
 
 impl OrderOptions {
     pub(crate) async fn signer(&self) -> Outcome<Signer> {
-        self.signing.connect(self.nonce.is_some()).await
+        self.signing.connect(self.is_repeat()).await
+    }
+
+    /// Whether the user has named an order that an earlier run may have sent.
+    pub(crate) fn is_repeat(&self) -> bool {
+        self.nonce.is_some()
     }
 
     /// Gives one order for the account of `signer`.

@@ -3,7 +3,6 @@
 //! In a text format, a byte order mark, the style of line ends and blank lines are the editor's doing,
 //! and no part of any transaction. A file in which that cannot be told is refused.
 
-use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
@@ -17,6 +16,9 @@ const SMALL_FILE_BYTES: u64 = 1 << 20;
 /// No file is read beyond this many times the limit of a batch. Hexadecimal takes two bytes for each
 /// of the batch's, and the third is for spaces and blank lines.
 const FILE_BYTES_PER_BATCH_BYTE: u64 = 3;
+
+/// So many lines are enough to tell that a file is in hexadecimal.
+const HEX_SAMPLE_LINES: usize = 100;
 
 const UTF8_MARK: &[u8] = b"\xef\xbb\xbf";
 const UTF16_MARKS: [&[u8]; 2] = [b"\xff\xfe", b"\xfe\xff"];
@@ -44,7 +46,7 @@ impl Format {
         limit: impl Future<Output = Outcome<u64>>,
     ) -> Outcome<Transactions> {
         let unreadable = |error| files::unreadable(path, &error);
-        let (file, mut contents) = (File::open(path).map_err(unreadable)?, Vec::new());
+        let (file, mut contents) = (files::open(path).map_err(unreadable)?, Vec::new());
         // A pipe states a size of zero, so only reading tells.
         let size = file.metadata().map_err(unreadable)?.len();
         let mut ends_within = |most: u64| -> Outcome<bool> {
@@ -62,6 +64,12 @@ impl Format {
                     format!("{path} is far over a batch's limit of {limit} bytes; split the file");
                 return Err(Failure::new(Exit::Refused, "too_large", message));
             }
+        }
+        if self == Self::Lines && is_all_hex(&contents) {
+            tracing::warn!(
+                "the file looks hexadecimal, but is taken as text, at twice the size; give --format \
+                 hex to decode it, or --format raw-lines if text is meant"
+            );
         }
         self.parse(&contents)
     }
@@ -142,6 +150,11 @@ fn check_line_ends(contents: &[u8]) -> Outcome {
 
 fn unhex((number, line): Line<'_>) -> Outcome<Vec<u8>> {
     let ([b'0', b'x' | b'X', digits @ ..] | digits) = line.trim_ascii();
+    let mut bytes = vec![0; digits.len() / 2];
+    if digits.len() % 2 == 0 && faster_hex::hex_decode(digits, &mut bytes).is_ok() {
+        return Ok(bytes);
+    }
+    // This decoder is slower, and says what is wrong.
     hex::decode(digits).map_err(|error| {
         bad_transactions(match digits.contains(&b'\r') {
             true => {
@@ -152,6 +165,14 @@ fn unhex((number, line): Line<'_>) -> Outcome<Vec<u8>> {
             }
         })
     })
+}
+
+/// Whether the first lines are surely hexadecimal: each has `0x`, or is too long for a word or a number.
+fn is_all_hex(contents: &[u8]) -> bool {
+    let is_marked = |line: &[u8]| line.starts_with(b"0x") || line.len() >= 64;
+    let is_hex = |line: Line<'_>| is_marked(line.1) && unhex(line).is_ok();
+    let sample = text_lines(contents).into_iter().flatten().take(HEX_SAMPLE_LINES);
+    sample.map(is_hex).reduce(|all, next| all && next).unwrap_or(false)
 }
 
 fn bad_transactions(message: String) -> Failure {
@@ -187,6 +208,12 @@ mod tests {
         for format in [Format::Lines, Format::Hex] {
             assert_eq!(format.parse(b"\n\n").unwrap_err().code, "empty_batch");
         }
+    }
+
+    #[test]
+    fn hexadecimal_is_told_from_numbers_and_words() {
+        assert!(is_all_hex(b"0xdead\n\n0xbeef\n") && is_all_hex("f8".repeat(110).as_bytes()));
+        assert!([&b"10\n11\n"[..], b"0xdead\n0x is hex\n", b""].iter().all(|it| !is_all_hex(it)));
     }
 
     #[test]

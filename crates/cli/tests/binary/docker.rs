@@ -25,3 +25,10 @@ fn a_founder_that_has_lost_its_key_does_not_found_a_second_network() {
     assert_eq!(founder.read("cards/north.card"), "old\n");
     assert!(String::from_utf8_lossy(&output.stderr).contains("down --volumes"));
 }
+
+#[test]
+fn the_containers_outlast_docker_s_restart_and_the_prover_keeps_its_name_and_its_time_to_stop() {
+    for line in ["restart: unless-stopped", "hostname: prover", "stop_grace_period: 10m"] {
+        assert!(COMPOSE.lines().any(|it| it.trim() == line), "{line}");
+    }
+}

@@ -5,12 +5,12 @@ use std::path::Path;
 
 use coppice_lab::live::cluster::PortBlock;
 
-use crate::network::Network;
+use crate::network::{Network, VM_FLAG};
 use crate::user::User;
 
 /// The ports that the guides use. Tests run side by side, so each gets its own.
-const PORTS: [&str; 10] =
-    ["7411", "7412", "7413", "7414", "7421", "7511", "7512", "7513", "7514", "7600"];
+const PORTS: [&str; 11] =
+    ["7411", "7412", "7413", "7414", "7421", "7511", "7512", "7513", "7514", "7600", "7601"];
 
 /// Stops at the first failure, and leaves nothing running.
 const PREAMBLE: &str = "set -ex; trap 'jobs -p | xargs -r kill -KILL 2> /dev/null || true' EXIT\n";
@@ -52,12 +52,26 @@ fn the_operator_s_guide() {
 }
 
 #[test]
+fn the_guide_to_programs() {
+    let network = Network::with_vm(1, &[]);
+    let owner = network.newcomer();
+    let _prover = owner.start(&format!("coppice prover run --stake 5000000{VM_FLAG}"));
+    follow(&network.newcomer(), &["docs/guides/programs.md"]);
+}
+
+#[test]
 fn the_prover_s_guide() {
     let network = Network::start(1);
     let operator = network.newcomer();
     operator.run("coppice rollup register demo --depth 2; seq 10 > batch.txt");
     operator.run("coppice batch submit batch.txt");
-    follow(&network.stranger(), &["docs/guides/prover.md"]);
+    let prover = network.stranger();
+    follow(&prover, &["docs/guides/prover.md"]);
+    // The copy must not lean on the first machine's files.
+    prover.run("rm -r .coppice");
+    prover
+        .start("coppice prover run --home other-machine --metrics-listen 127.0.0.1:0")
+        .read_until("Proving for");
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod dev;
 mod docker;
 mod farm;
 mod guides;
+mod hosts;
 mod monitoring;
 mod network;
 mod offline;

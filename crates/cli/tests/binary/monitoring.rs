@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use crate::network::Network;
-use crate::user::{Terminal, User, eventually};
+use crate::user::{FAILED, Terminal, User, eventually};
 
 fn shipped(file: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy").join(file)
@@ -39,7 +39,8 @@ impl Prometheus {
         let config = fs::read_to_string(shipped("prometheus/prometheus.yml")).unwrap();
         let config = config
             .replace("5s", "1s")
-            .replace("alerts.yml", shipped("prometheus/alerts.yml").to_str().unwrap())
+            .replace("- alerts", &format!("- {}", shipped("prometheus/alerts").display()))
+            .replace("- rollup-", &format!("- {}", shipped("prometheus/rollup-").display()))
             .replace(r#"["north:7400", "east:7400", "south:7400"]"#, &format!("{places:?}"))
             .replace("prover:7600", prover);
         admin.write("prometheus.yml", config);
@@ -82,6 +83,35 @@ fn a_coordinator_without_a_majority_is_alive_and_not_ready() {
     network.nodes.truncate(1);
     eventually("it is not ready", || probe("readyz").ends_with(b"503"));
     assert_eq!(probe("healthz"), b"alive\n200");
+}
+
+#[test]
+fn an_operator_with_no_key_learns_that_its_rollup_is_late_and_short_of_money() {
+    let network = Network::start(1);
+    let (operator, watcher) = (network.newcomer(), network.stranger());
+    operator.run("coppice rollup register demo --backlog-limit 2; seq 10 > batch.txt");
+    watcher.run("coppice rollup check demo");
+
+    operator.run("coppice batch submit batch.txt --sealed-at 1600000000");
+    operator.run("coppice batch submit - < batch.txt");
+    let troubles = watcher.fails("coppice rollup check demo", FAILED, "unhealthy");
+    assert_eq!(
+        troubles,
+        "demo/0 is late; demo/1 is at risk; the backlog is full; the balance pays for only 0 more batches"
+    );
+
+    let monitor = watcher.start("coppice rollup monitor demo --metrics-listen 127.0.0.1:0");
+    let line = monitor.read_until("/metrics").pop().unwrap();
+    let scrape =
+        || watcher.attempt(&format!("curl -s {}", line.rsplit(' ').next().unwrap())).stdout;
+    let rules = fs::read_to_string(shipped("prometheus/rollup-alerts.yml")).unwrap();
+    eventually("it serves every metric that a rule reads", || {
+        let metrics = String::from_utf8(scrape()).unwrap();
+        let mut wanted =
+            rules.split_whitespace().filter(|word| word.starts_with("coppice_rollup_"));
+        wanted.all(|name| metrics.contains(&format!("{name}{{rollup=\"demo\"}}")))
+            && metrics.contains("coppice_rollup_late_batches{rollup=\"demo\"} 1")
+    });
 }
 
 #[test]

@@ -18,6 +18,26 @@ fn a_refusal_names_the_command_that_mends_it() {
     user.run("coppice wallet faucet; coppice rollup register one; coppice rollup register two");
     let advice = user.fails("coppice batch submit batch.txt", BAD_INPUT, "rollup_needed");
     assert!(advice.contains("one and two"), "{advice}");
+
+    let account = user.json("coppice wallet balance");
+    user.run("coppice rollup register one");
+    refusal("coppice rollup register one --window 1h", "rollup_exists");
+    user.fails(&format!("coppice wallet transfer 0x{:040} 5", 0), BAD_INPUT, "bad_address");
+    assert_eq!(user.json("coppice wallet balance"), account);
+
+    let latest = user.run("coppice ledger list default --limit 1");
+    assert!(latest.contains("registration of two") && !latest.contains("faucet"), "{latest}");
+    let since =
+        |time| user.json(&format!("coppice ledger list default --since {time}"))["entries"].clone();
+    assert_eq!(since("24h"), user.json("coppice ledger list default")["entries"]);
+    assert_eq!(since("2999-01-01"), serde_json::json!([]));
+    let days = user.json("coppice ledger totals");
+    let sum =
+        |key| days.as_object().unwrap().values().map(|day| day[key].as_u64().unwrap()).sum::<u64>();
+    assert_eq!(
+        (sum("received"), account["balance"].as_u64()),
+        (10_000_000, Some(10_000_000 - sum("paid")))
+    );
 }
 
 #[test]

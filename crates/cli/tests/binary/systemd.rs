@@ -23,3 +23,11 @@ fn the_node_s_unit_waits_for_the_data_directory_that_init_chooses() {
     let data = format!("/var/lib/coppice/{}", config["data_dir"].as_str().unwrap());
     assert_eq!(setting(NODE, "RequiresMountsFor"), Some(data.as_str()));
 }
+
+#[test]
+fn no_backend_can_open_a_password_and_a_prover_s_cannot_open_a_coordinator_s_key() {
+    assert_ne!(setting(NODE, "User"), setting(PROVER, "User"));
+    let [node, prover] = [NODE, PROVER].map(|unit| setting(unit, "StandardInput").unwrap());
+    assert_ne!(node, prover);
+    assert_eq!([NODE, PROVER].map(|unit| setting(unit, "LoadCredential")), [None; 2]);
+}

@@ -66,6 +66,8 @@ pub enum NodeError {
          fetch the present trust anchor with `coppice coordinator anchor`", path.display()
     )]
     UnusableProof { path: PathBuf, reason: String },
+    #[error("cannot use {}: {cause}; check the machine and its disk, and start again", path.display())]
+    Io { path: PathBuf, cause: io::Error },
     #[error("cannot start threads: {0}; raise the limits on processes and files")]
     Threads(io::Error),
     #[error("cannot serve {certificate} with the key {key}: {1}; give two PEM files that match",

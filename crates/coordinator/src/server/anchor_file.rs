@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
+use coppice_protocol::durable::is_machine_fault;
 use coppice_protocol::{Anchor, GenesisFile, Malformed, Promotion, Rollback};
 use parking_lot::Mutex;
 
@@ -35,7 +36,7 @@ impl AnchorFile {
         // A folder that cannot be written is better found now than at the next change of members.
         let draft = draft(&path);
         match File::create(&draft).and_then(|_| fs::remove_file(&draft)) {
-            Err(error) if error.kind() != ErrorKind::StorageFull => Err(unusable(&path, error)),
+            Err(error) if error.kind() != ErrorKind::StorageFull => Err(failed(&path, error)),
             _ => Ok(AnchorFile { path, saved: Mutex::new(anchor), promotion, rollback }),
         }
     }
@@ -95,6 +96,7 @@ fn read_beside<T>(
     let read = match fs::read_to_string(&path) {
         Ok(text) => parse(&text).map(Some).map_err(|flaw| flaw.to_string()),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(cause) if is_machine_fault(&cause) => return Err(NodeError::Io { path, cause }),
         Err(error) => Err(error.to_string()),
     };
     read.map_err(|reason| NodeError::UnusableProof { path, reason })
@@ -109,7 +111,7 @@ pub fn set_anchor(config: &Config, anchor: &Anchor) -> Result<PathBuf, NodeError
     if read(&path, &genesis)?.is_some_and(|held| held.advanced_to(&anchor.membership()).is_none()) {
         return Err(NodeError::AnchorConflict(path));
     }
-    write(&path, &text).map_err(|error| unusable(&path, error))?;
+    write(&path, &text).map_err(|error| failed(&path, error))?;
     Ok(path)
 }
 
@@ -138,7 +140,7 @@ fn read(path: &Path, genesis: &GenesisFile) -> Result<Option<Anchor>, NodeError>
             Anchor::from_toml(&text, genesis).map(Some).map_err(|flaw| unusable(path, flaw))
         }
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(unusable(path, error)),
+        Err(error) => Err(failed(path, error)),
     }
 }
 
@@ -154,6 +156,13 @@ fn write(path: &Path, text: &str) -> io::Result<()> {
 
 fn draft(path: &Path) -> PathBuf {
     path.with_added_extension("new")
+}
+
+fn failed(path: &Path, cause: io::Error) -> NodeError {
+    match is_machine_fault(&cause) {
+        true => NodeError::Io { path: path.into(), cause },
+        false => unusable(path, cause),
+    }
 }
 
 fn unusable(path: &Path, reason: impl ToString) -> NodeError {

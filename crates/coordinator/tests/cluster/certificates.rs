@@ -68,4 +68,12 @@ async fn an_authority_s_certificate_is_served_beside_the_coordinator_s_own() {
     assert!(trouble(by_number, Some(&trusted.pem())).await.is_some(), "it is for another name");
     let complaint = trouble(&by_name, Some(&authority().pem())).await.unwrap();
     assert!(complaint.contains("https://ADDRESS@"), "{complaint}");
+
+    let (next, key) = (authority(), KeyPair::generate().unwrap());
+    let renewed = CertificateParams::new(["localhost".into()]).unwrap().signed_by(&key, &next);
+    fs::write(&files.certificate, renewed.unwrap().pem()).unwrap();
+    assert_eq!(trouble(&by_name, Some(&trusted.pem())).await, None, "the key is still the old one");
+    fs::write(&files.key, key.serialize_pem()).unwrap();
+    let is_renewed = async || trouble(&by_name, Some(&next.pem())).await.is_none().then_some(());
+    eventually("the renewal is served with no restart", is_renewed).await;
 }

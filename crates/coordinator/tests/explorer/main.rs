@@ -93,6 +93,8 @@ async fn a_tree_fills_in_across_a_restart_and_leads_to_every_other_page() {
     let mut cluster = Cluster::builder(3).genesis(unhurried).start().await;
     browser.go(&first_coordinator(&cluster).explorer()).await;
     browser.sees(".empty", "No rollups yet").await;
+    browser.sees("h1", &format!("Overview of {}", cluster.genesis().name)).await;
+    browser.sees(".figures", "1,000 units").await;
 
     let batch = submit(&cluster.signer().await, "kestrel", 8).await;
     browser.follows(".batch-rows a", "#0").await;
@@ -118,7 +120,7 @@ async fn a_tree_fills_in_across_a_restart_and_leads_to_every_other_page() {
     assert_eq!(browser.downloaded("kestrel-0.proof").await, proof);
 
     browser.clicks(".trouble.forged").await;
-    browser.sees("h1", "Leaf 0.0").await;
+    browser.sees("h1", "Leaf 0").await;
     browser.counts(".lane.forged, .lane.proved", 2).await;
     browser.follows("td a", "−1,000,000").await;
     browser.sees(".command", "coppice ledger slash kestrel/0/0.0/0").await;
@@ -135,11 +137,17 @@ async fn a_tree_fills_in_across_a_restart_and_leads_to_every_other_page() {
 
     browser.searches(&honest.account().to_string()).await;
     browser.sees(".figures", "for 511 jobs").await;
-    browser.sees("td", "merge 8.0").await;
+    browser.until("document.querySelector('.columns a.proved') !== null").await;
+    browser.sees("td", "merge 0 of level 8").await;
     browser.follows(".pager a", "Older").await;
     browser.sees(".pager a[href]", "Newest").await;
     browser.follows("#sections a", "Provers").await;
     browser.counts("tbody tr", 2).await;
+    for (order, first) in [("Earned", &honest), ("Lost", &forger)] {
+        browser.follows(".pager a", order).await;
+        browser.sees(".lead", order).await;
+        browser.sees("tbody tr:first-child", &first.account().to_string()[..6]).await;
+    }
     browser.close().await;
 }
 
@@ -153,9 +161,10 @@ async fn an_abandoned_batch_keeps_its_pages_and_leads_to_its_successor() {
     browser.go(&first_coordinator(&cluster).explorer_of(first)).await;
     browser.sees(".countdown", "deadline").await;
 
-    let mut operator = Operator::open(owner, first.rollup).await.unwrap();
+    let mut operator = Operator::open(owner.clone(), first.rollup).await.unwrap();
     operator.abandon(Sequence(0)).await.unwrap();
     browser.sees(".badge", "Abandoned").await;
+    browser.until("!document.body.textContent.includes('holding it up')").await;
     let transactions = Transactions::new(["once more"]).unwrap();
     let successor = operator.submit(&transactions).await.unwrap().batch;
     forge_and_go_broke(&cluster).await;
@@ -163,7 +172,7 @@ async fn an_abandoned_batch_keeps_its_pages_and_leads_to_its_successor() {
 
     browser.follows(".countdown a", "latest batch").await;
     browser.sees("h1", "kestrel #0@1").await;
-    browser.follows("td a", "Leaf 0.0").await;
+    browser.follows("td a", "Leaf 0").await;
     browser.follows("td a", "−1,000,000").await;
     browser.sees(".command", "kestrel/0@1/0.0/0").await;
 
@@ -175,6 +184,15 @@ async fn an_abandoned_batch_keeps_its_pages_and_leads_to_its_successor() {
     operator.submit_from(Some(rewind), &transactions).await.unwrap();
     browser.searches("kestrel/1").await;
     browser.sees(".panel", "rewound to the state at registration").await;
+    browser.searches("kestrel/0").await;
+    browser.sees(".badge", "Orphaned").await;
+    browser.searches("kestrel").await;
+    browser.sees("tbody tr:last-child", "Orphaned").await;
+    browser.until("!document.querySelector('tbody tr').textContent.includes('Orphaned')").await;
+    browser.sees(".facts", "for 1 final batch").await;
+    browser.searches(&owner.account().to_string()).await;
+    browser.sees("h1", "Operator").await;
+    browser.until("!document.body.textContent.includes('stake')").await;
     browser.close().await;
 }
 
@@ -194,7 +212,7 @@ async fn any_name_is_shown_as_text_leads_to_its_own_pages_and_fits_a_phone() {
         browser.go(&first_coordinator(&cluster).explorer_of(batch)).await;
         browser.sees("h1", &format!("{name} #0")).await;
         browser.until(is_harmless).await;
-        browser.follows("td a", "Leaf 0.0").await;
+        browser.follows("td a", "Leaf 0").await;
         browser.sees(".trail", name).await;
         browser.follows("td a", "−1,000,000").await;
         browser.sees(".ruled", name).await;
@@ -223,9 +241,14 @@ async fn idle_prover(cluster: &Cluster, slots: u32) -> Signer {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_farm_s_page_lists_its_machines() {
+async fn a_farm_s_page_lists_its_machines_and_an_opening_balance_has_no_date() {
     let Some(mut browser) = Browser::open().await else { return };
-    let cluster = Cluster::builder(1).genesis(unhurried).start().await;
+    let heir = coppice_protocol::Key::from_seed(b"heir").address();
+    let with_heir = |genesis: &mut GenesisFile| {
+        unhurried(genesis);
+        genesis.balances.insert(heir, Amount(5));
+    };
+    let cluster = Cluster::builder(1).genesis(with_heir).start().await;
     let owner = idle_prover(&cluster, 1).await;
     let machine = owner.clone().on_machine("gpu-7".parse().ok());
     machine.announce(4, vec!["stand-in".parse().unwrap()]).await.unwrap();
@@ -233,6 +256,8 @@ async fn a_farm_s_page_lists_its_machines() {
     browser.go(&format!("{explorer}#/prover/{}", owner.account())).await;
     browser.sees("td", "gpu-7").await;
     browser.sees("td", "0 of 4").await;
+    browser.searches(&heir.to_string()).await;
+    browser.sees("td", "at the genesis").await;
     browser.close().await;
 }
 
@@ -318,10 +343,10 @@ async fn an_odd_leaf_is_drawn_as_a_child_of_the_merge_that_takes_it() {
     browser.follows(".batch-rows a", "#0").await;
     browser.counts(".branch.proved", 9).await;
     browser.sees("main", "5 leaves, 9 jobs").await;
-    browser.follows("main a", "3.0").await;
-    browser.follows(".lead a", "0.4").await;
+    browser.follows("main a", "0 of level 3").await;
+    browser.follows(".lead a", "leaf 4").await;
     browser.sees(".lead", "part 5 of 5").await;
-    browser.sees(".lead a", "3.0").await;
+    browser.sees(".lead a", "0 of level 3").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::Result;
 use coppice_backend::Programs;
 use coppice_client::Client;
+use coppice_proof::SystemName;
 use coppice_protocol::GenesisFile;
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -81,6 +82,11 @@ impl DevNetwork {
     /// The program for each of its backends.
     pub fn programs(&self) -> Programs {
         self.stage.backends.programs()
+    }
+
+    /// Whether any of its own provers runs `system`.
+    pub fn has_provers_for(&self, system: SystemName) -> bool {
+        self.stage.cast.provers.iter().any(|prover| prover.group.system == system)
     }
 
     /// Where the data and every process's log are.

@@ -56,6 +56,10 @@ impl Market {
         let machine = prover.machine(index);
         match prover.standing(index) {
             Standing::Unknown => unreachable!("only a client has it"),
+            Standing::Stopped if machine.busy_slots > 0 => (
+                Outlook::Stopped,
+                "It takes no more jobs, and has yet to finish those in hand.".into(),
+            ),
             Standing::Stopped => (
                 Outlook::Stopped,
                 "It announced no slots. Start it with `coppice prover run`.".into(),

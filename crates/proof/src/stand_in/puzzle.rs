@@ -32,7 +32,7 @@ pub(super) type Seal = [u8; SEAL_BYTES];
 pub(super) enum Flaw {
     #[error("the seal names another prover")]
     Prover,
-    #[error("the seal does not show the work for this statement")]
+    #[error("the proof was not made for these transactions, states and terms")]
     Miss,
     #[error("the seal is damaged")]
     Checksum,

@@ -97,7 +97,7 @@ fn a_junk_leaf_under_valid_merges_is_named() {
     let tree = ProvedTree::small();
     let junk = vec![7; settings().proof_length()].into();
     let outcome = tree.check_final(&tree.final_proof(&[(Position::leaf(5), junk)]));
-    let reason = "job 0.5: the seal does not show the work for this statement";
+    let reason = "job 0.5: the proof was not made for these transactions, states and terms";
     assert_eq!(outcome, Err(CheckError::rejected(reason)));
 }
 

@@ -74,7 +74,8 @@ impl Config {
     /// Reads a config file. Relative paths in it are relative to the file.
     pub fn load(path: &Path) -> Result<Config, WorkerError> {
         let unusable = |reason: String| WorkerError::Config { path: path.into(), reason };
-        let text = fs::read_to_string(path).map_err(|error| unusable(error.to_string()))?;
+        let text = fs::read_to_string(path)
+            .map_err(|cause| WorkerError::Unreadable { path: path.into(), cause })?;
         let config: Config = toml::from_str(&text).map_err(|error| unusable(error.to_string()))?;
         Ok(config.within(path.parent().unwrap_or(Path::new(""))))
     }

@@ -24,6 +24,8 @@ pub enum WorkerError {
     DataDirectory(io::Error),
     #[error("cannot listen on {address}: {cause}; free the port, or choose another")]
     Listen { address: SocketAddr, cause: io::Error },
+    #[error("cannot read {}: {cause}", path.display())]
+    Unreadable { path: PathBuf, cause: io::Error },
     #[error("cannot start threads: {0}; raise the limits on processes and files")]
     Threads(io::Error),
     #[error(

@@ -75,7 +75,7 @@ async fn run_once(
     let for_peers = move |visitor, stream| {
         serve_peer(peers.clone(), worker.clone(), transfers.clone(), visitor, stream)
     };
-    let (tls, limits) = (acceptor(&certificate), config.limits.fit_open_files());
+    let (tls, limits) = (acceptor(&certificate), config.limits.fit_host());
     public.handle().spawn(http::serve(process.port(), listener, tls, limits, for_peers));
     tracing::info!(%name, listen = %config.listen, %coordinator, "listening");
 
@@ -97,7 +97,8 @@ async fn run_once(
 
 fn load_credential(path: &Path) -> Result<(Certificate, Address, MachineName), WorkerError> {
     let unusable = |reason: String| WorkerError::Credential { path: path.into(), reason };
-    let text = fs::read_to_string(path).map_err(|error| unusable(error.to_string()))?;
+    let text = fs::read_to_string(path)
+        .map_err(|cause| WorkerError::Unreadable { path: path.into(), cause })?;
     let read = Certificate::from_secret_pem(&text).and_then(|certificate| {
         let (coordinator, name) = tls::worker(certificate.key().cert.first()?)?;
         Some((certificate, coordinator, name))

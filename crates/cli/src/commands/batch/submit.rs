@@ -1,10 +1,9 @@
 //! `coppice batch submit`
 
 use std::path::PathBuf;
-use std::time::SystemTime;
 
 use coppice_client::{AgreedRollup, BatchOptions, Client, Signer};
-use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Span, Timestamp};
+use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Timestamp};
 use coppice_proof::{
     BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Transactions, Tree,
 };
@@ -19,7 +18,7 @@ use crate::options::{BackendOptions, Format, LeafWorkOptions, PlanFile, SignerOp
 use crate::output::Output;
 use crate::runtime::unless_stopped;
 use crate::shell;
-use crate::time::date;
+use crate::time::{date, now, parse_moment};
 
 /// How often the next number is read afresh because another submission took it first.
 const MOST_CLASHES: usize = 16;
@@ -39,7 +38,7 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
-    /// Your transactions, one on each line
+    /// Your transactions, one on each line, or - for standard input
     file: PathBuf,
     /// How the file sets its transactions apart
     #[arg(long, env = "COPPICE_FORMAT", default_value_t)]
@@ -79,10 +78,10 @@ pub(crate) struct Arguments {
     plan: Option<PathBuf>,
     #[command(flatten)]
     leaf_work: LeafWorkOptions,
-    /// When the window started, in UTC, such as 2030-01-31T12:00:00Z. A time in the future counts
-    /// as now [default: now]
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    sealed_at: Option<SystemTime>,
+    /// When the window started: Unix seconds, or a time such as 2030-01-31T12:00:00+02:00. A time in
+    /// the future counts as now [default: now]
+    #[arg(long, value_name = "TIME", value_parser = parse_moment)]
+    sealed_at: Option<Timestamp>,
     /// Show the cost, when the batch should be final, and any refusal. Nothing is sent or paid
     #[arg(long, conflicts_with = "wait")]
     dry_run: bool,
@@ -189,10 +188,6 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     })
 }
 
-fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
-    humantime::parse_rfc3339_weak(text).or(Err("give a time in UTC, such as 2030-01-31T12:00:00Z"))
-}
-
 fn parse_target(text: &str) -> Result<Target, &'static str> {
     match text {
         "start" => Ok(Target(None)),
@@ -218,7 +213,7 @@ async fn submit(
     transactions: &Transactions,
 ) -> Outcome<Admission> {
     let rollup = next.rollup;
-    let sealed_at = timestamp(arguments.sealed_at.unwrap_or_else(SystemTime::now));
+    let sealed_at = arguments.sealed_at.unwrap_or_else(now);
 
     let is_extended = options.start.is_some()
         || options.max_fee.is_some()
@@ -267,16 +262,12 @@ async fn dry_run(
     output: Output,
 ) -> Outcome {
     let query = QuoteQuery {
-        sealed_at: arguments.sealed_at.map(timestamp),
+        sealed_at: arguments.sealed_at,
         tree: options.tree,
         ..QuoteQuery::new(rollup, transactions.bytes().len() as u64)
     };
     let (name, backends) = ((arguments.sequence, arguments.epoch), &arguments.backends);
     DryRun { query, name, options, transactions, backends }.run(signer, output).await
-}
-
-fn timestamp(time: SystemTime) -> Timestamp {
-    Timestamp(0) + Span::from(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
 }
 
 async fn only_rollup(signer: &Signer) -> Outcome<RollupName> {

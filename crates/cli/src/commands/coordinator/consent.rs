@@ -5,14 +5,16 @@ use std::time::Duration;
 use coppice_client::{Client, Signer};
 use coppice_market::{Member, Membership, Proposal, Quorum};
 use coppice_proof::Address;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::list::{Listing, progress};
+use super::list::{Listing, incomplete_removal, progress};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::options::{KeystoreOptions, NetworkOptions};
 use crate::output::Output;
 
 pub(super) const POLL: Duration = Duration::from_millis(500);
+/// Running members confirm a removal within seconds. One that takes longer is worth a warning.
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub(super) struct ConsentOptions {
@@ -84,7 +86,7 @@ fn members_after(
 }
 
 async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
-    let mut said = Vec::new();
+    let (mut said, mut incomplete_since) = (Vec::new(), None);
     loop {
         let membership = client.agreed_membership().await?;
         let has_begun = membership.eras.iter().any(|era| era.agreement.proposal == *proposal);
@@ -97,7 +99,10 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
             let advice = "a majority agreed on another change; see `coppice coordinator list`";
             return Err(Failure::new(Exit::Refused, "stale_consent", advice));
         }
-        let news = progress(&membership);
+        let mut news = progress(&membership);
+        news.extend(incomplete_removal(&membership).filter(|_| {
+            incomplete_since.get_or_insert_with(Instant::now).elapsed() >= REMOVAL_PATIENCE
+        }));
         news.iter().filter(|line| !said.contains(*line)).for_each(|line| tracing::info!("{line}"));
         said = news;
         sleep(POLL).await;

@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 
 use coppice_coordinator::Config;
+use coppice_protocol::tcp::bind_address;
 use coppice_protocol::{Key, Member};
 use serde_json::json;
 
 use super::anchor;
 use crate::failure::{Failure, Outcome};
 use crate::files;
-use crate::options::{NetworkOptions, PasswordOptions, bind_address};
+use crate::options::{NetworkOptions, PasswordOptions};
 use crate::output::Output;
 
 const EXAMPLES: &str = "\

@@ -60,7 +60,8 @@ impl Listing<'_> {
                 None => coordinators.push(Row::of(member, membership)),
             }
         }
-        Listing { coordinators, progress: progress(membership) }
+        let progress = progress(membership).into_iter().chain(incomplete_removal(membership));
+        Listing { coordinators, progress: progress.collect() }
     }
 }
 
@@ -99,7 +100,17 @@ impl fmt::Display for Listing<'_> {
     }
 }
 
-/// A sentence for the change under way, one for a removal that is not complete, and one for each that lacks a majority.
+/// A warning, while the removal is not complete.
+pub(super) fn incomplete_removal(membership: &Membership) -> Option<String> {
+    let awaited = Some(membership.awaited()).filter(|it| !it.is_empty())?;
+    Some(format!(
+        "The removal is not complete. These members have not heard of it, and the removed keys \
+         could mislead them: {}. Start each, or remove it too.",
+        list(awaited)
+    ))
+}
+
+/// A sentence for the change under way, and one for each that lacks a majority.
 pub(super) fn progress(membership: &Membership) -> Vec<String> {
     let mut lines = Vec::new();
     if let Some(change) = &membership.transition {
@@ -110,14 +121,6 @@ pub(super) fn progress(membership: &Membership) -> Vec<String> {
             Stage::Joint => "old and new members decide together",
         };
         lines.push(format!("Agreed: {stage}. Not ready yet: {}.", list(awaited)));
-    }
-    let awaited = membership.awaited();
-    if !awaited.is_empty() {
-        lines.push(format!(
-            "The removal is not complete. These members have not heard of it, and the removed keys \
-             could mislead them: {}. Start each, or remove it too.",
-            list(awaited)
-        ));
     }
     let mut proposed = BTreeMap::<_, Vec<_>>::new();
     for pledge in &membership.pledges {

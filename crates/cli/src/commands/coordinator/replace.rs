@@ -9,13 +9,15 @@ use crate::options::parse_card;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
+To move a node to another host or port, give its own address and a card with that same address.
+
 Example:
   coppice coordinator replace 0x5aAe.. $(cat west.card) --keystore north/key.json --wait";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
-    /// Who is to leave, dead or alive. Its key can never serve again
+    /// Who is to leave, dead or alive. Its key can never serve again, unless the card has it
     #[arg(value_name = "ADDRESS")]
     leaver: Address,
     /// The newcomer: its key's address, where clients reach it, and where its peers do

@@ -1,15 +1,24 @@
 //! `coppice ledger list`
 
-use coppice_protocol::{LedgerPage, LedgerQuery};
+use coppice_client::Client;
+use coppice_market::Timestamp;
+use coppice_proof::Address;
+use coppice_protocol::{LedgerPage, LedgerQuery, RecentQuery};
 
 use super::entry;
+use super::search::first_serial_since;
 use crate::failure::Outcome;
 use crate::options::{KeystoreOptions, NetworkOptions};
 use crate::output::Output;
+use crate::time::parse_since;
 
 const EXAMPLES: &str = "\
+Without --from or --since it lists the latest entries. With --json it starts at the first entry
+instead, so that a script which follows `next` misses none.
+
 Examples:
   coppice ledger list default
+  coppice ledger list default --since 24h
   coppice ledger list --from 1000 --json";
 
 #[derive(clap::Args)]
@@ -18,8 +27,11 @@ pub(crate) struct Arguments {
     /// Only the entries of this account: an address, or a wallet's name
     who: Option<String>,
     /// The first serial to list
-    #[arg(long, value_name = "SERIAL", default_value_t = 0)]
-    from: u64,
+    #[arg(long, value_name = "SERIAL")]
+    from: Option<u64>,
+    /// Start at this time, such as 2030-01-31, or so long ago, such as 24h
+    #[arg(long, value_name = "TIME", value_parser = parse_since, conflicts_with = "from")]
+    since: Option<Timestamp>,
     /// The most entries to list
     #[arg(long, value_name = "N", default_value_t = 100)]
     limit: u32,
@@ -30,24 +42,55 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let Arguments { who, from, limit, keystore, network } = arguments;
+    let Arguments { who, from, since, limit, keystore, network } = arguments;
     let account = who.map(|who| keystore.resolve(&who)).transpose()?;
     let client = network.client()?;
     let end = client.market().await?.supply.next_serial;
-
-    let mut listed = LedgerPage { entries: Vec::new(), next: from };
-    while listed.next < end && listed.entries.len() < limit as usize {
-        let limit = limit - listed.entries.len() as u32;
-        let page = client.ledger(LedgerQuery { from: listed.next, account, limit }).await?;
-        listed.entries.extend(page.entries);
-        listed.next = page.next;
-    }
+    let from = match since {
+        Some(since) => Some(first_serial_since(&client, since, end).await?),
+        None => from.or(output.json.then_some(0)),
+    };
+    let listed = match from {
+        Some(from) => onwards(&client, LedgerQuery { from, account, limit }, end).await?,
+        None => latest(&client, account, limit, end).await?,
+    };
 
     let mut lines = vec![entry::header()];
     lines.extend(listed.entries.iter().map(entry::line));
     if listed.next < end {
         lines.push(format!("The ledger has {end} entries. Go on with --from {}.", listed.next));
+    } else if from.is_none() && listed.entries.len() >= limit as usize {
+        lines.push(format!("These are the latest {limit}. For others, give --since or --from."));
     }
     output.print(&listed, lines.join("\n"));
     Ok(())
+}
+
+async fn onwards(client: &Client, query: LedgerQuery, end: u64) -> Outcome<LedgerPage> {
+    let mut listed = LedgerPage { entries: Vec::new(), next: query.from };
+    while listed.next < end && listed.entries.len() < query.limit as usize {
+        let limit = query.limit - listed.entries.len() as u32;
+        let page = client.ledger(LedgerQuery { from: listed.next, limit, ..query }).await?;
+        listed.entries.extend(page.entries);
+        listed.next = page.next;
+    }
+    Ok(listed)
+}
+
+/// The last entries before the serial `end`, oldest first.
+async fn latest(
+    client: &Client,
+    account: Option<Address>,
+    most: u32,
+    end: u64,
+) -> Outcome<LedgerPage> {
+    let (mut entries, mut before) = (Vec::new(), Some(end));
+    while before.is_some() && entries.len() < most as usize {
+        let limit = most - entries.len() as u32;
+        let page = client.recent_entries(RecentQuery { account, before, limit }).await?;
+        entries.extend(page.entries);
+        before = page.next.filter(|&next| Some(next) < before);
+    }
+    entries.reverse();
+    Ok(LedgerPage { entries, next: end })
 }

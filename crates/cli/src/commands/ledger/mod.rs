@@ -3,7 +3,9 @@
 mod entry;
 mod follow;
 mod list;
+mod search;
 mod slash;
+mod totals;
 
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -19,6 +21,8 @@ Examples:
 pub(crate) enum Command {
     /// List movements of money, oldest first
     List(list::Arguments),
+    /// Add up what an account received and paid, day by day
+    Totals(totals::Arguments),
     /// Print movements of money as they happen
     Follow(follow::Arguments),
     /// Show why a lease was slashed, and check the evidence
@@ -29,6 +33,7 @@ impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
             Self::List(arguments) => list::run(arguments, output).await,
+            Self::Totals(arguments) => totals::run(arguments, output).await,
             Self::Follow(arguments) => follow::run(arguments, output).await,
             Self::Slash(arguments) => slash::run(arguments, output).await,
         }

@@ -119,7 +119,7 @@ pub(super) struct WorkOptions {
     refuse: Vec<RollupName>,
     /// Serve /healthz, /readyz and /metrics here, such as 127.0.0.1:7600
     #[arg(long, env = "COPPICE_METRICS_LISTEN", value_name = "IP:PORT")]
-    metrics_listen: Option<SocketAddr>,
+    pub(super) metrics_listen: Option<SocketAddr>,
     #[command(flatten)]
     backends: BackendOptions,
     /// Do the stand-in's jobs as well as the backends' [default: only if there is no backend]

@@ -82,7 +82,7 @@ impl Status {
         for performance in &self.performance {
             table.field("record", record(performance));
         }
-        table.field("slots", format!("{} of {slots} in use", assignments.len()));
+        table.field("slots", slots_in_use(assignments.len() as u64, (*slots).into()) + " in use");
         for job in assignments {
             let kind = if job.expires_at.is_some() { "lease" } else { "offer" };
             let on = job.machine.map(|machine| format!(" on {machine}")).unwrap_or_default();
@@ -104,13 +104,18 @@ impl Status {
             &self.machines
         {
             let name = name.map_or("(no name)".into(), |name| name.to_string());
-            let slots = format!("{busy_slots} of {slots}");
+            let slots = slots_in_use((*busy_slots).into(), (*slots).into());
             let records = Vec::from_iter(performance.iter().map(record)).join("; ");
             let Tally { won, rewards, slashed, .. } = tally;
             table.row(&[&name, outlook, &slots, won, rewards, slashed, &records]);
         }
         if self.machines.is_empty() { String::new() } else { format!("{table}\n") }
     }
+}
+
+/// A daemon that is stopping announces no slots, and still fills one for each job in hand.
+fn slots_in_use(busy: u64, announced: u64) -> String {
+    format!("{busy} of {}", announced.max(busy))
 }
 
 fn record(Performance { system, pace, reliability, .. }: &Performance) -> String {

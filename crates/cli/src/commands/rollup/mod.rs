@@ -1,7 +1,10 @@
 //! `coppice rollup`
 
 mod accept;
+mod check;
+mod health;
 mod list;
+mod monitor;
 mod offer;
 mod register;
 mod set_program;
@@ -30,6 +33,10 @@ pub(crate) enum Command {
     /// Show a rollup's terms and how far it has come
     #[command(alias = "status")]
     Show(show::Arguments),
+    /// Fail if a rollup needs attention: a late or failing batch, a full backlog or a low balance
+    Check(check::Arguments),
+    /// Serve a rollup's metrics, for Prometheus to alert on
+    Monitor(monitor::Arguments),
     /// List every rollup
     List(list::Arguments),
 }
@@ -42,6 +49,8 @@ impl Command {
             Self::Offer(arguments) => offer::run(arguments, output).await,
             Self::Accept(arguments) => accept::run(arguments, output).await,
             Self::Show(arguments) => show::run(arguments, output).await,
+            Self::Check(arguments) => check::run(arguments, output).await,
+            Self::Monitor(arguments) => monitor::run(arguments, output).await,
             Self::List(arguments) => list::run(arguments, output).await,
         }
     }

@@ -1,15 +1,18 @@
 //! `coppice rollup register`
 
-use coppice_market::{Instruction, Registration, Span};
+use coppice_client::Signer;
+use coppice_market::{Instruction, RefusalCode, Registration, Span};
 use coppice_proof::{Digest, RollupName, State};
 use serde_json::json;
 
 use crate::failure::{Failure, Outcome};
-use crate::options::{BackendOptions, OrderOptions, ProfileOptions, parse_span};
+use crate::options::{BackendOptions, NOTHING_SENT, OrderOptions, ProfileOptions, parse_span};
 use crate::output::Output;
 use crate::shell;
 
 const EXAMPLES: &str = "\
+It is safe to repeat: if you have registered the rollup on these terms, nothing is paid again.
+
 Examples:
   coppice rollup register heron
   coppice rollup register heron --window 5m --backlog-limit 10 --depth 4
@@ -50,7 +53,9 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         (profile.resolve(&backends)?, start.unwrap_or(State(Digest::ZERO)));
     let registration = Registration { name, profile, start, window, backlog_limit, thrifty };
     let signer = order.signer().await?;
-    order.give(&signer, Instruction::Register(registration)).await?;
+    if order.is_repeat() || !is_registered(&signer, &registration).await? {
+        order.give(&signer, Instruction::Register(registration)).await?;
+    }
     let output = output.once_applied();
     if let Some(program) = &program {
         super::set_program::upload(&signer, name, program, output).await?;
@@ -61,4 +66,13 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     }
     output.hint(format!("batch submit --rollup {} --wait FILE", shell::quote(name)));
     Ok(())
+}
+
+/// Whether the account of `signer` operates a rollup that was registered on exactly these terms.
+async fn is_registered(signer: &Signer, terms: &Registration) -> Outcome<bool> {
+    match signer.client().agreed_rollup(terms.name).await {
+        Ok(rollup) => Ok(rollup.operator == signer.account() && rollup.registration == *terms),
+        Err(error) if error.is(RefusalCode::UnknownRollup) => Ok(false),
+        Err(error) => Err(Failure::from(error).if_unanswered(NOTHING_SENT)),
+    }
 }

@@ -24,7 +24,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { to, amount, order }: Arguments, output: Output) -> Outcome {
-    let to = order.signing.keystore.resolve(&to)?;
+    let to = order.signing.keystore.resolve_recipient(&to)?;
     let signer = order.signer().await?;
     let fee = signer.client().rules().await?.order_fee;
     let done = format!("Paid {amount} to {to}. A fee of {fee} was burnt.");

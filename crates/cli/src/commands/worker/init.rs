@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use coppice_coordinator::{Revocations, saved_anchor};
 use coppice_proof::MachineName;
 use coppice_protocol::RpcUrl;
+use coppice_protocol::tcp::bind_address;
 use coppice_protocol::tls::Certificate;
 use coppice_worker::server::Config;
 use serde_json::json;
 
 use crate::failure::{Failure, Outcome};
 use crate::files;
-use crate::options::{NodeOptions, bind_address};
+use crate::options::NodeOptions;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\

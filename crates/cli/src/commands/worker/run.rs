@@ -38,7 +38,8 @@ pub(super) async fn run(Arguments { config, data_dir, backends }: Arguments) -> 
         Config::load(&if config.is_dir() { config.join(Config::FILE) } else { config })?;
     config.data_dir = data_dir.unwrap_or(config.data_dir);
     config.backends.extend(backends.programs());
-    let (mut signals, (drain, asked_to_drain)) = (StopSignals::listen()?, oneshot::channel());
+    let (mut signals, (drain, asked_to_drain)) =
+        (StopSignals::listen_as_daemon()?, oneshot::channel());
     let two_signals = async {
         signals.next().await;
         _ = drain.send(());

@@ -183,8 +183,12 @@ async fn converse(
 ) -> Option<()> {
     let service =
         service_fn(|call| answer(node.clone(), sender, visitor.clone(), room.clone(), call));
-    http2::Builder::new(TokioExecutor::new())
-        .timer(TokioTimer::new())
+    let mut http = http2::Builder::new(TokioExecutor::new());
+    if node.core.peers.id_of(sender).is_some() {
+        // The default ends a connection at its 1,024th reset ever, and a member's lasts for months.
+        http.max_local_error_reset_streams(None);
+    }
+    http.timer(TokioTimer::new())
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)

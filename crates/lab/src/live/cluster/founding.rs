@@ -1,13 +1,13 @@
 //! The files of a new cluster, wherever its nodes are to run.
 
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::Result;
 use coppice_coordinator::Config;
-use coppice_protocol::{GenesisFile, Key, Member, keystore};
+use coppice_protocol::{GenesisFile, Key, Member, keystore, tcp};
 use coppice_worker::link::MAX_WORKERS;
 
 use super::{DEFAULT_PORT, GENESIS, Node, PASSWORD, Worker, home};
@@ -52,8 +52,7 @@ impl Site {
 }
 
 fn listen(host: &str, port: u16) -> SocketAddr {
-    let loopback = host.parse().ok().filter(Ipv4Addr::is_loopback);
-    (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), port).into()
+    tcp::bind_address(&format!("{host}:{port}"))
 }
 
 impl FromStr for Site {

@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestExecutor, until_answered};
 use serde_json::json;
-use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use self::diary::Diary;
 use self::name::Name;
 use super::settings::{FileOption, Settings, WorkOptions};
-use crate::failure::{Exit, Failure, Outcome};
+use crate::failure::Outcome;
+use crate::metrics;
 use crate::options::SignerOptions;
 use crate::output::Output;
 use crate::runtime::StopSignals;
@@ -23,6 +23,8 @@ use crate::runtime::StopSignals;
 /// How often to ask why there is no work: for a probe, and for the log alone.
 const WATCHED_INTERVAL: Duration = Duration::from_secs(2);
 const USUAL_INTERVAL: Duration = Duration::from_secs(20);
+/// With the first, a port for each of 64 daemons on one host.
+const SPARE_METRICS_PORTS: u16 = 63;
 
 const EXAMPLES: &str = "\
 It reads the config file of `coppice prover init`, if there is one. Flags and variables override it.
@@ -57,6 +59,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
 }
 
 async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output) -> Outcome {
+    // One config file serves every daemon of a host, so its port is only the first of several.
+    let spare_ports = if work.metrics_listen.is_some() { 0 } else { SPARE_METRICS_PORTS };
     let settings = work.over(file.load(&signing.keystore)?);
     let Settings { keystore, owner, rpc_url, network, stake, max_at_risk, .. } = &settings;
     signing.network.fall_back_on(rpc_url, *network);
@@ -64,7 +68,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let home = signing.network.notes_home();
     let signer = signing.signer_with(key, *owner)?.with_conditions(settings.conditions()?);
     let (account, client) = (signer.account(), signer.client().clone());
-    let (mut signals, slots) = (StopSignals::listen()?, settings.slots.unwrap_or(1));
+    let (mut signals, slots) = (StopSignals::listen_as_daemon()?, settings.slots.unwrap_or(1));
     let (diary, mut interval) = (Arc::new(Diary::default()), USUAL_INTERVAL);
     let start = async {
         let genesis = until_answered(|| client.genesis()).await?;
@@ -81,10 +85,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     };
 
     if let Some(address) = settings.metrics_listen {
-        let listener = TcpListener::bind(address).await.map_err(|error| {
-            let advice = format!("cannot serve metrics on {address}: {error}; choose another port");
-            Failure::new(Exit::Failed, "cannot_listen", advice)
-        })?;
+        let listener = metrics::listen(address, spare_ports).await?;
         tokio::spawn(coppice_telemetry::serve(listener, diary.clone()));
         interval = WATCHED_INTERVAL;
     }

@@ -1,0 +1,46 @@
+//! `coppice rollup check`
+
+use coppice_proof::RollupName;
+
+use super::health::Health;
+use crate::failure::{Exit, Failure, Outcome};
+use crate::options::NetworkOptions;
+use crate::output::Output;
+use crate::table::Table;
+
+const EXAMPLES: &str = "\
+It exits with 1 if a batch is failing, late or at risk, if the backlog is full, or if the operator's
+balance is low. A late batch counts until five minutes after it is final. It needs no key.
+
+Example:
+  coppice rollup check heron --min-funded 100 || echo 'wake somebody'";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    /// The rollup
+    name: RollupName,
+    /// The balance is low if it pays for fewer batches than this, each like the latest
+    #[arg(long, value_name = "BATCHES", default_value_t = 10)]
+    min_funded: u64,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+pub(crate) async fn run(
+    Arguments { name, min_funded, network }: Arguments,
+    output: Output,
+) -> Outcome {
+    let health = Health::read(&network.client()?, name).await?;
+    let funded = health.funded_batches.map(|it| format!(", which pays for {it} more batches"));
+    let mut table = Table::default();
+    table
+        .field("rollup", health.rollup)
+        .field("backlog", format!("{} of {}", health.backlog, health.backlog_limit))
+        .field("balance", format!("{}{}", health.balance, funded.unwrap_or_default()));
+    output.print(&health, table);
+    match health.troubles(min_funded).as_slice() {
+        [] => Ok(()),
+        troubles => Err(Failure::new(Exit::Failed, "unhealthy", troubles.join("; "))),
+    }
+}

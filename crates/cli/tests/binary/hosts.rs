@@ -1,0 +1,39 @@
+//! What ordinary hosts and their supervisors do to a daemon.
+
+use nix::sys::signal::Signal;
+
+use crate::network::Network;
+use crate::user::{BAD_INPUT, FAILED, User, send};
+
+/// Reading this file at its start fails with `EIO`, as on a disk whose path is down.
+const FAILING_FILE: &str = "/proc/self/mem";
+
+#[test]
+fn a_request_to_reload_ends_no_daemon() {
+    let mut network = Network::start(1);
+    let (mut prover, _owner) = network.prover();
+    prover.read_until("Proving for");
+    for daemon in [&mut prover, &mut network.nodes[0]] {
+        send(daemon.id(), Signal::SIGHUP);
+        assert_eq!(daemon.stop(Signal::SIGTERM), Some(0));
+    }
+}
+
+/// systemd starts a unit again after status 1, and never after status 2.
+#[test]
+fn a_failed_read_is_the_machine_s_fault_and_a_missing_file_the_user_s() {
+    let user = User::new();
+    user.run("coppice genesis new --name lone --coordinator $(coppice coordinator init . --host 127.0.0.1)");
+    user.run("coppice genesis found --config .");
+    let status =
+        || user.attempt("coppice worker init oak --host 127.0.0.1 --config .").status.code();
+    // The genesis file and the anchor are read after the key, when only root may open that file.
+    let files = ["node.toml", "key.json", "genesis.toml", "anchor.toml"];
+    for file in &files[..if user.run("id -u") == "0" { 4 } else { 2 }] {
+        user.run(&format!("mv {file} kept"));
+        assert_eq!(status(), Some(BAD_INPUT), "{file}");
+        user.run(&format!("ln -s {FAILING_FILE} {file}"));
+        assert_eq!(status(), Some(FAILED), "{file}");
+        user.run(&format!("rm {file}; mv kept {file}"));
+    }
+}
