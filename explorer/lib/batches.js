@@ -49,10 +49,15 @@ export function latestBatches(most) {
   };
 }
 
-/** The first of the `others` that rewound to a state from before the batch numbered `sequence`, and so orphaned it. */
-export function orphanedBy(sequence, others) {
-  const passesOver = ({ batch, rewind }) => rewind && Number(rewind.after ?? -1) < Number(sequence) && Number(sequence) < Number(batch.sequence);
-  return others.map(it => it.record.admission).findLast(passesOver)?.batch;
+/** The batch that rewound past the one numbered `sequence`, on the chain that ends at the first of `newestFirst`. */
+export function orphanedBy(sequence, newestFirst) {
+  let parent = Infinity;
+  for (const { record: { admission: { batch, rewind } } } of newestFirst) {
+    if (Number(batch.sequence) <= Number(sequence)) break;
+    if (Number(batch.sequence) > parent) continue;
+    parent = rewind ? Number(rewind.after ?? -1) : batch.sequence - 1;
+    if (parent < Number(sequence)) return batch;
+  }
 }
 
 /** The API has no index of rewinds, so only so many later batches are searched for one. It is one page. */

@@ -65,10 +65,11 @@ fn the_prover_s_guide() {
     let operator = network.newcomer();
     operator.run("coppice rollup register demo --depth 2; seq 10 > batch.txt");
     operator.run("coppice batch submit batch.txt");
-    let prover = network.stranger();
+    let mut prover = network.stranger();
     follow(&prover, &["docs/guides/prover.md"]);
     // The copy must not lean on the first machine's files.
     prover.run("rm -r .coppice");
+    prover.export("COPPICE_PASSWORD", "play-money");
     prover
         .start("coppice prover run --home other-machine --metrics-listen 127.0.0.1:0")
         .read_until("Proving for");
