@@ -435,7 +435,7 @@ impl Operator {
 
     /// The `agreed` profile of a batch that has no pin, unless the caller does not trust it.
     fn accept(&self, sequence: Sequence, agreed: Profile) -> Result<Profile, Error> {
-        match self.trusted.accepts(&agreed) {
+        match self.trusted.accepts(sequence, &agreed) {
             true => Ok(agreed),
             false => {
                 Err(Error::ProfileChanged { batch: self.batch(sequence), profile: agreed.into() })

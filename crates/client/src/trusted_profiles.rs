@@ -49,7 +49,7 @@ impl TrustedProfiles {
     }
 
     /// Whether the caller accepts the `agreed` profile of a batch that has no pin.
-    pub(crate) fn accepts(&self, agreed: &Profile) -> bool {
+    pub(crate) fn accepts(&self, sequence: Sequence, agreed: &Profile) -> bool {
         self.known(sequence).is_none_or(|own| {
             let have_programs = own.settings.program().and(agreed.settings.program()).is_some();
             own.system == agreed.system && (own.settings == agreed.settings || have_programs)
