@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::batch::timed_work;
 use crate::commands::{profile_of_batch, seal_time};
 use crate::rollup::Rollup;
+use crate::batch::PagedManifest;
 use crate::{Amount, BatchFees, Market, Refusal, Space, Span, Timestamp};
 
 /// A batch that has not been sent. What is left out is as usual for its rollup: as registered for
@@ -129,7 +130,7 @@ pub(crate) struct RecentBatches {
 const COST_MEMORY: u64 = 8;
 
 impl RecentBatches {
-    pub(crate) fn add(&mut self, manifest: &Manifest, fee: Amount, refund: Amount) {
+    pub(crate) fn add(&mut self, manifest: &PagedManifest, fee: Amount, refund: Amount) {
         let leaves = manifest.leaves.iter().map(|leaf| leaf.work.0);
         let mean_leaf = leaves.fold(0, u64::saturating_add) / manifest.leaves.len() as u64;
         self.work = Some((Work(mean_leaf), manifest.merge_work));

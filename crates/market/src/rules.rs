@@ -1,6 +1,6 @@
 //! The rules of one network, and the prices and times that follow from them.
 
-use coppice_proof::{Declaration, Manifest, Position, Profile, Tree, Work};
+use coppice_proof::{Declaration, Digest, Leaf, List, Manifest, Position, Profile, Tree, Work};
 use coppice_scheduler::Network;
 use serde::{Deserialize, Serialize};
 
@@ -274,7 +274,7 @@ impl Rules {
 
     /// The bond for a lease: the greatest reward among a merge and the leaves that the job covers.
     /// It is that at a leaf, five times that from level 8, and at most what the working stake covers.
-    pub fn bond(&self, manifest: &Manifest, position: Position) -> Amount {
+    pub fn bond(&self, manifest: &Manifest<impl List<Leaf>, impl List<Digest>>, position: Position) -> Amount {
         let leaves = manifest
             .tree()
             .leaves_under(position)

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::{Index, IndexMut};
 
 use arrayvec::ArrayVec;
-use coppice_proof::Checksum;
+use coppice_proof::{Checksum, List};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -79,6 +79,12 @@ impl<T: Content> PagedVec<T> {
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> + Clone {
         self.groups.iter().flat_map(|group| group.0.iter()).flat_map(|page| page.0.iter())
+    }
+}
+
+impl<T: Content> List<T> for PagedVec<T> {
+    fn length(&self) -> usize {
+        self.len
     }
 }
 

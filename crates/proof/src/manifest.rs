@@ -1,6 +1,6 @@
 //! All that the market needs to know of a batch's contents.
 
-use std::ops::Range;
+use std::ops::{Index, Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,21 +11,39 @@ use crate::{
 
 /// A batch as its proof system describes it on admission.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Manifest {
+pub struct Manifest<Leaves = Vec<Leaf>, Digests = Vec<Digest>> {
     /// The state before the batch's first transaction.
     pub start: State,
     /// Every leaf, from the left. In a small batch some have no transactions.
-    pub leaves: Vec<Leaf>,
+    pub leaves: Leaves,
     /// The commitment to each merge's transactions, in the order of [`Tree::positions`], for a
     /// system whose circuits have a hash of their own. Empty if [`Statement::merge`]'s will do.
-    pub merges: Vec<Digest>,
+    pub merges: Digests,
     /// The plain digest of each leaf's bytes. Empty if the leaves' commitments are just that.
     /// A backend leaves it empty, and its caller [fills it in](Manifest::with_input_digests).
-    pub inputs: Vec<Digest>,
+    pub inputs: Digests,
     /// How many transactions the batch has.
     pub transaction_count: u32,
     /// What each merge takes to prove. Ask [`Manifest::work`].
     pub merge_work: Work,
+}
+
+/// What holds a manifest's leaves or digests. The market keeps them in pages, so that a reader of one
+/// leaf checks no others.
+pub trait List<T>: Index<usize, Output = T> {
+    /// How many items it has.
+    fn length(&self) -> usize;
+
+    /// The item at `index`, if there is one.
+    fn item(&self, index: usize) -> Option<&T> {
+        (index < self.length()).then(|| &self[index])
+    }
+}
+
+impl<T> List<T> for Vec<T> {
+    fn length(&self) -> usize {
+        self.len()
+    }
 }
 
 /// One leaf's share of a batch.
@@ -74,6 +92,34 @@ impl Manifest {
             })
     }
 
+    /// Notes the digests of its leaves' bytes, which must lie within `transactions`.
+    #[must_use]
+    pub fn with_input_digests(self, transactions: &Transactions) -> Self {
+        let digest = |index| Digest::of(&transactions.bytes()[self.input_range(index as u16)]);
+        let inputs: Vec<_> = (0..self.leaves.len()).map(digest).collect();
+        let are_known = self.leaves.iter().map(|leaf| &leaf.transactions).eq(&inputs);
+        Self { inputs: if are_known { Vec::new() } else { inputs }, ..self }
+    }
+
+    /// The state after the batch, in which the rollup's next batch starts.
+    pub fn end(&self) -> State {
+        self.leaves.last().map_or(self.start, |leaf| leaf.after)
+    }
+
+    /// Commits to every field.
+    pub fn digest(&self) -> Digest {
+        Digest::of_value("manifest", self)
+    }
+
+    /// The same manifest in other kinds of list.
+    pub fn into_lists<Leaves: FromIterator<Leaf>, Digests: FromIterator<Digest>>(self) -> Manifest<Leaves, Digests> {
+        let Manifest { start, leaves, merges, inputs, transaction_count, merge_work } = self;
+        let (leaves, [merges, inputs]) = (Leaves::from_iter(leaves), [merges, inputs].map(Digests::from_iter));
+        Manifest { start, leaves, merges, inputs, transaction_count, merge_work }
+    }
+}
+
+impl<Leaves: List<Leaf>, Digests: List<Digest>> Manifest<Leaves, Digests> {
     /// What leaf `index` has to prove. Panics if there is no such leaf.
     pub fn leaf_statement(&self, batch: BatchId, index: u16) -> Statement {
         let leaf = &self.leaves[usize::from(index)];
@@ -98,14 +144,14 @@ impl Manifest {
 
     /// Its tree. Panics unless the manifest [fits](Manifest::fits) some tree.
     pub fn tree(&self) -> Tree {
-        let tree = self.leaves.len().try_into().ok().and_then(Tree::new);
+        let tree = self.leaves.length().try_into().ok().and_then(Tree::new);
         tree.expect("the manifest fits a tree")
     }
 
     /// Whether it describes this `tree`.
     pub fn fits(&self, tree: Tree) -> bool {
         let leaves = usize::from(tree.leaves());
-        self.leaves.len() == leaves && (self.merges.is_empty() || self.merges.len() == leaves - 1)
+        self.leaves.length() == leaves && [0, leaves - 1].contains(&self.merges.length())
     }
 
     /// The bytes of the batch's encoding that leaf `index` proves. Panics if there is no such leaf.
@@ -117,26 +163,7 @@ impl Manifest {
     /// The plain digest of those bytes. Panics if there is no such leaf.
     pub fn input_digest(&self, index: u16) -> Digest {
         let index = usize::from(index);
-        self.inputs.get(index).copied().unwrap_or(self.leaves[index].transactions)
-    }
-
-    /// Notes the digests of its leaves' bytes, which must lie within `transactions`.
-    #[must_use]
-    pub fn with_input_digests(self, transactions: &Transactions) -> Self {
-        let digest = |index| Digest::of(&transactions.bytes()[self.input_range(index as u16)]);
-        let inputs: Vec<_> = (0..self.leaves.len()).map(digest).collect();
-        let are_known = self.leaves.iter().map(|leaf| &leaf.transactions).eq(&inputs);
-        Self { inputs: if are_known { Vec::new() } else { inputs }, ..self }
-    }
-
-    /// The state after the batch, in which the rollup's next batch starts.
-    pub fn end(&self) -> State {
-        self.leaves.last().map_or(self.start, |leaf| leaf.after)
-    }
-
-    /// Commits to every field.
-    pub fn digest(&self) -> Digest {
-        Digest::of_value("manifest", self)
+        self.inputs.item(index).copied().unwrap_or(self.leaves[index].transactions)
     }
 
     /// What the job at `position` takes to prove. Panics if there is no such leaf.
@@ -149,8 +176,8 @@ impl Manifest {
     }
 
     fn commitment(&self, merge: Position) -> Option<Digest> {
-        let tree = Tree::new(self.leaves.len().try_into().ok()?)?;
-        self.merges.get(tree.slot(merge)?.checked_sub(self.leaves.len())?).copied()
+        let tree = Tree::new(self.leaves.length().try_into().ok()?)?;
+        self.merges.item(tree.slot(merge)?.checked_sub(self.leaves.length())?).copied()
     }
 
     fn left_of(&self, index: u16) -> Option<&Leaf> {

@@ -30,18 +30,18 @@ impl Purpose {
     /// A client's request.
     pub const REQUEST: Self = Self("Coppice request v1\n");
 
-    fn message(self, network: NetworkId, payload: &[u8]) -> Message {
+    pub(crate) fn digest(self, network: NetworkId, payload: &[u8]) -> [u8; 32] {
         let parts = [self.0.as_bytes(), network.0.as_bytes(), payload];
         personal_message(&parts)
     }
 }
 
-fn personal_message(parts: &[&[u8]]) -> Message {
+fn personal_message(parts: &[&[u8]]) -> [u8; 32] {
     let length: usize = parts.iter().map(|part| part.len()).sum();
     let mut hasher = Keccak256::new();
     hasher.update(format!("\x19Ethereum Signed Message:\n{length}"));
     parts.iter().for_each(|part| hasher.update(part));
-    Message::from_digest(hasher.finalize().into())
+    hasher.finalize().into()
 }
 
 /// The secret key of an account or a coordinator.
@@ -87,10 +87,11 @@ impl Key {
 
     /// Signs `payload`. The same inputs always give the same signature (RFC 6979).
     pub fn sign(&self, purpose: Purpose, network: NetworkId, payload: &[u8]) -> Signature {
-        self.sign_message(purpose.message(network, payload))
+        self.sign_digest(purpose.digest(network, payload))
     }
 
-    fn sign_message(&self, message: Message) -> Signature {
+    pub(crate) fn sign_digest(&self, digest: [u8; 32]) -> Signature {
+        let message = Message::from_digest(digest);
         let signature = RecoverableSignature::sign_ecdsa_recoverable(message, &self.secret);
         let (recovery, compact) = signature.serialize_compact();
         let mut bytes = [RECOVERY_OFFSET + recovery.to_u8(); 65];
@@ -115,7 +116,7 @@ impl fmt::Debug for Key {
     }
 }
 
-fn address_of(key: &PublicKey) -> Address {
+pub(crate) fn address_of(key: &PublicKey) -> Address {
     let hash = Keccak256::digest(&key.serialize_uncompressed()[1..]);
     <[u8; 20]>::try_from(&hash[12..]).expect("a Keccak-256 hash has 32 bytes").into()
 }
@@ -139,6 +140,14 @@ impl Signature {
         network: NetworkId,
         payload: &[u8],
     ) -> Result<Address, InvalidSignature> {
+        self.recover_key(purpose.digest(network, payload)).map(|key| address_of(&key))
+    }
+
+    pub(crate) fn recover_key(&self, digest: [u8; 32]) -> Result<PublicKey, InvalidSignature> {
+        self.canonical()?.recover_ecdsa(Message::from_digest(digest)).map_err(|_| InvalidSignature)
+    }
+
+    pub(crate) fn canonical(&self) -> Result<RecoverableSignature, InvalidSignature> {
         let recovery = match self.0[64].checked_sub(RECOVERY_OFFSET) {
             Some(parity @ (0 | 1)) => RecoveryId::from_u8_masked(parity),
             _ => return Err(InvalidSignature),
@@ -150,12 +159,7 @@ impl Signature {
         let given = signature.to_standard();
         let mut canonical = given;
         canonical.normalize_s();
-        if canonical != given {
-            return Err(InvalidSignature);
-        }
-
-        let key = signature.recover_ecdsa(purpose.message(network, payload));
-        key.map(|key| address_of(&key)).map_err(|_| InvalidSignature)
+        (canonical == given).then_some(signature).ok_or(InvalidSignature)
     }
 }
 
@@ -176,7 +180,7 @@ mod tests {
     fn signs_as_ethereum_wallets_do() {
         let key: Key =
             "0x4c0883a69102937d6231471b5dbb6204fe5129617082792ae468d01a3f362318".parse().unwrap();
-        let signature = key.sign_message(personal_message(&[b"Some ", b"data"]));
+        let signature = key.sign_digest(personal_message(&[b"Some ", b"data"]));
 
         assert_eq!(
             hex::encode(key.address().as_bytes()),

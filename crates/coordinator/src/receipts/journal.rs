@@ -17,7 +17,7 @@ use bytes::Bytes;
 use coppice_market::{
     BootId, JournalLoss, LeaseId, LeaseTime, Market, Preview, RequestKind, Rules,
 };
-use coppice_proof::Digest;
+use coppice_proof::{Digest, encode_onto};
 use coppice_protocol::log::Request;
 use coppice_protocol::{Opener, SignedRequest, codec};
 use futures::StreamExt;
@@ -51,8 +51,9 @@ struct Memo {
 impl Memo {
     /// Clients choose the bytes of other blobs, so a memo is stamped.
     fn encode(&self, identity: &Identity) -> Content {
-        let memo = codec::encode(self);
-        let mut bytes = codec::encode(&(identity.stamp(&memo), memo)).to_vec();
+        let buffer = || Vec::with_capacity(MEMO_UNIT_BYTES);
+        let memo = Bytes::from(encode_onto(buffer(), self));
+        let mut bytes = encode_onto(buffer(), &(identity.stamp(&memo), memo));
         bytes.resize(bytes.len().next_multiple_of(MEMO_UNIT_BYTES), 0);
         Content::new(bytes.into()).uncached()
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use coppice_market::{
-    BatchChange, Command, Event, LeaseId, LeaseOutcome, LeaseRecord, RollupEvent, Span, Timestamp,
+    BatchChange, Event, LeaseId, LeaseOutcome, LeaseRecord, RollupEvent, Span, Timestamp,
 };
 use coppice_proof::{BatchId, Position, RollupName, Tree};
 use coppice_protocol::log::Request;
@@ -71,21 +71,15 @@ impl Stopwatch {
         }
     }
 
-    pub(crate) fn note_command(&mut self, command: &Command, now: impl FnOnce() -> Timestamp) {
-        if let Command::Claim(signed) = command
-            && !signed.request.is_renewal
-            && let Some(lease) = self.leases.get_mut(&signed.request.lease)
-        {
-            lease.claimed.get_or_insert_with(now);
-        }
-    }
-
     pub(crate) fn note_events(&mut self, events: &[Event], now: Timestamp) {
         for event in events {
             match event {
                 Event::Offered(offer) => {
                     let moments = LeaseMoments { offered: now, claimed: None, check: None };
                     self.leases.entry(offer.lease).or_insert(moments);
+                }
+                Event::Claimed { lease, .. } => {
+                    self.leases.entry(*lease).and_modify(|it| it.claimed = Some(now));
                 }
                 Event::Ended(record) => _ = self.note_ending(record, now),
                 Event::Rollup(event) => _ = self.note_batch(event, now),
@@ -109,8 +103,9 @@ impl Stopwatch {
             ),
         };
         let (received, checked) = (received.max(offered), checked.max(offered));
+        // A claim that came with its delivery says nothing of when the prover started.
         let started =
-            claimed.map_or(offered, |it| (it - sealed_at - (accepted - checked)).max(offered));
+            claimed.filter(|it| *it - sealed_at < checked).map_or(offered, |it| (it - sealed_at - (accepted - checked)).max(offered));
         let step = StepTimes { offered, started, proved: received, received, checked, accepted };
         if check.is_some() {
             batch.last_checked = step;

@@ -8,7 +8,8 @@ use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
 
 use super::MAX_GROUP;
-use crate::{Key, NetworkId, Purpose, Signature, SignedRequest, codec};
+use crate::frequent_signers::FrequentSigners;
+use crate::{Key, NetworkId, Opener, Purpose, Signature, SignedRequest, codec};
 
 /// Something that a coordinator says under its own name.
 pub trait Testimony: Serialize {
@@ -36,9 +37,18 @@ impl<T: Testimony> Sealed<T> {
     /// The testimony, if whoever it names signed it. Whether that is a coordinator at all is for
     /// the market to say.
     pub fn open(self, network: NetworkId) -> Option<T> {
-        let payload = codec::encode(&self.testimony);
-        let signer = self.signature.recover(T::PURPOSE, network, &payload).ok()?;
-        (signer == self.testimony.coordinator()).then_some(self.testimony)
+        self.open_among(&FrequentSigners::default(), network)
+    }
+
+    /// The same as [`Sealed::open`], and quicker for a coordinator that the `opener` often meets.
+    pub(super) fn open_with(self, opener: &Opener) -> Option<T> {
+        self.open_among(&opener.signers, opener.network())
+    }
+
+    fn open_among(self, signers: &FrequentSigners, network: NetworkId) -> Option<T> {
+        let (signer, payload) = (self.testimony.coordinator(), codec::encode(&self.testimony));
+        let is_genuine = signers.is_genuine(signer, &self.signature, (T::PURPOSE, network, &payload));
+        is_genuine.then_some(self.testimony)
     }
 }
 

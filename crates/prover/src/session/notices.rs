@@ -156,7 +156,7 @@ impl Session<'_> {
     /// In a tight batch a proof does not wait for the answer to its claim.
     pub(super) fn overtake_claim(&mut self, job: &Job, proof: &Bytes) {
         let lease = job.assignment().lease;
-        if job.is_urgent() && self.book.is_claiming(lease) && !self.claiming.contains_key(&lease) {
+        if (job.is_urgent() || coppice_proof::x("overtake") && !self.unclaimed.contains(&lease)) && self.book.is_claiming(lease) && !self.claiming.contains_key(&lease) {
             self.report(lease, Step::Delivering);
             self.deliver_as_claim(job, proof.clone());
         }
