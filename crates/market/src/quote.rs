@@ -5,10 +5,10 @@ use coppice_proof::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::batch::PagedManifest;
 use crate::batch::timed_work;
 use crate::commands::{profile_of_batch, seal_time};
 use crate::rollup::Rollup;
-use crate::batch::PagedManifest;
 use crate::{Amount, BatchFees, Market, Refusal, Space, Span, Timestamp};
 
 /// A batch that has not been sent. What is left out is as usual for its rollup: as registered for

@@ -274,7 +274,11 @@ impl Rules {
 
     /// The bond for a lease: the greatest reward among a merge and the leaves that the job covers.
     /// It is that at a leaf, five times that from level 8, and at most what the working stake covers.
-    pub fn bond(&self, manifest: &Manifest<impl List<Leaf>, impl List<Digest>>, position: Position) -> Amount {
+    pub fn bond(
+        &self,
+        manifest: &Manifest<impl List<Leaf>, impl List<Digest>>,
+        position: Position,
+    ) -> Amount {
         let leaves = manifest
             .tree()
             .leaves_under(position)

@@ -112,9 +112,12 @@ impl Manifest {
     }
 
     /// The same manifest in other kinds of list.
-    pub fn into_lists<Leaves: FromIterator<Leaf>, Digests: FromIterator<Digest>>(self) -> Manifest<Leaves, Digests> {
+    pub fn into_lists<Leaves: FromIterator<Leaf>, Digests: FromIterator<Digest>>(
+        self,
+    ) -> Manifest<Leaves, Digests> {
         let Manifest { start, leaves, merges, inputs, transaction_count, merge_work } = self;
-        let (leaves, [merges, inputs]) = (Leaves::from_iter(leaves), [merges, inputs].map(Digests::from_iter));
+        let (leaves, [merges, inputs]) =
+            (Leaves::from_iter(leaves), [merges, inputs].map(Digests::from_iter));
         Manifest { start, leaves, merges, inputs, transaction_count, merge_work }
     }
 }

@@ -4,7 +4,9 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::{Blob, Depth, Digest, Leaf, List, Manifest, Position, StandInSettings, SystemName, Tree, text};
+use crate::{
+    Blob, Depth, Digest, Leaf, List, Manifest, Position, StandInSettings, SystemName, Tree, text,
+};
 
 /// A rollup's choice of proof system and tree.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -37,7 +39,11 @@ impl Profile {
     /// The profile in the task of one job of a batch. For a stand-in leaf its settings hold that
     /// leaf's own work, which is how provers and checkers learn the difficulty.
     #[must_use]
-    pub fn for_job(&self, manifest: &Manifest<impl List<Leaf>, impl List<Digest>>, position: Position) -> Self {
+    pub fn for_job(
+        &self,
+        manifest: &Manifest<impl List<Leaf>, impl List<Digest>>,
+        position: Position,
+    ) -> Self {
         let work = manifest.work(position);
         match StandInSettings::of(self) {
             Ok(settings) if settings.work(position) != work && position.is_leaf() => {

@@ -75,7 +75,9 @@ impl FrequentSigners {
                 _ => return false,
             },
         };
-        if coppice_proof::x("notables") { return true; }
+        if coppice_proof::x("notables") {
+            return true;
+        }
         let to_fill = self.0.lock().count(signer);
         to_fill.inspect(|table| _ = table.set(Multiples::of(key, SIGNER_WINDOW_BITS)));
         true
@@ -136,14 +138,14 @@ impl Multiples {
     }
 
     /// Entries whose sum is the point times `scalar`, each with whether it has to be negated first.
-    fn terms(&self, mut scalar: U256) -> impl Iterator<Item = (PublicKey, bool)> {
+    fn terms(&self, mut scalar: U256) -> impl Iterator<Item = (&PublicKey, bool)> {
         let (base, mut carry) = (1_usize << self.window_bits, false);
         self.points.chunks(base / 2).filter_map(move |row| {
             let window = (scalar.as_limbs()[0] as usize & (base - 1)) + usize::from(carry);
             scalar >>= self.window_bits;
             carry = window > base / 2;
             let digit = if carry { base - window } else { window };
-            Some((row[digit.checked_sub(1)?], carry))
+            Some((&row[digit.checked_sub(1)?], carry))
         })
     }
 
@@ -155,9 +157,10 @@ impl Multiples {
         let Some(inverse) = s.inv_mod(CURVE_ORDER) else { return false };
         let [of_generator, of_key] =
             [U256::from_be_bytes(digest), r].map(|it| it.mul_mod(inverse, CURVE_ORDER));
-        // All are copied before any is used, so that their cache misses overlap.
         let mut terms = Vec::with_capacity(U256::BITS / 3);
         terms.extend(iter::chain(self.terms(of_key), GENERATOR.terms(of_generator)));
+        // All are copied before any is used, so that their cache misses overlap.
+        let mut terms = Vec::from_iter(terms.iter().map(|&(point, negated)| (*point, negated)));
         terms.iter_mut().filter(|it| it.1).for_each(|(point, _)| *point = point.negate());
         let sum = PublicKey::combine_keys(&Vec::from_iter(terms.iter().map(|(point, _)| point)));
         // A compressed point is 2 plus the parity of its y, and then its x.
@@ -188,7 +191,8 @@ mod tests {
         let narrow = Multiples::of(GENERATOR.point(), SIGNER_WINDOW_BITS);
         for scalar in repeated.chain(near) {
             for table in [&narrow, &*GENERATOR] {
-                let signed = |(it, negated): (PublicKey, _)| if negated { it.negate() } else { it };
+                let signed =
+                    |(&it, negated): (&PublicKey, _)| if negated { it.negate() } else { it };
                 let terms = Vec::from_iter(table.terms(scalar).map(signed));
                 let product = PublicKey::combine_keys(&Vec::from_iter(&terms)).ok();
                 assert_eq!(product, times_generator(scalar));

@@ -107,7 +107,10 @@ impl ThreadPool {
     }
 
     /// Polls `work` on the pool's threads, if it has any, and even if the caller gives up. A panic reaches the caller.
-    pub async fn drive<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> T {
+    pub async fn drive<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
         let Some(runtime) = self.runtime() else { return work.await };
         runtime.spawn(work).await.unwrap_or_else(|error| panic::resume_unwind(error.into_panic()))
     }

@@ -104,8 +104,9 @@ impl Stopwatch {
         };
         let (received, checked) = (received.max(offered), checked.max(offered));
         // A claim that came with its delivery says nothing of when the prover started.
-        let started =
-            claimed.filter(|it| *it - sealed_at < checked).map_or(offered, |it| (it - sealed_at - (accepted - checked)).max(offered));
+        let started = claimed
+            .filter(|it| *it - sealed_at < checked)
+            .map_or(offered, |it| (it - sealed_at - (accepted - checked)).max(offered));
         let step = StepTimes { offered, started, proved: received, received, checked, accepted };
         if check.is_some() {
             batch.last_checked = step;

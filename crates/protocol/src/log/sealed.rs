@@ -47,7 +47,8 @@ impl<T: Testimony> Sealed<T> {
 
     fn open_among(self, signers: &FrequentSigners, network: NetworkId) -> Option<T> {
         let (signer, payload) = (self.testimony.coordinator(), codec::encode(&self.testimony));
-        let is_genuine = signers.is_genuine(signer, &self.signature, (T::PURPOSE, network, &payload));
+        let is_genuine =
+            signers.is_genuine(signer, &self.signature, (T::PURPOSE, network, &payload));
         is_genuine.then_some(self.testimony)
     }
 }

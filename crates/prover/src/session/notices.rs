@@ -15,6 +15,7 @@ use bytes::Bytes;
 use coppice_client::Error;
 use coppice_market::{Assignment, Claim, LeaseId, LeaseOutcome, Span};
 use coppice_proof::Capabilities;
+use coppice_protocol::MAX_ERRAND_PROOF_BYTES;
 use coppice_protocol::{JobInputs, PushedInputs};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
@@ -153,10 +154,17 @@ impl Session<'_> {
         }
     }
 
-    /// In a tight batch a proof does not wait for the answer to its claim.
+    /// In a tight batch a proof does not wait for the answer to its claim. Nor does a short proof whose
+    /// claim has been sent, since little is wasted if that claim is declined.
     pub(super) fn overtake_claim(&mut self, job: &Job, proof: &Bytes) {
         let lease = job.assignment().lease;
-        if (job.is_urgent() || coppice_proof::x("overtake") && !self.unclaimed.contains(&lease)) && self.book.is_claiming(lease) && !self.claiming.contains_key(&lease) {
+        let is_cheap_to_try = coppice_proof::x("overtake")
+            && proof.len() <= MAX_ERRAND_PROOF_BYTES
+            && !self.unclaimed.contains(&lease);
+        if (job.is_urgent() || is_cheap_to_try)
+            && self.book.is_claiming(lease)
+            && !self.claiming.contains_key(&lease)
+        {
             self.report(lease, Step::Delivering);
             self.deliver_as_claim(job, proof.clone());
         }
