@@ -19,9 +19,6 @@ pub(crate) fn block_on_threads(threads: usize, command: impl Future<Output = Out
 }
 
 fn run(builder: &mut Builder, command: impl Future<Output = Outcome>) -> Outcome {
-    if coppice_proof::x("eager") {
-        builder.enable_eager_driver_handoff().disable_lifo_slot();
-    }
     let runtime = builder.enable_all().build().context("cannot start the runtime")?;
     let outcome = runtime.block_on(command);
     // Work that nobody waits for any more, such as a cancelled proof, must not delay the exit.

@@ -62,10 +62,7 @@ impl Shortcut {
                 }
             }
         };
-        // A claim and its delivery may be on their way together, and are one job's wait.
-        let ticket = client.transport.ticket(0);
-        let ticket = if matches!(call, Call::Send(_)) { ticket.uncounted() } else { ticket };
-        Ok(client.transport.hedge_from(ticket, Haste::Urgent, 0, attempt).await?.1)
+        client.transport.hedge_with(Haste::Urgent, 0, attempt).await.map(|(_, receipt)| receipt)
     }
 }
 

@@ -75,9 +75,6 @@ impl FrequentSigners {
                 _ => return false,
             },
         };
-        if coppice_proof::x("notables") {
-            return true;
-        }
         let to_fill = self.0.lock().count(signer);
         to_fill.inspect(|table| _ = table.set(Multiples::of(key, SIGNER_WINDOW_BITS)));
         true

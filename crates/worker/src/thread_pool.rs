@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, mem, panic, process};
+use std::{io, mem, process};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -104,15 +104,6 @@ impl ThreadPool {
             _ => return work(),
         };
         task.await.unwrap_or_else(|_| process::abort())
-    }
-
-    /// Polls `work` on the pool's threads, if it has any, and even if the caller gives up. A panic reaches the caller.
-    pub async fn drive<T: Send + 'static>(
-        &self,
-        work: impl Future<Output = T> + Send + 'static,
-    ) -> T {
-        let Some(runtime) = self.runtime() else { return work.await };
-        runtime.spawn(work).await.unwrap_or_else(|error| panic::resume_unwind(error.into_panic()))
     }
 
     /// Does a `check` as part of the work in hand, and says how long it took.

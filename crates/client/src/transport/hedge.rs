@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tonic::{Response, Status};
 
-use super::spare::Ticket;
 use super::{Haste, Index, Latency, Stub, Transport, decode, waits};
 use crate::Error;
 
@@ -115,20 +114,7 @@ impl Transport {
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
-        self.hedge_from(self.ticket(size), haste, size, attempt).await
-    }
-
-    /// The same, starting at the coordinator that `ticket` names.
-    pub(crate) async fn hedge_from<Answer, Attempt>(
-        self: &Arc<Self>,
-        ticket: Ticket,
-        haste: Haste,
-        size: usize,
-        attempt: impl Fn(Index, Stub, Progress) -> Attempt,
-    ) -> Result<(Index, Answer), Error>
-    where
-        Attempt: Future<Output = Result<Answer, ApiError>>,
-    {
+        let ticket = self.ticket(size);
         let mut hedge = Hedge { haste, ..Hedge::new(self, ticket.index, size) };
         let mut attempts = FuturesUnordered::new();
         loop {

@@ -15,7 +15,6 @@ use bytes::Bytes;
 use coppice_client::Error;
 use coppice_market::{Assignment, Claim, LeaseId, LeaseOutcome, Span};
 use coppice_proof::Capabilities;
-use coppice_protocol::MAX_ERRAND_PROOF_BYTES;
 use coppice_protocol::{JobInputs, PushedInputs};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
@@ -154,17 +153,10 @@ impl Session<'_> {
         }
     }
 
-    /// In a tight batch a proof does not wait for the answer to its claim. Nor does a short proof whose
-    /// claim has been sent, since little is wasted if that claim is declined.
+    /// In a tight batch a proof does not wait for the answer to its claim.
     pub(super) fn overtake_claim(&mut self, job: &Job, proof: &Bytes) {
         let lease = job.assignment().lease;
-        let is_cheap_to_try = coppice_proof::x("overtake")
-            && proof.len() <= MAX_ERRAND_PROOF_BYTES
-            && !self.unclaimed.contains(&lease);
-        if (job.is_urgent() || is_cheap_to_try)
-            && self.book.is_claiming(lease)
-            && !self.claiming.contains_key(&lease)
-        {
+        if job.is_urgent() && self.book.is_claiming(lease) && !self.claiming.contains_key(&lease) {
             self.report(lease, Step::Delivering);
             self.deliver_as_claim(job, proof.clone());
         }
