@@ -120,6 +120,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [After 100,000 batches](longevity.md) · `6bba395`
 - [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md) · `4a4c517`
 - [Pushed confirmations, reads in one round trip, and what an idle node does](pushed-confirmations.md)
+- [The CPU time of a tiny job](cpu-for-each-job.md)
 - [Why five busy coordinators swung between saturation and a pause](swings.md) · `423a583`
 - [Twenty seconds without one node jammed the other four for good](standby-jam.md) · `d002a5d`
 - [The brief, the peer, and three flaky tests](after-the-speed-work.md) · `5f2f420`

@@ -52,7 +52,7 @@ The first two and the last three rows are wall time, and the first two are singl
 - **The scheduler is paged too,** since estimates, quotes and provers' reports read it. Its indexes could be left out, but hashing them was about 3% of the profile, and a snapshot would then have to wait for a checkpoint.
 - **A node's checksum is a sum over its entries.** A replica that has loaded a snapshot has trees of another shape, and must have the same digests.
 - **The digest covers the change of the root's checksum, and not that checksum.** So a false snapshot is still judged by BLAKE3, under [the rules for a borrowed state](bugs/one-peers-word.md).
-- **A manifest is one page,** of 20 kB for 256 leaves. It never changes, so only readers hash it. It is probably most of the 11 µs above.
+- **A manifest is one page,** of 20 kB for 256 leaves. It never changes, so only readers hash it. It is probably most of the 11 µs above. [It was split later.](cpu-for-each-job.md)
 
 ## Traps
 

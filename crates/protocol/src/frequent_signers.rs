@@ -1,4 +1,4 @@
-//! Checks the signatures of keys that sign often, at about half the cost of a recovery.
+//! Checks the signatures of keys that sign often, at about 60% of the cost of a recovery.
 //!
 //! A signature `(r, s, v)` on the digest `z` recovers to the key `Q` exactly if `(z/s) G + (r/s) Q` is the
 //! point whose x is `r` and whose y has the parity `v`. With tables of the multiples of `G` and `Q`, that

@@ -15,14 +15,9 @@ impl KnownDigest {
         digest
     }
 
-    /// Whether it has the `stated` digest already.
-    pub(crate) fn has(&self, stated: Digest) -> bool {
-        self.0.get() == Some(&stated)
-    }
-
     /// Whether `compute` would give the `stated` digest.
     pub(crate) fn is(&self, stated: Digest, compute: impl FnOnce() -> Digest) -> bool {
-        if self.has(stated) {
+        if self.0.get() == Some(&stated) {
             debug_assert_eq!(compute(), stated, "a lease's terms have changed");
             return true;
         }
