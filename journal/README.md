@@ -28,6 +28,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
 - [A majority's copies, and why long proofs collapsed](majority-copies.md)
+- [Long proofs were held back by the governor, by holes and by fresh pages](data-plane-speed.md)
 - [A worker has one link, and a credential that is not a coordinator's](worker-link.md)
 - [A drill's provers wait out their own checks](load-for-workers.md) · `d660bdf`
 

@@ -1,6 +1,7 @@
 //! One request's check on this node, which is done once however often the request comes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{BatchFinding, BatchTask, LeafPlans, ProofFinding};
@@ -13,18 +14,23 @@ use super::Examiner;
 use crate::replica::{Docket, Opinion};
 use crate::storage::Body;
 
+/// Behind such a queue, a spare check would add to the load and seldom come first.
+const LONG_BACKLOG: Duration = Duration::from_millis(100);
+
 /// This node's part in the checks of one group.
 #[derive(Clone, Copy)]
 pub(super) struct Role {
     /// Whether to leave the checks to those on duty, unless they fail.
     pub(super) stands_by: bool,
+    /// Whether this node is off duty, so that it also stands by where a worker process has a backlog.
+    pub(super) is_off_duty: bool,
     /// The part of all such groups that is sent to this node.
     pub(super) share: f64,
 }
 
 impl Role {
     /// For a check that nobody else does.
-    pub(super) const SOLE: Role = Role { stands_by: false, share: 1.0 };
+    pub(super) const SOLE: Role = Role { stands_by: false, is_off_duty: false, share: 1.0 };
 }
 
 impl Examiner {
@@ -43,8 +49,10 @@ impl Examiner {
         }
         let backend = self.checkers.backend_for(&terms).inspect(|_| docket.refer_to_backend());
         let checker = backend.as_ref().unwrap_or(&self.checkers.built_in);
+        let backlog = || body.check_backlog();
+        let stands_by = role.stands_by || (role.is_off_duty && backlog() >= LONG_BACKLOG);
         let task = match terms {
-            Terms::Proof(_) if role.stands_by && checker.stand_by(&docket.accepted).await => {
+            Terms::Proof(_) if stands_by && checker.stand_by(&docket.accepted, backlog).await => {
                 return None;
             }
             Terms::Proof(task) => return self.check_proof(task, body, docket, turn, role).await,

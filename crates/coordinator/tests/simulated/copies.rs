@@ -129,6 +129,23 @@ async fn a_frozen_member_delays_a_long_proof_by_under_a_quarter_of_a_second() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn busy_workers_do_not_all_check_a_proof_that_is_offered_to_every_member() {
+    let stage = Stage::with_checks_of(SECOND / 2, 5, 5, |rules| rules.speedup = 10).await;
+    let hosts = join_all((0..5).map(|node| stage.add_worker(node, "oak"))).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    sleep(Duration::from(leases[0].time_allowed) - 4 * SECOND).await;
+
+    let began = Instant::now();
+    let deliver = async |(number, held): (u32, &Assignment)| {
+        sleep(SECOND / 20 * number).await;
+        stage.deliver_at(&hosts[0], &prover, held.lease, proof_for(held)).await
+    };
+    assert!(join_all((0..).zip(&leases).map(deliver)).await.iter().all(has_won));
+    // Three checks of each proof take the five workers 9.6 s, and five checks 16 s.
+    assert!(leases.len() == 32 && began.elapsed() < 13 * SECOND, "{:?}", began.elapsed());
+}
+
 /// Sends a `node` the delivery of a lease that is `held`, without the proof's bytes.
 async fn ask(
     stage: &Stage,

@@ -38,6 +38,7 @@ mod removed_keys;
 mod rogue;
 mod round_trips;
 mod silence;
+mod slow_disk;
 mod slow_lines;
 mod space;
 mod stage;

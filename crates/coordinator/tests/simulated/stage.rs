@@ -143,7 +143,7 @@ impl Stage {
         Stage::with_proofs_of(SHORT_PROOF_BYTES, genesis, Duration::ZERO, depth).await
     }
 
-    async fn with_proofs_of(
+    pub(crate) async fn with_proofs_of(
         proof_bytes: u32,
         genesis: GenesisFile,
         check_time: Duration,

@@ -110,10 +110,18 @@ impl Checker {
     ///
     /// To step in whenever they are slow would add to the work just when there is too much of it.
     /// So the longer its own queue, the longer this node waits. How long earlier proofs took must
-    /// not count: they may have been waiting for this very node.
-    pub async fn stand_by(&self, accepted: &CancellationToken) -> bool {
+    /// not count: they may have been waiting for this very node. `elsewhere` gives the backlog of the
+    /// worker process that would do the check, or zero.
+    pub async fn stand_by(
+        &self,
+        accepted: &CancellationToken,
+        elsewhere: impl Fn() -> Duration,
+    ) -> bool {
         let since = Instant::now();
-        let until = || since + self.meter.lock().standby_patience();
+        let until = || {
+            let backlog = elsewhere().max(self.meter.lock().backlog());
+            since + (LEAST_STANDBY + 2 * backlog).min(MOST_STANDBY)
+        };
         while until() > Instant::now() && timeout_at(until(), accepted.cancelled()).await.is_err() {
         }
         let is_spared = accepted.is_cancelled();
@@ -184,10 +192,6 @@ impl Meter {
     /// How long the oldest check has waited for a thread.
     fn backlog(&self) -> Duration {
         self.waiting.values().next().map_or(Duration::ZERO, Instant::elapsed)
-    }
-
-    fn standby_patience(&self) -> Duration {
-        (LEAST_STANDBY + 2 * self.backlog()).min(MOST_STANDBY)
     }
 
     fn rate(&self, threads: usize, backlog_limit: Duration) -> u32 {

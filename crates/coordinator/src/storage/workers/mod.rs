@@ -145,6 +145,12 @@ impl Body {
         }
     }
 
+    /// How long the oldest check has waited at the remote worker that has the bytes.
+    pub(crate) fn check_backlog(&self) -> Duration {
+        let Body::At(at, _) = self else { return Duration::ZERO };
+        at.worker.status().checks.iter().map(|load| load.backlog).max().unwrap_or_default()
+    }
+
     pub(crate) fn blob(&self) -> Blob {
         match self {
             Body::Here(content) => content.blob(),
