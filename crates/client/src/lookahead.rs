@@ -121,10 +121,11 @@ async fn clear(signer: &Signer, expected: Submission) -> Result<Clearance, Error
 
 /// Whether the market's preview accepts `submission` whenever it accepts `draft`.
 fn covers(draft: &Submission, submission: &Submission) -> bool {
-    let Submission { batch, data, sealed_at: _, rewind, start, tree } = *submission;
+    let Submission { batch, data, sealed_at: _, rewind, start, tree, max_fee } = *submission;
     batch == draft.batch
         && data.size <= draft.data.size
         && rewind.is_none()
         && (start.is_none() || start == draft.start)
+        && (max_fee.is_none() || max_fee == draft.max_fee)
         && (tree == draft.tree || draft.tree == Some(Tree::MAX))
 }
