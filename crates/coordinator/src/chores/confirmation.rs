@@ -29,6 +29,7 @@ use crate::log::Log;
 use crate::machine::{Lane, Tasks};
 use crate::peers::{Peers, Topic};
 use crate::replica::{Mark, Provenance, Replica};
+use crate::strain::Strain;
 
 /// After this long without a confirmation, a push or a subscription may have been lost.
 const OVERDUE: Duration = Duration::from_millis(100);
@@ -75,6 +76,7 @@ pub(crate) struct Confirmer {
     peers: Arc<Peers>,
     log: Arc<Log>,
     replica: Arc<Replica>,
+    strain: Arc<Strain>,
     tasks: Tasks,
     members: Mutex<BTreeMap<Address, Member>>,
     subscription: Notify,
@@ -85,12 +87,14 @@ impl Confirmer {
         peers: Arc<Peers>,
         log: Arc<Log>,
         replica: Arc<Replica>,
+        strain: Arc<Strain>,
         tasks: Tasks,
     ) -> Confirmer {
         Confirmer {
             peers,
             log,
             replica,
+            strain,
             tasks,
             members: Mutex::default(),
             subscription: Notify::new(),
@@ -186,7 +190,7 @@ impl Confirmer {
                     self.send(member, Message::Push(index, digest));
                 }
             }
-            sleep_until(began + PUSH_SPACING).await;
+            sleep_until(began + PUSH_SPACING.max(self.strain.batching_delay() / 2)).await;
         }
     }
 

@@ -1,16 +1,14 @@
 //! Finds the rate of offers at which a node's queues stay short.
 //!
-//! Most of an offer's cost comes a whole proving time after it, so a rate that jumped about would
-//! only build the next backlog. There are two parts. The *capacity* moves slowly: it is what went
-//! out just before the queues grew, and it creeps up while they are short. The limit is the capacity
-//! scaled down by the present delay, which acts at once and leaves nothing behind.
+//! A job costs a node twice: its claim at once, and its proof a proving time later. So the *throughput* is
+//! the mean of two rates, of offers and of ended leases. While requests queue, that is the node's
+//! capacity, however the offers have swung. Its recent *peak* is the basis of the limit.
 //!
-//! A swing in the rate hardly shows in the delay, since the proofs of a crest come in a trough. But
-//! a fall in capacity that comes at a crest finds more proofs under way. So a slight delay never takes
-//! the capacity below the long mean of the rate, and after an overload it grows very slowly at first.
-//! A short delay is no overload, and queues that stay empty for longer than a trough end the caution early.
+//! - Above the target delay, the limit is the peak scaled down by the delay.
+//! - Below it, the limit is the peak and some *headroom*, which grows while the queues stay short.
+//!   The headroom is never zero. Otherwise each delay that offers did not cause would lower the peak for good.
 //!
-//! The capacity has a floor. A node that cannot bear even that would swing, since it would be asked
+//! The peak has a floor. A node that cannot bear even that would swing, since it would be asked
 //! for twice its fill whenever no proofs were coming. So at the floor a delay that is *growing*
 //! counts twice. One that stands still, as it does when offers are not its cause, counts only once.
 
@@ -22,39 +20,38 @@ use super::TARGET;
 
 /// In offers a second. Queues may be long for reasons that fewer offers would not cure.
 const LEAST_CAPACITY: f64 = 128.0;
-/// Over how many seconds the rate of offers is averaged. A batch's leaves all go out together.
-const AVERAGING: f64 = 4.0;
-/// The same for the mean rate, which has to span most of a swing.
-const LONG_AVERAGING: f64 = 15.0;
-/// The least capacity as a share of the mean rate: at a delay just over the target, and at an endless one.
-const SHARES_OF_MEAN: (f64, f64) = (1.02, 0.816);
-/// The share of itself by which the peak rate fades in a second.
+/// Over how many seconds the throughput is averaged. A batch's leaves all go out together.
+const AVERAGING: f64 = 2.0;
+/// The share of itself by which the peak fades in a second.
 const FADING: f64 = 0.03;
-/// The share of itself by which the capacity grows in a second: at half the target, and at most.
-const GROWTH: f64 = 0.03;
-const FASTEST_GROWTH: f64 = 0.2;
-/// Just after offers have filled the queues, short ones only mean that the proofs have yet to come.
-/// So growth starts from a small share of itself, and takes this many seconds to return, most of it late.
-const CAUTION: f64 = 60.0;
-const LEAST_DARING: f64 = 0.02;
-/// How much faster the caution passes once the queues have been short for all of the long mean.
-const REASSURANCE: f64 = 3.0;
-/// Over about how many seconds a longer delay becomes the usual one, and brings all of the caution.
-/// It is a proving time.
+/// As a share of the peak, with empty queues. More would swing, since a trough of proofs also empties them.
+const LEAST_HEADROOM: f64 = 0.25;
+/// Queues are short below this share of the target.
+const SHORT: f64 = 0.7;
+/// So many seconds of short queues add the whole peak to the headroom, most of it late. Twice as many end the limit.
+const RECOVERY: f64 = 30.0;
+const FULL_CALM: f64 = 2.0 * RECOVERY;
+/// How many of those seconds one second of long queues undoes.
+const SETBACK: f64 = 3.0;
+/// Over about how many seconds a longer delay becomes the usual one. It is a proving time.
 const HABITUATION: f64 = 10.0;
 /// A longer step means that the log stood still, which says nothing about capacity.
 const LONGEST_STEP: Duration = Duration::from_secs(1);
 
+/// What the market has done since its genesis.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub(super) offers: u64,
+    /// The offers that no longer hold a slot.
+    pub(super) ended: u64,
+}
+
 pub(super) struct Governor {
-    /// When it last looked, and how many offers had been made by then.
-    last: Option<(Instant, u64)>,
-    rate: f64,
-    mean_rate: f64,
-    peak_rate: f64,
-    capacity: f64,
-    /// The share of its caution that has passed.
-    boldness: f64,
-    /// For how many seconds the delay has been under half the target.
+    last: Option<(Instant, Progress)>,
+    /// Both are in jobs a second.
+    throughput: f64,
+    peak: f64,
+    /// The seconds of short queues that no setback has undone, up to [`FULL_CALM`].
     calm: f64,
     /// In seconds, while the queues are long. It follows the delay down at once, and up slowly.
     usual_delay: Option<f64>,
@@ -62,58 +59,35 @@ pub(super) struct Governor {
 
 impl Default for Governor {
     fn default() -> Governor {
-        Governor {
-            last: None,
-            rate: 0.0,
-            mean_rate: 0.0,
-            peak_rate: 0.0,
-            capacity: f64::INFINITY,
-            boldness: 1.0,
-            calm: 0.0,
-            usual_delay: None,
-        }
+        Governor { last: None, throughput: 0.0, peak: 0.0, calm: FULL_CALM, usual_delay: None }
     }
 }
 
 impl Governor {
     /// How many offers a second to ask for, while requests wait for `delay`. It is never zero.
-    pub(super) fn limit(&mut self, delay: Duration, offers_made: u64, now: Instant) -> u32 {
-        let (then, before) = self.last.replace((now, offers_made)).unwrap_or((now, offers_made));
-        let step = (now - then).min(LONGEST_STEP).as_secs_f64();
-        if now - then <= 10 * LONGEST_STEP {
-            let offers = offers_made.saturating_sub(before) as f64;
-            let average = |rate: f64, over: f64| {
-                rate * (-(now - then).as_secs_f64() / over).exp() + offers / over
-            };
-            self.rate = average(self.rate, AVERAGING);
-            self.mean_rate = average(self.mean_rate, LONG_AVERAGING);
+    pub(super) fn limit(&mut self, delay: Duration, progress: Progress, now: Instant) -> u32 {
+        let (then, before) = self.last.replace((now, progress)).unwrap_or((now, progress));
+        let (elapsed, load) = ((now - then).as_secs_f64(), delay.div_duration_f64(TARGET));
+        let step = elapsed.min(LONGEST_STEP.as_secs_f64());
+        if now > then && now - then <= 10 * LONGEST_STEP {
+            let done =
+                (progress.offers + progress.ended).saturating_sub(before.offers + before.ended);
+            let weight = 1.0 - (-elapsed / AVERAGING).exp();
+            self.throughput += (done as f64 / 2.0 / elapsed - self.throughput) * weight;
         }
-        self.peak_rate = self.rate.max(self.peak_rate * (1.0 - FADING * step));
+        self.peak = self.throughput.max(self.peak * (1.0 - FADING * step)).max(LEAST_CAPACITY);
+        let gained = if load < SHORT { step } else { -SETBACK * step };
+        self.calm = (self.calm + gained).clamp(0.0, FULL_CALM);
 
-        let room = TARGET.div_duration_f64(delay);
-        self.calm = if room > 2.0 { self.calm + step } else { 0.0 };
-        if room < 1.0 {
-            let share = SHARES_OF_MEAN.0 * room + SHARES_OF_MEAN.1 * (1.0 - room);
-            let borne = self.peak_rate.max(share * self.mean_rate);
-            self.capacity = self.capacity.min(borne).max(LEAST_CAPACITY);
-            let shaken = (self.boldness - step / HABITUATION).max(0.0);
-            self.boldness = if self.peak_rate > LEAST_CAPACITY { shaken } else { 1.0 };
-        } else {
-            let pace = if self.calm > LONG_AVERAGING { REASSURANCE } else { 1.0 };
-            self.boldness = (self.boldness + pace * step / CAUTION).min(1.0);
-            let daring = LEAST_DARING + (1.0 - LEAST_DARING) * self.boldness.powi(4);
-            self.capacity *= 1.0 + (GROWTH * (room - 1.0)).min(FASTEST_GROWTH) * daring * step;
-        }
         let steadiness = self.steadiness(delay, step);
-        let damping = if self.capacity > LEAST_CAPACITY { 1.0 } else { steadiness };
-        (self.capacity * room.min(1.0) * damping).max(1.0) as u32
-    }
-
-    /// Learns that so many [quick jobs](super::turnover) a second leave queues of this `delay`. The node
-    /// bears that rate, and with empty queues may try twice as many.
-    pub(super) fn note_quick_jobs(&mut self, rate: f64, delay: Duration) {
-        self.peak_rate = self.peak_rate.max(rate);
-        self.capacity = self.capacity.max(rate * (2.0 - delay.div_duration_f64(TARGET)));
+        let share = if load > 1.0 {
+            (if self.peak > LEAST_CAPACITY { 1.0 } else { steadiness }) / load
+        } else if self.calm < FULL_CALM {
+            1.0 + (LEAST_HEADROOM + (self.calm / RECOVERY).powi(3)) * (1.0 - load)
+        } else {
+            f64::INFINITY
+        };
+        (self.peak * share).max(1.0) as u32
     }
 
     /// The share of a long `delay` that is not new.
@@ -139,23 +113,48 @@ mod tests {
         now: Instant,
         offers: f64,
         proving: VecDeque<f64>,
+        /// The units that are queued, and the proofs among them.
         backlog: f64,
+        queued_proofs: f64,
+        ended: f64,
+        /// One second in so many shows a long delay, whatever the load.
+        slow_second_in: Option<u32>,
     }
 
     impl Model {
+        fn new(proving_seconds: usize) -> Model {
+            Model {
+                governor: Governor::default(),
+                now: Instant::now(),
+                offers: 0.0,
+                proving: vec![0.0; proving_seconds * 10].into(),
+                backlog: 0.0,
+                queued_proofs: 0.0,
+                ended: 0.0,
+                slow_second_in: None,
+            }
+        }
+
         /// Runs for `seconds` with so many `units` a second. Gives the share of them that was used,
         /// and the longest delay.
         fn run(&mut self, seconds: u32, units: f64) -> (f64, Duration) {
             let (mut used, mut longest) = (0.0, Duration::ZERO);
-            for _ in 0..seconds * 10 {
+            for tick in 0..seconds * 10 {
                 self.now += TICK;
                 let delay = Duration::from_secs_f64(0.02 + self.backlog / units);
-                let limit = self.governor.limit(delay, self.offers as u64, self.now);
+                let is_slow = self.slow_second_in.is_some_and(|period| tick / 10 % period == 0);
+                let shown = delay.max(TARGET * 3 * is_slow.into());
+                let progress = Progress { offers: self.offers as u64, ended: self.ended as u64 };
+                let limit = self.governor.limit(shown, progress, self.now);
                 let offers = f64::from(limit).min(5_000.0) / 10.0;
                 self.offers += offers;
                 self.proving.push_back(offers);
-                self.backlog += (offers + self.proving.pop_front().unwrap()) / 2.0;
+                let proofs = self.proving.pop_front().unwrap();
+                self.backlog += (offers + proofs) / 2.0;
                 let done = self.backlog.min(units / 10.0);
+                let ended = (self.queued_proofs + proofs) * done / self.backlog;
+                self.queued_proofs += proofs - ended;
+                self.ended += ended;
                 (self.backlog, used, longest) =
                     (self.backlog - done, used + done, longest.max(delay));
             }
@@ -165,8 +164,7 @@ mod tests {
 
     /// A node that has had 1,000 units a second for 210 s and so many more.
     fn busy_for(seconds: u32) -> Model {
-        let (governor, proving) = (Governor::default(), [0.0; 100].into());
-        let mut model = Model { governor, now: Instant::now(), offers: 0.0, proving, backlog: 0.0 };
+        let mut model = Model::new(10);
         model.run(210 + seconds, 1_000.0);
         model
     }
@@ -206,8 +204,7 @@ mod tests {
 
     /// Gives a node each capacity in turn, and judges it once it has had so many seconds to settle.
     fn follows(capacities: impl IntoIterator<Item = (f64, u32)>) {
-        let (governor, proving) = (Governor::default(), [0.0; 100].into());
-        let mut model = Model { governor, now: Instant::now(), offers: 0.0, proving, backlog: 0.0 };
+        let mut model = Model::new(10);
         for (units, settling) in capacities {
             model.run(settling, units);
             let (used, longest) = model.run(120, units);
@@ -234,9 +231,12 @@ mod tests {
     /// some of those seconds and the next. Gives the seconds that it takes to offer 30,000 jobs.
     fn seconds_for_a_burst(is_slow: impl Fn(u32) -> bool) -> u32 {
         let (mut governor, start, mut offers) = (Governor::default(), Instant::now(), 0.0);
+        let mut earlier = VecDeque::from([0; 100]);
         let is_done = |tick: &u32| {
             let delay = Duration::from_millis(if is_slow(tick / 10) { 1_000 } else { 20 });
-            let limit = governor.limit(delay, offers as u64, start + TICK * *tick);
+            earlier.push_back(offers as u64);
+            let progress = Progress { offers: offers as u64, ended: earlier.pop_front().unwrap() };
+            let limit = governor.limit(delay, progress, start + TICK * *tick);
             offers += f64::from(limit.min(if *tick < 1_200 { 200 } else { 2_000 })) / 10.0;
             offers >= 24_000.0 + 30_000.0
         };
@@ -260,9 +260,7 @@ mod tests {
     #[test]
     fn whatever_the_proving_time_an_overloaded_node_stays_busy_with_short_queues() {
         for seconds in [1, 3, 6, 13, 16, 24] {
-            let (governor, proving) = (Governor::default(), vec![0.0; seconds * 10].into());
-            let mut model =
-                Model { governor, now: Instant::now(), offers: 0.0, proving, backlog: 0.0 };
+            let mut model = Model::new(seconds);
             model.run(400, 1_000.0);
             let (used, longest) = model.run(600, 1_000.0);
             assert!(used > 0.97 && longest < TARGET * 3 / 2, "{seconds}: {used} used, {longest:?}");
@@ -270,10 +268,46 @@ mod tests {
     }
 
     #[test]
+    fn slow_seconds_during_a_backlog_do_not_wear_the_rate_down() {
+        for period in [5, 10, 20] {
+            let mut model = Model { slow_second_in: Some(period), ..busy_for(0) };
+            let (used, _) = model.run(240, 1_000.0);
+            assert!(used > 0.9, "one in {period}: {used} used");
+        }
+    }
+
+    #[test]
+    fn capacity_that_returns_during_a_backlog_is_soon_used_again() {
+        let mut model = busy_for(0);
+        model.run(20, 500.0);
+        let (used, _) = model.run(60, 1_000.0);
+        assert!(used > 0.88, "{used} used");
+    }
+
+    /// 1,200 slots start at once on a node that ends 2,000 jobs a second. Each job takes a tick.
+    #[test]
+    fn a_first_burst_of_quick_jobs_does_not_hold_the_rate_down() {
+        let (mut governor, start) = (Governor::default(), Instant::now());
+        let (mut progress, mut proving, mut queued, mut at_first) = (Progress::default(), 0, 0, 0);
+        for tick in 0..160 {
+            let delay = Duration::from_millis(20 + queued / 2);
+            let limit = u64::from(governor.limit(delay, progress, start + TICK * tick) / 10);
+            queued += proving;
+            proving = limit.min(1_200 - (progress.offers - progress.ended));
+            progress.offers += proving;
+            progress.ended += queued.min(200);
+            queued = queued.saturating_sub(200);
+            at_first = if tick < 60 { progress.ended } else { at_first };
+        }
+        let rate = (progress.ended - at_first) / 10;
+        assert!(rate >= 1_900, "{rate}");
+    }
+
+    #[test]
     fn a_delay_that_fewer_offers_do_not_cure_still_lets_some_out() {
         let (mut governor, start) = (Governor::default(), Instant::now());
         for tick in 0..600 {
-            assert_eq!(governor.limit(TARGET * 2, 0, start + TICK * tick), 64);
+            assert_eq!(governor.limit(TARGET * 2, Progress::default(), start + TICK * tick), 64);
         }
     }
 }

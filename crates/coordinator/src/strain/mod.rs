@@ -11,7 +11,6 @@
 mod governor;
 mod links;
 mod tempo;
-mod turnover;
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -25,10 +24,9 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::governor::Governor;
+use self::governor::{Governor, Progress};
 use self::links::Links;
 use self::tempo::Tempo;
-use self::turnover::Turnover;
 
 /// The delay to settle at. Clients start to send copies elsewhere at half a second.
 const TARGET: Duration = Duration::from_millis(300);
@@ -60,7 +58,8 @@ struct Gauges {
     /// Recent commits that no later one has beaten, so the first is the quickest.
     quickest_commits: VecDeque<(Instant, Duration)>,
     governor: Governor,
-    turnover: Turnover,
+    /// The delay, smoothed over about a second.
+    mean_delay: Duration,
     tempo: Tempo,
     /// When it may next warn of an overload.
     quiet_until: Option<Instant>,
@@ -113,6 +112,12 @@ impl Strain {
         self.gauges.lock().delay()
     }
 
+    /// The least time between messages that each cost signatures or a sync. While requests queue anyway,
+    /// fewer and larger messages shorten the queues by more than this adds.
+    pub(crate) fn batching_delay(&self) -> Duration {
+        self.gauges.lock().mean_delay / 2
+    }
+
     /// See [`coppice_protocol::Notice::Slowdown`].
     pub(crate) fn slowdown(&self) -> u32 {
         self.slowdown.load(Ordering::Relaxed).max(1)
@@ -131,11 +136,10 @@ impl Strain {
         let is_jammed = delay > TARGET || Duration::from(market.claim_delay()) > SLOW_CLAIM;
         let crowd = tempo::crowd(provers, market.rules());
         self.slowdown.store(gauges.tempo.slowdown(is_jammed, crowd, now), Ordering::Relaxed);
-        let open = market.headroom().busy_slots;
-        if let Some(rate) = gauges.turnover.of_quick_jobs(market.offers_made(), open, now) {
-            gauges.governor.note_quick_jobs(rate, delay);
-        }
-        let limit = gauges.governor.limit(delay, market.offers_made(), now);
+        gauges.mean_delay = (gauges.mean_delay * 7 + delay.min(TARGET)) / 8;
+        let offers = market.offers_made();
+        let ended = offers.saturating_sub(market.headroom().busy_slots);
+        let limit = gauges.governor.limit(delay, Progress { offers, ended }, now);
         if delay > TARGET && gauges.quiet_until.is_none_or(|until| until <= now) {
             gauges.quiet_until = Some(now + WARNING_INTERVAL);
             tracing::warn!(?delay, offers_per_second = limit, "overloaded; asking for less work");

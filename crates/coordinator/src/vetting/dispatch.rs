@@ -8,7 +8,7 @@ use bytes::Bytes;
 use coppice_market::Market;
 use coppice_proof::Address;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::courier::{Courier, Couriers};
@@ -78,7 +78,11 @@ impl Gatherer {
             self.tasks.spawn(self.clone().gather(waiting, reports, widening, quorate));
             // A wait could not make the next group larger than a full one.
             if size < GROUP_BYTES && left_over.is_none() {
+                let (began, batching) = (Instant::now(), self.strain.batching_delay());
                 let _ = timeout(SPACING, has_quorum).await;
+                if batching > SPACING {
+                    sleep_until(began + batching).await;
+                }
             }
         }
     }
