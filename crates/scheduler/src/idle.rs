@@ -33,26 +33,49 @@ struct Group {
 }
 
 impl IdleIndex {
-    /// Lists a machine that has a free slot, or takes it off the lists.
-    pub(crate) fn set(&mut self, id: MachineId, machine: &Machine, is_listed: bool) {
-        fn set<T: Ord + Clone + Serialize>(index: &mut PagedSet<T>, entry: T, is_listed: bool) {
-            let changed = if is_listed { index.insert(entry) } else { index.remove(&entry) };
-            assert!(changed, "the index has lost track of a machine");
+    /// Moves a machine from its places as it was `before` to those as it is `after`.
+    pub(crate) fn replace(&mut self, id: MachineId, before: &Machine, after: &Machine) {
+        let [from, to] = [before, after].map(|it| (it.slots.free > 0).then_some(it));
+        if before.capabilities == after.capabilities {
+            self.change(after.capabilities, id, [from, to]);
+        } else {
+            self.change(before.capabilities, id, [from, None]);
+            self.change(after.capabilities, id, [None, to]);
         }
-        let &Machine { slots: Slots { busy, free }, score, trial_at, ticket, .. } = machine;
-        let group = &mut **self.0.entry(machine.capabilities).or_default();
-        match score {
-            Some(score) => set(&mut group.by_score, (score, ticket, id), is_listed),
-            None => set(&mut group.unknown, (busy, Reverse(free), ticket, id), is_listed),
+    }
+
+    fn change(&mut self, has: Capabilities, id: MachineId, states: [Option<&Machine>; 2]) {
+        /// Leaves the index alone if the machine's entry stays the same.
+        fn shift<T: Ord + Clone + Serialize>(
+            index: &mut PagedSet<T>,
+            states: [Option<&Machine>; 2],
+            entry: impl Fn(&Machine) -> Option<T>,
+        ) {
+            let [from, to] = states.map(|it| it.and_then(&entry));
+            let is_tracked = from == to
+                || from.is_none_or(|it| index.remove(&it)) && to.is_none_or(|it| index.insert(it));
+            assert!(is_tracked, "the index has lost track of a machine");
         }
-        set(&mut group.by_ticket, (ticket, id), is_listed);
-        set(&mut group.by_owner, id, is_listed);
-        set(&mut group.by_trial, (trial_at, id), is_listed);
-        if let Some(pace) = machine.record.pace.get().filter(|&pace| Some(pace) < score) {
-            set(&mut group.distrusted, (pace, id), is_listed);
+        if let [None, None] = states {
+            return;
         }
+        let group = &mut **self.0.entry(has).or_default();
+        shift(&mut group.by_score, states, |it| Some((it.score?, it.ticket, id)));
+        shift(
+            &mut group.unknown,
+            states,
+            |&Machine { slots: Slots { busy, free }, score, ticket, .. }| {
+                score.is_none().then_some((busy, Reverse(free), ticket, id))
+            },
+        );
+        shift(&mut group.by_ticket, states, |it| Some((it.ticket, id)));
+        shift(&mut group.by_owner, states, |_| Some(id));
+        shift(&mut group.by_trial, states, |it| Some((it.trial_at, id)));
+        shift(&mut group.distrusted, states, |it| {
+            Some((it.record.pace.get().filter(|&pace| Some(pace) < it.score)?, id))
+        });
         if group.by_owner.is_empty() {
-            self.0.remove(&machine.capabilities);
+            self.0.remove(&has);
         }
     }
 }

@@ -74,13 +74,13 @@ impl Gatherer {
                 Widening::new(size, rota.usual_time(), self.time_to_widen(&waiting).await);
             let couriers = couriers.to(&self.replica.colleagues());
             let reports = self.send_out(group, couriers, parts, widening.token.clone());
-            let (quorate, has_quorum) = oneshot::channel();
+            let ((quorate, has_quorum), has_room) = (oneshot::channel(), waiting.len() < most);
             self.tasks.spawn(self.clone().gather(waiting, reports, widening, quorate));
             // A wait could not make the next group larger than a full one.
             if size < GROUP_BYTES && left_over.is_none() {
                 let (began, batching) = (Instant::now(), self.strain.batching_delay());
                 let _ = timeout(SPACING, has_quorum).await;
-                if batching > SPACING {
+                if has_room && batching > SPACING {
                     sleep_until(began + batching).await;
                 }
             }
