@@ -72,6 +72,6 @@ impl Listener {
 
     fn silence_patience(&self) -> Duration {
         let interval = self.heartbeat_interval * self.strain.slowdown_in_force();
-        interval * MISSED_HEARTBEATS + SLACK + self.strain.delay()
+        interval * MISSED_HEARTBEATS + SLACK + self.strain.longest_delay()
     }
 }

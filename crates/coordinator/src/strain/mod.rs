@@ -41,6 +41,10 @@ const SAMPLES: usize = 9;
 const TURNS_PER_CALL: u32 = 4;
 /// For how long the quickest commit is taken for what the network and the disks need anyway.
 const BASELINE_MEMORY: Duration = Duration::from_secs(30);
+/// The queues of an overloaded node fill and empty in waves, a few seconds apart.
+const JAM_MEMORY: Duration = Duration::from_secs(10);
+/// How many times the median delay of such a wave its slowest message may take.
+const JAM_TAIL: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Strain {
@@ -60,12 +64,25 @@ struct Gauges {
     governor: Governor,
     /// The delay, smoothed over about a second.
     mean_delay: Duration,
+    /// The longest delay of a recent overload, and when that was.
+    jam: Option<(Duration, Instant)>,
     tempo: Tempo,
     /// When it may next warn of an overload.
     quiet_until: Option<Instant>,
 }
 
 impl Gauges {
+    fn note_delay(&mut self, delay: Duration) {
+        self.mean_delay = (self.mean_delay * 7 + delay.min(TARGET)) / 8;
+        if delay > TARGET.max(self.recent_jam()) {
+            self.jam = Some((delay, Instant::now()));
+        }
+    }
+
+    fn recent_jam(&self) -> Duration {
+        self.jam.filter(|(_, at)| at.elapsed() < JAM_MEMORY).map_or(Duration::ZERO, |it| it.0)
+    }
+
     fn delay(&self) -> Duration {
         let turns = self.threads.iter().map(|waits| waits.median() * TURNS_PER_CALL);
         turns
@@ -112,6 +129,12 @@ impl Strain {
         self.gauges.lock().delay()
     }
 
+    /// How long a message that is on its way here may have been held up.
+    pub(crate) fn longest_delay(&self) -> Duration {
+        let gauges = self.gauges.lock();
+        gauges.delay().max(gauges.recent_jam() * JAM_TAIL)
+    }
+
     /// The least time between messages that each cost signatures or a sync. While requests queue anyway,
     /// fewer and larger messages shorten the queues by more than this adds.
     pub(crate) fn batching_delay(&self) -> Duration {
@@ -136,7 +159,7 @@ impl Strain {
         let is_jammed = delay > TARGET || Duration::from(market.claim_delay()) > SLOW_CLAIM;
         let crowd = tempo::crowd(provers, market.rules());
         self.slowdown.store(gauges.tempo.slowdown(is_jammed, crowd, now), Ordering::Relaxed);
-        gauges.mean_delay = (gauges.mean_delay * 7 + delay.min(TARGET)) / 8;
+        gauges.note_delay(delay);
         let offers = market.offers_made();
         let ended = offers.saturating_sub(market.headroom().busy_slots);
         let limit = gauges.governor.limit(delay, Progress { offers, ended }, now);
@@ -173,6 +196,18 @@ mod tests {
     fn delay_after(strain: &Strain, commits: &[u64]) -> u128 {
         commits.iter().for_each(|&millis| strain.note_commit(Duration::from_millis(millis)));
         strain.delay().as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_jam_makes_a_node_patient_and_its_messages_fewer_but_not_for_long() {
+        let strain = Strain::default();
+        let after = |millis| {
+            (0..50).for_each(|_| strain.gauges.lock().note_delay(Duration::from_millis(millis)));
+            [strain.longest_delay(), strain.batching_delay()].map(|it| it.as_millis())
+        };
+        assert_eq!([after(0), after(1_000), after(0)], [[0, 0], [3_000, 149], [3_000, 0]]);
+        tokio::time::advance(JAM_MEMORY).await;
+        assert_eq!(after(0), [0, 0]);
     }
 
     #[tokio::test(start_paused = true)]
