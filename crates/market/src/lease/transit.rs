@@ -1,9 +1,8 @@
-//! When a job is late because of its bytes or the coordinators' load, so that a race would only make every job later.
+//! When a job is late because of its bytes, so that a race would only make every job later.
 //!
 //! A copy's proof must cross the same links, disks and checkers as the proof that it races, and behind it.
 //! Idle provers cost nothing, but those are shared. So each race lengthens the queue that caused it.
 
-use coppice_proof::SystemName;
 use coppice_scheduler::LeaseEvent;
 
 use crate::{LeaseId, Market};
@@ -14,19 +13,6 @@ const BYTES_PER_MILLISECOND: u64 = 20_000;
 const SLACK_DIVISOR: u64 = 4;
 
 impl Market {
-    /// Spares a new lease while offers are scarce, since its copy would take the offer of a job that has
-    /// none. A jam makes leases overdue, so that lasts a while longer. A batch that cannot wait keeps its races.
-    pub(super) fn spare_if_offers_are_scarce(&mut self, id: LeaseId, system: SystemName) {
-        let (now, waiting) = (self.clock.lease_time(), self.scheduler.waiting_jobs(system));
-        if self.backpressure.are_offers_scarce(waiting, now, &self.rules)
-            && self.scheduler.has_roomy_window(id.job.batch)
-        {
-            let to_due = self.rollups.lease_mut(id).time_to_due();
-            let until = now + to_due + to_due.min(self.rules.lease_allowance.scaled(1, 2));
-            self.scheduler.lease_changed(id, LeaseEvent::InTransit(until));
-        }
-    }
-
     /// Spares a new lease whose proof takes longer to move than to make, while its batch has time to spare.
     pub(super) fn spare_if_mostly_bytes(&mut self, id: LeaseId) {
         let Ok((batch, lease)) = self.rollups.find_lease(id) else { return };

@@ -71,6 +71,41 @@ fn work_goes_out_no_faster_than_a_majority_can_check_it() {
     assert_eq!(offers(2, 0), [256, 256]);
 }
 
+/// The copies that go out while jobs wait, if three batches with this `window` get ten offers a second.
+/// Every proof comes on time, but a jam holds the merges up for 16 s.
+fn copies_under_a_backlog(window: Span) -> usize {
+    let mut world = World::without_rollups(&genesis(Policy::Race));
+    let terms = Registration { window, ..registration(kestrel(0).rollup, 7) };
+    world.order(OPERATOR, Instruction::Register(terms)).unwrap();
+    let pace = |world: &mut World, checks_per_second| {
+        let workload = Workload { checks_per_second, ..Workload::default() };
+        world.workloads.extend(COORDINATORS.map(|slow| (slow, workload)));
+        world.wait(Span(250));
+    };
+    pace(&mut world, 10);
+    [ADA, BEN].into_iter().for_each(|prover| world.join(prover, 128));
+    (0..3).for_each(|sequence| _ = world.submit(kestrel(sequence)).unwrap());
+    let mut copies = 0;
+    for quarter in 0..4 * 60 {
+        for lease in [ADA, BEN].map(|prover| world.assignments(prover)).concat() {
+            if lease.expires_at.is_none() {
+                copies += usize::from(world.claim(&lease).is_ok() && lease.lease.attempt > 0);
+            } else if lease.offered_at + Span(lease.work.0) <= world.market.lease_time() {
+                _ = world.deliver(&lease);
+            }
+        }
+        pace(&mut world, if (20..36).contains(&(quarter / 4)) { 1 } else { 10 });
+    }
+    copies
+}
+
+#[test]
+fn scarce_offers_go_to_no_race_unless_the_window_is_short() {
+    assert_eq!(copies_under_a_backlog(WINDOW), 0);
+    let copies = copies_under_a_backlog(Span::seconds(70));
+    assert!(copies > 20, "{copies}");
+}
+
 /// The first `dead` coordinators stop, idle and with a clock that is `ahead`. The next `busy` ones
 /// then report `workload` for a minute, and the rest stay idle.
 fn lose_coordinators(dead: usize, ahead: Span, busy: usize, workload: Workload) -> World {
