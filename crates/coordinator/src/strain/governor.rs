@@ -23,7 +23,7 @@ const LEAST_CAPACITY: f64 = 128.0;
 /// Over how many seconds the throughput is averaged. A batch's leaves all go out together.
 const AVERAGING: f64 = 2.0;
 /// The share of itself by which the peak fades in a second.
-const FADING: f64 = 0.03;
+const FADING: f64 = 0.035;
 /// As a share of the peak, with empty queues. More would swing, since a trough of proofs also empties them.
 const LEAST_HEADROOM: f64 = 0.25;
 /// Queues are short below this share of the target.
