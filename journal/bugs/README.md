@@ -219,6 +219,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A restarted daemon could give back a job that it had already proved, and lose the bond](give-back-voids-a-proof.md)
 - [While disks were short, a power cut made the coordinators forget a proof that they were checking](no-memo-on-short-disks.md)
 - [Revoking a hot key just after it had delivered a valid proof cost the bond](revocation-voids-a-proof.md)
+- [A forger whose delivery was its claim escaped by revoking its hot key](revoked-forger-without-a-claim.md)
 - [A change of members had a punctual proof slashed](change-of-members-slashes-a-proof.md)
 - [A daemon that was restarted during an outage gave up, and lost its bond](daemon-starts-in-an-outage.md)
 - [After a slow start, a staller was slashed minutes late](first-leases-lasted-minutes.md)

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod claiming;
 mod clocks;
 mod confirmation;
 mod copies;

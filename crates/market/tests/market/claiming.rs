@@ -110,19 +110,36 @@ fn receipts_that_no_verdicts_follow_cost_no_bond() {
     assert_eq!(world.market.account(ADA).stake, STAKE);
 }
 
-// Known issue: the revocation voids the forgery, and a lease that a delivery claimed has no expiry slash.
-#[test]
-#[should_panic(expected = "the forgery cost nothing")]
-fn a_forger_whose_check_is_slow_is_slashed_though_it_revokes_its_key() {
+/// Ada's hot key has forged a proof for her offer, and a majority has just taken it in.
+fn forged_by_a_hot_key() -> (World, Assignment, Vetted<Delivery, ProofFinding>) {
     let (mut world, offer) = offered();
     world.order(ADA, Instruction::Authorize(Some(STRANGER))).unwrap();
     let mut forgery = as_claim(&world, &offer, false);
     forgery.signed.signer = STRANGER;
-    let (request, now) = ((&forgery.signed).into(), world.market.lease_time());
-    COORDINATORS[..3].iter().for_each(|&by| give(&mut world, by, request, Some(now)));
+    (world, offer, forgery)
+}
+
+/// A coordinator withdraws its receipt when its own check ends, which may be before the verdicts are logged.
+#[test]
+fn a_forger_whose_check_is_slow_is_slashed_though_it_revokes_its_key() {
+    for (holders, withdrawn) in [(0, 0), (3, 0), (3, 3)] {
+        let (mut world, offer, forgery) = forged_by_a_hot_key();
+        let (request, now) = ((&forgery.signed).into(), world.market.lease_time());
+        COORDINATORS[..holders].iter().for_each(|&by| give(&mut world, by, request, Some(now)));
+        world.order(ADA, Instruction::Authorize(None)).unwrap();
+        COORDINATORS[..withdrawn].iter().for_each(|&by| give(&mut world, by, request, None));
+        let forged = LeaseOutcome::Forged { slashed: offer.bond };
+        assert_eq!(world.apply(Command::Deliver(forgery)), Ok(Receipt::Delivered(forged)));
+        assert_eq!(world.market.account(ADA).stake, STAKE - offer.bond);
+    }
+}
+
+#[test]
+fn a_forgery_that_no_majority_had_before_the_revocation_costs_the_owner_nothing() {
+    let (mut world, offer, mut forgery) = forged_by_a_hot_key();
     world.order(ADA, Instruction::Authorize(None)).unwrap();
-    _ = world.apply(Command::Deliver(forgery));
-    COORDINATORS[..3].iter().for_each(|&by| give(&mut world, by, request, None));
+    forgery.verdicts[0].received_at = world.market.lease_time() + Span(1);
+    assert_eq!(refused(world.apply(Command::Deliver(forgery))), RefusalCode::NotAuthorized);
     world.wait(offer.time_allowed + Span::seconds(60));
-    assert!(world.market.account(ADA).stake < STAKE, "the forgery cost nothing");
+    assert_eq!(world.market.account(ADA).stake, STAKE);
 }
