@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use coppice_lab::history::{Fact, Observation, Step};
-use coppice_market::{LeaseId, LeaseTime, Market, OpenLease, OpenPhase, Reason, Span};
+use coppice_market::{LeaseId, LeaseTime, Market, OpenLease, OpenPhase, Pot, Reason, Span};
 use coppice_proof::BatchId;
 
 use super::liveness::sound_majorities;
@@ -240,16 +240,21 @@ fn deeds_in(
     leases: &BTreeMap<LeaseId, Lease>,
 ) -> BTreeMap<LeaseId, Deeds> {
     let (mut deeds, mut began) = (BTreeMap::<_, Deeds>::new(), BTreeMap::new());
-    let mut sent_ahead = BTreeMap::new();
+    let (mut sent_ahead, mut worked_ahead) = (BTreeMap::new(), BTreeMap::new());
+    let mut holders = BTreeMap::from_iter(leases.iter().map(|(id, it)| (*id, it.last.prover)));
     for &Observation { at, ref fact } in history {
         match *fact {
             Fact::Slash(ref slash) => deeds.entry(slash.lease).or_default().is_slashed = true,
             Fact::Entry(ref entry) => {
-                if let Reason::Reward(lease) = entry.reason {
+                if let (Reason::Reward(lease), Pot::Balance(winner)) = (entry.reason, entry.to) {
+                    // No glance shows a lease that its delivery claims and wins at once.
+                    holders.insert(lease, winner);
                     deeds.entry(lease).or_default().is_won = true;
                 }
             }
-            Fact::Lease { step: Step::WorkedAhead { .. }, .. } => {}
+            Fact::Lease { prover, lease, step: Step::WorkedAhead { took, .. }, .. } => {
+                worked_ahead.insert((lease, prover), (took, at));
+            }
             Fact::Lease { prover, lease, step: Step::DeliveringAhead { valid }, .. } => {
                 sent_ahead.insert((lease, prover), (at, valid));
             }
@@ -267,6 +272,15 @@ fn deeds_in(
                 }
             }
             _ => {}
+        }
+    }
+    // Work on a notice counts for the lease that followed, unless its prover had to start again.
+    for ((id, prover), (took, at)) in worked_ahead {
+        if holders.get(&id) == Some(&prover)
+            && let done = deeds.entry(id).or_default()
+            && done.worked_until < at
+        {
+            (done.worked_for, done.worked_until) = (took, at);
         }
     }
     for ((id, prover), (at, is_valid)) in sent_ahead {

@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt};
 use rand::Rng;
 use tokio::time::sleep;
 
-use super::{SETTLING_INTERVAL, until_there_is_space};
+use super::{SETTLING_INTERVAL, amendments, until_there_is_space};
 use crate::log_watch;
 use crate::plot::{CHAOS, Plot};
 
@@ -50,7 +50,7 @@ pub(super) async fn operate(plot: &Plot, nodes: &[Client], clock: Clock) -> Resu
     let (chain, abandoned, abandons) = Default::default();
     let mut operator = Operator { plot, nodes, terms, draws, next, chain, abandoned, abandons };
     let (signer, register) = (operator.signer(), Instruction::Register(operator.terms.clone()));
-    until_there_is_space(|| signer.order(register.clone())).await?;
+    until_there_is_space(plot, || signer.order(register.clone())).await?;
     while clock.now() < CHAOS {
         for _ in 0..operator.draws.random_range(1..=2) {
             operator.submit().await?;
@@ -103,7 +103,7 @@ impl<'a> Operator<'a> {
             BatchOptions { start: follows_abandon.then_some(start), ..options(batch, rewind) };
         let admission = match self.signer().submit_with(options, batch, &data(batch)?, NOW).await {
             // A copy of the refused request may yet succeed, so the same one has to be sent again.
-            Err(error) if says_to_wait(&error) => self.insist(options).await?,
+            Err(error) if says_to_wait(self.plot, &error) => self.insist(options).await?,
             answer => answer.with_context(|| format!("{batch} was refused"))?,
         };
         ensure!((admission.batch, admission.start) == (batch, start), "{batch} got {admission:?}");
@@ -119,7 +119,7 @@ impl<'a> Operator<'a> {
         loop {
             sleep(SETTLING_INTERVAL).await;
             match self.signer().submit_with(options, self.next, &data(self.next)?, NOW).await {
-                Err(error) if says_to_wait(&error) => {}
+                Err(error) if says_to_wait(self.plot, &error) => {}
                 answer => return Ok(answer?),
             }
         }
@@ -226,9 +226,10 @@ impl<'a> Operator<'a> {
     }
 }
 
-fn says_to_wait(error: &Error) -> bool {
-    use RefusalCode::{BacklogFull, OutOfSpace, SystemSuspended};
-    [BacklogFull, OutOfSpace, SystemSuspended].into_iter().any(|code| error.is(code))
+fn says_to_wait(plot: &Plot, error: &Error) -> bool {
+    error.is(RefusalCode::BacklogFull)
+        || error.is(RefusalCode::OutOfSpace)
+        || amendments::is_planned_suspension(plot, error)
 }
 
 /// The same in every epoch, so that only the epoch tells a batch from the one that it replaces.

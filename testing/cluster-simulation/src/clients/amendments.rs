@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use coppice_client::{Client, Signer};
+use coppice_client::{Client, Error, Signer};
 use coppice_lab::cast::Draws;
-use coppice_market::{AmendmentStatus, Change, NewSystem, RuleValue, Rules};
+use coppice_market::{AmendmentStatus, Change, NewSystem, RefusalCode, RuleValue, Rules};
 use coppice_proof::{Digest, StandIn};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -20,7 +20,7 @@ pub(super) async fn amend(plot: &Plot, readers: &[Client]) -> Result<()> {
     if !plot.has_amendments() {
         return Ok(());
     }
-    let draws = &mut plot.seed.draws("amendments", 0);
+    let draws = &mut first_draws(plot);
     let agenda = agenda(&plot.genesis.rules, draws)?;
     for (changes, client) in agenda.iter().zip(readers.iter().cycle()) {
         sleep(Duration::from_millis(draws.random_range(0..4_000))).await;
@@ -51,6 +51,19 @@ pub(super) async fn audit(plot: &Plot, client: &Client) -> Result<()> {
         ensure!(objections.is_empty(), "the audit objects: {objections:?}");
     }
     Ok(())
+}
+
+/// Whether `error` tells of a suspension, and this seed's agenda has one.
+pub(super) fn is_planned_suspension(plot: &Plot, error: &Error) -> bool {
+    let suspends = |change: &Change| matches!(change, Change::SuspendSystem(_));
+    error.is(RefusalCode::SystemSuspended)
+        && plot.has_amendments()
+        && agenda(&plot.genesis.rules, &mut first_draws(plot))
+            .is_ok_and(|it| it.iter().flatten().any(suspends))
+}
+
+fn first_draws(plot: &Plot) -> Draws {
+    plot.seed.draws("amendments", 0)
 }
 
 fn agenda(first: &Rules, draws: &mut Draws) -> Result<Vec<Vec<Change>>> {

@@ -106,7 +106,7 @@ impl Play {
         let rollups = plot.stage.cast.rollups.iter().enumerate().map(async |(number, rollup)| {
             let client = connect(plot, &self.network, number);
             let open = || Operator::open(&plot.stage, rollup, client.clone());
-            let operator = until_there_is_space(open).await?;
+            let operator = until_there_is_space(plot, open).await?;
             let (work, checked) = (operator.operate(recorder), watch::Sender::new(0));
             operator.read_during(work, readers, &checked, recorder).await?;
             anyhow::Ok(operator.final_batches())
@@ -149,12 +149,13 @@ impl Play {
 }
 
 /// Sends a request again for as long as the coordinators have no disk space for it, or have
-/// suspended its proof system.
+/// suspended its proof system as the `plot` has them do.
 async fn until_there_is_space<T, E: Into<anyhow::Error>, Answer: Future<Output = Result<T, E>>>(
+    plot: &Plot,
     send: impl Fn() -> Answer,
 ) -> Result<T> {
     let must_wait = |refusal: &Error| {
-        refusal.is(RefusalCode::OutOfSpace) || refusal.is(RefusalCode::SystemSuspended)
+        refusal.is(RefusalCode::OutOfSpace) || amendments::is_planned_suspension(plot, refusal)
     };
     loop {
         match send().await.map_err(Into::into) {

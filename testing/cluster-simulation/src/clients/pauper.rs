@@ -11,7 +11,7 @@ use coppice_proof::{Address, BatchId, Sequence, Transactions};
 use coppice_protocol::Key;
 use tokio::time::sleep;
 
-use super::until_there_is_space;
+use super::{amendments, until_there_is_space};
 use crate::plot::{CHAOS, Plot, TIMELINE};
 
 /// Three of these are more than the `short_disk` fault may leave free.
@@ -28,7 +28,7 @@ pub(super) async fn submit_unpaid(plot: &Plot, client: &Client, recorder: &Recor
     let (signer, rollup) = (Signer::new(client.clone(), key(plot.seed)), "pauper".parse()?);
     let terms = plot.stage.registration(&plot.stage.cast.rollups[0]);
     let register = Instruction::Register(Registration { name: rollup, ..terms });
-    until_there_is_space(|| signer.order(register.clone()))
+    until_there_is_space(plot, || signer.order(register.clone()))
         .await
         .context("the pauper has no rollup")?;
     for fill in (0..=u8::MAX).take_while(|_| recorder.clock.now() < CHAOS) {
@@ -48,8 +48,8 @@ pub(super) async fn submit_unpaid(plot: &Plot, client: &Client, recorder: &Recor
         let answer =
             client.submit(&signer.sign(submission).await?, transactions.bytes().clone()).await;
         let is_refused = answer.as_ref().is_err_and(|it| it.is(RefusalCode::InsufficientFunds));
-        let is_suspended = plot.has_amendments()
-            && answer.as_ref().is_err_and(|it| it.is(RefusalCode::SystemSuspended));
+        let is_suspended =
+            answer.as_ref().is_err_and(|it| amendments::is_planned_suspension(plot, it));
         ensure!(is_refused || is_suspended, "an unpaid batch got {answer:?}");
         sleep(INTERVAL).await;
     }

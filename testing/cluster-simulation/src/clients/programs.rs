@@ -42,7 +42,8 @@ pub(super) async fn operate(plot: &Plot, nodes: &[Client], clock: Clock) -> Resu
     let mut program = GuestProgram::new(blob(draws));
     terms.profile.settings = Settings::with_program(program.blob(), own.own())?;
     let register = || Operator::register_with_program(signer.clone(), terms.clone(), &program);
-    let operator = until_there_is_space(register).await.context("cannot register a program")?;
+    let operator =
+        until_there_is_space(plot, register).await.context("cannot register a program")?;
 
     let mut batches = Vec::new();
     while clock.now() < CHAOS {
@@ -54,10 +55,10 @@ pub(super) async fn operate(plot: &Plot, nodes: &[Client], clock: Clock) -> Resu
             }
             program = GuestProgram::new(blob(draws));
             let change = || signer.set_program(name, batch.sequence, &program, own.own());
-            until_there_is_space(change).await.context("cannot change the program")?;
+            until_there_is_space(plot, change).await.context("cannot change the program")?;
         }
         let leaves = draws.random_range(1..=5);
-        let submitted = submit(&signer, batch, leaves, draws).await;
+        let submitted = submit(plot, &signer, batch, leaves, draws).await;
         batches
             .push((submitted.with_context(|| format!("cannot submit {batch}"))?, program.blob()));
         sleep(draws.random_range(Duration::ZERO..LONGEST_WAIT)).await;
@@ -77,6 +78,7 @@ pub(super) async fn operate(plot: &Plot, nodes: &[Client], clock: Clock) -> Resu
 }
 
 async fn submit(
+    plot: &Plot,
     signer: &Signer,
     batch: BatchId,
     leaves: u16,
@@ -85,7 +87,7 @@ async fn submit(
     let bare = Transactions::new((0..5).map(|number| format!("{batch} {number}")))?;
     let witnesses = Vec::from_iter((0..leaves).map(|_| blob(draws)));
     let planned = bare.with_plan(Plan::even(5, witnesses.iter().map(|it| Some(Blob::of(it)))))?;
-    until_there_is_space(|| signer.submit(batch, &planned, Timestamp(u64::MAX))).await?;
+    until_there_is_space(plot, || signer.submit(batch, &planned, Timestamp(u64::MAX))).await?;
 
     let witness = |leaf: u16| witnesses[usize::from(leaf)].clone();
     let (mut left_at_crash, mut resumed_with) = (witnesses.len(), 0);

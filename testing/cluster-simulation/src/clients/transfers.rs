@@ -40,7 +40,7 @@ async fn pay(payer: u64, plot: &Plot, nodes: &[Client], recorder: &Recorder) -> 
         let order =
             Order { nonce, id: None, instruction: Instruction::Transfer { to, amount: Amount(1) } };
         let request = SignedRequest::new(&key, network, account, order);
-        let receipt = until_there_is_space(|| writer.send(&request))
+        let receipt = until_there_is_space(plot, || writer.send(&request))
             .await
             .context("a sound payment was refused")?;
         recorder.record(Fact::Probed { account, nonce });
