@@ -12,7 +12,6 @@
 //! Nothing tells that last kind of censor from a leader whose link is saturated. But neither logs
 //! commands that another voter could take in, so one that stays that slow for minutes has failed too.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,14 +20,12 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{join, join_all, ready};
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::bundle::{Awaited, Bundle};
 use crate::node::Node;
 use crate::peers::leader::PATIENCE;
 use crate::peers::wire::Request;
-use crate::propose::{Awaited, Bundle, BundleId};
 use crate::raft::LogId;
 use crate::{Member, NodeId};
 
@@ -46,35 +43,9 @@ const SLOWDOWN: u32 = 4;
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
 /// For how long a leader may starve commands. If it is only overloaded, the cost is one election in this time.
 const LONGEST_STARVATION: Duration = Duration::from_mins(2);
-/// A starvation is over once no trial has shown it for this long.
-const RECOVERY: Duration = Duration::from_mins(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Between trials, so that suspicions and relays add little to a load.
 const TRIAL_PAUSE: Duration = Duration::from_millis(500);
-
-/// The commands that wait for a trial: the latest from each voter, so that none crowds out another's.
-#[derive(Default)]
-pub(crate) struct Suspects {
-    waiting: Mutex<BTreeMap<NodeId, Vec<Bytes>>>,
-    arrival: Notify,
-    starvation: Mutex<Option<Starvation>>,
-}
-
-impl Suspects {
-    pub(crate) fn add(&self, from: NodeId, commands: Vec<Bytes>) {
-        self.waiting.lock().insert(from, commands);
-        self.arrival.notify_one();
-    }
-
-    /// Notes that `leader` has starved commands, and says for how long it has been doing so.
-    fn note_starvation(&self, leader: NodeId) -> Duration {
-        let (mut starvation, latest) = (self.starvation.lock(), Instant::now());
-        let run = starvation.filter(|it| it.leader == leader && it.latest.elapsed() < RECOVERY);
-        let since = run.map_or(latest, |it| it.since);
-        *starvation = Some(Starvation { leader, since, latest });
-        latest - since
-    }
-}
 
 enum Outcome {
     Logged,
@@ -85,14 +56,6 @@ enum Outcome {
     Starved,
     /// The network is slow, or the leader leads no longer.
     Unclear,
-}
-
-/// A run of trials in which one leader has starved commands.
-#[derive(Clone, Copy)]
-struct Starvation {
-    leader: NodeId,
-    since: Instant,
-    latest: Instant,
 }
 
 /// Has a short `bundle` tried as soon as it is late and a later one is in. Censored receipts hold up
@@ -110,8 +73,7 @@ pub(crate) async fn suspect_once_overtaken(node: &Node, bundle: &Bundle) -> Infa
 
 pub(crate) async fn hold_trials<R>(node: Arc<Node>, awaited: Arc<Awaited<R>>) {
     loop {
-        node.suspects.arrival.notified().await;
-        let suspects = std::mem::take(&mut *node.suspects.waiting.lock());
+        let suspects = node.suspects.take().await;
         let status = node.status.borrow().clone();
         let leader = status.leader.filter(|leader| *leader != node.config.id);
         let Some(leader) = leader.and_then(|leader| status.member(leader)) else { continue };
@@ -153,7 +115,7 @@ async fn send_again<R>(
     leader: &Member,
     commands: &[Bytes],
 ) -> Outcome {
-    let bundle = Bundle { id: BundleId::next(node), commands: commands.to_vec() };
+    let bundle = Bundle { id: node.next_bundle_id(), commands: commands.to_vec() };
     let (id, weight, applied) = (bundle.id, bundle.weight(), awaited.expect(bundle.id));
     // A call that fails is made again. The leader's yes counts for nothing: only the log does.
     let send = async {
@@ -198,7 +160,7 @@ async fn overtake(node: &Node, leader: &Member, weight: usize) -> Option<()> {
 async fn outlast(node: &Node, leader: &Member, weight: usize) -> Option<()> {
     join(measure_link(node, leader, weight), sleep(PATIENCE)).await;
     sleep(HEAD_START).await;
-    let mark = BundleId::next(node);
+    let mark = node.next_bundle_id();
     while !node.numbering.has_passed(mark) {
         sleep(POLL_INTERVAL).await;
     }
@@ -242,7 +204,7 @@ fn other_voters(node: &Node, leader: NodeId) -> Vec<Member> {
 
 async fn relay(node: &Node, leader: NodeId, commands: Vec<Bytes>) {
     tracing::warn!(node = %node.config.id, %leader, "the leader keeps commands out of the log");
-    let request = Request::Relay(Bundle { id: BundleId::next(node), commands });
+    let request = Request::Relay(Bundle { id: node.next_bundle_id(), commands });
     let calls = other_voters(node, leader).into_iter();
     let calls = calls.map(async |voter| node.peers.ask::<()>(&voter, &request, PATIENCE).await);
     join_all(calls).await;

@@ -5,7 +5,9 @@ use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::gate::{Mark, Report, Run, Stamp};
-use crate::peers::wire::{Answer, Appended, Request, decode, encode};
+use crate::peers::codec::{decode, encode};
+use crate::peers::refusal::Answer;
+use crate::peers::wire::{Appended, Request};
 use crate::raft::{LogId, Types};
 
 fn check<T: Serialize + DeserializeOwned>(name: &str) {

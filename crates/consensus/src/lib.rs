@@ -17,11 +17,12 @@
 //!   waiting into *bundles*, with `bundler`. One bundle of commands is one entry of the log.
 //! - `censorship` finds out a leader that keeps commands out of the log.
 //! - `gate/` is the boot gate, with a model of it for the tests to explore.
-//! - `fork/` refuses every message that would replace committed history, and `lineup` every
+//! - `fork/` refuses every message that would replace committed history, and `lineup_check` every
 //!   membership that the state machine has not agreed to.
 //! - `peers/` is what replicas say to each other, and `membership` changes who they are.
 //! - `raft/` fits openraft to those, and to `disk/`.
 
+mod bundle;
 mod bundler;
 mod censorship;
 mod config;
@@ -33,6 +34,7 @@ mod gate;
 mod golden;
 mod lifecycle;
 mod lineup;
+mod lineup_check;
 mod member;
 mod membership;
 mod node;
@@ -43,7 +45,9 @@ mod read;
 mod replica;
 mod state_machine;
 mod status;
+mod suspects;
 
+pub use bundle::MAX_COMMAND_BYTES;
 pub use bundler::Haste;
 pub use config::Config;
 pub use disk::{
@@ -56,7 +60,6 @@ pub use gate::Footnote;
 pub use lineup::Lineup;
 pub use member::{Eras, Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
-pub use propose::MAX_COMMAND_BYTES;
 pub use replica::Replica;
 pub use state_machine::{
     Committed, LogIndex, Lookout, MembershipCheck, SnapshotCheck, StateMachine,

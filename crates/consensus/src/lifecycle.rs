@@ -53,7 +53,7 @@ async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
         fatal = compact(node, raft) => fatal.map_err(|error| Fatal::Raft(error.to_string())),
         Err(fatal) = gate::catch_up(node, raft, partial) => Err(fatal),
         fatal = gate::attester::keep_telling(node) => Err(fatal),
-        fatal = gate::sightings::keep_comparing(node) => Err(fatal),
+        fatal = gate::comparison::keep_comparing(node) => Err(fatal),
         never = node.peers.sightings.keep_saving() => match never {},
         fatal = save_commit_point(node) => fatal,
     }

@@ -6,19 +6,20 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::censorship::Suspects;
+use crate::bundle::{BundleId, Numbering};
 use crate::error::Alarm;
 use crate::fork::{Forks, Lineage};
 use crate::gate::{Freshness, Report, Roster};
 use crate::member::Boot;
-use crate::peers::complaints::Complaints;
-use crate::peers::failover::LostLeader;
+use crate::peers::complaint_ledger::Complaints;
+use crate::peers::refusal::{Answer, Refusal};
 use crate::peers::terms::Terms;
-use crate::peers::wire::{Answer, Peers, Refusal};
-use crate::propose::Numbering;
-use crate::raft::ballot::{SeenVotes, Truce};
+use crate::peers::wire::Peers;
+use crate::raft::election::LostLeader;
+use crate::raft::election::{SeenVotes, Truce};
 use crate::raft::transfer::Incoming;
 use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots};
+use crate::suspects::Suspects;
 use crate::{Config, Eras, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
 
 pub(crate) struct Node {
@@ -60,6 +61,10 @@ pub(crate) struct Node {
 impl Node {
     pub(crate) fn boot(&self) -> Boot {
         self.found_on_disk.boot
+    }
+
+    pub(crate) fn next_bundle_id(&self) -> BundleId {
+        self.numbering.next(self.config.id, self.boot())
     }
 
     pub(crate) fn freshness(&self) -> Freshness {

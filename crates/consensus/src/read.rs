@@ -9,20 +9,20 @@
 //! If that fails or is slow, the reader has the leader collect the confirmations, in two round trips.
 //! One exchange serves all the readers that arrived before it began.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::node::Node;
 use crate::peers::leader;
-use crate::peers::wire::{Answer, Refusal, Request};
-use crate::raft::{LeaderId, LogId, Raft};
+use crate::peers::view::{Lead, View};
+use crate::peers::wire::Request;
+use crate::raft::LogId;
 use crate::{Haste, NodeId, Unavailable, bundler};
 
 const MAX_WAITING_READERS: usize = 1 << 16;
@@ -69,38 +69,6 @@ async fn read_index(node: &Node) -> Result<LogId, Unavailable> {
         Some(committed) = direct => Ok(committed),
         answer = leader::ask(node, || Request::ReadIndex) => answer,
     }
-}
-
-/// What a voter tells a reader.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct View {
-    /// The voter has granted no later vote.
-    vote: LeaderId,
-    lead: Option<Lead>,
-}
-
-/// What a leader adds, once an entry of its own is committed.
-#[derive(Serialize, Deserialize)]
-struct Lead {
-    committed: LogId,
-    /// One set of voters, or two in the middle of a change.
-    voters: Vec<BTreeSet<NodeId>>,
-}
-
-/// A node that may have forgotten a vote gives no view.
-pub(crate) async fn view(node: &Node, raft: &Raft) -> Answer<View> {
-    node.is_open().then_some(()).ok_or(Refusal::Gated)?;
-    let vote = node.saved_vote().ok_or(Refusal::Stopped)?;
-    if vote.node_id != node.config.id {
-        return Ok(View { vote, lead: None });
-    }
-    let lead = raft.with_raft_state(|state| {
-        let is_own = |entry: &LogId| entry.leader_id == state.vote_ref().leader_id;
-        let committed = state.cluster_committed().copied().filter(is_own)?;
-        let voters = state.membership_state.effective().membership().get_joint_config().clone();
-        state.server_state.is_leader().then_some(Lead { committed, voters })
-    });
-    Ok(View { vote, lead: lead.await.or(Err(Refusal::Stopped))? })
 }
 
 /// The commit point of this node's leader, if a majority still follows that leader.

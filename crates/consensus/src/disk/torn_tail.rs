@@ -13,7 +13,7 @@ use coppice_disk::{cut, rewrite, sync_directory};
 use raft_log::codeq::Decode;
 use raft_log::{Config, Dump, RaftLogRecord};
 
-use super::log_files::Records;
+use super::records::Records;
 
 const SECTOR_BYTES: usize = 512;
 /// Every sound record begins with this many zeros of its own.

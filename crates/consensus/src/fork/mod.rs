@@ -28,7 +28,8 @@ pub(crate) use self::report::Forks;
 use crate::Lineup;
 use crate::disk::SavedSnapshot;
 use crate::node::Node;
-use crate::peers::wire::{self, Answer, Refusal};
+use crate::peers::codec;
+use crate::peers::refusal::{Answer, Refusal};
 use crate::raft::{LogId, Raft, Types, Vote};
 
 /// What this node holds at one moment.
@@ -123,7 +124,7 @@ pub(crate) async fn check_append(
         let index = entry.log_id.index;
         let stored = node.log.read(index, index + 1, 1).or(Err(Refusal::Stopped))?.pop();
         let stored = stored.filter(|stored| stored.log_id == entry.log_id);
-        if stored.is_some_and(|stored| wire::encode(&stored) != wire::encode(entry)) {
+        if stored.is_some_and(|stored| codec::encode(&stored) != codec::encode(entry)) {
             return Err(refuse(index));
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::peers::wire::{Answer, Refusal};
+use crate::peers::refusal::{Answer, Refusal};
 use crate::{LogIndex, NodeId};
 
 /// How long a fork is reported after its last message: long enough for an alert to reach a person.

@@ -10,9 +10,10 @@ use futures::future::{BoxFuture, pending};
 use openraft::EntryPayload;
 
 use super::*;
+use crate::bundle::Bundle;
+use crate::peers::codec;
+use crate::peers::wire::Piece;
 use crate::peers::wire::Request;
-use crate::propose::Bundle;
-use crate::raft::transfer::Piece;
 use crate::raft::{Entry, LeaderId, SnapshotMeta};
 use crate::*;
 
@@ -119,8 +120,8 @@ fn ballot(last: LogId, applied: Lineage) -> Vec<Request> {
 async fn send(node: &Replica<()>, requests: Vec<Request>) -> Option<Refusal> {
     let mut refusal = None;
     for request in requests {
-        let answer = node.handle(LIAR.node_id, wire::encode(&request)).await;
-        refusal = wire::decode::<Answer<()>>(&answer).unwrap().err();
+        let answer = node.handle(LIAR.node_id, codec::encode(&request)).await;
+        refusal = codec::decode::<Answer<()>>(&answer).unwrap().err();
     }
     refusal
 }
@@ -236,7 +237,7 @@ async fn a_leader_cannot_commit_another_log_than_the_one_that_it_has_sent() {
 async fn an_entry_that_could_not_be_sent_on_or_read_back_is_refused_by_leader_and_follower() {
     let bundle = |commands: Vec<Bytes>| {
         let (origin, boot, number) = (LIAR.node_id, 1, 1);
-        Bundle { id: wire::decode(&wire::encode(&(origin, boot, number))).unwrap(), commands }
+        Bundle { id: codec::decode(&codec::encode(&(origin, boot, number))).unwrap(), commands }
     };
     let carrying = |payload| {
         let mut requests = append(id(OWN, END), &[id(LIAR, END + 1)], None);

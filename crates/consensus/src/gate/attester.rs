@@ -6,15 +6,17 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 
+use super::attestation::{dismiss_superseded, is_announced, is_vouched_for};
 use super::forgotten::{has_a_peer_listened, is_floor_outdated};
-use super::incarnation::{Incarnations, Run, dismiss_superseded, is_announced, is_vouched_for};
+use super::incarnation::{Incarnations, Run};
 use super::survey::{Report, Round, newest_roster, steady};
 use super::{
-    Freshness, PROBE_PATIENCE, ROUND_PAUSE, Roster, contacts_in, counts_itself, probe, round_of,
-    sightings, unconfirmed,
+    Freshness, PROBE_PATIENCE, ROUND_PAUSE, Roster, comparison, contacts_in, counts_itself, probe,
+    round_of, unconfirmed,
 };
 use crate::node::Node;
-use crate::peers::wire::{Answer, Refusal, Request};
+use crate::peers::refusal::{Answer, Refusal};
+use crate::peers::wire::Request;
 use crate::{Fatal, Gate, Member, NodeId};
 
 /// How often a running node tries the members that have yet to hear of its incarnation.
@@ -34,7 +36,7 @@ pub(super) async fn is_latest(node: &Node) -> Result<bool, Fatal> {
             let (has_listened, eras) =
                 (node.peers.transport.has_listened(), node.peers.transport.eras());
             let contacts;
-            let comparing = sightings::compare(node, contacts_in(node, &round));
+            let comparing = comparison::compare(node, contacts_in(node, &round));
             ((round, contacts), ()) = join(probe(node, &round), comparing).await;
             if is_superseded(node) || node.log.watermark().is_restored() {
                 *node.freshness.lock() = Freshness::Old;

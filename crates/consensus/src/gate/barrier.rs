@@ -9,7 +9,8 @@ use tokio::time::timeout;
 
 use super::survey::{Floor, Round};
 use crate::node::Node;
-use crate::peers::wire::{Answer, Request};
+use crate::peers::refusal::Answer;
+use crate::peers::wire::Request;
 use crate::raft::LogId;
 use crate::{Member, Members};
 

@@ -7,7 +7,8 @@ use super::survey::{Floor, Report, Round, newest_roster, steady};
 use super::{PROBE_PATIENCE, partial, round_of};
 use crate::disk::Change;
 use crate::node::Node;
-use crate::peers::wire::{Answer, Refusal, Request};
+use crate::peers::refusal::{Answer, Refusal};
+use crate::peers::wire::Request;
 use crate::raft::{LeaderId, LogId, Vote};
 use crate::{Fatal, Member, Members};
 

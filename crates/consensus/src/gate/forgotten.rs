@@ -16,7 +16,8 @@ use tokio::time::sleep;
 use super::survey::Round;
 use super::{PROBE_PATIENCE, ROUND_PAUSE};
 use crate::node::Node;
-use crate::peers::wire::{Refusal, Request};
+use crate::peers::refusal::Refusal;
+use crate::peers::wire::Request;
 use crate::raft::LogId;
 use crate::{Eras, Member, Members};
 

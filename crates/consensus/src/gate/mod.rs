@@ -22,13 +22,18 @@
 //! This is safe while the nodes that have lost data and not yet passed the gate are a minority,
 //! and no more than [`Config::old_disks`](crate::Config::old_disks) if that is set.
 
+mod attestation;
 pub(crate) mod attester;
 mod barrier;
+pub(crate) mod comparison;
+mod disk_report;
 pub(crate) mod fence;
 pub(crate) mod forgotten;
 mod incarnation;
+mod mark;
 #[cfg(test)]
 mod model;
+mod moment;
 pub(crate) mod partial;
 mod roster;
 pub(crate) mod sightings;
@@ -42,18 +47,19 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep};
 
+use self::attestation::most_others;
 use self::barrier::Barriers;
 use self::fence::PartialSurvey;
 use self::forgotten::{
     is_floor_outdated, listens_on, others_are_a_majority, under_steady_eras, until,
 };
-use self::incarnation::most_others;
 pub(crate) use self::incarnation::{Incarnation, Incarnations, Run, Stamp};
+pub use self::mark::Footnote;
+pub(crate) use self::mark::Mark;
 pub(crate) use self::roster::Roster;
 pub(crate) use self::survey::{Floor, Report};
 use self::survey::{Round, conclude};
-pub use self::watermark::Footnote;
-pub(crate) use self::watermark::{Freshness, Mark, Watermark};
+pub(crate) use self::watermark::{Freshness, Watermark};
 use crate::node::Node;
 use crate::peers::wire::Request;
 use crate::raft::{LogId, Raft};
@@ -115,7 +121,7 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
             continue;
         }
         let has_listened = node.peers.transport.has_listened();
-        let comparing = sightings::compare(node, contacts_in(node, &earlier));
+        let comparing = comparison::compare(node, contacts_in(node, &earlier));
         let ((latest, contacts), ()) = join(probe(node, &earlier), comparing).await;
         let listens_on = listens_on(node, &latest);
         if listens_on && !std::mem::replace(&mut has_warned, true) {

@@ -3,11 +3,10 @@
 //! It needs those of every node that may lead or campaign: the voters, a newcomer from the moment
 //! that it is next to vote, and a leaver until it is dropped. See `membership` for those stages.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::survey::{Report, Round};
 use crate::member::Seat;
 use crate::raft::{LogId, StoredMembership};
 use crate::{Eras, Members, NodeId};
@@ -93,7 +92,11 @@ impl Roster {
         self.voters.iter().rev().skip(self.is_widened.into()).any(|voters| voters.contains(&id))
     }
 
-    pub(super) fn has_majority(&self, round: &Round, counts: impl Fn(&Report) -> bool) -> bool {
+    pub(super) fn has_majority<T>(
+        &self,
+        round: &BTreeMap<NodeId, T>,
+        counts: impl Fn(&T) -> bool,
+    ) -> bool {
         self.voters.iter().all(|voters| {
             2 * voters.iter().filter(|id| round.get(id).is_some_and(&counts)).count() > voters.len()
         })

@@ -16,18 +16,14 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use futures::future::join_all;
-use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::{Floor, Incarnation, PROBE_PATIENCE, Watermark};
+use super::Watermark;
+use super::moment::Moment;
 use crate::disk::SightingStore;
-use crate::node::Node;
-use crate::peers::wire::{Answer, Refusal, Request};
-use crate::raft::{LeaderId, LogId};
-use crate::{Fatal, Member, Members, NodeId, Transport};
+use crate::{NodeId, Transport};
 
 /// Far more peers than a cluster has in its life.
 const MAX_PEERS: usize = 1 << 10;
@@ -35,32 +31,6 @@ const MAX_PEERS: usize = 1 << 10;
 const SAVING_PAUSE: Duration = Duration::from_millis(100);
 /// The node's signature of this statement is the secret behind its seals, and is never sent.
 const SECRET_STATEMENT: &[u8] = b"the secret that seals this node's moments";
-
-/// How far one incarnation of a node has come in its promises. Moments are ordered as they happen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Moment {
-    incarnation: Incarnation,
-    vote: Option<LeaderId>,
-    /// The last synced entry, if it is from the leader that has the vote. That leader may truncate
-    /// an earlier leader's entries, and commits none of those except by one of its own.
-    entry: Option<LogId>,
-}
-
-impl Moment {
-    pub(super) fn new(incarnation: Incarnation, Floor { vote, log }: Floor) -> Self {
-        Self { incarnation, vote, entry: log.filter(|last| Some(last.leader_id) >= vote) }
-    }
-
-    /// Whether a node that is at this moment has forgotten the `sighted` one.
-    pub(super) fn has_forgotten(self, sighted: Self) -> bool {
-        self.incarnation == sighted.incarnation && self < sighted
-    }
-
-    /// Whether a disk that is at this moment lacks promises of the `sighted` one, of any incarnation.
-    pub(super) fn is_behind(self, sighted: Self) -> bool {
-        (self.vote, self.entry) < (sighted.vote, sighted.entry)
-    }
-}
 
 /// A moment, with a keyed hash that only its node can make or check.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -140,39 +110,4 @@ impl Sightings {
             }
         }
     }
-}
-
-/// Answers a peer that compares moments.
-pub(crate) fn answer(node: &Node, from: NodeId, told: Moments) -> Answer<Moments> {
-    let sightings = &node.peers.sightings;
-    sightings.hear(from, told).or(Err(Refusal::Stopped))?;
-    Ok(sightings.tell(from))
-}
-
-/// Compares moments with those of `peers` that answer in time.
-pub(super) async fn compare(node: &Node, peers: Members) {
-    let others = peers.iter().filter(|(id, _)| **id != node.config.id);
-    let calls = others.map(async |(&id, contact)| {
-        let request = Request::Compare(node.peers.sightings.tell(id));
-        if let Ok(told) = node.peers.ask(&Member::new(id, contact), &request, PROBE_PATIENCE).await
-        {
-            _ = node.peers.sightings.hear(id, told).map_err(|error| node.alarm.raise(error));
-        }
-    });
-    join_all(calls).await;
-}
-
-/// Compares moments with every member, until this node turns out to have been restored.
-///
-/// A round begins every election timeout, whether or not the last has ended. So a resumed process
-/// has asked everybody before it gives up on the leader that it remembers.
-pub(crate) async fn keep_comparing(node: &Node) -> Fatal {
-    let rounds = stream::repeat(()).then(|()| sleep(node.config.election_timeout));
-    let rounds = rounds.take_while(|()| std::future::ready(!node.log.watermark().is_restored()));
-    let members = || {
-        let status = node.status.borrow();
-        status.voters.clone().into_iter().chain(status.learners.clone()).collect()
-    };
-    rounds.for_each_concurrent(None, |()| compare(node, members())).await;
-    Fatal::Restored
 }

@@ -22,9 +22,9 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use super::sightings::Moment;
+use super::mark::{Footnote, Mark};
+use super::moment::Moment;
 use super::{Floor, Incarnation, Report};
 use crate::NodeId;
 use crate::disk::{Summary, WatermarkStore};
@@ -54,21 +54,6 @@ impl Freshness {
             None => Self::Unknown,
         }
     }
-}
-
-/// What the log's owner says of its other files. It means nothing here.
-pub type Footnote = [u64; 3];
-
-/// The contents of a watermark.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Mark {
-    pub(crate) synced: Floor,
-    /// It may be ahead of `synced`, since the others' disks can commit an entry.
-    pub(crate) applied: Option<LogId>,
-    pub(crate) incarnation: Incarnation,
-    /// The total of the incarnations that are synced.
-    pub(crate) attested: u64,
-    pub(crate) footnote: Option<Footnote>,
 }
 
 /// The default keeps none.

@@ -20,16 +20,17 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{join_all, join3};
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::complaint_ledger::is_recent;
+use super::failover::ping;
+use super::refusal::{Answer, Refusal};
 use crate::node::Node;
 use crate::peers::failover::{self, RoundTrip};
-use crate::peers::wire::{Answer, Refusal, Request};
+use crate::peers::wire::Request;
 use crate::raft::LeaderId;
 use crate::{Lane, Member, NodeId, Status};
 
@@ -43,48 +44,8 @@ const MISSED_PINGS: u32 = 2;
 /// How long a voter may take to say whether it complains, and a barred candidate to answer a ping.
 /// It is under the time for which a candidate waits for a vote.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(750);
-/// How long a leader that was shunned is barred, and one that censored is complained of.
-const REMEMBERED_FOR: Duration = Duration::from_mins(1);
 /// How long a node does without a leader before it takes a censor. It is time for several elections.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(3);
-
-#[derive(Default)]
-pub(crate) struct Complaints(Mutex<Ledger>);
-
-#[derive(Default)]
-struct Ledger {
-    /// The lanes in which a leader answers no ping.
-    deaf: BTreeMap<Lane, LeaderId>,
-    /// When each node last failed a trial here. A new term does not clear it, since a leader can
-    /// have one whenever it likes.
-    censors: BTreeMap<NodeId, Instant>,
-    /// The leader of whom a majority complained, when they were last asked.
-    shunned: Option<LeaderId>,
-    /// When each node was last shunned.
-    barred: BTreeMap<NodeId, Instant>,
-}
-
-fn is_recent(when: Option<&Instant>) -> bool {
-    when.is_some_and(|when| when.elapsed() < REMEMBERED_FOR)
-}
-
-impl Complaints {
-    pub(crate) fn are_of(&self, leader: LeaderId) -> bool {
-        let ledger = self.0.lock();
-        ledger.deaf.values().any(|deaf| *deaf == leader)
-            || is_recent(ledger.censors.get(&leader.node_id))
-    }
-
-    pub(crate) fn accuse_of_censoring(&self, leader: NodeId) {
-        self.0.lock().censors.insert(leader, Instant::now());
-    }
-
-    /// Refuses a leader of whom a majority complains.
-    pub(crate) fn check_leader(&self, leader: LeaderId) -> Answer<()> {
-        let is_shunned = self.0.lock().shunned == Some(leader);
-        if is_shunned { Err(Refusal::Shunned) } else { Ok(()) }
-    }
-}
 
 /// Refuses a candidate that was lately shunned, unless it was only deaf and can be reached again.
 pub(crate) async fn check_candidate(node: &Node, id: NodeId) -> Answer<()> {
@@ -212,10 +173,4 @@ async fn majority_complains(node: &Node, leader: LeaderId) -> bool {
         }
     }
     false
-}
-
-pub(super) async fn ping(node: &Node, to: &Member, lane: Lane, patience: Duration) -> Answer<()> {
-    node.peers
-        .ask(to, &Request::Ping { ballast: (lane == Lane::Log).then(Bytes::new) }, patience)
-        .await
 }

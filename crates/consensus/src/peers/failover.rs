@@ -14,6 +14,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
@@ -24,7 +25,7 @@ use openraft::type_config::alias::InstantOf;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::complaints::ping;
+use super::refusal::Answer;
 use super::wire::Request;
 use crate::node::Node;
 use crate::raft::{LeaderId, Types, Vote};
@@ -53,10 +54,6 @@ impl RoundTrip {
         self.0.lock().map(|longest| longest + longest.max(RETRANSMISSION_DELAY))
     }
 }
-
-/// The leader that last failed a ping, and when Raft had last heard that leader.
-#[derive(Default)]
-pub(crate) struct LostLeader(Mutex<Option<(LeaderId, InstantOf<Types>)>>);
 
 /// The vote of the leader that this node has lost, unless some leader has been heard since.
 pub(crate) fn lost_leader(node: &Node) -> Option<Vote> {
@@ -154,4 +151,10 @@ async fn until_granted(node: &Node, leader: LeaderId, voter: &Member) -> Option<
         sleep(PRE_VOTE_PAUSE).await;
     }
     None
+}
+
+pub(super) async fn ping(node: &Node, to: &Member, lane: Lane, patience: Duration) -> Answer<()> {
+    node.peers
+        .ask(to, &Request::Ping { ballast: (lane == Lane::Log).then(Bytes::new) }, patience)
+        .await
 }

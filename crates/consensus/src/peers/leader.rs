@@ -5,9 +5,11 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout_at};
 
+use super::refusal::{Answer, Refusal};
 use crate::node::Node;
+use crate::peers::codec;
 use crate::peers::serve;
-use crate::peers::wire::{self, Answer, Refusal, Request};
+use crate::peers::wire::Request;
 use crate::raft::LogId;
 use crate::{Member, NodeId, Status, Unavailable};
 
@@ -52,7 +54,7 @@ pub(crate) async fn ask_member<T: DeserializeOwned>(
     request: Request,
 ) -> Answer<T> {
     if member == node.config.id {
-        return wire::decode(&serve::answer(node, member, request).await?)?;
+        return codec::decode(&serve::answer(node, member, request).await?)?;
     }
     let contact = status.contact(member).ok_or(Refusal::Unreachable)?;
     // A request lost on a link that is otherwise well gets a second chance.

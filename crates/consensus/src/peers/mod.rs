@@ -4,11 +4,15 @@
 //! `serve`. `leader` repeats one until whoever leads has answered it. `terms` says whose terms count,
 //! `failover` replaces a leader that is dead, and `complaints` one that cannot be reached.
 
+pub(crate) mod codec;
+pub(crate) mod complaint_ledger;
 pub(crate) mod complaints;
 pub(crate) mod failover;
 pub(crate) mod leader;
+pub(crate) mod refusal;
 pub(crate) mod serve;
 pub(crate) mod terms;
+pub(crate) mod view;
 pub(crate) mod wire;
 
 use std::collections::BTreeSet;

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::peers::wire::{Answer, Refusal};
+use super::refusal::{Answer, Refusal};
 use crate::raft::{LeaderId, Vote};
 use crate::{Members, NodeId, Status, Transport};
 

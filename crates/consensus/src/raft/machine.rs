@@ -15,11 +15,11 @@ use tokio::sync::watch;
 use super::{
     LogId, Snapshot, SnapshotData, SnapshotMeta, Snapshots, StoredMembership, Types, weigh,
 };
+use crate::bundle::{Applied, Awaited, Bundle};
 use crate::disk::SavedSnapshot;
 use crate::error::Alarm;
 use crate::fork::Lineage;
 use crate::gate::Watermark;
-use crate::propose::{Applied, Awaited, Bundle};
 use crate::{BoxError, Committed, Fatal, LogIndex, StateMachine};
 
 /// Bounds one call to the application when there is a backlog.

@@ -19,13 +19,14 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::election::{SeenVotes, Truce};
 use super::{LogId, Snapshot, SnapshotData, Types, Vote, transfer};
 use crate::fork::Lineage;
 use crate::gate::Report;
 use crate::member::Seat;
+use crate::peers::refusal::{Answer, Refusal};
 use crate::peers::terms::Terms;
-use crate::peers::wire::{Answer, Appended, Peers, Refusal, Request};
-use crate::raft::ballot::{SeenVotes, Truce};
+use crate::peers::wire::{Appended, Peers, Request};
 use crate::{Member, NodeId, Status};
 
 /// Appends in flight to one follower. When all are taken, the next carries everything that has

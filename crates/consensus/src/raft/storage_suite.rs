@@ -12,8 +12,8 @@ use openraft::testing::log::{StoreBuilder, Suite};
 use tempfile::TempDir;
 
 use super::{Log, Machine, Runtime, Snapshots, Types};
+use crate::bundle::Awaited;
 use crate::error::Alarm;
-use crate::propose::Awaited;
 use crate::{BoxError, Committed, Disk, LogIndex, SimulatedDisk, StateMachine};
 
 struct Stateless;

@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt};
 use openraft::raft::SnapshotResponse;
-use serde::{Deserialize, Serialize};
 
 use super::{LogId, SnapshotMeta, Types, Vote};
 use crate::Member;
 use crate::disk::SavedSnapshot;
-use crate::peers::wire::{Answer, Peers, Refusal, Request};
+use crate::peers::refusal::{Answer, Refusal};
+use crate::peers::wire::Piece;
+use crate::peers::wire::{Peers, Request};
 
 const PIECE_BYTES: usize = 1 << 20;
 const MAX_PIECES: u32 = 4096;
@@ -19,14 +20,6 @@ const PIECES_IN_FLIGHT: usize = 4;
 const PIECE_PATIENCE: Duration = Duration::from_secs(5);
 /// A lost piece is sent again, or a large snapshot would never cross a lossy link.
 const PIECE_ATTEMPTS: usize = 3;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Piece {
-    pub(crate) vote: Vote,
-    pub(crate) snapshot: Option<LogId>,
-    pub(crate) number: u32,
-    pub(crate) bytes: Bytes,
-}
 
 pub(super) async fn send(
     peers: &Peers,

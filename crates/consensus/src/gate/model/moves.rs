@@ -9,9 +9,8 @@ use super::raft::{Ballot, Entry, MOST_NODES, Nodes, RaftStep, World};
 use super::recovery::{Phase, RecoveryStep};
 use super::{Budget, Cluster, Design, LOST_DISK, Model, Shape, Step, THREE, explore};
 use crate::NodeId;
-use crate::gate::incarnation::{
-    Incarnations, dismiss_superseded, is_announced, is_vouched_for, most_others,
-};
+use crate::gate::attestation::{dismiss_superseded, is_announced, is_vouched_for, most_others};
+use crate::gate::incarnation::Incarnations;
 use crate::gate::survey::{Report, Round};
 
 /// What one machine knows of incarnations.

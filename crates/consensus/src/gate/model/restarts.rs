@@ -4,7 +4,7 @@
 use super::raft::{Ballot, End, Node, RaftStep, Role, World};
 use super::recovery::{Phase, RecoveryStep, leader_id, log_id};
 use super::{Budget, Cluster, Design, LOST_DISK, Model, REPLACING, Shape, Step, THREE, explore};
-use crate::gate::sightings::Moment;
+use crate::gate::moment::Moment;
 use crate::gate::{Floor, Freshness};
 
 fn moment((vote, end): (Ballot, End)) -> Moment {
