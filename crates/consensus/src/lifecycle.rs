@@ -43,7 +43,7 @@ async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
     let mut partial = PartialSurvey::default();
     gate::enter(node, &mut partial).await?;
     let voting = node.voting.lock().await;
-    let started = raft::start(node, machine).await?;
+    let started = raft::start::start(node, machine).await?;
     let raft = node.raft.get_or_init(|| started);
     drop(voting);
     tokio::select! {

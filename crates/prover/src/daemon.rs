@@ -7,44 +7,13 @@ use coppice_client::Signer;
 use coppice_market::Amount;
 use tokio_util::sync::CancellationToken;
 
-use crate::prudence::Prudence;
+use crate::config::Config;
+use crate::error::DaemonError;
+use crate::input_cache::InputCache;
+use crate::risk_policy::RiskPolicy;
 use crate::session::Session;
-use crate::shelf::Shelf;
 use crate::upkeep::Upkeep;
 use crate::{Caution, Executor, Observer};
-
-/// What a prover's owner decides.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Config {
-    /// How many jobs to hold at once.
-    pub slots: u32,
-    /// Stake is topped up to this out of the balance: at the start, and again after a slash.
-    pub stake_target: Option<Amount>,
-}
-
-/// Why a daemon cannot go on. An outage is never a reason: it waits those out.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum DaemonError {
-    /// The network turned the prover down, say for too little stake or a revoked key.
-    #[error(transparent)]
-    Refused(#[from] coppice_client::Error),
-    /// A stake target needs the owner's key.
-    #[error("a hot key cannot stake; stake with the owner's key, and run without a stake target")]
-    HotKeyCannotStake,
-    /// A process that started later has announced itself under the same machine name.
-    #[error("another daemon has started on this account under the same machine name")]
-    NameTaken,
-    /// It was told not to finish its leases: see [`Daemon::interrupted_by`].
-    #[error(
-        "stopped before its leases were finished: {given_back} given back at no cost, {left_open} left open"
-    )]
-    Interrupted {
-        /// The jobs that the market took back.
-        given_back: usize,
-        /// The leases that may still bind the prover.
-        left_open: usize,
-    },
-}
 
 /// One machine of a prover. It is a single future with a task for each job, so thousands fit in a process.
 #[must_use]
@@ -114,10 +83,17 @@ impl Daemon {
             upkeep.retire().await;
             Ok(refusal)
         };
-        let prudence = caution.map(Prudence::new);
-        let shelf = input_folder.map(|folder| Arc::new(Shelf::open(folder)));
-        let session =
-            Session::new(signer, executor, observer, prudence, shelf, &upkeep, config.slots);
+        let risk_policy = caution.map(RiskPolicy::new);
+        let input_cache = input_folder.map(|folder| Arc::new(InputCache::open(folder)));
+        let session = Session::new(
+            signer,
+            executor,
+            observer,
+            risk_policy,
+            input_cache,
+            &upkeep,
+            config.slots,
+        );
         let (refusal, interruption) =
             tokio::try_join!(keep_up, session.run(&draining, &interrupted))?;
         refusal.or(interruption).map_or(Ok(()), Err)

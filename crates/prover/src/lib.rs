@@ -28,28 +28,34 @@
 //! # Where things are
 //!
 //! `session` is the one loop, which asks three parts what to do: the `book` of leases in hand,
-//! `prudence` about which offers to leave alone, and `promises`, which takes no one coordinator's
+//! `risk_policy` about which offers to leave alone, and `promises`, which takes no one coordinator's
 //! word that a lease has ended. Beside it, `upkeep` keeps the prover staked and announced.
 
 mod book;
 mod calibration;
+mod config;
 mod daemon;
+mod error;
 mod executor;
 mod honest;
+mod input_cache;
 mod observer;
 mod programs;
 mod promises;
-mod prudence;
 mod pushed;
+mod qualm;
 mod retry;
+mod risk_policy;
 mod session;
-mod shelf;
 mod upkeep;
 
 pub use calibration::calibrate;
-pub use daemon::{Config, Daemon, DaemonError};
+pub use config::Config;
+pub use daemon::Daemon;
+pub use error::DaemonError;
 pub use executor::{Executor, GaveUp, Job, LeaseTimes};
 pub use honest::HonestExecutor;
 pub use observer::{Observer, Step};
-pub use prudence::{Caution, Qualm};
+pub use qualm::Qualm;
 pub use retry::until_answered;
+pub use risk_policy::Caution;

@@ -53,7 +53,8 @@ pub struct Port {
 }
 
 impl Port {
-    pub(crate) fn new(process: Arc<Process>) -> Port {
+    /// What the public port of this `process` answers.
+    pub fn new(process: Arc<Process>) -> Port {
         let probes = coppice_telemetry::routes(process.clone());
         Port { process, probes, undecided: Semaphore::new(UNDECIDED_BYTES).into() }
     }

@@ -62,11 +62,6 @@ impl Process {
         coppice_protocol::max_request_bytes(amended.max(self.genesis.rules.max_proof_bytes))
     }
 
-    /// What the public port answers.
-    pub fn port(self: &Arc<Self>) -> Port {
-        Port::new(self.clone())
-    }
-
     /// Takes no more uploads, and waits until the coordinator needs nothing that is here. Says no if
     /// the link stays down.
     pub async fn drain(&self) -> bool {

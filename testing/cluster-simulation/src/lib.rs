@@ -64,7 +64,7 @@ pub fn simulate(seed: u64, trace: bool) -> Outcome {
 fn run_watched(seed: u64, trace: bool) -> Outcome {
     system_clock::set(Duration::ZERO);
     log_watch::begin(trace);
-    let run = AssertUnwindSafe(|| run(Plot::draw(Seed(seed)), trace));
+    let run = AssertUnwindSafe(|| run(clients::funded(Plot::draw(Seed(seed))), trace));
     let mut outcome = catch_unwind(run).unwrap_or_default();
     if let Some(evidence) = log_watch::panic() {
         outcome.violations = vec![Violation { promise: "no_panic", evidence }];

@@ -15,8 +15,6 @@ use coppice_testbed::Lie;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::clients::{abandons, pauper, programs, transfers};
-
 /// How long rollups seal and faults strike.
 pub(crate) const CHAOS: Duration = Duration::from_secs(60);
 pub(crate) const TIMELINE: Timeline = Timeline { epoch: Timestamp(1_800_000_000_000), speedup: 1 };
@@ -137,9 +135,6 @@ impl Plot {
         let mut genesis = stage.genesis("simulation", rules);
         genesis.coordinators = (0..size as usize).map(|it| member(it, &keys[it])).collect();
         genesis.old_disks = has_old_disks.then(|| extra.random_range(0..=(size as u8 - 1) / 2));
-        genesis.balances.extend(transfers::funds(seed).chain(abandons::funds(seed)));
-        genesis.balances.extend([pauper::funds(seed, &genesis.rules)]);
-        genesis.balances.extend(PROGRAM_SEEDS.contains(&seed.0).then(|| programs::funds(seed)));
 
         let settings = Settings {
             retention: Duration::from_secs(pick(draws, [0, 2, 10])),

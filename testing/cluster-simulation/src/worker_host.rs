@@ -15,7 +15,7 @@ use coppice_proof::MachineName;
 use coppice_protocol::NodeStatus;
 use coppice_testbed::MemoryDisk;
 use coppice_worker::link::{PeerName, Peers};
-use coppice_worker::{Checkers, LocalWorker, Parts, ThreadPool};
+use coppice_worker::{Checkers, LocalWorker, Parts, Port, ThreadPool};
 use rand::Rng;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -207,7 +207,11 @@ impl WorkerHost {
             let process = coppice_worker::Process::new(worker.clone(), plot.genesis.clone());
             let (provers, incoming) = mpsc::unbounded_channel();
             let incoming = UnboundedReceiverStream::new(incoming);
-            tokio::spawn(http::serve_connections(process.port(), incoming, Limits::default()));
+            tokio::spawn(http::serve_connections(
+                Port::new(process.clone()),
+                incoming,
+                Limits::default(),
+            ));
             let visits = network.open_worker_port(place);
             tokio::spawn(accept(visits, peers, worker, move |_, it| drop(provers.send(it))));
             let link = (place, Place::Node(node));

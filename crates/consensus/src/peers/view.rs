@@ -1,7 +1,8 @@
 //! A voter's side of a [linearizable read](crate::read).
 
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 use crate::node::Node;

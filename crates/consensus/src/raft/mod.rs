@@ -6,7 +6,7 @@ mod log;
 mod machine;
 mod network;
 mod snapshots;
-mod start;
+pub(crate) mod start;
 #[cfg(test)]
 mod storage_suite;
 pub(crate) mod transfer;
@@ -17,7 +17,6 @@ use openraft::type_config::alias;
 pub(crate) use self::log::Log;
 pub(crate) use self::machine::Machine;
 pub(crate) use self::snapshots::{SnapshotData, Snapshots};
-pub(crate) use self::start::start;
 pub(crate) use self::types::{
     Entry, LeaderId, LogId, MAX_ENTRY_WEIGHT, Runtime, SnapshotMeta, StoredMembership, Types, Vote,
     weigh,

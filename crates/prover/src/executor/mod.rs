@@ -14,10 +14,10 @@ use coppice_protocol::{AttemptsQuery, JobInputs};
 use tokio::sync::{Mutex, OnceCell, SetOnce, watch};
 use tokio::time::Instant;
 
+use crate::input_cache::InputCache;
 use crate::programs::Programs;
 use crate::pushed::Expected;
 use crate::retry::until_answered;
-use crate::shelf::Shelf;
 
 /// Does jobs, as many at once as the daemon has slots.
 #[async_trait]
@@ -100,12 +100,12 @@ pub struct Job {
     arrival: watch::Sender<Option<Arrival>>,
     /// The downloads that must end before its own begins.
     ahead: parking_lot::Mutex<Vec<watch::Receiver<Option<Arrival>>>>,
-    shelf: Option<Arc<Shelf>>,
+    input_cache: Option<Arc<InputCache>>,
     programs: Arc<Programs>,
     /// Its own hold on its program, which the cache may drop.
     program: OnceCell<GuestProgram>,
     /// Whether an earlier run may have left its inputs there. They get one try.
-    may_be_shelved: AtomicBool,
+    may_be_cached: AtomicBool,
     /// Whether the claim still waits for [`Executor::execute`].
     must_execute: watch::Sender<bool>,
     taken_at: Instant,
@@ -135,13 +135,13 @@ impl Job {
             later_offer: None,
             push: None,
             may_be_pushed: AtomicBool::new(true),
-            shelf: None,
+            input_cache: None,
             programs: Arc::default(),
             program: OnceCell::new(),
             must_execute: watch::Sender::new(
                 assignment.expires_at.is_none() && program_name(&assignment).is_some(),
             ),
-            may_be_shelved: AtomicBool::new(assignment.expires_at.is_some()),
+            may_be_cached: AtomicBool::new(assignment.expires_at.is_some()),
             assignment,
             client,
             inputs: Mutex::new(inputs),
@@ -204,9 +204,9 @@ impl Job {
         Some(arrival.digest) == self.assignment.input_digest
     }
 
-    /// Its inputs then count as having come only once they are on the `shelf`.
-    pub(crate) fn keep_inputs_on(&mut self, shelf: Arc<Shelf>) {
-        self.shelf = Some(shelf);
+    /// Its inputs then count as having come only once they are in the `input_cache`.
+    pub(crate) fn keep_inputs_on(&mut self, input_cache: Arc<InputCache>) {
+        self.input_cache = Some(input_cache);
     }
 
     /// Has its download wait until that of `other` has ended.
@@ -264,15 +264,15 @@ impl Job {
     }
 
     async fn load_or_download_program(&self, name: Blob) -> Result<GuestProgram, GaveUp> {
-        if let Some(shelf) = &self.shelf
-            && let Some(program) = shelf.get_program(name).await
+        if let Some(input_cache) = &self.input_cache
+            && let Some(program) = input_cache.get_program(name).await
         {
             return Ok(program);
         }
         let rollup = self.assignment.lease.job.batch.rollup;
         let program = self.fetch(|| self.client.program(rollup, name)).await?;
-        if let Some(shelf) = &self.shelf {
-            shelf.put_program(program.clone()).await;
+        if let Some(input_cache) = &self.input_cache {
+            input_cache.put_program(program.clone()).await;
         }
         Ok(program)
     }
@@ -299,19 +299,19 @@ impl Job {
             Box::pin(self.program()).await?;
         }
         let Assignment { lease, input_digest, .. } = self.assignment;
-        if let Some(shelf) = &self.shelf
-            && self.may_be_shelved.swap(false, Ordering::Relaxed)
-            && let Some(shelved) = shelf.get(lease.job, input_digest).await
+        if let Some(input_cache) = &self.input_cache
+            && self.may_be_cached.swap(false, Ordering::Relaxed)
+            && let Some(cached) = input_cache.get(lease.job, input_digest).await
         {
-            self.arrival.send_replace(check(&self.assignment, &shelved, None));
-            return Ok(inputs.insert(shelved).clone());
+            self.arrival.send_replace(check(&self.assignment, &cached, None));
+            return Ok(inputs.insert(cached).clone());
         }
         let ahead = std::mem::take(&mut *self.ahead.lock());
         for mut other in ahead {
             // The wait also ends when that job is dropped.
             let arrival = other.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
             if let Some(arrival) = arrival.filter(|it| Some(it.digest) == input_digest) {
-                self.shelve(&arrival).await;
+                self.cache(&arrival).await;
                 self.arrival.send_replace(Some(arrival.clone()));
                 return Ok(inputs.insert(arrival.inputs).clone());
             }
@@ -327,15 +327,17 @@ impl Job {
         };
         // The digest may be the lie, so inputs that do not have it are tried all the same.
         if let Some(arrival) = check(&self.assignment, &fetched, Some(began..Instant::now())) {
-            self.shelve(&arrival).await;
+            self.cache(&arrival).await;
             self.arrival.send_replace(Some(arrival));
         }
         Ok(inputs.insert(fetched).clone())
     }
 
-    async fn shelve(&self, arrival: &Arrival) {
-        if let Some(shelf) = &self.shelf {
-            shelf.put(self.assignment.lease.job, arrival.digest, arrival.inputs.clone()).await;
+    async fn cache(&self, arrival: &Arrival) {
+        if let Some(input_cache) = &self.input_cache {
+            input_cache
+                .put(self.assignment.lease.job, arrival.digest, arrival.inputs.clone())
+                .await;
         }
     }
 

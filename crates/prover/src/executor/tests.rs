@@ -3,7 +3,7 @@
 use coppice_market::Span;
 
 use super::*;
-use crate::prudence::Prudence;
+use crate::risk_policy::RiskPolicy;
 use crate::{Caution, Qualm};
 
 /// A job with a lease of 70 s, whose inputs were downloaded in these `seconds` from now.
@@ -21,7 +21,7 @@ fn fetched(is_merge: bool, seconds: Range<u64>) -> Job {
 }
 
 fn verdict(is_merge: bool, seconds: u64) -> Result<(), Qualm> {
-    Prudence::new(Caution::default()).check_line(&fetched(is_merge, 0..seconds))
+    RiskPolicy::new(Caution::default()).check_line(&fetched(is_merge, 0..seconds))
 }
 
 #[tokio::test(start_paused = true)]
@@ -30,7 +30,7 @@ async fn a_lease_needs_time_for_a_second_download_and_for_a_second_proof_if_it_h
         let mut job = fetched(false, 0..fetching);
         job.assignment.input_bytes = Some(1_000_000);
         let paces = [(job.assignment().task.profile.system, proving)].into();
-        Prudence::new(Caution { paces, ..Caution::default() }).extra_time(&job) == Span::ZERO
+        RiskPolicy::new(Caution { paces, ..Caution::default() }).extra_time(&job) == Span::ZERO
     };
     assert!(is_enough(10.0, 30) && !is_enough(10.0, 31));
     assert!(is_enough(30.0, 10) && !is_enough(30.0, 11));
@@ -42,13 +42,14 @@ async fn only_a_proof_that_was_ready_with_half_of_its_lease_to_spare_had_enough_
     let cases = [(25, 160_000, None, true), (26, 160_000, None, false), (1, 800_000, None, false)];
     let resumed = (1, 1_000, Some(LeaseTime::default()), false);
     for (seconds, bytes, expires_at, had_time) in cases.into_iter().chain([resumed]) {
-        let (mut job, mut prudence) = (fetched(false, 0..0), Prudence::new(Caution::default()));
+        let (mut job, mut risk_policy) =
+            (fetched(false, 0..0), RiskPolicy::new(Caution::default()));
         job.assignment.expires_at = expires_at;
         let lease = job.assignment.lease;
-        prudence.follow(lease, crate::Step::Offered(job.assignment()), Instant::now());
+        risk_policy.follow(lease, crate::Step::Offered(job.assignment()), Instant::now());
         tokio::time::sleep(Duration::from_secs(seconds)).await;
-        prudence.has_proof(&job, bytes);
-        assert_eq!(prudence.had_enough_time(lease), had_time, "{bytes} bytes at {seconds} s");
+        risk_policy.has_proof(&job, bytes);
+        assert_eq!(risk_policy.had_enough_time(lease), had_time, "{bytes} bytes at {seconds} s");
     }
 }
 
@@ -56,7 +57,7 @@ async fn only_a_proof_that_was_ready_with_half_of_its_lease_to_spare_had_enough_
 async fn downloads_that_shared_the_line_are_counted_once() {
     let fit = |seconds: &[Range<u64>]| {
         let jobs = Vec::from_iter(seconds.iter().map(|it| fetched(false, it.clone())));
-        Prudence::new(Caution::default()).could_fetch_all_again(jobs.iter())
+        RiskPolicy::new(Caution::default()).could_fetch_all_again(jobs.iter())
     };
     assert!(fit(&[0..30, 0..30, 5..35]) && fit(&[0..20, 100..115]));
     assert!(!fit(&[0..20, 20..40]));

@@ -4,7 +4,7 @@
 //! fetches first, checks the inputs by the offer's digest, and then claims with that digest, which
 //! the market checks in turn. Meanwhile it renews the offer. It keeps the inputs for as long as its
 //! claim may bind it, since a gateway that feigns an ending could otherwise force a second download.
-//! A restart would too, so they are on the shelf before the claim is signed.
+//! A restart would too, so they are in the input cache before the claim is signed.
 //!
 //! The disk may be lost as well. So if the lease has no time for a second download, the claim asks for extra time.
 //! If only its other downloads take that time away, the claim waits for one of their jobs to be proved.
@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Done, Session};
 use crate::executor::Arrival;
-use crate::prudence::longest_time;
+use crate::risk_policy::longest_time;
 use crate::{Job, Qualm, Step};
 
 /// A download that is quicker needs no renewal. The rest of an offer's 2 s are for that to apply.
@@ -54,7 +54,7 @@ impl Session<'_> {
         job.share_programs(Arc::clone(&self.programs));
 
         let fetching = || self.proving.values().map(|(_, it)| &**it).filter(|it| it.is_fetching());
-        let careful = self.prudence.as_ref().filter(|_| is_offer && job.is_fetching());
+        let careful = self.risk_policy.as_ref().filter(|_| is_offer && job.is_fetching());
         if careful
             .is_some_and(|it| job.lacks_program() || !it.is_sure_to_fetch(fetching().chain([&job])))
         {
@@ -66,10 +66,10 @@ impl Session<'_> {
         } else if job.must_execute() || is_offer && job.download().is_some() {
             self.unclaimed.insert(lease);
         }
-        if let Some(shelf) =
-            self.shelf.as_ref().filter(|_| !is_offer || self.unclaimed.contains(&lease))
+        if let Some(input_cache) =
+            self.input_cache.as_ref().filter(|_| !is_offer || self.unclaimed.contains(&lease))
         {
-            job.keep_inputs_on(Arc::clone(shelf));
+            job.keep_inputs_on(Arc::clone(input_cache));
         }
         job
     }
@@ -107,12 +107,12 @@ impl Session<'_> {
         if !self.unclaimed.contains(&offer.lease) {
             return;
         }
-        let Some(prudence) = self.prudence.as_mut() else {
+        let Some(risk_policy) = self.risk_policy.as_mut() else {
             self.unclaimed.remove(&offer.lease);
             return self.claim(offer.lease, Span::ZERO);
         };
-        if let Err(qualm) = prudence.check_line(job) {
-            let cause = prudence.report(offer, qualm);
+        if let Err(qualm) = risk_policy.check_line(job) {
+            let cause = risk_policy.report(offer, qualm);
             return self.leave_unclaimed(offer.lease, qualm, cause);
         }
         self.kept.retain(|kept| kept.job != offer.lease.job || !job.has(&kept.arrival));
@@ -124,9 +124,9 @@ impl Session<'_> {
         // A proof that is made takes only a moment to deliver.
         let claimed = self.proving.iter().filter(|(lease, _)| !self.unclaimed.contains(lease));
         if !self.proving.contains_key(&offer.lease)
-            || prudence.could_fetch_all_again(claimed.map(|(_, (_, job))| &**job).chain([job]))
+            || risk_policy.could_fetch_all_again(claimed.map(|(_, (_, job))| &**job).chain([job]))
         {
-            let extra_time = prudence.state_extra_time(job);
+            let extra_time = risk_policy.state_extra_time(job);
             self.unclaimed.remove(&offer.lease);
             self.claim(offer.lease, extra_time);
         }
@@ -172,9 +172,9 @@ impl Session<'_> {
         let doubted: BTreeSet<_> = self.promises.doubted().map(|lease| lease.job).collect();
         let is_doubted = |kept: &Kept| doubted.contains(&kept.job) && Instant::now() < kept.until;
         self.kept.retain(|kept| needed.contains(&kept.job) || is_doubted(kept));
-        if let Some(shelf) = &self.shelf {
+        if let Some(input_cache) = &self.input_cache {
             let kept = self.kept.iter().map(|kept| kept.job);
-            shelf.keep_only(&needed.into_iter().chain(kept).collect());
+            input_cache.keep_only(&needed.into_iter().chain(kept).collect());
         }
     }
 

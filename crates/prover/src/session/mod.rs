@@ -25,12 +25,12 @@ use tokio_util::sync::CancellationToken;
 use self::inputs::Kept;
 use self::notices::{ClaimingDelivery, Fallback, HeadStart};
 use crate::book::{Action, Book};
+use crate::input_cache::InputCache;
 use crate::programs::Programs;
 use crate::promises::{Finding, Promises};
-use crate::prudence::{Audit, Prudence, Statement};
 use crate::pushed::Inbox;
 use crate::retry::until_answered;
-use crate::shelf::Shelf;
+use crate::risk_policy::{Audit, RiskPolicy, Statement};
 use crate::upkeep::Upkeep;
 use crate::{DaemonError, Executor, GaveUp, Job, Observer, Qualm, Step};
 
@@ -56,7 +56,7 @@ pub(crate) struct Session<'a> {
     signer: Signer,
     executor: Arc<dyn Executor>,
     observer: Option<Arc<dyn Observer>>,
-    prudence: Option<Prudence>,
+    risk_policy: Option<RiskPolicy>,
     upkeep: &'a Upkeep,
     work: WorkStream,
     slots: u32,
@@ -81,7 +81,7 @@ pub(crate) struct Session<'a> {
     claiming: BTreeMap<LeaseId, ClaimingDelivery>,
     /// Oldest first.
     kept: Vec<Kept>,
-    shelf: Option<Arc<Shelf>>,
+    input_cache: Option<Arc<InputCache>>,
     programs: Arc<Programs>,
     /// The machine's totals at the latest welcome.
     tally: Option<Tally>,
@@ -93,8 +93,8 @@ impl<'a> Session<'a> {
         signer: Signer,
         executor: Arc<dyn Executor>,
         observer: Option<Arc<dyn Observer>>,
-        prudence: Option<Prudence>,
-        shelf: Option<Arc<Shelf>>,
+        risk_policy: Option<RiskPolicy>,
+        input_cache: Option<Arc<InputCache>>,
         upkeep: &'a Upkeep,
         slots: u32,
     ) -> Self {
@@ -103,7 +103,7 @@ impl<'a> Session<'a> {
             signer,
             executor,
             observer,
-            prudence,
+            risk_policy,
             upkeep,
             slots,
             postponed: Vec::new(),
@@ -120,7 +120,7 @@ impl<'a> Session<'a> {
             claiming: BTreeMap::new(),
             programs: Arc::default(),
             kept: Vec::new(),
-            shelf,
+            input_cache,
             tally: None,
             is_welcomed: false,
         }
@@ -154,7 +154,7 @@ impl<'a> Session<'a> {
                 },
                 Some(Ok(finding)) = self.looks.join_next() => self.take_up_again(finding),
                 Some(Ok((audit, agreed))) = self.audits.join_next() => {
-                    self.prudence.as_mut().expect("it began the audit").audited(audit, agreed);
+                    self.risk_policy.as_mut().expect("it began the audit").audited(audit, agreed);
                 }
                 () = until(look_at) => {
                     let (signer, is_leaving) = (self.signer.clone(), self.book.is_drained());
@@ -180,7 +180,7 @@ impl<'a> Session<'a> {
             self.act();
             self.work.working_on(self.book.in_progress().collect());
         }
-        self.shelf.iter().for_each(|shelf| shelf.keep_only(&BTreeSet::new()));
+        self.input_cache.iter().for_each(|input_cache| input_cache.keep_only(&BTreeSet::new()));
         Ok(None)
     }
 
@@ -204,8 +204,8 @@ impl<'a> Session<'a> {
 
     fn take_up_again(&mut self, finding: Finding) {
         // The first look is for the leases of an earlier run.
-        if let (Some(shelf), Finding::Known { .. }) = (&self.shelf, &finding) {
-            shelf.release_inherited();
+        if let (Some(input_cache), Finding::Known { .. }) = (&self.input_cache, &finding) {
+            input_cache.release_inherited();
         }
         let (binding, was_misled) = self.promises.learn(finding, self.book.is_drained());
         if was_misled || !binding.is_empty() {
@@ -318,7 +318,8 @@ impl<'a> Session<'a> {
             }
             Done::Delivery(Err(refusal), _) => {
                 tracing::debug!(%lease, %refusal, "the delivery was refused");
-                let had_time = self.prudence.as_ref().is_some_and(|it| it.had_enough_time(lease));
+                let had_time =
+                    self.risk_policy.as_ref().is_some_and(|it| it.had_enough_time(lease));
                 self.report(lease, Step::DeliveryRefused);
                 if refusal.is(RefusalCode::LeaseExpired) && !had_time {
                     self.book.failed(lease, FailureCause::OutOfTime);
@@ -341,20 +342,20 @@ impl<'a> Session<'a> {
 
     fn proved(&mut self, lease: LeaseId, proof: Result<Bytes, GaveUp>, took: Option<Duration>) {
         let job = self.proving.remove(&lease).map(|(_, job)| job);
-        if let Some(prudence) = &mut self.prudence {
-            job.iter().for_each(|job| prudence.fetched(job));
+        if let Some(risk_policy) = &mut self.risk_policy {
+            job.iter().for_each(|job| risk_policy.fetched(job));
             match (&job, &proof) {
-                (Some(job), Ok(proof)) => prudence.has_proof(job, proof.len()),
+                (Some(job), Ok(proof)) => risk_policy.has_proof(job, proof.len()),
                 // A pass is a miss, which a hungry program must not cause. Its leaf gets an objection.
                 (Some(job), Err(GaveUp { cause: Some(FailureCause::OutOfMemory), .. }))
                     if !job.runs_program() =>
                 {
-                    prudence.ran_out_of_memory(job)
+                    risk_policy.ran_out_of_memory(job)
                 }
                 _ => {}
             }
             let ran_on = |reason: &GaveUp| reason.cause == Some(FailureCause::OutOfTime);
-            prudence.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));
+            risk_policy.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));
         }
         match proof {
             Ok(proof) => {
@@ -455,8 +456,8 @@ impl<'a> Session<'a> {
     }
 
     fn report(&mut self, lease: LeaseId, step: Step<'_>) {
-        if let Some(prudence) = &mut self.prudence {
-            prudence.follow(lease, step, Instant::now());
+        if let Some(risk_policy) = &mut self.risk_policy {
+            risk_policy.follow(lease, step, Instant::now());
         }
         if let Some(observer) = &self.observer {
             observer.observe(lease, step);

@@ -65,7 +65,7 @@ impl Session<'_> {
             && notice.prover() == self.signer.machine().address
             && self.executor.capabilities().contains(Capabilities::NOTICES)
             && self.executor.systems().contains(&notice.task.profile.system)
-            && self.prudence.as_ref().is_none_or(|it| it.would_take(&notice, Instant::now()));
+            && self.risk_policy.as_ref().is_none_or(|it| it.would_take(&notice, Instant::now()));
         let is_free = !self.book.is_draining() && self.room() > self.running_ahead().count();
         if !is_wanted || !is_free || self.book.knows(lease) {
             return;

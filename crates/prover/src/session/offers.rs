@@ -4,8 +4,8 @@ use coppice_market::{Assignment, Claim, FailureCause, Objection};
 use tokio::time::Instant;
 
 use super::{Done, Session, endings};
-use crate::prudence::Prudence;
 use crate::retry::until_answered;
+use crate::risk_policy::RiskPolicy;
 use crate::{Qualm, Step};
 
 /// How many offers may wait, and how many requests may be under way, beyond those for the slots.
@@ -38,7 +38,7 @@ impl Session<'_> {
             return;
         }
         let now = Instant::now();
-        let must_wait = self.prudence.as_ref().is_some_and(|it| it.must_wait(&offer, now));
+        let must_wait = self.risk_policy.as_ref().is_some_and(|it| it.must_wait(&offer, now));
         if must_wait || !self.has_room_for_an_offer() {
             return self.postponed.push(*offer);
         }
@@ -46,7 +46,7 @@ impl Session<'_> {
             self.postponed.push(*offer);
             return self.upkeep.review();
         }
-        match self.prudence.as_mut().map_or(Ok(()), |it| it.weigh(&offer, now)) {
+        match self.risk_policy.as_mut().map_or(Ok(()), |it| it.weigh(&offer, now)) {
             Ok(()) => self.book.assigned(offer),
             Err(qualm) => self.pass(&offer, qualm),
         }
@@ -54,7 +54,7 @@ impl Session<'_> {
 
     fn pass(&mut self, offer: &Assignment, qualm: Qualm) {
         self.report(offer.lease, Step::Passed(qualm));
-        if let Some(cause) = self.prudence.as_ref().and_then(|it| it.report(offer, qualm)) {
+        if let Some(cause) = self.risk_policy.as_ref().and_then(|it| it.report(offer, qualm)) {
             // Some offers end with no lapse.
             if self.unfit.len() >= self.most_postponed() {
                 self.unfit.remove(0);
@@ -89,17 +89,17 @@ impl Session<'_> {
     }
 
     pub(super) fn rests_until(&self) -> Option<Instant> {
-        self.prudence.as_ref()?.rests_until()
+        self.risk_policy.as_ref()?.rests_until()
     }
 
     pub(super) fn wake(&mut self) {
-        self.prudence.iter_mut().for_each(Prudence::wake);
+        self.risk_policy.iter_mut().for_each(RiskPolicy::wake);
         self.upkeep.review();
     }
 
     pub(super) fn audit(&mut self) {
-        let prudence = self.prudence.as_mut();
-        if let Some(audit) = prudence.and_then(|it| it.audit(&self.postponed, Instant::now())) {
+        let risk_policy = self.risk_policy.as_mut();
+        if let Some(audit) = risk_policy.and_then(|it| it.audit(&self.postponed, Instant::now())) {
             let (client, machine) = (self.signer.client().clone(), self.signer.machine());
             self.audits.spawn(async move {
                 let ask = || client.agreed_machine(machine, |view| audit.read(view));

@@ -29,7 +29,7 @@ pub use self::dial::{Dialler, LINK_NAME, PEER_NAME, peer_name, seat};
 pub use self::error::WorkerError;
 use crate::disk::{Ballast, DiskFailure, SegmentFiles, claim_directory, outlast_full_disks};
 use crate::link::Peers;
-use crate::{Backends, Checkers, LocalWorker, Parts, Process, Source, ThreadPool};
+use crate::{Backends, Checkers, LocalWorker, Parts, Port, Process, Source, ThreadPool};
 
 /// The version of what is in a worker's data directory.
 const LAYOUT: u32 = 1;
@@ -76,7 +76,13 @@ async fn run_once(
         serve_peer(peers.clone(), worker.clone(), transfers.clone(), visitor, stream)
     };
     let (tls, limits) = (acceptor(&certificate), config.limits.fit_open_files());
-    public.handle().spawn(http::serve(process.port(), listener, tls, limits, for_peers));
+    public.handle().spawn(http::serve(
+        Port::new(process.clone()),
+        listener,
+        tls,
+        limits,
+        for_peers,
+    ));
     tracing::info!(%name, listen = %config.listen, %coordinator, "listening");
 
     let home = Source { coordinator, worker: None, address: config.coordinator.clone() };

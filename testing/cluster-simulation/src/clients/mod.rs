@@ -148,6 +148,15 @@ impl Play {
     }
 }
 
+/// The same `plot`, with the opening balances of the clients that are not in its cast.
+pub(crate) fn funded(mut plot: Plot) -> Plot {
+    let (seed, has_programs, genesis) = (plot.seed, plot.has_programs(), &mut plot.genesis);
+    genesis.balances.extend(transfers::funds(seed).chain(abandons::funds(seed)));
+    genesis.balances.extend([pauper::funds(seed, &genesis.rules)]);
+    genesis.balances.extend(has_programs.then(|| programs::funds(seed)));
+    plot
+}
+
 /// Sends a request again for as long as the coordinators have no disk space for it, or have
 /// suspended its proof system as the `plot` has them do.
 async fn until_there_is_space<T, E: Into<anyhow::Error>, Answer: Future<Output = Result<T, E>>>(

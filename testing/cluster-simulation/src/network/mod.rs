@@ -7,6 +7,7 @@
 mod calls;
 mod censor;
 mod streams;
+mod visitor;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +25,8 @@ use tokio::sync::mpsc;
 pub(crate) use self::calls::Caller;
 pub(crate) use self::censor::Censor;
 pub(crate) use self::streams::{Dialer, Stream};
-pub(crate) use self::workers::{Visitor, WorkerDialer, worker_address};
+pub(crate) use self::visitor::Visitor;
+pub(crate) use self::workers::{WorkerDialer, worker_address};
 
 /// The clients are spread over this many sites, which can be cut off separately.
 pub(crate) const SITES: usize = 3;

@@ -7,17 +7,8 @@ use coppice_worker::Source;
 use coppice_worker::link::{Dial, PeerName};
 use tokio::sync::mpsc;
 
+use super::visitor::Visitor;
 use super::{Link, Network, Place, Stream};
-
-/// Who has dialled.
-#[derive(Clone, Copy)]
-pub(crate) enum Visitor {
-    Prover,
-    /// A worker that wants a link to its own coordinator.
-    Worker(MachineName),
-    /// A worker that wants to push and get.
-    Peer(PeerName),
-}
 
 pub(crate) fn worker_address(node: usize, seat: usize) -> String {
     format!("worker-{node}-{seat}:3")

@@ -26,6 +26,7 @@ use self::memory::Memory;
 use self::risk::Risk;
 pub(crate) use self::risk::{Audit, Statement};
 use self::speed::Speed;
+use crate::qualm::Qualm;
 use crate::{Job, Step};
 
 const SHORTEST_REST: Duration = Duration::from_secs(10);
@@ -42,24 +43,6 @@ pub struct Caution {
     pub paces: BTreeMap<SystemName, f64>,
 }
 
-/// Why an offer was left to lapse.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message is its documentation")]
-pub enum Qualm {
-    #[error("its bond of {bond}, with {bonded} bonded and {lost} lost, would pass max_at_risk")]
-    TooMuchAtRisk { bond: Amount, bonded: Amount, lost: Amount },
-    #[error("it would take this machine about {expected}, and the lease allows {allowed}")]
-    TooSlow { expected: Span, allowed: Span },
-    #[error("its proof would take about {expected} to send, too long for a lease of {allowed}")]
-    TooLargeToSend { expected: Span, allowed: Span },
-    #[error("this machine has run out of memory on that rollup's jobs of this size")]
-    TooLittleMemory,
-    #[error("it failed before it was claimed")]
-    Failed,
-    #[error("the daemon is leaving")]
-    Leaving,
-}
-
 struct Taken {
     assignment: Assignment,
     /// Unset once the proving is over.
@@ -72,7 +55,7 @@ struct Taken {
     extra_time: Option<Span>,
 }
 
-pub(crate) struct Prudence {
+pub(crate) struct RiskPolicy {
     /// Set if there is a limit.
     risk: Option<Risk>,
     speed: Speed,
@@ -85,7 +68,7 @@ pub(crate) struct Prudence {
     rests_until: Option<Instant>,
 }
 
-impl Prudence {
+impl RiskPolicy {
     pub(crate) fn new(Caution { max_at_risk, paces }: Caution) -> Self {
         Self {
             risk: max_at_risk.map(Risk::new),

@@ -18,17 +18,17 @@ const PROGRAMS: &str = "programs";
 
 /// A folder that is one daemon's alone.
 #[derive(Debug)]
-pub(crate) struct Shelf {
+pub(crate) struct InputCache {
     folder: PathBuf,
     /// What an earlier run has left. It stays until that run's leases are known.
     inherited: Mutex<Vec<PathBuf>>,
 }
 
-impl Shelf {
-    pub(crate) fn open(folder: PathBuf) -> Shelf {
+impl InputCache {
+    pub(crate) fn open(folder: PathBuf) -> InputCache {
         let drafts = files_in(&folder).into_iter().filter(|path| is_draft(path));
         drafts.for_each(|path| _ = fs::remove_file(path));
-        Shelf { inherited: Mutex::new(files_in(&folder)), folder }
+        InputCache { inherited: Mutex::new(files_in(&folder)), folder }
     }
 
     /// A disk that fails is no reason to stand idle: it matters only if the daemon is restarted too.
@@ -149,16 +149,16 @@ mod tests {
     #[tokio::test]
     async fn a_program_outlasts_a_restart_unless_it_is_damaged_or_out_of_room() {
         let (folder, program) = (tempfile::tempdir().unwrap(), GuestProgram::new("guest".into()));
-        Shelf::open(folder.path().into()).put_program(program.clone()).await;
-        let shelf = Shelf::open(folder.path().into());
-        shelf.release_inherited();
-        shelf.keep_only(&BTreeSet::new());
+        InputCache::open(folder.path().into()).put_program(program.clone()).await;
+        let input_cache = InputCache::open(folder.path().into());
+        input_cache.release_inherited();
+        input_cache.keep_only(&BTreeSet::new());
         keep_newest(&folder.path().join(PROGRAMS), 5);
-        assert_eq!(shelf.get_program(program.blob()).await, Some(program.clone()));
+        assert_eq!(input_cache.get_program(program.blob()).await, Some(program.clone()));
 
-        fs::write(shelf.program_path(program.blob()), "ghost").unwrap();
-        assert_eq!(shelf.get_program(program.blob()).await, None);
+        fs::write(input_cache.program_path(program.blob()), "ghost").unwrap();
+        assert_eq!(input_cache.get_program(program.blob()).await, None);
         keep_newest(&folder.path().join(PROGRAMS), 4);
-        assert!(!shelf.program_path(program.blob()).exists());
+        assert!(!input_cache.program_path(program.blob()).exists());
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use coppice_market::{Assignment, Span};
 use coppice_proof::{RollupName, SystemName, Work};
 
-use super::Qualm;
+use crate::qualm::Qualm;
 
 /// The quickest of this many counts, so that one outage in the middle of a job is not held against it.
 const SAMPLES: usize = 3;

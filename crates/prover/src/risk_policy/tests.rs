@@ -10,7 +10,7 @@ fn offer(index: u16) -> Assignment {
 }
 
 struct Story {
-    prudence: Prudence,
+    risk_policy: RiskPolicy,
     now: Instant,
     /// What a majority would say: the losses, and the bonds that are still locked.
     lost: u64,
@@ -19,7 +19,12 @@ struct Story {
 
 impl Story {
     fn new(caution: Caution) -> Self {
-        Self { prudence: Prudence::new(caution), now: Instant::now(), lost: 0, locked: Vec::new() }
+        Self {
+            risk_policy: RiskPolicy::new(caution),
+            now: Instant::now(),
+            lost: 0,
+            locked: Vec::new(),
+        }
     }
 
     fn risking(most: u64) -> Self {
@@ -28,18 +33,18 @@ impl Story {
 
     /// Makes the audit, if any, that this offer calls for.
     fn audit(&mut self, offered: &Assignment) -> bool {
-        let Some(audit) = self.prudence.audit(std::slice::from_ref(offered), self.now) else {
+        let Some(audit) = self.risk_policy.audit(std::slice::from_ref(offered), self.now) else {
             return false;
         };
         let unsettled = self.locked.iter().map(|&it| (offer(it).lease, offer(it).bond)).collect();
-        self.prudence.audited(audit, Some(Statement { lost: Amount(self.lost), unsettled }));
-        assert!(!self.prudence.must_wait(offered, self.now));
+        self.risk_policy.audited(audit, Some(Statement { lost: Amount(self.lost), unsettled }));
+        assert!(!self.risk_policy.must_wait(offered, self.now));
         true
     }
 
     fn takes(&mut self, index: u16) -> bool {
         self.audit(&offer(index));
-        let is_taken = self.prudence.weigh(&offer(index), self.now).is_ok();
+        let is_taken = self.risk_policy.weigh(&offer(index), self.now).is_ok();
         if is_taken {
             self.step(index, Step::Offered(&offer(index)));
             self.step(index, Step::Claiming);
@@ -48,12 +53,12 @@ impl Story {
     }
 
     fn step(&mut self, index: u16, step: Step<'_>) {
-        self.prudence.follow(offer(index).lease, step, self.now);
+        self.risk_policy.follow(offer(index).lease, step, self.now);
     }
 
     fn wins_after(&mut self, index: u16, millis: u64) {
         self.now += Duration::from_millis(millis);
-        self.prudence.proved(offer(index).lease, Some(Duration::from_millis(millis)));
+        self.risk_policy.proved(offer(index).lease, Some(Duration::from_millis(millis)));
         self.step(index, Step::Delivering);
         self.lost = self.lost.saturating_sub(6);
         self.step(index, Step::Ended(LeaseOutcome::Won { reward: Amount(6) }));
@@ -87,12 +92,12 @@ fn rests_grow_longer_and_end_when_a_bond_is_freed() {
     let mut story = Story::risking(6);
     assert!(story.takes(0));
     for seconds in [10, 20, 40] {
-        story.prudence.wake();
+        story.risk_policy.wake();
         assert!(!story.takes(1));
-        assert_eq!(story.prudence.rests_until(), Some(story.now + Duration::from_secs(seconds)));
+        assert_eq!(story.risk_policy.rests_until(), Some(story.now + Duration::from_secs(seconds)));
     }
     story.wins_after(0, 5);
-    assert_eq!(story.prudence.rests_until(), Some(story.now));
+    assert_eq!(story.risk_policy.rests_until(), Some(story.now));
 }
 
 #[test]
@@ -100,8 +105,11 @@ fn a_slow_machine_takes_only_what_it_can_finish() {
     let paces = [(offer(0).task.profile.system, 5.0)].into();
     let mut story = Story::new(Caution { paces, ..Caution::default() });
     let too_slow = Qualm::TooSlow { expected: Span(30), allowed: Span(30) };
-    assert_eq!(story.prudence.weigh(&offer(0), story.now), Err(too_slow));
-    assert_eq!(story.prudence.weigh(&Assignment { work: Work(4), ..offer(1) }, story.now), Ok(()));
+    assert_eq!(story.risk_policy.weigh(&offer(0), story.now), Err(too_slow));
+    assert_eq!(
+        story.risk_policy.weigh(&Assignment { work: Work(4), ..offer(1) }, story.now),
+        Ok(())
+    );
 }
 
 #[test]
@@ -120,7 +128,7 @@ fn the_fixed_costs_of_small_leaves_do_not_rule_out_a_large_one() {
     assert!(story.takes(0));
     story.wins_after(0, 20);
     let large = Assignment { work: Work(6_000), time_allowed: Span(18_000), ..offer(1) };
-    assert_eq!(story.prudence.weigh(&large, story.now), Ok(()));
+    assert_eq!(story.risk_policy.weigh(&large, story.now), Ok(()));
 }
 
 #[test]
@@ -190,18 +198,18 @@ fn a_daemon_that_is_far_from_its_limit_seldom_asks_a_majority() {
 fn passing_on_one_job_does_not_rest_a_machine_that_could_take_another() {
     let mut story = Story::risking(12);
     let dear = Assignment { bond: Amount(13), ..offer(9) };
-    assert!(story.prudence.weigh(&dear, story.now).is_err());
+    assert!(story.risk_policy.weigh(&dear, story.now).is_err());
     assert!(story.takes(0));
     story.wins_after(0, 1_000);
     assert!(!story.takes(1));
-    assert_eq!(story.prudence.rests_until(), None);
+    assert_eq!(story.risk_policy.rests_until(), None);
 }
 
 #[test]
 fn a_wait_for_the_claim_does_not_count_as_proving() {
     let mut story = Story::new(Caution::default());
     assert!(story.takes(0));
-    story.prudence.proved(offer(0).lease, Some(Duration::from_millis(5)));
+    story.risk_policy.proved(offer(0).lease, Some(Duration::from_millis(5)));
     story.wins_after(0, 25_000);
     assert!(story.takes(1));
 }

@@ -1,0 +1,38 @@
+//! Why a daemon stops.
+
+use coppice_client::Signer;
+use coppice_market::Amount;
+use std::path::PathBuf;
+use std::sync::Arc;
+use tokio_util::sync::CancellationToken;
+
+use crate::config::Config;
+use crate::input_cache::InputCache;
+use crate::risk_policy::RiskPolicy;
+use crate::session::Session;
+use crate::upkeep::Upkeep;
+use crate::{Caution, Executor, Observer};
+
+/// Why a daemon cannot go on. An outage is never a reason: it waits those out.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DaemonError {
+    /// The network turned the prover down, say for too little stake or a revoked key.
+    #[error(transparent)]
+    Refused(#[from] coppice_client::Error),
+    /// A stake target needs the owner's key.
+    #[error("a hot key cannot stake; stake with the owner's key, and run without a stake target")]
+    HotKeyCannotStake,
+    /// A process that started later has announced itself under the same machine name.
+    #[error("another daemon has started on this account under the same machine name")]
+    NameTaken,
+    /// It was told not to finish its leases: see [`Daemon::interrupted_by`].
+    #[error(
+        "stopped before its leases were finished: {given_back} given back at no cost, {left_open} left open"
+    )]
+    Interrupted {
+        /// The jobs that the market took back.
+        given_back: usize,
+        /// The leases that may still bind the prover.
+        left_open: usize,
+    },
+}

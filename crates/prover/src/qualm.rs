@@ -1,0 +1,33 @@
+//! Why a daemon declines an offer.
+
+use coppice_market::{Amount, Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, Span};
+use coppice_proof::SystemName;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::Instant;
+
+use crate::risk_policy::line::Line;
+use crate::risk_policy::line::longest_time;
+use crate::risk_policy::memory::Memory;
+use crate::risk_policy::risk::Risk;
+use crate::risk_policy::risk::{Audit, Statement};
+use crate::risk_policy::speed::Speed;
+use crate::{Job, Step};
+
+/// Why an offer was left to lapse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Qualm {
+    #[error("its bond of {bond}, with {bonded} bonded and {lost} lost, would pass max_at_risk")]
+    TooMuchAtRisk { bond: Amount, bonded: Amount, lost: Amount },
+    #[error("it would take this machine about {expected}, and the lease allows {allowed}")]
+    TooSlow { expected: Span, allowed: Span },
+    #[error("its proof would take about {expected} to send, too long for a lease of {allowed}")]
+    TooLargeToSend { expected: Span, allowed: Span },
+    #[error("this machine has run out of memory on that rollup's jobs of this size")]
+    TooLittleMemory,
+    #[error("it failed before it was claimed")]
+    Failed,
+    #[error("the daemon is leaving")]
+    Leaving,
+}

@@ -1,0 +1,100 @@
+//! Plays one case from its founding to its verdict.
+
+use std::ops::Range;
+use std::path::Path;
+use std::time::{Duration, Instant};
+use anyhow::{Context, Result, bail};
+use coppice_lab::drill::Load;
+use coppice_lab::live::cluster::PortBlock;
+use coppice_lab::live::{Clock, Pace, RunDirectory, Stage};
+use coppice_lab::scenario::{Overrides, Scenario};
+use coppice_market::{LeaseTime, Rules};
+use coppice_protocol::RecentQuery;
+
+use crate::cases::Case;
+use crate::network::{self, MEMBERS, Network};
+use crate::old_users::OldUsers;
+use crate::terminal::wait_for;
+use crate::{FIRST, LATEST, Options, lone, verdict};
+
+const PROVERS_PER_PROCESS: usize = 50;
+/// A case that passes without having been staged is played again. One that fails never is.
+const STAGING_ATTEMPTS: usize = 4;
+
+/// Plays one case. If it fails, its folder is kept and named in the error.
+pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) -> Result<()> {
+    let (first_port, _ports) = match first_port {
+        Some(port) => (port, None),
+        None => PortBlock::reserve(network::PORTS.into()).map(|it| (it.first(), Some(it)))?,
+    };
+    for _ in 0..STAGING_ATTEMPTS {
+        let directory = RunDirectory::new("upgrade")?;
+        if matches!(case, Case::Lone) {
+            let narrator = Narrator(case, Instant::now());
+            let played = lone::play(options, directory.path(), first_port, narrator).await;
+            return directory.keep_on_error(played).map(drop);
+        }
+        let played = play(case, options, directory.path(), first_port).await;
+        if directory.keep_on_error(played)?.0.is_staged {
+            return Ok(());
+        }
+    }
+    bail!(
+        "every upgrade passed, but none both went as the case plans and had a lease won across it"
+    )
+}
+
+async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) -> Result<Switch> {
+    let narrator = Narrator(case, Instant::now());
+    let (first, latest) = (options.program(FIRST), options.program(LATEST));
+    let (scenario, rules) = match case {
+        Case::Benchmark => (include_str!("../benchmark.toml"), toml::Table::new()),
+        // In milliseconds. An honest prover on a starved machine must not run out of time.
+        _ => (
+            include_str!("../load.toml"),
+            toml::toml! { lease_allowance = 60_000 offer_lifetime = 10_000 },
+        ),
+    };
+    let stage = Stage::new(Scenario::parse(scenario, Overrides::default())?, Pace::REAL);
+    let (funds, cheats) = (Load::genesis(&stage, Rules::default()), verdict::cheats(&stage));
+
+    let mut network = Network::found(&first, directory, first_port, &funds, rules).await?;
+    network.change_members(&first).await?;
+    let mut old_users = OldUsers::begin(first.clone(), directory, network.urls()).await?;
+    narrator.say("founded, with a change of members, an abandon and a final proof");
+
+    let mut load =
+        Load::start(stage, &network.genesis, &latest, PROVERS_PER_PROCESS, directory).await?;
+    if !options.benchmark {
+        load.probe_every(PROBE_INTERVAL);
+    }
+    let (mut trial, mut switch) = (Trial { options, network, clock: load.clock(), narrator }, None);
+    let work = async {
+        trial.wait_for_a_slash().await?;
+        switch = Some(case.play(&mut trial).await?);
+        trial.network.wait_until_whole(&MEMBERS, LATEST).await?;
+        narrator.say("all five are whole on the latest release, and the load drains");
+        Ok(())
+    };
+    let played = load.during(work).await?;
+    verdict::check_report(&played.report)?;
+    let (mut network, switch) = (trial.network, switch.context("the case never ended")?);
+
+    old_users.carry_on().await?;
+    old_users.run_python_examples(&options.first_source).await?;
+    old_users.audit_with(&first).await?;
+    old_users.audit_with(&latest).await?;
+    let ledger = verdict::read_from_each_member(&network, &old_users.early_proof).await?;
+    verdict::check_slashes(&ledger, &cheats)?;
+    let carried = verdict::leases_won_across(&switch, &ledger, &network).await?;
+    network.check_processes()?;
+
+    let (batches, entries) = (played.report.service.finalized, ledger.len());
+    let pause = verdict::longest_pause(&played.observations, &switch.during);
+    narrator.say(&format!(
+        "passed: {batches} batches on time, {entries} ledger entries, {carried} leases won across \
+         the switch, where writes paused for {pause:.2?}"
+    ));
+    Ok(Switch { is_staged: switch.is_staged && carried > 0, ..switch })
+}
+
