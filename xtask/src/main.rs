@@ -2,6 +2,7 @@
 
 mod check;
 mod fuzz;
+mod imports;
 mod install;
 mod layout;
 mod mutants;

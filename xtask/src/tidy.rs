@@ -22,6 +22,12 @@ pub(crate) fn check(root: &Path) -> Result<()> {
         let name = path.strip_prefix(root)?.display();
         let source = fs::read_to_string(&path)?;
         report.extend(complaints(&source).iter().map(|complaint| format!("{name}: {complaint}")));
+        if path.ends_with("src/lib.rs") || path.ends_with("src/main.rs") {
+            for circle in crate::imports::circles(&path)? {
+                report
+                    .push(format!("{name}: these modules import each other in a circle: {circle}"));
+            }
+        }
     }
     ensure!(report.is_empty(), "the tree is untidy:\n{}", report.join("\n"));
     Ok(())
