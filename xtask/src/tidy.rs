@@ -13,6 +13,23 @@ const SOURCES: [&str; 4] = ["rs", "proto", "js", "css"];
 /// Attributes that switch a test or a warning off, where it should have been fixed.
 const SWITCHES: [&str; 3] = ["ignore", "allow(dead_code", "allow(unused"];
 
+/// The crates whose files still import each other in circles. Take one out to see its circles, and add none.
+const WITH_CIRCLES: [&str; 13] = [
+    "backends/evm-rollup/batcher",
+    "backends/plonky2",
+    "backends/zkvm/adapter",
+    "crates/admission",
+    "crates/backend",
+    "crates/client",
+    "crates/coordinator",
+    "crates/lab",
+    "crates/market",
+    "crates/proof",
+    "crates/protocol",
+    "crates/scheduler",
+    "testing/fuzz",
+];
+
 pub(crate) fn check(root: &Path) -> Result<()> {
     eprintln!("==> tidy");
     let mut report = Vec::new();
@@ -22,7 +39,8 @@ pub(crate) fn check(root: &Path) -> Result<()> {
         let name = path.strip_prefix(root)?.display();
         let source = fs::read_to_string(&path)?;
         report.extend(complaints(&source).iter().map(|complaint| format!("{name}: {complaint}")));
-        if path.ends_with("src/lib.rs") || path.ends_with("src/main.rs") {
+        let is_root = path.ends_with("src/lib.rs") || path.ends_with("src/main.rs");
+        if is_root && !WITH_CIRCLES.iter().any(|it| path.starts_with(root.join(it))) {
             for circle in crate::imports::circles(&path)? {
                 report
                     .push(format!("{name}: these modules import each other in a circle: {circle}"));

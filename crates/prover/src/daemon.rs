@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use coppice_client::Signer;
-use coppice_market::Amount;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;

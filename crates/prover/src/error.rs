@@ -1,18 +1,5 @@
 //! Why a daemon stops.
 
-use coppice_client::Signer;
-use coppice_market::Amount;
-use std::path::PathBuf;
-use std::sync::Arc;
-use tokio_util::sync::CancellationToken;
-
-use crate::config::Config;
-use crate::input_cache::InputCache;
-use crate::risk_policy::RiskPolicy;
-use crate::session::Session;
-use crate::upkeep::Upkeep;
-use crate::{Caution, Executor, Observer};
-
 /// Why a daemon cannot go on. An outage is never a reason: it waits those out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DaemonError {

@@ -1,18 +1,6 @@
 //! Why a daemon declines an offer.
 
-use coppice_market::{Amount, Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, Span};
-use coppice_proof::SystemName;
-use std::collections::BTreeMap;
-use std::time::Duration;
-use tokio::time::Instant;
-
-use crate::risk_policy::line::Line;
-use crate::risk_policy::line::longest_time;
-use crate::risk_policy::memory::Memory;
-use crate::risk_policy::risk::Risk;
-use crate::risk_policy::risk::{Audit, Statement};
-use crate::risk_policy::speed::Speed;
-use crate::{Job, Step};
+use coppice_market::{Amount, Span};
 
 /// Why an offer was left to lapse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 
 use crate::link::Uplink;
-use crate::{LocalWorker, Port, Worker};
+use crate::{LocalWorker, Worker};
 
 /// A drain gives up when the link has been down for this long, since only the coordinator can end it.
 const DRAIN_LINK_TIMEOUT: Duration = Duration::from_secs(10);

@@ -1,25 +1,25 @@
 //! Plays one case from its founding to its verdict.
 
-use std::ops::Range;
-use std::path::Path;
-use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use coppice_lab::drill::Load;
 use coppice_lab::live::cluster::PortBlock;
-use coppice_lab::live::{Clock, Pace, RunDirectory, Stage};
+use coppice_lab::live::{Pace, RunDirectory, Stage};
 use coppice_lab::scenario::{Overrides, Scenario};
-use coppice_market::{LeaseTime, Rules};
-use coppice_protocol::RecentQuery;
+use coppice_market::Rules;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
-use crate::cases::Case;
+use crate::case::Case;
 use crate::network::{self, MEMBERS, Network};
 use crate::old_users::OldUsers;
-use crate::terminal::wait_for;
+use crate::trial::{Narrator, Switch, Trial};
 use crate::{FIRST, LATEST, Options, lone, verdict};
 
 const PROVERS_PER_PROCESS: usize = 50;
 /// A case that passes without having been staged is played again. One that fails never is.
 const STAGING_ATTEMPTS: usize = 4;
+/// Unoptimised nodes would spend most of their time on a drill's 50 writes a second.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Plays one case. If it fails, its folder is kept and named in the error.
 pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) -> Result<()> {
@@ -97,4 +97,3 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
     ));
     Ok(Switch { is_staged: switch.is_staged && carried > 0, ..switch })
 }
-

@@ -1,12 +1,7 @@
 //! Who dials a worker's port, or a coordinator's port for workers.
 
 use coppice_proof::MachineName;
-use coppice_worker::Source;
-use coppice_worker::link::{Dial, PeerName};
-use std::io;
-use tokio::sync::mpsc;
-
-use super::{Link, Network, Place, Stream};
+use coppice_worker::link::PeerName;
 
 /// Who has dialled.
 #[derive(Clone, Copy)]

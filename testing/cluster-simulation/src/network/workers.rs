@@ -2,7 +2,6 @@
 
 use std::io;
 
-use coppice_proof::MachineName;
 use coppice_worker::Source;
 use coppice_worker::link::{Dial, PeerName};
 use tokio::sync::mpsc;
