@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 
 use crate::link::Uplink;
-use crate::{LocalWorker, Port, Worker};
+use crate::{LocalWorker, Worker};
 
 /// A drain gives up when the link has been down for this long, since only the coordinator can end it.
 const DRAIN_LINK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,11 +60,6 @@ impl Process {
     pub(crate) fn max_request_bytes(&self) -> usize {
         let amended = self.worker.checkers.amended().max_proof_bytes;
         coppice_protocol::max_request_bytes(amended.max(self.genesis.rules.max_proof_bytes))
-    }
-
-    /// What the public port answers.
-    pub fn port(self: &Arc<Self>) -> Port {
-        Port::new(self.clone())
     }
 
     /// Takes no more uploads, and waits until the coordinator needs nothing that is here. Says no if

@@ -11,7 +11,6 @@
 mod governor;
 mod links;
 mod tempo;
-mod turnover;
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -25,10 +24,9 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::governor::Governor;
+use self::governor::{Governor, Progress};
 use self::links::Links;
 use self::tempo::Tempo;
-use self::turnover::Turnover;
 
 /// The delay to settle at. Clients start to send copies elsewhere at half a second.
 const TARGET: Duration = Duration::from_millis(300);
@@ -43,6 +41,10 @@ const SAMPLES: usize = 9;
 const TURNS_PER_CALL: u32 = 4;
 /// For how long the quickest commit is taken for what the network and the disks need anyway.
 const BASELINE_MEMORY: Duration = Duration::from_secs(30);
+/// The queues of an overloaded node fill and empty in waves, a few seconds apart.
+const JAM_MEMORY: Duration = Duration::from_secs(10);
+/// How many times the median delay of such a wave its slowest message may take.
+const JAM_TAIL: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Strain {
@@ -60,13 +62,27 @@ struct Gauges {
     /// Recent commits that no later one has beaten, so the first is the quickest.
     quickest_commits: VecDeque<(Instant, Duration)>,
     governor: Governor,
-    turnover: Turnover,
+    /// The delay, smoothed over about a second.
+    mean_delay: Duration,
+    /// The longest delay of a recent overload, and when that was.
+    jam: Option<(Duration, Instant)>,
     tempo: Tempo,
     /// When it may next warn of an overload.
     quiet_until: Option<Instant>,
 }
 
 impl Gauges {
+    fn note_delay(&mut self, delay: Duration) {
+        self.mean_delay = (self.mean_delay * 7 + delay.min(TARGET)) / 8;
+        if delay > TARGET.max(self.recent_jam()) {
+            self.jam = Some((delay, Instant::now()));
+        }
+    }
+
+    fn recent_jam(&self) -> Duration {
+        self.jam.filter(|(_, at)| at.elapsed() < JAM_MEMORY).map_or(Duration::ZERO, |it| it.0)
+    }
+
     fn delay(&self) -> Duration {
         let turns = self.threads.iter().map(|waits| waits.median() * TURNS_PER_CALL);
         turns
@@ -113,6 +129,18 @@ impl Strain {
         self.gauges.lock().delay()
     }
 
+    /// How long a message that is on its way here may have been held up.
+    pub(crate) fn longest_delay(&self) -> Duration {
+        let gauges = self.gauges.lock();
+        gauges.delay().max(gauges.recent_jam() * JAM_TAIL)
+    }
+
+    /// The least time between messages that each cost signatures or a sync. While requests queue anyway,
+    /// fewer and larger messages shorten the queues by more than this adds.
+    pub(crate) fn batching_delay(&self) -> Duration {
+        self.gauges.lock().mean_delay / 2
+    }
+
     /// See [`coppice_protocol::Notice::Slowdown`].
     pub(crate) fn slowdown(&self) -> u32 {
         self.slowdown.load(Ordering::Relaxed).max(1)
@@ -131,11 +159,10 @@ impl Strain {
         let is_jammed = delay > TARGET || Duration::from(market.claim_delay()) > SLOW_CLAIM;
         let crowd = tempo::crowd(provers, market.rules());
         self.slowdown.store(gauges.tempo.slowdown(is_jammed, crowd, now), Ordering::Relaxed);
-        let open = market.headroom().busy_slots;
-        if let Some(rate) = gauges.turnover.of_quick_jobs(market.offers_made(), open, now) {
-            gauges.governor.note_quick_jobs(rate, delay);
-        }
-        let limit = gauges.governor.limit(delay, market.offers_made(), now);
+        gauges.note_delay(delay);
+        let offers = market.offers_made();
+        let ended = offers.saturating_sub(market.headroom().busy_slots);
+        let limit = gauges.governor.limit(delay, Progress { offers, ended }, now);
         if delay > TARGET && gauges.quiet_until.is_none_or(|until| until <= now) {
             gauges.quiet_until = Some(now + WARNING_INTERVAL);
             tracing::warn!(?delay, offers_per_second = limit, "overloaded; asking for less work");
@@ -169,6 +196,18 @@ mod tests {
     fn delay_after(strain: &Strain, commits: &[u64]) -> u128 {
         commits.iter().for_each(|&millis| strain.note_commit(Duration::from_millis(millis)));
         strain.delay().as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_jam_makes_a_node_patient_and_its_messages_fewer_but_not_for_long() {
+        let strain = Strain::default();
+        let after = |millis| {
+            (0..50).for_each(|_| strain.gauges.lock().note_delay(Duration::from_millis(millis)));
+            [strain.longest_delay(), strain.batching_delay()].map(|it| it.as_millis())
+        };
+        assert_eq!([after(0), after(1_000), after(0)], [[0, 0], [3_000, 149], [3_000, 0]]);
+        tokio::time::advance(JAM_MEMORY).await;
+        assert_eq!(after(0), [0, 0]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod claiming;
 mod clocks;
 mod confirmation;
 mod copies;
@@ -39,6 +40,7 @@ mod removed_keys;
 mod rogue;
 mod round_trips;
 mod silence;
+mod slow_disk;
 mod slow_lines;
 mod space;
 mod stage;

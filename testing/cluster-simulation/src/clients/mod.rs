@@ -106,7 +106,7 @@ impl Play {
         let rollups = plot.stage.cast.rollups.iter().enumerate().map(async |(number, rollup)| {
             let client = connect(plot, &self.network, number);
             let open = || Operator::open(&plot.stage, rollup, client.clone());
-            let operator = until_there_is_space(open).await?;
+            let operator = until_there_is_space(plot, open).await?;
             let (work, checked) = (operator.operate(recorder), watch::Sender::new(0));
             operator.read_during(work, readers, &checked, recorder).await?;
             anyhow::Ok(operator.final_batches())
@@ -148,13 +148,23 @@ impl Play {
     }
 }
 
+/// The same `plot`, with the opening balances of the clients that are not in its cast.
+pub(crate) fn funded(mut plot: Plot) -> Plot {
+    let (seed, has_programs, genesis) = (plot.seed, plot.has_programs(), &mut plot.genesis);
+    genesis.balances.extend(transfers::funds(seed).chain(abandons::funds(seed)));
+    genesis.balances.extend([pauper::funds(seed, &genesis.rules)]);
+    genesis.balances.extend(has_programs.then(|| programs::funds(seed)));
+    plot
+}
+
 /// Sends a request again for as long as the coordinators have no disk space for it, or have
-/// suspended its proof system.
+/// suspended its proof system as the `plot` has them do.
 async fn until_there_is_space<T, E: Into<anyhow::Error>, Answer: Future<Output = Result<T, E>>>(
+    plot: &Plot,
     send: impl Fn() -> Answer,
 ) -> Result<T> {
     let must_wait = |refusal: &Error| {
-        refusal.is(RefusalCode::OutOfSpace) || refusal.is(RefusalCode::SystemSuspended)
+        refusal.is(RefusalCode::OutOfSpace) || amendments::is_planned_suspension(plot, refusal)
     };
     loop {
         match send().await.map_err(Into::into) {
