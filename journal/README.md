@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and the
 wrong guesses. Each was written at the time, so later entries may overtake earlier figures.
 "The design" is the plan that came before any code. [The architecture](../docs/architecture.md) is what became of it.
-The commit beside an entry is where its code, or the chief part of it, came in. [The bugs](#bugs) are listed apart, at the end.
+The commit beside an entry is where its code, or the chief part of it, came in. [The bugs](bugs/README.md) have a folder of their own.
 
 ## The main job
 
@@ -83,6 +83,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Rules and proof systems change by amendment](amendments.md)
 - [An operator caps its fee, and a prover sets conditions](naming-a-price.md)
 - [Several hot keys, withdrawals at work, and a rollup's change of operator](keys-and-owners.md)
+- [A rollup changes its terms](changing-terms.md)
 - [Noticing that a replica has gone wrong](divergence.md) · `3392796`
 - [What one lying coordinator could still do](lying-coordinators.md) · `8c79b25`
 - [Clock errors that added up](clocks.md)
@@ -120,6 +121,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [After 100,000 batches](longevity.md) · `6bba395`
 - [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md) · `4a4c517`
 - [Pushed confirmations, reads in one round trip, and what an idle node does](pushed-confirmations.md)
+- [The CPU time of a tiny job](cpu-for-each-job.md)
 - [Why five busy coordinators swung between saturation and a pause](swings.md) · `423a583`
 - [Twenty seconds without one node jammed the other four for good](standby-jam.md) · `d002a5d`
 - [The brief, the peer, and three flaky tests](after-the-speed-work.md) · `5f2f420`

@@ -11,11 +11,15 @@ import { empty } from '../parts/states.js';
 const PAGE = 50;
 
 export const backlogOf = rollup => Number(rollup.next_sequence) - Number(rollup.next_final);
+// The terms of a rollup's next batch.
+export const termsOf = ({ registration, versions, next_sequence }) =>
+  versions.findLast(version => Number(version.from) <= Number(next_sequence))?.terms ?? { ...registration, ...registration.profile };
 const nameOf = rollup => rollup.registration.name;
 
 export async function rollupsPage({ after, find }, { signal, draw }) {
+  const isNamed = rollup => nameOf(rollup).toLowerCase().includes(find.toLowerCase());
   await every(2000, signal, async () => {
-    const found = find ? await search(find, signal) : (await read('rollups', { after })).rollups;
+    const found = find ? await rollupsWhere(isNamed, signal) : (await read('rollups', { after })).rollups;
     if (signal.aborted) return;
     if (find && found.some(rollup => nameOf(rollup) === find)) return location.replace(to.rollup(find));
     const shown = found.slice(0, PAGE);
@@ -29,12 +33,13 @@ export async function rollupsPage({ after, find }, { signal, draw }) {
   });
 }
 
-async function search(text, signal) {
+/** About a page of the rollups that pass a test. */
+export async function rollupsWhere(isWanted, signal) {
   const found = [];
   for (let after; found.length < PAGE && !signal.aborted; ) {
     const { rollups } = await read('rollups', { after });
     if (!rollups.length) break;
-    found.push(...rollups.filter(rollup => nameOf(rollup).toLowerCase().includes(text.toLowerCase())));
+    found.push(...rollups.filter(isWanted));
     after = nameOf(rollups.at(-1));
   }
   return found;
@@ -43,9 +48,9 @@ async function search(text, signal) {
 const list = rollups => table(rollups, [
   ['Rollup', rollup => h('b', {}, rollupLink(nameOf(rollup)))],
   ['Operator', rollup => proverLink(rollup.operator), 'wide'],
-  ['Proof system', rollup => name(rollup.registration.profile.system), 'wide'],
-  ['Window', rollup => length(rollup.registration.window), 'number wide'],
+  ['Proof system', rollup => name(termsOf(rollup).system), 'wide'],
+  ['Window', rollup => length(termsOf(rollup).window), 'number wide'],
   ['Mode', rollup => rollup.registration.thrifty ? 'Thrifty' : 'Hurry', 'wide'],
   ['Final batches', rollup => count(rollup.next_final), 'number'],
-  ['Backlog', rollup => `${count(backlogOf(rollup))} of ${count(rollup.registration.backlog_limit)}`, 'number'],
+  ['Backlog', rollup => `${count(backlogOf(rollup))} of ${count(termsOf(rollup).backlog_limit)}`, 'number'],
 ]);

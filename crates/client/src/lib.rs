@@ -38,6 +38,7 @@
 //! # }
 //! ```
 
+mod agreed_ledger;
 mod client;
 mod electorate;
 mod errands;
@@ -59,7 +60,9 @@ mod rules;
 mod settle;
 mod signer;
 mod start;
+mod terms;
 mod transport;
+mod trusted_profiles;
 mod uploads;
 mod watch;
 mod work;

@@ -7,7 +7,7 @@ use coppice_coordinator::{Config, NodeError, Releases, inherited_key};
 use futures::FutureExt;
 
 use crate::failure::Outcome;
-use crate::options::NodeOptions;
+use crate::options::{NodeOptions, guard_secrets, misnamed_backend};
 use crate::output::Output;
 use crate::runtime::StopSignals;
 
@@ -42,6 +42,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    guard_secrets();
     let key = inherited_key().context("cannot take the key from the other release's program")?;
     let (config, key) = arguments.node.load_with(key)?;
     if arguments.print_config {
@@ -49,9 +50,18 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         return Ok(());
     }
     let config = Config { trust_disk: arguments.trust_disk, ..config };
-    let mut signals = StopSignals::listen()?;
+    let mut signals = StopSignals::listen_as_daemon()?;
     let releases = Releases::find();
-    match coppice_coordinator::run(config, key.clone(), signals.next()).await {
+    let misnamed = misnamed_backend(config.backends.clone(), config.genesis.clone());
+    let mut outcome = Ok(());
+    let stop = async {
+        tokio::select! {
+            () = signals.next() => {}
+            failure = misnamed => outcome = Err(failure),
+        }
+    };
+    let ended = coppice_coordinator::run(config, key.clone(), stop).await;
+    match ended {
         Err(NodeError::Superseded) if releases.has_next() => {
             give_way(signals, || releases.execute_next(&key))?;
         }
@@ -63,7 +73,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         Err(removed @ NodeError::Removed(_)) => tracing::warn!("{removed}"),
         ended => ended?,
     }
-    Ok(())
+    outcome
 }
 
 /// Becomes another release's program, unless a stop signal came while the node was stopping.

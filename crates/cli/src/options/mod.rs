@@ -1,6 +1,7 @@
 //! Flags that several commands share, each with what it takes to act on it.
 
 mod backend;
+mod backend_names;
 mod card;
 mod keystore;
 mod leaf_work;
@@ -17,17 +18,18 @@ mod transactions;
 use coppice_market::Span;
 
 pub(crate) use backend::BackendOptions;
+pub(crate) use backend_names::misnamed_backend;
 pub(crate) use card::parse_card;
 pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
 pub(crate) use leaf_work::LeafWorkOptions;
 pub(crate) use network::NetworkOptions;
-pub(crate) use node::{NodeOptions, bind_address};
-pub(crate) use password::PasswordOptions;
+pub(crate) use node::NodeOptions;
+pub(crate) use password::{PasswordOptions, guard_secrets};
 pub(crate) use plan::PlanFile;
 pub(crate) use profile::{ProfileOptions, parse_settings, read_program};
 pub(crate) use report::{ReportOptions, conclude};
 pub(crate) use scenario::ScenarioOptions;
-pub(crate) use signer::{OrderOptions, SignerOptions};
+pub(crate) use signer::{NOTHING_SENT, OrderOptions, SignerOptions};
 pub(crate) use transactions::Format;
 
 /// Reads `3500ms`, `90s` or `7m30s`.

@@ -29,7 +29,7 @@ pub use self::dial::{Dialler, LINK_NAME, PEER_NAME, peer_name, seat};
 pub use self::error::WorkerError;
 use crate::disk::{Ballast, DiskFailure, SegmentFiles, claim_directory, outlast_full_disks};
 use crate::link::Peers;
-use crate::{Backends, Checkers, LocalWorker, Parts, Process, Source, ThreadPool};
+use crate::{Backends, Checkers, LocalWorker, Parts, Port, Process, Source, ThreadPool};
 
 /// The version of what is in a worker's data directory.
 const LAYOUT: u32 = 1;
@@ -75,8 +75,14 @@ async fn run_once(
     let for_peers = move |visitor, stream| {
         serve_peer(peers.clone(), worker.clone(), transfers.clone(), visitor, stream)
     };
-    let (tls, limits) = (acceptor(&certificate), config.limits.fit_open_files());
-    public.handle().spawn(http::serve(process.port(), listener, tls, limits, for_peers));
+    let (tls, limits) = (acceptor(&certificate), config.limits.fit_host());
+    public.handle().spawn(http::serve(
+        Port::new(process.clone()),
+        listener,
+        tls,
+        limits,
+        for_peers,
+    ));
     tracing::info!(%name, listen = %config.listen, %coordinator, "listening");
 
     let home = Source { coordinator, worker: None, address: config.coordinator.clone() };
@@ -97,7 +103,8 @@ async fn run_once(
 
 fn load_credential(path: &Path) -> Result<(Certificate, Address, MachineName), WorkerError> {
     let unusable = |reason: String| WorkerError::Credential { path: path.into(), reason };
-    let text = fs::read_to_string(path).map_err(|error| unusable(error.to_string()))?;
+    let text = fs::read_to_string(path)
+        .map_err(|cause| WorkerError::Unreadable { path: path.into(), cause })?;
     let read = Certificate::from_secret_pem(&text).and_then(|certificate| {
         let (coordinator, name) = tls::worker(certificate.key().cert.first()?)?;
         Some((certificate, coordinator, name))

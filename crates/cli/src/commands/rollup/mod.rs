@@ -1,10 +1,13 @@
 //! `coppice rollup`
 
 mod accept;
+mod check;
+mod health;
 mod list;
+mod monitor;
 mod offer;
 mod register;
-mod set_program;
+mod set_terms;
 mod show;
 
 use crate::failure::Outcome;
@@ -21,8 +24,8 @@ Examples:
 pub(crate) enum Command {
     /// Register a rollup, whose batches you will submit and pay for
     Register(Box<register::Arguments>),
-    /// Change a rollup's guest program, from a batch number on
-    SetProgram(Box<set_program::Arguments>),
+    /// Change a rollup's window, backlog limit, proof system or program, from a batch number on
+    SetTerms(Box<set_terms::Arguments>),
     /// Offer a rollup to another account
     Offer(offer::Arguments),
     /// Become the operator of a rollup that was offered to you
@@ -30,6 +33,10 @@ pub(crate) enum Command {
     /// Show a rollup's terms and how far it has come
     #[command(alias = "status")]
     Show(show::Arguments),
+    /// Fail if a rollup needs attention: a late or failing batch, a full backlog or a low balance
+    Check(check::Arguments),
+    /// Serve a rollup's metrics, for Prometheus to alert on
+    Monitor(monitor::Arguments),
     /// List every rollup
     List(list::Arguments),
 }
@@ -38,10 +45,12 @@ impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
             Self::Register(arguments) => register::run(*arguments, output).await,
-            Self::SetProgram(arguments) => set_program::run(*arguments, output).await,
+            Self::SetTerms(arguments) => set_terms::run(*arguments, output).await,
             Self::Offer(arguments) => offer::run(arguments, output).await,
             Self::Accept(arguments) => accept::run(arguments, output).await,
             Self::Show(arguments) => show::run(arguments, output).await,
+            Self::Check(arguments) => check::run(arguments, output).await,
+            Self::Monitor(arguments) => monitor::run(arguments, output).await,
             Self::List(arguments) => list::run(arguments, output).await,
         }
     }

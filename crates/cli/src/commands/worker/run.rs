@@ -6,7 +6,7 @@ use coppice_worker::server::{self, Config, WorkerError};
 use tokio::sync::oneshot;
 
 use crate::failure::Outcome;
-use crate::options::BackendOptions;
+use crate::options::{BackendOptions, misnamed_backend};
 use crate::runtime::StopSignals;
 
 const EXAMPLES: &str = "\
@@ -38,13 +38,16 @@ pub(super) async fn run(Arguments { config, data_dir, backends }: Arguments) -> 
         Config::load(&if config.is_dir() { config.join(Config::FILE) } else { config })?;
     config.data_dir = data_dir.unwrap_or(config.data_dir);
     config.backends.extend(backends.programs());
-    let (mut signals, (drain, asked_to_drain)) = (StopSignals::listen()?, oneshot::channel());
+    let (mut signals, (drain, asked_to_drain)) =
+        (StopSignals::listen_as_daemon()?, oneshot::channel());
     let two_signals = async {
         signals.next().await;
         _ = drain.send(());
         signals.next().await;
     };
+    let misnamed = misnamed_backend(config.backends.clone(), config.genesis.clone());
     tokio::select! {
+        failure = misnamed => Err(failure),
         ended = server::run(config, async { _ = asked_to_drain.await }) => Ok(ended?),
         () = two_signals => Err(WorkerError::Undrained.into()),
     }
