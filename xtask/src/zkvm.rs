@@ -28,13 +28,13 @@ const STEPS: &[(&str, Step)] = &[
     ("evm", |root| {
         run(cargo(root, EVM, "test --locked --no-fail-fast").env("COPPICE", coppice(root)?))
     }),
-    ("hostile", |root| test_openvm(root, "--skip soundness::")),
+    ("hostile", |root| run(&mut openvm_tests(root, "--skip soundness::"))),
     ("evm-guest", execute_evm_guest),
     ("guide", |root| script(root, "backends/openvm/tests/guide")),
     ("demo", |root| script(root, "backends/evm-rollup/demo")),
-    ("network", |root| script(root, "backends/openvm/tests/network")),
+    ("false-batches", |root| script(root, "backends/openvm/tests/false-batches")),
     ("conformance", |root| script(root, "backends/openvm/tests/conformance")),
-    ("soundness", |root| test_openvm(root, "soundness::")),
+    ("soundness", |root| run(openvm_tests(root, "soundness::").env("COPPICE", coppice(root)?))),
     ("faults", |root| script(root, "backends/evm-rollup/faults/run")),
 ];
 
@@ -77,12 +77,8 @@ fn lint(root: &Path) -> Result<()> {
     run(&mut cargo(root, EVM, "test --locked --no-run"))
 }
 
-fn test_openvm(root: &Path, filter: &str) -> Result<()> {
-    run(&mut cargo(
-        root,
-        OPENVM,
-        &format!("test --release --locked --lib --test proofs -- {filter}"),
-    ))
+fn openvm_tests(root: &Path, filter: &str) -> Command {
+    cargo(root, OPENVM, &format!("test --release --locked --lib --test proofs -- {filter}"))
 }
 
 /// The EVM rollup's tests, with each leaf also executed in the zkVM. Nothing is proved.

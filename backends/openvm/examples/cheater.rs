@@ -1,15 +1,17 @@
 //! A backend for a dishonest prover, which the scripts put on a network.
 //!
-//! - `cheater forge ELF` proves each leaf with `tests/hostile-guest`, which publishes the required
+//! - `cheater forge ELF` proves each job with `tests/hostile-guest`, which publishes the required
 //!   claim and runs no transaction. The proof is a real one, of another program.
 //! - `cheater stall` takes any job, and never finishes it.
+//! - `cheater replay FOLDER` delivers the file that is named after a job's claim, or else stalls.
 
+use std::path::PathBuf;
 use std::time::Duration;
 use std::{env, fs, thread};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use coppice_guest::framing;
+use coppice_guest::{Claim, framing};
 use coppice_openvm::{OpenVm, OpenVmProver};
 use coppice_proof::{
     BatchId, Cancelled, CheckError, Digest, LeafInput, Manifest, Profile, Proof, ProofId,
@@ -21,7 +23,8 @@ fn main() -> Result<()> {
     let cheat = match (env::args().nth(1).as_deref(), env::args().nth(2)) {
         (Some("forge"), Some(file)) => Cheat::Forge { elf: fs::read(file)? },
         (Some("stall"), None) => Cheat::Stall,
-        _ => bail!("the arguments are `forge ELF` or `stall`"),
+        (Some("replay"), Some(folder)) => Cheat::Replay { folder: folder.into() },
+        _ => bail!("the arguments are `forge ELF`, `stall` or `replay FOLDER`"),
     };
     let honest = ZkvmSystem::new(Limits::new::<OpenVm>()?);
     Ok(coppice_backend::serve("cheater", |_| Cheater { honest, cheat })?)
@@ -31,6 +34,7 @@ fn main() -> Result<()> {
 enum Cheat {
     Forge { elf: Vec<u8> },
     Stall,
+    Replay { folder: PathBuf },
 }
 
 #[derive(Debug)]
@@ -40,13 +44,32 @@ struct Cheater {
 }
 
 impl Cheater {
-    fn forge(&self, elf: &[u8], task: &Task, coverage: Coverage) -> Result<Bytes> {
-        let (claim, prover) = (self.honest.claim(task, &coverage)?, OpenVmProver::start()?);
-        let attack = framing::encode(["publish the witness"]).into();
-        let inputs = leaf_inputs(&claim, attack, claim.output().to_vec().into());
-        let proof = prover.prove_leaf(&prover.load(elf)?.0, &inputs)?;
+    fn cheat(
+        &self,
+        task: &Task,
+        coverage: Coverage,
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        let claim = self.honest.claim(task, &coverage)?;
+        let proof = match &self.cheat {
+            Cheat::Forge { elf } => {
+                forge(elf, &claim).map_err(|error| ProveError::Unable(error.to_string()))?
+            }
+            Cheat::Stall => return Err(stall(cancelled)),
+            Cheat::Replay { folder } => {
+                let file = folder.join(Digest(claim.id()).to_string());
+                fs::read(file).map_err(|_| stall(cancelled))?
+            }
+        };
         Ok(Envelope { claim, cuts: coverage.cuts, proof: &proof }.encode())
     }
+}
+
+fn forge(elf: &[u8], claim: &Claim) -> Result<Vec<u8>> {
+    let attack = framing::encode(["publish the witness"]).into();
+    let inputs = leaf_inputs(claim, attack, claim.output().to_vec().into());
+    let prover = OpenVmProver::start()?;
+    prover.prove_leaf(&prover.load(elf)?.0, &inputs)
 }
 
 fn stall(cancelled: Cancelled<'_>) -> ProveError {
@@ -67,9 +90,7 @@ impl ProofSystem for Cheater {
         input: &LeafInput,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
-        let Cheat::Forge { elf } = &self.cheat else { return Err(stall(cancelled)) };
-        let forged = self.forge(elf, task, Coverage::leaf(&input.transactions));
-        forged.map_err(|error| ProveError::Unable(error.to_string()))
+        self.cheat(task, Coverage::leaf(&input.transactions), cancelled)
     }
 
     /// The daemon sends no proof that its own backend rejects.
@@ -99,14 +120,12 @@ impl ProofSystem for Cheater {
 
     fn merge(
         &self,
-        _: &Task,
-        _: &[Proof; 2],
+        task: &Task,
+        [left, right]: &[Proof; 2],
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
-        match self.cheat {
-            Cheat::Forge { .. } => Err(unsupported().into()),
-            Cheat::Stall => Err(stall(cancelled)),
-        }
+        let coverage = |child: &Proof| Envelope::decode(&child.bytes).map(|it| it.coverage());
+        self.cheat(task, Coverage::merge(&coverage(left)?, &coverage(right)?), cancelled)
     }
 
     fn describe(

@@ -67,10 +67,9 @@ fn a_program_that_panics_loops_or_fills_its_heap_is_rejected() {
     assert_rejected(&HOSTILE, endless, "does not end within its budget");
 }
 
-/// The prover of a first leaf has the address 0x0101...01.
 #[test]
 fn a_program_that_runs_only_for_a_friend_is_rejected_by_other_provers() {
-    let own = stated("run for 0x0101010101010101010101010101010101010101", START);
+    let own = stated("run for 0x7e5f4552091a69125d5dfcb7b8c2659029395bdf", START);
     assert_eq!(execute(&HOSTILE, own), Ok(()));
     let other = stated("run for 0x0202020202020202020202020202020202020202", START);
     assert_rejected(&HOSTILE, other, "the program panicked");

@@ -8,4 +8,5 @@
 mod dishonest;
 mod hostile;
 mod rollup;
+mod slashing;
 mod soundness;

@@ -9,14 +9,15 @@ use bytes::Bytes;
 use coppice_guest::Claim;
 use coppice_openvm::OpenVm;
 use coppice_proof::{
-    Address, BatchId, Cancelled, CheckError, Digest, GuestProgram, LeafInput, Manifest, Plan,
-    PlannedLeaf, Position, Profile, Proof, ProofId, ProofSystem, Settings, State, Task,
-    Transactions, Tree,
+    BatchId, Cancelled, CheckError, Digest, GuestProgram, LeafInput, Manifest, Plan, PlannedLeaf,
+    Position, Profile, Proof, ProofId, ProofSystem, Settings, State, Task, Transactions, Tree,
 };
 use coppice_zkvm::{Coverage, Envelope, Limits, Zkvm, ZkvmSystem, build_guest};
 
-const BACKEND: &str = env!("CARGO_BIN_EXE_coppice-openvm");
-const SCRATCH: &str = env!("CARGO_TARGET_TMPDIR");
+pub(crate) const BACKEND: &str = env!("CARGO_BIN_EXE_coppice-openvm");
+pub(crate) const SCRATCH: &str = env!("CARGO_TARGET_TMPDIR");
+/// The address of the private key 1, with which `tests/slashing` delivers these tests' proofs.
+const PROVER: &str = "0x7e5f4552091a69125d5dfcb7b8c2659029395bdf";
 pub(crate) const START: State = State(Digest::ZERO);
 pub(crate) const NEVER: Cancelled<'static> = &|| false;
 
@@ -83,11 +84,11 @@ pub(crate) fn sum(sum: u8) -> State {
 }
 
 pub(crate) struct Rollup {
-    guest: Guest,
+    pub(crate) guest: Guest,
     profile: Profile,
-    tree: Tree,
+    pub(crate) tree: Tree,
     batch: BatchId,
-    transactions: Transactions,
+    pub(crate) transactions: Transactions,
     manifest: Manifest,
 }
 
@@ -112,11 +113,11 @@ impl Rollup {
         let transactions = Transactions::new(leaves.iter().map(|leaf| leaf.transaction));
         let transactions = transactions.unwrap().with_plan(plan).unwrap();
         let manifest = SYSTEM.describe(&profile, tree, START, &transactions).unwrap();
-        let batch = "test/7".parse().unwrap();
+        let batch = "test/0".parse().unwrap();
         Self { guest: guest.clone(), profile, tree, batch, transactions, manifest }
     }
 
-    /// The task of a job, if every job below it was done by its own prover. Nothing is proved.
+    /// The task of a job, if [`PROVER`] does it and every job below it. Nothing is proved.
     pub(crate) fn task(&self, level: u8, index: u16) -> Task {
         let children = self.tree.children(Position { level, index });
         let children = children.map(|pair| pair.map(|child| self.task(child.level, child.index)));
@@ -127,9 +128,8 @@ impl Rollup {
             }
         };
         let id = |task: Task| ProofId(Digest(self.claim(&task).id()));
-        let (children, prover) =
-            (children.map(|it| it.map(id)), [16 * level + index as u8 + 1; 20]);
-        Task { profile: self.profile.clone(), statement, children, prover: Address(prover) }
+        let (children, prover) = (children.map(|it| it.map(id)), PROVER.parse().unwrap());
+        Task { profile: self.profile.clone(), statement, children, prover }
     }
 
     pub(crate) fn input(&self, leaf: u16) -> LeafInput {
@@ -165,12 +165,16 @@ impl Rollup {
 
     /// An honest proof of a job.
     pub(crate) fn proof(&self, level: u8, index: u16) -> Proof {
-        let task = self.task(level, index);
-        let children = self.tree.children(task.statement.job.position);
+        self.prove(self.task(level, index))
+    }
+
+    pub(crate) fn prove(&self, task: Task) -> Proof {
+        let position = task.statement.job.position;
+        let children = self.tree.children(position);
         let children = children.map(|pair| pair.map(|child| self.proof(child.level, child.index)));
         let bytes = cached(&task, || {
             let proof = match &children {
-                None => SYSTEM.prove_leaf(&task, &self.input(index), NEVER),
+                None => SYSTEM.prove_leaf(&task, &self.input(position.index), NEVER),
                 Some(children) => SYSTEM.merge(&task, children, NEVER),
             };
             proof.unwrap().into()

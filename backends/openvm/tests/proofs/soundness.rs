@@ -1,5 +1,6 @@
 //! A dishonest prover builds real proofs. Each is put in the envelope that its task requires, so
 //! that only the cryptography can reject it, and each test names the reason that it expects.
+//! Five kinds of forgery are then delivered to a real network, which must slash their sender.
 
 use bytes::Bytes;
 use coppice_guest::{Claim, framing, merge_claim};
@@ -13,6 +14,7 @@ use openvm_verify_stark_host::VmStarkProof;
 
 use crate::dishonest;
 use crate::rollup::*;
+use crate::slashing::assert_slashed;
 
 /// An honest job's proof, without its envelope.
 fn honest(rollup: &Rollup, level: u8, index: u16) -> ChildProof {
@@ -42,13 +44,17 @@ fn altered(proof: &[u8], alter: impl FnOnce(&mut VmStarkProof)) -> Vec<u8> {
     proof.encode_to_vec().unwrap()
 }
 
+/// `proof`, with the public values that `task` requires.
+fn rewritten(rollup: &Rollup, proof: &[u8], task: &Task) -> Vec<u8> {
+    let output = rollup.claim(task).output().map(F::from_u8).into();
+    altered(proof, |proof| proof.user_pvs_proof.public_values = output)
+}
+
 /// An honest proof is offered for `task`: as it is, and with its public values rewritten.
 #[track_caller]
 fn assert_not_transferable(rollup: &Rollup, proof: &[u8], task: &Task) {
     assert_rejected(rollup, task, proof, "another claim");
-    let output = rollup.claim(task).output().map(F::from_u8).into();
-    let rewritten = altered(proof, |proof| proof.user_pvs_proof.public_values = output);
-    assert_rejected(rollup, task, &rewritten, "public value proof");
+    assert_rejected(rollup, task, &rewritten(rollup, proof, task), "public value proof");
 }
 
 #[test]
@@ -61,11 +67,11 @@ fn honest_proofs_pass() {
     }
 }
 
-/// Its root merges a merge with a leaf, and so proofs of two programs.
+/// Its root merges a merge with a leaf, and so proofs of two programs. Another prover made both.
 #[test]
 fn an_uneven_tree_has_a_final_proof() {
     let rollup = Rollup::counter(3);
-    let proof = rollup.proof(2, 0).bytes;
+    let proof = rollup.prove(Task { prover: Address([0xee; 20]), ..rollup.task(2, 0) }).bytes;
     assert_eq!(rollup.check_final(&proof), Ok(sum(6)));
     // A tree of four leaves has its root at the same position.
     assert!(matches!(Rollup::counter(4).check_final(&proof), Err(CheckError::Rejected(_))));
@@ -88,6 +94,10 @@ fn a_wrong_root_is_rejected() {
         task.statement.after = sum(99);
         assert_not_transferable(&rollup, &honest(&rollup, level, 0).proof, &task);
     }
+    // The operator states the wrong root, and the prover helps.
+    let liar = Rollup::new(&COUNTER, &[stated("1", sum(99)); 4]);
+    let task = liar.task(0, 0);
+    assert_slashed(&liar, &task, &rewritten(&liar, &leaf(0).proof, &task));
 }
 
 #[test]
@@ -107,6 +117,7 @@ fn a_leaf_of_another_program_is_rejected() {
     let forged = dishonest::publish(&rollup.claim(&task));
     assert_proves(&forged.key, &rollup.claim(&task), &forged.proof);
     assert_rejected(&rollup, &task, &forged.proof, "exe commit");
+    assert_slashed(&rollup, &task, &forged.proof);
 }
 
 /// The rollup's own program publishes a merge's claim, with the real keys in it.
@@ -144,6 +155,7 @@ fn a_merge_under_another_merge_key_is_rejected() {
             rollup.check_final(&Envelope { claim, ..rollup.envelope(&root, &proof) }.encode());
         assert!(matches!(answer, Err(CheckError::Rejected(_))));
     }
+    assert_slashed(&rollup, &rollup.task(2, 0), &proof);
 }
 
 #[test]
@@ -193,7 +205,9 @@ fn a_merge_that_verified_nothing_is_rejected() {
 
 #[test]
 fn a_merge_that_verified_swapped_children_is_rejected() {
-    lie_about(&[leaf(1), leaf(0)], "deferral");
+    let (rollup, swapped) = (Rollup::counter(4), [leaf(1), leaf(0)]);
+    lie_about(&swapped, "deferral");
+    assert_slashed(&rollup, &rollup.task(1, 0), &merge_over(&swapped));
 }
 
 #[test]
@@ -215,6 +229,7 @@ fn an_unfinished_execution_is_rejected() {
     let (task, proof) = (rollup.task(0, 0), shortened_leaf(1).proof);
     assert_publishes(&rollup, &proof, &task);
     assert_rejected(&rollup, &task, &proof, "did not terminate");
+    assert_slashed(&rollup, &task, &proof);
 }
 
 /// The child has the right program and output, but the recursion over it cannot be satisfied.

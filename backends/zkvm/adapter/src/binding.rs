@@ -50,7 +50,7 @@ pub fn leaf_inputs(claim: &Claim, transactions: Bytes, witness: Bytes) -> Vec<By
     vec![claim.encode().into(), transactions, witness]
 }
 
-/// What `coppice_guest::run_merge` reads before the children's proofs.
+/// What the merge program reads before the children's proofs.
 pub fn merge_inputs([left, right]: &[Claim; 2], prover: [u8; 20]) -> Vec<Bytes> {
     [left.encode(), right.encode(), prover.to_vec()].map(Bytes::from).into()
 }
@@ -88,7 +88,8 @@ impl<'a> Envelope<'a> {
         decode().ok_or(CheckError::rejected("the proof is too short"))
     }
 
-    pub(crate) fn coverage(&self) -> Coverage {
+    /// The transactions that the proof says it covers.
+    pub fn coverage(&self) -> Coverage {
         Coverage { commitment: self.claim.transactions, cuts: self.cuts.clone() }
     }
 }
