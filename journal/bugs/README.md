@@ -276,7 +276,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [The market inferred the time for a second download, so a gateway could hide it and a staller feign it](inferred-download-time.md)
 - [A daemon went on claiming jobs for which it had too little memory](small-machine-never-learns.md)
 - [A prover with an unfit backend was told to start](running-prover-told-to-start.md)
-- [State that outlived its batch, its outage or its process](../state-that-outlives.md)
+- [State that outlived its batch, its outage or its process](state-that-outlives.md)
 
 ## Tests and tools
 

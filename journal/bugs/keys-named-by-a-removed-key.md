@@ -7,7 +7,7 @@ But it followed the stranger, whose heartbeats had ever higher terms. The three 
 **Cause.** A membership counts from the moment that it is in a log, and a follower took any that its leader sent. It says who may lead, whom the
 boot gate waits for, and where they are. Other nodes take the word of the newest log for all that.
 
-**Fix.** No membership enters a log unless the node's own market has agreed to it (`consensus/src/lineup.rs`, `coordinator/src/log/lineup.rs`). The voters
+**Fix.** No membership enters a log unless the node's own market has agreed to it (`consensus/src/configuration.rs`, `coordinator/src/log/configuration.rs`). The voters
 must be those of an era, or of a change whose promotion is signed, and each member must be at a place that was signed for. A follower takes the entries before
 a membership first, and applies them. A snapshot's membership is held against the snapshot's market, whose signatures are checked, now also those of a promotion.
 

@@ -17,7 +17,7 @@ use parking_lot::{Condvar, Mutex};
 /// About 20,000 lines of log, which outlasts the restart of a log collector.
 const QUEUE_BYTES: usize = 4 << 20;
 /// How long an exit waits for each stream's reader. Docker kills a process 10 s after it asks it to stop.
-const EXIT_PATIENCE: Duration = Duration::from_secs(4);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(4);
 
 static STDOUT: OnceLock<Arc<LineQueue>> = OnceLock::new();
 static STDERR: OnceLock<Arc<LineQueue>> = OnceLock::new();
@@ -45,7 +45,7 @@ pub(crate) fn queue_for_stdout(line: &str) {
 
 /// Waits until the queued lines are written, unless nobody reads them.
 pub(crate) fn drain() {
-    [&STDOUT, &STDERR].into_iter().filter_map(OnceLock::get).for_each(|it| it.drain(EXIT_PATIENCE));
+    [&STDOUT, &STDERR].into_iter().filter_map(OnceLock::get).for_each(|it| it.drain(EXIT_TIMEOUT));
 }
 
 /// Standard error: through its queue after [`never_block`], and otherwise directly. Each write

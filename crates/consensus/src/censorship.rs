@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::bundle::{Awaited, Bundle};
 use crate::node::Node;
-use crate::peers::leader::PATIENCE;
+use crate::peers::leader::TIMEOUT;
 use crate::peers::wire::Request;
 use crate::raft::LogId;
 use crate::{Member, NodeId};
@@ -148,9 +148,9 @@ async fn send_again<R>(
 /// Sends as many bytes behind the bundle, in its lane. When those have arrived, it has the leader
 /// log a fresh entry, and waits until that is applied here.
 async fn overtake(node: &Node, leader: &Member, weight: usize) -> Option<()> {
-    ping(node, leader, weight, PATIENCE).await?;
+    ping(node, leader, weight, TIMEOUT).await?;
     sleep(HEAD_START).await;
-    let entry: LogId = node.peers.ask(leader, &Request::Barrier, PATIENCE).await.ok()?;
+    let entry: LogId = node.peers.ask(leader, &Request::Barrier, TIMEOUT).await.ok()?;
     node.applied_through(entry).await;
     Some(())
 }
@@ -158,7 +158,7 @@ async fn overtake(node: &Node, leader: &Member, weight: usize) -> Option<()> {
 /// Waits for as long as the link could need for the bundle, and then until one that this node has
 /// sent since is applied here. It gives nothing if the bundle is too long for other links as well.
 async fn outlast(node: &Node, leader: &Member, weight: usize) -> Option<()> {
-    join(measure_link(node, leader, weight), sleep(PATIENCE)).await;
+    join(measure_link(node, leader, weight), sleep(TIMEOUT)).await;
     sleep(HEAD_START).await;
     let mark = node.next_bundle_id();
     while !node.numbering.has_passed(mark) {
@@ -171,14 +171,14 @@ async fn outlast(node: &Node, leader: &Member, weight: usize) -> Option<()> {
 /// Whether some other voter takes so many bytes in good time.
 async fn could_another_take(node: &Node, leader: &Member, weight: usize) -> bool {
     let pings = other_voters(node, leader.id).into_iter();
-    let pings = pings.map(async |voter| ping(node, &voter, weight, PATIENCE).await);
+    let pings = pings.map(async |voter| ping(node, &voter, weight, TIMEOUT).await);
     FuturesUnordered::from_iter(pings).filter_map(ready).next().await.is_some()
 }
 
 /// Sends pings of doubling length behind the bundle, until one is as long. However slow a link is, it
 /// takes each in about twice the time of the last. So one that takes far longer was refused.
 async fn measure_link(node: &Node, leader: &Member, weight: usize) {
-    let (mut length, mut patience) = (LEAST_BALLAST, PATIENCE);
+    let (mut length, mut patience) = (LEAST_BALLAST, TIMEOUT);
     loop {
         let sent = Instant::now();
         if ping(node, leader, length.min(weight), patience).await.is_none() {
@@ -187,7 +187,7 @@ async fn measure_link(node: &Node, leader: &Member, weight: usize) {
         } else if length >= weight {
             return;
         }
-        (length, patience) = (2 * length, PATIENCE + SLOWDOWN * sent.elapsed());
+        (length, patience) = (2 * length, TIMEOUT + SLOWDOWN * sent.elapsed());
     }
 }
 
@@ -206,6 +206,6 @@ async fn relay(node: &Node, leader: NodeId, commands: Vec<Bytes>) {
     tracing::warn!(node = %node.config.id, %leader, "the leader keeps commands out of the log");
     let request = Request::Relay(Bundle { id: node.next_bundle_id(), commands });
     let calls = other_voters(node, leader).into_iter();
-    let calls = calls.map(async |voter| node.peers.ask::<()>(&voter, &request, PATIENCE).await);
+    let calls = calls.map(async |voter| node.peers.ask::<()>(&voter, &request, TIMEOUT).await);
     join_all(calls).await;
 }

@@ -17,7 +17,7 @@
 //!   waiting into *bundles*, with `bundler`. One bundle of commands is one entry of the log.
 //! - `censorship` finds out a leader that keeps commands out of the log.
 //! - `gate/` is the boot gate, with a model of it for the tests to explore.
-//! - `fork/` refuses every message that would replace committed history, and `lineup_check` every
+//! - `fork/` refuses every message that would replace committed history, and `configuration_check` every
 //!   membership that the state machine has not agreed to.
 //! - `peers/` is what replicas say to each other, and `membership` changes who they are.
 //! - `raft/` fits openraft to those, and to `disk/`.
@@ -26,6 +26,8 @@ mod bundle;
 mod bundler;
 mod censorship;
 mod config;
+mod configuration;
+mod configuration_check;
 mod disk;
 mod error;
 mod fork;
@@ -33,8 +35,6 @@ mod gate;
 #[cfg(test)]
 mod golden;
 mod lifecycle;
-mod lineup;
-mod lineup_check;
 mod member;
 mod membership;
 mod node;
@@ -50,6 +50,7 @@ mod suspects;
 pub use bundle::MAX_COMMAND_BYTES;
 pub use bundler::Haste;
 pub use config::Config;
+pub use configuration::Configuration;
 pub use disk::{
     Disk, Headroom, SimulatedDisk, SimulatedMemory, WatermarkPlace, allocated_ahead, read_snapshot,
     sweep_watermarks,
@@ -57,7 +58,6 @@ pub use disk::{
 pub use error::{BoxError, Fatal, Unavailable};
 pub use fork::Fork;
 pub use gate::Footnote;
-pub use lineup::Lineup;
 pub use member::{Eras, Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
 pub use replica::Replica;

@@ -14,7 +14,7 @@ use crate::raft::Raft;
 use crate::{Members, NodeId, Unavailable};
 
 /// Long enough to send a newcomer a large snapshot.
-const CATCH_UP_PATIENCE: Duration = Duration::from_secs(120);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Passes the lead to the voter with the longest log, if this node leads and is not alone.
 pub(crate) async fn hand_over(node: &Node) -> Result<(), Unavailable> {
@@ -24,7 +24,7 @@ pub(crate) async fn hand_over(node: &Node) -> Result<(), Unavailable> {
     raft.trigger().transfer_leader(heir).await.or(Err(Unavailable::Stopped))?;
     let mut status = node.status.subscribe();
     let succeeded = status.wait_for(|status| status.leader.is_some_and(|leader| leader != id));
-    timeout(leader::PATIENCE, succeeded).await.map(drop).or(Err(Unavailable::TimedOut))
+    timeout(leader::TIMEOUT, succeeded).await.map(drop).or(Err(Unavailable::TimedOut))
 }
 
 fn heir(raft: &Raft, id: NodeId) -> Option<NodeId> {
@@ -52,7 +52,7 @@ pub(crate) async fn change(
     let everyone: Members = voters.into_iter().chain(learners).collect();
     let mut learning = learning(raft, &everyone);
     let admitted = commit(raft, seat(&everyone, &learning)).await?;
-    let patience = raft.wait(Some(CATCH_UP_PATIENCE));
+    let patience = raft.wait(Some(CATCH_UP_TIMEOUT));
     let caught_up = patience.metrics(
         |figures| {
             let Some(matched) = &figures.replication else { return true };
@@ -104,7 +104,7 @@ async fn commit(
 ) -> Result<crate::raft::LogId, Unavailable> {
     let keep_leavers_as_learners = true;
     let changed =
-        timeout(leader::PATIENCE, raft.change_membership(change, keep_leavers_as_learners));
+        timeout(leader::TIMEOUT, raft.change_membership(change, keep_leavers_as_learners));
     match changed.await.or(Err(Unavailable::TimedOut))? {
         Ok(written) => Ok(written.log_id),
         Err(error) if error.forward_to_leader().is_some() => Err(Unavailable::NotLeader),

@@ -50,7 +50,7 @@ impl ReadBarrier {
 }
 
 async fn release(node: Arc<Node>, readers: Vec<Reader>) {
-    let caught_up = timeout(leader::PATIENCE, async {
+    let caught_up = timeout(leader::TIMEOUT, async {
         node.applied_through(read_index(&node).await?).await;
         Ok(())
     });

@@ -8,7 +8,7 @@ use derive_more::Display;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
-use crate::{BoxError, Lineup, NodeId};
+use crate::{BoxError, Configuration, NodeId};
 
 /// A place in the log. Entry 0 founds the cluster and never holds commands.
 #[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,18 +34,19 @@ pub trait Lookout: Send + Sync {
 
 /// Judges a membership from a leader, before it enters the log.
 pub trait MembershipCheck: Send + Sync {
-    /// Whether the entries applied so far agree to `lineup`. Once true it must stay true, and it must
+    /// Whether the entries applied so far agree to `configuration`. Once true it must stay true, and it must
     /// be true on the leader before [`change_members`](crate::Replica::change_members) is called.
-    fn allows(&self, lineup: &Lineup) -> bool;
+    fn allows(&self, configuration: &Configuration) -> bool;
 }
 
 /// Judges a snapshot from a peer, before it replaces anything.
 #[async_trait]
 pub trait SnapshotCheck: Send + Sync {
     /// Whether further entries could turn the present state into `state`. An error means that it
-    /// cannot be read, or has not agreed to the `lineup` that comes with it. The replica refuses the
+    /// cannot be read, or has not agreed to the `configuration` that comes with it. The replica refuses the
     /// snapshot in each case, and carries on.
-    async fn continues(&self, state: Bytes, lineup: Lineup) -> Result<bool, BoxError>;
+    async fn continues(&self, state: Bytes, configuration: Configuration)
+    -> Result<bool, BoxError>;
 }
 
 /// A deterministic function of the log. Any error that it returns stops the replica.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use coppice_proof::{Profile, ProofSystem, ProveError, Sample, Sequence, Transactions};
 
 /// A machine that needs longer for the least of jobs is of no use.
-const PATIENCE: Duration = Duration::from_mins(30);
+const TIMEOUT: Duration = Duration::from_mins(30);
 
 /// Proves one leaf in all `slots` at once, and returns the slowest one's time over the reference
 /// prover's. Lower is faster. The leaf is the system's own sample, or else is made up for `profile`.
@@ -24,7 +24,7 @@ pub fn calibrate(
         let mut task = task.clone();
         task.statement.job.batch.sequence = Sequence(slot.into());
         let began = Instant::now();
-        let proof = system.prove_leaf(&task, &input, &|| began.elapsed() > PATIENCE)?;
+        let proof = system.prove_leaf(&task, &input, &|| began.elapsed() > TIMEOUT)?;
         system.check(&task, &proof)?;
         Ok(began.elapsed())
     };

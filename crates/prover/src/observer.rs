@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coppice_market::{Assignment, FailureCause, LeaseId, LeaseOutcome, LeaseTime};
 
-use crate::Qualm;
+use crate::DeclineReason;
 
 /// Watches a daemon's offers and leases.
 pub trait Observer: Send + Sync {
@@ -18,7 +18,7 @@ pub enum Step<'a> {
     /// An offer arrived.
     Offered(&'a Assignment),
     /// An offer arrived, and was left to lapse.
-    Passed(Qualm),
+    Declined(DeclineReason),
     /// A lease turned up that an earlier run of the daemon had claimed.
     Resumed(&'a Assignment),
     /// The claim is about to be sent.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 /// How long a push may take: a gateway's pull from another continent, and then the bytes at the
 /// rate below which a download would try another coordinator.
-const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+const LEAST_TIMEOUT: Duration = Duration::from_millis(500);
 const BYTES_PER_MILLISECOND: u64 = 4_000;
 /// How long inputs wait for their offer. That outlasts an election.
 pub(crate) const LIFETIME: Duration = Duration::from_secs(4);
@@ -76,7 +76,7 @@ impl Expected {
         }
         let arrival = async { find(&*waiting.wait_for(|it| find(it).is_some()).await.ok()?) };
         let bytes = offer.input_bytes.unwrap_or(0).min(MAX_PUSHED_BYTES);
-        let patience = LEAST_PATIENCE + Duration::from_millis(bytes / BYTES_PER_MILLISECOND);
+        let patience = LEAST_TIMEOUT + Duration::from_millis(bytes / BYTES_PER_MILLISECOND);
         timeout(patience, arrival).await.inspect_err(|_| self.pushes.suspend()).ok()?
     }
 }

@@ -15,10 +15,10 @@ use crate::output::Output;
 use crate::table::Table;
 use crate::time::date;
 
-const DISCOVERY_PATIENCE: Duration = Duration::from_secs(2);
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);
 /// An election or a change of members can look like a split, but for less time than this.
-const SPLIT_PATIENCE: Duration = Duration::from_secs(3);
+const SPLIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Each URL, and what its coordinator said.
 type Statuses = Vec<(String, Result<NodeStatus, ApiError>)>;
@@ -44,7 +44,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let progress = output.spinner("asking the coordinators");
     let is_overdue = wait && timeout(network.patience(), until_whole(&client)).await.is_err();
     let statuses = async {
-        let _ = timeout(DISCOVERY_PATIENCE, client.discover()).await;
+        let _ = timeout(DISCOVERY_TIMEOUT, client.discover()).await;
         let nodes = each_once(client.node_statuses().await);
         let split = lasting_split(&client, &nodes).await;
         (nodes, split)
@@ -119,12 +119,12 @@ fn each_once(mut nodes: Statuses) -> Statuses {
 async fn lasting_split(client: &Client, first_look: &Statuses) -> Option<String> {
     let (mut nodes, mut since) = (first_look.clone(), None);
     loop {
-        let chains = timeout(2 * DISCOVERY_PATIENCE, client.local_memberships()).await;
+        let chains = timeout(2 * DISCOVERY_TIMEOUT, client.local_memberships()).await;
         let chains = chains.into_iter().flatten().flatten();
         let chains = chains.filter_map(|(url, chain)| Some((url, chain.ok()?))).collect();
         let signs = two_eras(&nodes, &chains).into_iter().chain(two_leaders(&nodes));
         let split = signs.reduce(|first, second| format!("{first}; {second}"))?;
-        if since.get_or_insert_with(Instant::now).elapsed() >= SPLIT_PATIENCE {
+        if since.get_or_insert_with(Instant::now).elapsed() >= SPLIT_TIMEOUT {
             return Some(split);
         }
         sleep(POLL).await;

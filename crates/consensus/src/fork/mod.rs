@@ -25,7 +25,7 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest};
 pub(crate) use self::lineage::Lineage;
 pub use self::report::Fork;
 pub(crate) use self::report::Forks;
-use crate::Lineup;
+use crate::Configuration;
 use crate::disk::SavedSnapshot;
 use crate::node::Node;
 use crate::peers::codec;
@@ -156,10 +156,10 @@ pub(crate) async fn check_snapshot(
             && lineage.last() == Some(*last)
     };
     let last = meta.last_log_id.filter(is_well_formed).ok_or(Refusal::Malformed)?;
-    let lineup = Lineup::of(meta.last_membership.membership());
+    let configuration = Configuration::of(meta.last_membership.membership());
     let continues = match &node.snapshot_check {
         None => true,
-        Some(check) => check.continues(state.clone(), lineup).await.map_err(|error| {
+        Some(check) => check.continues(state.clone(), configuration).await.map_err(|error| {
             tracing::error!(peer = %vote.leader_id.node_id, "refused a snapshot: {error}");
             Refusal::Malformed
         })?,

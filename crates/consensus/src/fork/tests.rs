@@ -49,7 +49,7 @@ impl StateMachine for Stub {
 
 #[async_trait]
 impl SnapshotCheck for Stub {
-    async fn continues(&self, state: Bytes, _: crate::Lineup) -> Result<bool, BoxError> {
+    async fn continues(&self, state: Bytes, _: crate::Configuration) -> Result<bool, BoxError> {
         if state == "garbage" { Err("unreadable".into()) } else { Ok(state == "later") }
     }
 }

@@ -11,7 +11,7 @@ use super::forgotten::{has_a_peer_listened, is_floor_outdated};
 use super::incarnation::{Incarnations, Run};
 use super::survey::{Report, Round, newest_roster, steady};
 use super::{
-    Freshness, PROBE_PATIENCE, ROUND_PAUSE, Roster, comparison, contacts_in, counts_itself, probe,
+    Freshness, PROBE_TIMEOUT, ROUND_PAUSE, Roster, comparison, contacts_in, counts_itself, probe,
     round_of, unconfirmed,
 };
 use crate::node::Node;
@@ -159,7 +159,7 @@ async fn tell(node: &Node, peer: Member) -> Option<(NodeId, Report)> {
     let own = node.log.incarnations().about(node.config.id);
     let report = match peer.id == node.config.id {
         true => answer(node, peer.id, &own).await,
-        false => node.peers.ask(&peer, &Request::Attest(own), PROBE_PATIENCE).await,
+        false => node.peers.ask(&peer, &Request::Attest(own), PROBE_TIMEOUT).await,
     };
     Some((peer.id, report.ok()?))
 }

@@ -17,11 +17,11 @@ use crate::{Member, Members};
 /// How long the gate's other ways are held up for a barrier.
 const TURN: Duration = Duration::from_millis(2_500);
 /// How long its answer is waited for. A commit without this node may need the slowest disk there is.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The barriers that have been asked for. Any of them will do, however late its answer.
 ///
-/// A turn ends early only when none is left, so there are at most `PATIENCE / TURN`.
+/// A turn ends early only when none is left, so there are at most `TIMEOUT / TURN`.
 #[derive(Default)]
 pub(super) struct Barriers(FuturesUnordered<BoxFuture<'static, Answer<LogId>>>);
 
@@ -38,7 +38,7 @@ impl Barriers {
         let (leader, peers) = (Member::new(id, contacts.get(&id)?), node.peers.clone());
         let terms = node.terms.clone();
         self.0.push(Box::pin(async move {
-            let entry: LogId = peers.ask(&leader, &Request::Barrier, PATIENCE).await?;
+            let entry: LogId = peers.ask(&leader, &Request::Barrier, TIMEOUT).await?;
             terms.check(id, entry.leader_id).map(|()| entry)
         }));
         let mut committed = self.0.by_ref().filter_map(|answer| ready(answer.ok()));

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::PROBE_PATIENCE;
+use super::PROBE_TIMEOUT;
 use super::sightings::Moments;
 use crate::node::Node;
 use crate::peers::refusal::{Answer, Refusal};
@@ -23,8 +23,7 @@ pub(super) async fn compare(node: &Node, peers: Members) {
     let others = peers.iter().filter(|(id, _)| **id != node.config.id);
     let calls = others.map(async |(&id, contact)| {
         let request = Request::Compare(node.peers.sightings.tell(id));
-        if let Ok(told) = node.peers.ask(&Member::new(id, contact), &request, PROBE_PATIENCE).await
-        {
+        if let Ok(told) = node.peers.ask(&Member::new(id, contact), &request, PROBE_TIMEOUT).await {
             _ = node.peers.sightings.hear(id, told).map_err(|error| node.alarm.raise(error));
         }
     });

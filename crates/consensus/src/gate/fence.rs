@@ -4,7 +4,7 @@ use futures::future::join_all;
 use openraft::raft::VoteRequest;
 
 use super::survey::{Floor, Report, Round, newest_roster, steady};
-use super::{PROBE_PATIENCE, partial, round_of};
+use super::{PROBE_TIMEOUT, partial, round_of};
 use crate::disk::Change;
 use crate::node::Node;
 use crate::peers::refusal::{Answer, Refusal};
@@ -35,7 +35,7 @@ impl PartialSurvey {
             let (to, request) = (Member::new(id, contact), Request::Fence(fence));
             let report = match id == node.config.id {
                 true => answer(node, fence).await,
-                false => node.peers.ask(&to, &request, PROBE_PATIENCE).await,
+                false => node.peers.ask(&to, &request, PROBE_TIMEOUT).await,
             };
             report.ok().map(|report| (id, report))
         });

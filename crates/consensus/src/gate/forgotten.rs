@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 use super::survey::Round;
-use super::{PROBE_PATIENCE, ROUND_PAUSE};
+use super::{PROBE_TIMEOUT, ROUND_PAUSE};
 use crate::node::Node;
 use crate::peers::refusal::Refusal;
 use crate::peers::wire::Request;
@@ -45,7 +45,7 @@ pub(super) async fn has_a_peer_listened(node: &Node, round: &Round, contacts: &M
     let is_asked = |id| id != node.config.id && round.get(&id).is_some_and(|it| it.is_attester);
     let asks = contacts.iter().filter(|(id, _)| is_asked(**id)).map(async |(&id, contact)| {
         let peer = Member::new(id, contact);
-        node.peers.ask::<LogId>(&peer, &Request::ReadIndex, PROBE_PATIENCE).await
+        node.peers.ask::<LogId>(&peer, &Request::ReadIndex, PROBE_TIMEOUT).await
     });
     let mut answers: FuturesUnordered<_> = asks.collect();
     while let Some(answer) = answers.next().await {

@@ -65,7 +65,7 @@ use crate::peers::wire::Request;
 use crate::raft::{LogId, Raft};
 use crate::{Fatal, Gate, LogIndex, Member, Members, NodeId};
 
-const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 
 /// Asks the others, for as long as it takes, what this node may have forgotten, and binds the node
@@ -258,7 +258,7 @@ async fn probe(node: &Node, earlier: &Round) -> (Round, Members) {
         let report = match id == node.config.id {
             true => node.report().await,
             false => {
-                node.peers.ask(&Member::new(id, contact), &Request::Probe, PROBE_PATIENCE).await
+                node.peers.ask(&Member::new(id, contact), &Request::Probe, PROBE_TIMEOUT).await
             }
         };
         report.ok().map(|report| (id, report))

@@ -37,13 +37,13 @@ use crate::{Lane, Member, NodeId, Status};
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a ping may take. In the log's lane it queues behind proposals, which have all been given
 /// up by then.
-const PING_PATIENCE: [(Lane, Duration); 2] =
+const PING_TIMEOUT: [(Lane, Duration); 2] =
     [(Lane::Control, Duration::from_millis(1_250)), (Lane::Log, Duration::from_secs(5))];
 /// How many pings in a row must fail. One may only show that this node was paused.
 const MISSED_PINGS: u32 = 2;
 /// How long a voter may take to say whether it complains, and a barred candidate to answer a ping.
 /// It is under the time for which a candidate waits for a vote.
-const ANSWER_PATIENCE: Duration = Duration::from_millis(750);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(750);
 /// How long a node does without a leader before it takes a censor. It is time for several elections.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(3);
 
@@ -61,7 +61,7 @@ pub(crate) async fn check_candidate(node: &Node, id: NodeId) -> Answer<()> {
     }
     let candidate = node.status.borrow().member(id).filter(|_| !has_censored);
     let candidate = candidate.ok_or(Refusal::Shunned)?;
-    let pings = PING_PATIENCE.map(|(lane, _)| ping(node, &candidate, lane, ANSWER_PATIENCE));
+    let pings = PING_TIMEOUT.map(|(lane, _)| ping(node, &candidate, lane, ANSWER_TIMEOUT));
     join_all(pings).await.into_iter().collect::<Answer<()>>().or(Err(Refusal::Shunned))
 }
 
@@ -97,7 +97,7 @@ pub(crate) async fn watch_leaders(node: &Node) -> Infallible {
 
 async fn watch(node: &Node, leader: LeaderId, contact: &Member) -> Infallible {
     let round_trip = RoundTrip::default();
-    let pings = PING_PATIENCE.map(|lane| keep_pinging(node, leader, contact, lane, &round_trip));
+    let pings = PING_TIMEOUT.map(|lane| keep_pinging(node, leader, contact, lane, &round_trip));
     let failover = failover::watch(node, leader, contact, &round_trip);
     join3(join_all(pings), keep_polling(node, leader), failover).await.1
 }
@@ -156,7 +156,7 @@ async fn majority_complains(node: &Node, leader: LeaderId) -> bool {
     let (majority, question) = (voters.len() / 2 + 1, Request::Complaint(leader));
     let complains = async |voter: Member| match voter.id == node.config.id {
         true => Ok(true),
-        false => node.peers.ask(&voter, &question, ANSWER_PATIENCE).await,
+        false => node.peers.ask(&voter, &question, ANSWER_TIMEOUT).await,
     };
     let others = voters.iter().filter(|(id, _)| **id != leader.node_id);
     let mut answers: FuturesUnordered<_> =

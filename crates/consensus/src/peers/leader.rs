@@ -14,7 +14,7 @@ use crate::raft::LogId;
 use crate::{Member, NodeId, Status, Unavailable};
 
 /// The longest that a proposal or a read is kept waiting.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// Repeats a request until a leader answers it.
@@ -58,5 +58,5 @@ pub(crate) async fn ask_member<T: DeserializeOwned>(
     }
     let contact = status.contact(member).ok_or(Refusal::Unreachable)?;
     // A request lost on a link that is otherwise well gets a second chance.
-    node.peers.ask(&Member::new(member, contact), &request, PATIENCE / 2).await
+    node.peers.ask(&Member::new(member, contact), &request, TIMEOUT / 2).await
 }

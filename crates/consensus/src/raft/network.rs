@@ -36,12 +36,12 @@ const APPEND_WINDOW: usize = 40;
 /// wake-ups, and carries all the entries and the commit point that came meanwhile. With the window,
 /// this keeps a round trip of 200 ms full.
 const APPEND_SPACING: Duration = Duration::from_millis(5);
-const APPEND_PATIENCE: Duration = Duration::from_secs(3);
-const CONTROL_PATIENCE: Duration = Duration::from_secs(1);
+const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A follower campaigns after 900 ms of silence at the earliest. This leaves two round trips.
 const HEARTBEAT_OVERDUE: Duration = Duration::from_millis(600);
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
-/// The probes fill the time from [`HEARTBEAT_OVERDUE`] to [`CONTROL_PATIENCE`].
+/// The probes fill the time from [`HEARTBEAT_OVERDUE`] to [`CONTROL_TIMEOUT`].
 const PROBES: u32 = 8;
 
 type Sent<T> = Result<T, RPCError<Types>>;
@@ -99,7 +99,7 @@ impl Link {
     }
 
     async fn canvass(&self, request: Request) -> Sent<VoteResponse<Types>> {
-        let response: VoteResponse<Types> = self.ask(request, CONTROL_PATIENCE).await?;
+        let response: VoteResponse<Types> = self.ask(request, CONTROL_TIMEOUT).await?;
         sent(self.network.terms.check(self.to.id, response.vote.leader_id)).map(|()| response)
     }
 
@@ -108,7 +108,7 @@ impl Link {
     /// While too few answer to make a majority, it is silent to those few too: their votes are needed.
     async fn check_in_earshot(&self) -> Sent<()> {
         if self.network.silent.lock().contains(&self.to.id) {
-            self.ask::<Report>(Request::Probe, CONTROL_PATIENCE).await?;
+            self.ask::<Report>(Request::Probe, CONTROL_TIMEOUT).await?;
             self.network.silent.lock().remove(&self.to.id);
         }
         let (status, silent) = (self.network.status.borrow(), self.network.silent.lock());
@@ -136,7 +136,7 @@ impl Link {
     async fn share_incarnations(&self) -> Sent<()> {
         let (peers, peer) = (&self.network.peers, self.to.id);
         let report: Report =
-            self.ask_as_leader(Request::Attest(peers.log.incarnations()), APPEND_PATIENCE).await?;
+            self.ask_as_leader(Request::Attest(peers.log.incarnations()), APPEND_TIMEOUT).await?;
         let heard = peers.hear(peer, self.network.terms.is_voter(peer), &report.incarnations);
         heard.map_err(|error| Unreachable::new(&error).into())
     }
@@ -146,12 +146,12 @@ impl Link {
     async fn heartbeat(&self, append: AppendEntriesRequest<Types>) -> Sent<Appended> {
         let send = || {
             let request = Request::Append { append: append.clone(), pipelined: false };
-            self.ask_as_leader(request, CONTROL_PATIENCE)
+            self.ask_as_leader(request, CONTROL_TIMEOUT)
         };
         let resend = async {
             sleep(HEARTBEAT_OVERDUE).await;
             let probe = |number| {
-                let ask = |()| self.ask::<Report>(Request::Probe, CONTROL_PATIENCE);
+                let ask = |()| self.ask::<Report>(Request::Probe, CONTROL_TIMEOUT);
                 sleep(PROBE_INTERVAL * number).then(ask).boxed()
             };
             futures::future::select_ok((0..PROBES).map(probe)).await?;
@@ -174,14 +174,14 @@ impl Link {
         let has_membership =
             append.entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
         if has_membership {
-            // Raft forgets the commit point in a restart, and the follower needs it: see `lineup`.
+            // Raft forgets the commit point in a restart, and the follower needs it: see `configuration`.
             append.leader_commit = append.leader_commit.max(self.committed);
             self.share_incarnations().await?;
         }
         let answer = if append.entries.is_empty() && !pipelined {
             self.heartbeat(append).await?
         } else {
-            self.ask_as_leader(Request::Append { append, pipelined }, APPEND_PATIENCE).await?
+            self.ask_as_leader(Request::Append { append, pipelined }, APPEND_TIMEOUT).await?
         };
         if has_membership {
             self.share_incarnations().await?;
@@ -274,7 +274,7 @@ impl RaftNetworkV2<Types> for Link {
         hand_over: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Sent<TransferLeaderResponse<Types>> {
-        self.ask(Request::HandOver(hand_over), CONTROL_PATIENCE).await
+        self.ask(Request::HandOver(hand_over), CONTROL_TIMEOUT).await
     }
 
     async fn full_snapshot(

@@ -17,7 +17,7 @@ use crate::peers::wire::{Peers, Request};
 const PIECE_BYTES: usize = 1 << 20;
 const MAX_PIECES: u32 = 4096;
 const PIECES_IN_FLIGHT: usize = 4;
-const PIECE_PATIENCE: Duration = Duration::from_secs(5);
+const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A lost piece is sent again, or a large snapshot would never cross a lossy link.
 const PIECE_ATTEMPTS: usize = 3;
 
@@ -38,7 +38,7 @@ pub(super) async fn send(
     });
     sent.buffered(PIECES_IN_FLIGHT).try_collect::<()>().await?;
     // The receiver must save and decode it all: allow for as little as 10 MB a second.
-    let patience = PIECE_PATIENCE + Duration::from_millis(100) * pieces as u32;
+    let patience = PIECE_TIMEOUT + Duration::from_millis(100) * pieces as u32;
     peers
         .ask(
             to,
@@ -51,7 +51,7 @@ pub(super) async fn send(
 async fn send_piece(peers: &Peers, to: &Member, piece: Piece) -> Answer<()> {
     let request = Request::SnapshotPiece(piece);
     for _ in 0..PIECE_ATTEMPTS {
-        match peers.ask(to, &request, PIECE_PATIENCE).await {
+        match peers.ask(to, &request, PIECE_TIMEOUT).await {
             Err(Refusal::Unreachable) => {}
             answer => return answer,
         }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_consensus::{self as consensus, BoxError, Lineup};
+use coppice_consensus::{self as consensus, BoxError, Configuration};
 use coppice_protocol::{Anchor, GenesisFile};
 
 use super::applier::{decode_snapshot, layout_of};
-use super::lineup::is_agreed;
+use super::configuration::is_agreed;
 use crate::layout::LAYOUT;
 use crate::machine::ThreadPool;
 use crate::replica::{Replica, Snapshot};
@@ -23,7 +23,11 @@ pub(crate) struct SnapshotCheck {
 
 #[async_trait]
 impl consensus::SnapshotCheck for SnapshotCheck {
-    async fn continues(&self, state: Bytes, lineup: Lineup) -> Result<bool, BoxError> {
+    async fn continues(
+        &self,
+        state: Bytes,
+        configuration: Configuration,
+    ) -> Result<bool, BoxError> {
         if layout_of(&state) > Some(LAYOUT) {
             let _ = self.replica.switch.missed.set(());
         } else if layout_of(&state) < Some(LAYOUT) {
@@ -35,7 +39,7 @@ impl consensus::SnapshotCheck for SnapshotCheck {
         let check = move || {
             let Snapshot { index, market: theirs, .. } = decode_snapshot(&state)?;
             genesis.check_membership(theirs.membership())?;
-            if !is_agreed(&anchor, theirs.membership(), &lineup) {
+            if !is_agreed(&anchor, theirs.membership(), &configuration) {
                 return Err("nobody has signed for its members".into());
             }
             Ok(index >= applied && theirs.could_follow(&ours))

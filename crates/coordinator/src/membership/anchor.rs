@@ -28,7 +28,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{GLANCE, Steward};
+use super::{POLL_INTERVAL, Reconfigurer};
 use crate::peers::{Confirmation, Topic, node_id};
 
 /// How long an answer is waited for, and the pause between rounds once an era is confirmed.
@@ -47,7 +47,7 @@ pub(super) struct Standing {
 
 pub(super) type Standings = BTreeMap<Address, Option<Standing>>;
 
-impl Steward {
+impl Reconfigurer {
     pub(crate) fn answer_standing(&self) -> Bytes {
         let (anchored, latest) = (self.anchor.saved().membership(), self.replica.membership());
         codec::encode(&Standing { anchored, latest })
@@ -73,7 +73,7 @@ impl Steward {
     pub(super) async fn renew_anchor(self: Arc<Self>) {
         let mut status = self.log.status();
         loop {
-            let _ = timeout(GLANCE, status.changed()).await;
+            let _ = timeout(POLL_INTERVAL, status.changed()).await;
             let (saved, membership) = (self.anchor.saved(), self.replica.membership());
             let is_dropped = |renewed: &Anchor| {
                 let status = status.borrow();

@@ -16,10 +16,10 @@ use coppice_market::Membership;
 use coppice_proof::Address;
 use tokio::time::Instant;
 
-use super::Steward;
+use super::Reconfigurer;
 use super::later_era::LISTENING;
 
-impl Steward {
+impl Reconfigurer {
     /// Goes by the chain that `peer` has `shown`, if that proves more than the trusted anchor.
     ///
     /// Only a voter is listened to, by either anchor. An era has its proof a moment before consensus

@@ -19,14 +19,14 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
-use super::Steward;
+use super::Reconfigurer;
 use crate::peers::Topic;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// For a new connection, and the message.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
-impl Steward {
+impl Reconfigurer {
     /// No attempt waits for an earlier one, since a node that boots listens only for a short time.
     /// Each ends within four seconds, so at most eight are open for a member.
     pub(super) async fn introduce_self(self: Arc<Self>) {
@@ -58,7 +58,7 @@ impl Steward {
             |chain: &Membership| chain.agreements().all(|it| it.proposal != *anchor.latest());
         if standing.is_none_or(|it| lacks_it(&it.anchored)) {
             let chain = anchor.membership();
-            _ = timeout(PATIENCE, self.peers.show(member, Topic::Introduction, &chain)).await;
+            _ = timeout(TIMEOUT, self.peers.show(member, Topic::Introduction, &chain)).await;
         }
     }
 
@@ -72,7 +72,7 @@ impl Steward {
         let Some(proof) = self.promotion.lock().clone() else { return };
         let saved = self.anchor.saved();
         let others = saved.voters().map(|it| it.address).filter(|it| *it != self.replica.own);
-        let relay = |member| timeout(PATIENCE, self.peers.show(member, Topic::Promotion, &proof));
+        let relay = |member| timeout(TIMEOUT, self.peers.show(member, Topic::Promotion, &proof));
         join_all(others.map(relay)).await;
     }
 

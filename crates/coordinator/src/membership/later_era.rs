@@ -23,7 +23,7 @@ use coppice_protocol::{Anchor, Promotion};
 use tokio::time::{sleep, timeout};
 
 use super::anchor::ASKING_INTERVAL;
-use super::{GLANCE, Steward};
+use super::{POLL_INTERVAL, Reconfigurer};
 
 /// How long a node that starts waits before it helps to elect a leader. A member notices its
 /// silence within a second, asks it for a second, and then needs a new connection for the introduction.
@@ -39,7 +39,7 @@ pub(crate) fn explain_lack(serial: u64) -> String {
     )
 }
 
-impl Steward {
+impl Reconfigurer {
     /// Gives the others time to show a later era, unless a leader lets this node through its gate sooner.
     pub(super) async fn listen_for_later_era(self: Arc<Self>) {
         let mut status = self.log.status();
@@ -109,7 +109,7 @@ impl Steward {
     pub(super) async fn compare_log_with_promotion(self: Arc<Self>) {
         let mut searched = None;
         loop {
-            sleep(GLANCE).await;
+            sleep(POLL_INTERVAL).await;
             let kept = self.promotion.lock().clone();
             let Some(promotion) = kept.filter(|it| self.lacks(it)) else { continue };
             let Status { leader, term, .. } = *self.log.status().borrow();
@@ -159,7 +159,7 @@ impl Steward {
     pub(super) async fn mind_promotion(self: Arc<Self>) {
         loop {
             self.review_promotion(None);
-            sleep(if self.save_promotion().await { GLANCE } else { ASKING_INTERVAL }).await;
+            sleep(if self.save_promotion().await { POLL_INTERVAL } else { ASKING_INTERVAL }).await;
         }
     }
 }

@@ -40,10 +40,10 @@ use crate::replica::Replica;
 use crate::storage::Storage;
 
 /// How often each task looks at the market.
-const GLANCE: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Does this node's part in every change of members.
-pub(crate) struct Steward {
+pub(crate) struct Reconfigurer {
     pub(crate) anchor: Arc<dyn AnchorStore>,
     pub(crate) identity: Arc<Identity>,
     pub(crate) peers: Arc<Peers>,
@@ -57,7 +57,7 @@ pub(crate) struct Steward {
     pub(crate) promotion: Mutex<Option<Promotion>>,
 }
 
-impl Steward {
+impl Reconfigurer {
     pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks) {
         self.review_promotion(self.anchor.promotion());
         tasks.spawn_urgent(self.clone().listen_for_later_era());
@@ -100,7 +100,7 @@ impl Steward {
                 }
             }
             known = Some(membership);
-            sleep(GLANCE).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 }

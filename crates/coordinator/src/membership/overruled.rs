@@ -11,14 +11,14 @@ use std::io;
 use coppice_market::{Membership, Proposal};
 use coppice_protocol::{Anchor, Promotion};
 
-use super::Steward;
+use super::Reconfigurer;
 
 /// The promoted changes in `chain` that `anchor` lacks, oldest first.
 fn lacked_by(anchor: &Anchor, chain: &Membership) -> Vec<Proposal> {
     Promotion::all_in(chain).map(|it| it.proposal).filter(|it| anchor.lacks(it)).collect()
 }
 
-impl Steward {
+impl Reconfigurer {
     /// Saves the changes that the `renewed` anchor drops, and then that anchor.
     pub(super) async fn save_anchor(&self, renewed: &Anchor) -> io::Result<()> {
         let dropped = lacked_by(renewed, &self.anchor.saved().membership());

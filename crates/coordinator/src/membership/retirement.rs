@@ -16,17 +16,17 @@ use coppice_protocol::log::Record;
 use tokio::time::sleep;
 
 use super::anchor::ASKING_INTERVAL;
-use super::{GLANCE, Steward};
+use super::{POLL_INTERVAL, Reconfigurer};
 
 /// A client that knows no other coordinator needs a moment to ask this one for its successors.
 const FAREWELL: Duration = Duration::from_secs(3);
 
-impl Steward {
+impl Reconfigurer {
     /// Tells the market of each anchor that this node has saved.
     pub(super) async fn report_anchor(self: Arc<Self>) {
         let coordinator = self.replica.own;
         loop {
-            sleep(GLANCE).await;
+            sleep(POLL_INTERVAL).await;
             // After old backups were restored, the anchor may show other changes under the same serials.
             let known = self.replica.membership();
             let serial = known.present().serial;
@@ -44,7 +44,7 @@ impl Steward {
     /// Waits until this node has been removed, and may stop.
     pub(crate) async fn removed(&self) {
         loop {
-            sleep(GLANCE).await;
+            sleep(POLL_INTERVAL).await;
             if self.replica.market().membership().is_retired(self.replica.own) {
                 self.log.leave().await;
             }

@@ -10,10 +10,10 @@ use coppice_market::{Consent, Membership, Proposal};
 use coppice_protocol::Rollback;
 use tokio::time::sleep;
 
-use super::Steward;
+use super::Reconfigurer;
 use super::anchor::ASKING_INTERVAL;
 
-impl Steward {
+impl Reconfigurer {
     /// Whether `chain` is of the history that a rollback has given up.
     pub(super) fn is_lost(&self, chain: &Membership) -> bool {
         self.anchor.rollback().is_some_and(|it| it.voids_chain(chain, &self.anchor.saved()))

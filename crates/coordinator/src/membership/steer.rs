@@ -10,18 +10,18 @@ use coppice_proof::Address;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::{GLANCE, Steward};
+use super::{POLL_INTERVAL, Reconfigurer};
 use crate::peers::{self, node_id};
 
 /// A newcomer that is silent for this long stops being a learner until it is heard again. A cold
 /// start would wait for it, if it has ever been next to vote.
-const NEWCOMER_PATIENCE: Duration = Duration::from_secs(10);
+const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(10);
 
-impl Steward {
+impl Reconfigurer {
     pub(super) async fn steer(self: Arc<Self>) {
         let (mut status, mut heard) = (self.log.status(), BTreeMap::new());
         loop {
-            sleep(GLANCE).await;
+            sleep(POLL_INTERVAL).await;
             let Status { leader, term, .. } = *status.borrow();
             if leader == Some(self.peers.id) {
                 self.call_newcomers(&mut heard).await;
@@ -42,7 +42,7 @@ impl Steward {
         let calls = newcomers.map(async |it| self.ask_standing(it).await.map(|_| it.address));
         let answered = join_all(calls).await.into_iter().flatten();
         heard.extend(answered.map(|newcomer| (node_id(newcomer), Instant::now())));
-        heard.retain(|_, at| at.elapsed() < NEWCOMER_PATIENCE);
+        heard.retain(|_, at| at.elapsed() < NEWCOMER_TIMEOUT);
     }
 
     async fn take_a_step(&self, heard: &BTreeMap<NodeId, Instant>) {

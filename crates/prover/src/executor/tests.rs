@@ -4,7 +4,7 @@ use coppice_market::Span;
 
 use super::*;
 use crate::risk_policy::RiskPolicy;
-use crate::{Caution, Qualm};
+use crate::{Caution, DeclineReason};
 
 /// A job with a lease of 70 s, whose inputs were downloaded in these `seconds` from now.
 fn fetched(is_merge: bool, seconds: Range<u64>) -> Job {
@@ -20,8 +20,8 @@ fn fetched(is_merge: bool, seconds: Range<u64>) -> Job {
     job
 }
 
-fn verdict(is_merge: bool, seconds: u64) -> Result<(), Qualm> {
-    RiskPolicy::new(Caution::default()).check_line(&fetched(is_merge, 0..seconds))
+fn verdict(is_merge: bool, seconds: u64) -> Result<(), DeclineReason> {
+    RiskPolicy::new(Caution::default()).check_link(&fetched(is_merge, 0..seconds))
 }
 
 #[tokio::test(start_paused = true)]
@@ -67,5 +67,5 @@ async fn downloads_that_shared_the_line_are_counted_once() {
 async fn a_slow_download_rules_out_only_a_merge_whose_proof_could_not_be_sent_in_time() {
     assert_eq!([verdict(false, 600), verdict(true, 120)], [Ok(()), Ok(())]);
     let (expected, allowed) = (Span::seconds(65), Span::seconds(70));
-    assert_eq!(verdict(true, 130), Err(Qualm::TooLargeToSend { expected, allowed }));
+    assert_eq!(verdict(true, 130), Err(DeclineReason::TooLargeToSend { expected, allowed }));
 }

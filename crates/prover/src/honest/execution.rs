@@ -14,7 +14,7 @@ use super::{HonestExecutor, Setback, TRIES, blame, blocking, cause_in, until_fit
 use crate::{GaveUp, Job};
 
 /// An execution has its lease's time, and at least this. A zkVM may need a minute to load a program.
-const LEAST_PATIENCE: Duration = Duration::from_mins(2);
+const LEAST_TIMEOUT: Duration = Duration::from_mins(2);
 
 impl HonestExecutor {
     /// A failure that may have been an accident, or another job's doing, gets a second try.
@@ -24,7 +24,7 @@ impl HonestExecutor {
         job: &Job,
     ) -> Result<(), GaveUp> {
         let input = checked_input(job).await?;
-        let patience = LEAST_PATIENCE.max(job.assignment().time_allowed.into());
+        let patience = LEAST_TIMEOUT.max(job.assignment().time_allowed.into());
         let execute = async || {
             let (system, task, input) =
                 (Arc::clone(system), job.assignment().task.clone(), input.clone());

@@ -8,7 +8,7 @@
 //! A lapse says nothing of the job. So if this very job cannot fit in its lease, or its bond in the
 //! limit, the daemon also reports that. Its leases then grow, or else its operator is told.
 
-mod line;
+mod link;
 mod memory;
 mod risk;
 mod speed;
@@ -20,13 +20,13 @@ use coppice_market::{Amount, Assignment, Claim, FailureCause, LeaseId, LeaseOutc
 use coppice_proof::SystemName;
 use tokio::time::Instant;
 
-use self::line::Line;
-pub(crate) use self::line::longest_time;
+use self::link::Link;
+pub(crate) use self::link::longest_time;
 use self::memory::Memory;
 use self::risk::Risk;
 pub(crate) use self::risk::{Audit, Statement};
 use self::speed::Speed;
-use crate::qualm::Qualm;
+use crate::decline_reason::DeclineReason;
 use crate::{Job, Step};
 
 const SHORTEST_REST: Duration = Duration::from_secs(10);
@@ -49,7 +49,7 @@ struct Taken {
     proving_since: Option<Instant>,
     /// Whether a claim exists. Whoever has seen it may use it, whatever the answer was.
     is_signed: bool,
-    /// Whether its proof was ready in time for the slowest line, with half of the lease to spare.
+    /// Whether its proof was ready in time for the slowest link, with half of the lease to spare.
     was_early: bool,
     /// What its claim has stated.
     extra_time: Option<Span>,
@@ -59,7 +59,7 @@ pub(crate) struct RiskPolicy {
     /// Set if there is a limit.
     risk: Option<Risk>,
     speed: Speed,
-    line: Line,
+    link: Link,
     memory: Memory,
     taken: BTreeMap<LeaseId, Taken>,
     /// The least bond that has been asked for.
@@ -73,7 +73,7 @@ impl RiskPolicy {
         Self {
             risk: max_at_risk.map(Risk::new),
             speed: Speed::new(paces),
-            line: Line::default(),
+            link: Link::default(),
             memory: Memory::default(),
             taken: BTreeMap::new(),
             least_bond: Amount(u64::MAX),
@@ -99,12 +99,12 @@ impl RiskPolicy {
     }
 
     /// An offer that has been taken may be listed again, and is not weighed twice.
-    pub(crate) fn weigh(&mut self, offer: &Assignment, now: Instant) -> Result<(), Qualm> {
+    pub(crate) fn weigh(&mut self, offer: &Assignment, now: Instant) -> Result<(), DeclineReason> {
         if self.taken.contains_key(&offer.lease) {
             return Ok(());
         }
         if self.memory.rules_out(offer, now) {
-            return Err(Qualm::TooLittleMemory);
+            return Err(DeclineReason::TooLittleMemory);
         }
         self.least_bond = self.least_bond.min(offer.bond);
         let verdict = self.check_risk(offer.bond).and_then(|()| self.speed.check(offer));
@@ -124,13 +124,15 @@ impl RiskPolicy {
 
     /// What the market should hear of a pass. A guess from earlier jobs is no evidence about this
     /// one, and neither are the bonds of other jobs.
-    pub(crate) fn report(&self, offer: &Assignment, qualm: Qualm) -> Option<FailureCause> {
-        match qualm {
-            Qualm::TooSlow { .. } if self.speed.rules_out(offer) => Some(FailureCause::OutOfTime),
-            Qualm::TooLargeToSend { .. } => Some(FailureCause::OutOfTime),
+    pub(crate) fn report(&self, offer: &Assignment, reason: DeclineReason) -> Option<FailureCause> {
+        match reason {
+            DeclineReason::TooSlow { .. } if self.speed.rules_out(offer) => {
+                Some(FailureCause::OutOfTime)
+            }
+            DeclineReason::TooLargeToSend { .. } => Some(FailureCause::OutOfTime),
             // If every machine passed in silence, the operator would never be told.
-            Qualm::TooLittleMemory => Some(FailureCause::OutOfMemory),
-            Qualm::TooMuchAtRisk { bond, .. } if bond > self.risk.as_ref()?.limit => {
+            DeclineReason::TooLittleMemory => Some(FailureCause::OutOfMemory),
+            DeclineReason::TooMuchAtRisk { bond, .. } if bond > self.risk.as_ref()?.limit => {
                 Some(FailureCause::BondTooHigh)
             }
             _ => None,
@@ -145,13 +147,13 @@ impl RiskPolicy {
 
     /// Whether the proof of a job whose inputs have come could be sent in time. Only a merge's
     /// length is known: it is much like a child's, which is half of the inputs.
-    pub(crate) fn check_line(&self, job: &Job) -> Result<(), Qualm> {
+    pub(crate) fn check_link(&self, job: &Job) -> Result<(), DeclineReason> {
         let offer = job.assignment();
         match job.fetching_time().filter(|_| offer.task.children.is_some()) {
             Some(took)
                 if took / 2 > self.time_to_move(offer) + Duration::from(self.extra_time(job)) =>
             {
-                Err(Qualm::TooLargeToSend {
+                Err(DeclineReason::TooLargeToSend {
                     expected: (took / 2).into(),
                     allowed: offer.time_allowed,
                 })
@@ -183,10 +185,10 @@ impl RiskPolicy {
     }
 
     /// Whether a run that had lost the inputs of all the `jobs` could fetch them again in time, each
-    /// with an equal share of the line.
+    /// with an equal share of the link.
     pub(crate) fn could_fetch_all_again<'j>(&self, jobs: impl Iterator<Item = &'j Job>) -> bool {
         let fetched = Vec::from_iter(jobs.filter_map(|job| Some((job, job.download()?))));
-        let all = line::busy_time(fetched.iter().map(|(_, download)| download.clone()).collect());
+        let all = link::busy_time(fetched.iter().map(|(_, download)| download.clone()).collect());
         fetched.len() < 2
             || fetched.iter().all(|(job, download)| {
                 let on_its_share = (download.end - download.start) * fetched.len() as u32;
@@ -215,13 +217,13 @@ impl RiskPolicy {
             bytes = bytes.saturating_add(job.assignment().input_bytes.unwrap_or(u64::MAX));
             within = within.min(self.time_to_move(job.assignment()).saturating_sub(job.age()));
         }
-        self.line.surely_brings(bytes, within)
+        self.link.surely_brings(bytes, within)
     }
 
     /// Learns from the job's download, if it had one.
     pub(crate) fn fetched(&mut self, job: &Job) {
         if let Some((bytes, took)) = job.assignment().input_bytes.zip(job.fetching_time()) {
-            self.line.learn(bytes, took);
+            self.link.learn(bytes, took);
         }
     }
 
@@ -231,13 +233,13 @@ impl RiskPolicy {
             && self.check_risk(self.least_bond).is_err()
     }
 
-    fn check_risk(&self, bond: Amount) -> Result<(), Qualm> {
+    fn check_risk(&self, bond: Amount) -> Result<(), DeclineReason> {
         let Some(risk) = &self.risk else { return Ok(()) };
         let bonded = risk.bonded(self.taken.iter().map(|(&lease, it)| (lease, it.assignment.bond)));
         if risk.allows(bonded.saturating_add(bond)) {
             Ok(())
         } else {
-            Err(Qualm::TooMuchAtRisk { bond, bonded, lost: risk.lost() })
+            Err(DeclineReason::TooMuchAtRisk { bond, bonded, lost: risk.lost() })
         }
     }
 
@@ -301,7 +303,7 @@ impl RiskPolicy {
             Step::GivenBack | Step::DeliveryRefused | Step::GiveBackRefused => {
                 _ = self.let_go(lease)
             }
-            Step::Ended(_) | Step::Passed(_) | Step::Declined | Step::Gone => {
+            Step::Ended(_) | Step::Declined(_) | Step::Declined | Step::Gone => {
                 if let Step::Ended(LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. }) =
                     step
                 {

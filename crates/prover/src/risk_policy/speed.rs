@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use coppice_market::{Assignment, Span};
 use coppice_proof::{RollupName, SystemName, Work};
 
-use crate::qualm::Qualm;
+use crate::decline_reason::DeclineReason;
 
 /// The quickest of this many counts, so that one outage in the middle of a job is not held against it.
 const SAMPLES: usize = 3;
@@ -45,7 +45,7 @@ impl Speed {
         experience.passes = 0;
     }
 
-    pub(super) fn check(&mut self, offer: &Assignment) -> Result<(), Qualm> {
+    pub(super) fn check(&mut self, offer: &Assignment) -> Result<(), DeclineReason> {
         let allowed = offer.time_allowed;
         let Some(expected) = self.expect(offer).filter(|&time| is_too_long(time, offer)) else {
             return Ok(());
@@ -56,7 +56,7 @@ impl Speed {
                 self.kinds.remove(&kind(offer));
             }
         }
-        Err(Qualm::TooSlow { expected, allowed })
+        Err(DeclineReason::TooSlow { expected, allowed })
     }
 
     pub(super) fn expect(&self, job: &Assignment) -> Option<Span> {

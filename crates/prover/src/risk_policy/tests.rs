@@ -104,7 +104,7 @@ fn rests_grow_longer_and_end_when_a_bond_is_freed() {
 fn a_slow_machine_takes_only_what_it_can_finish() {
     let paces = [(offer(0).task.profile.system, 5.0)].into();
     let mut story = Story::new(Caution { paces, ..Caution::default() });
-    let too_slow = Qualm::TooSlow { expected: Span(30), allowed: Span(30) };
+    let too_slow = DeclineReason::TooSlow { expected: Span(30), allowed: Span(30) };
     assert_eq!(story.risk_policy.weigh(&offer(0), story.now), Err(too_slow));
     assert_eq!(
         story.risk_policy.weigh(&Assignment { work: Work(4), ..offer(1) }, story.now),

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::retry::until_answered;
 
 /// How long a report waits for a majority's answer. A daemon has to work with one coordinator in reach.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a daemon whose proof is said to be late asks how long it has left for its report.
 const CLOCK_PAUSE: Duration = Duration::from_millis(250);
 
@@ -38,7 +38,7 @@ pub(super) async fn deliver(
     tokio::select! {
         biased;
         agreed = Box::pin(signer.deliver_to_a_majority(terms, proof)) => agreed,
-        // On a thin line those copies could outlast the time for the report.
+        // On a thin link those copies could outlast the time for the report.
         () = Box::pin(until_report_is_due(signer.client(), terms.lease)) => answer,
     }
 }
@@ -81,7 +81,7 @@ pub(super) async fn give_back(
 async fn report(signer: &Signer, give_back: GiveBack) -> Result<(), Error> {
     let answer = until_answered(|| signer.send_give_back(give_back.clone())).await;
     let request = signer.sign(give_back).await?;
-    match timeout(PATIENCE, Box::pin(signer.client().send_to_a_majority(&request))).await {
+    match timeout(TIMEOUT, Box::pin(signer.client().send_to_a_majority(&request))).await {
         Err(_) | Ok(Err(Error::Unreachable { .. })) => answer,
         Ok(agreed) => agreed.map(drop),
     }

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 use super::{Done, Session};
 use crate::executor::Arrival;
 use crate::risk_policy::longest_time;
-use crate::{Job, Qualm, Step};
+use crate::{DeclineReason, Job, Step};
 
 /// A download that is quicker needs no renewal. The rest of an offer's 2 s are for that to apply.
 const RENEW_AFTER: Duration = Duration::from_millis(300);
@@ -58,7 +58,7 @@ impl Session<'_> {
         if careful
             .is_some_and(|it| job.lacks_program() || !it.is_sure_to_fetch(fetching().chain([&job])))
         {
-            // It takes the line from no download that a bond depends on, and repeats none.
+            // It takes the link from no download that a bond depends on, and repeats none.
             let goes_first = |it: LeaseId| !self.unclaimed.contains(&it) || it.job == lease.job;
             let ahead = fetching().filter(|other| goes_first(other.assignment().lease));
             ahead.for_each(|other| job.give_way_to(other));
@@ -111,9 +111,9 @@ impl Session<'_> {
             self.unclaimed.remove(&offer.lease);
             return self.claim(offer.lease, Span::ZERO);
         };
-        if let Err(qualm) = risk_policy.check_line(job) {
-            let cause = risk_policy.report(offer, qualm);
-            return self.leave_unclaimed(offer.lease, qualm, cause);
+        if let Err(reason) = risk_policy.check_link(job) {
+            let cause = risk_policy.report(offer, reason);
+            return self.leave_unclaimed(offer.lease, reason, cause);
         }
         self.kept.retain(|kept| kept.job != offer.lease.job || !job.has(&kept.arrival));
         self.kept.extend(job.arrival().map(|arrival| Kept {
@@ -143,13 +143,13 @@ impl Session<'_> {
     pub(super) fn leave_unclaimed(
         &mut self,
         lease: LeaseId,
-        qualm: Qualm,
+        reason: DeclineReason,
         cause: Option<FailureCause>,
     ) {
         if self.unclaimed.remove(&lease) {
             let (objection, terms) =
                 (self.promises.objection(lease), self.promises.withdraw(lease));
-            self.report(lease, Step::Passed(qualm));
+            self.report(lease, Step::Declined(reason));
             self.book.release(lease);
             // The report needs the room that the job has taken.
             self.act();

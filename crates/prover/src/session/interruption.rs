@@ -14,12 +14,12 @@ use crate::honest::is_early;
 use crate::{DaemonError, Step};
 
 /// Enough for an election. A machine that is reclaimed may have only 10 s of notice.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Session<'_> {
     /// Stops all proving, and gives back each job for which that costs nothing.
     pub(super) async fn interrupt(mut self) -> DaemonError {
-        let (deadline, mut reports) = (Instant::now() + PATIENCE, JoinSet::new());
+        let (deadline, mut reports) = (Instant::now() + TIMEOUT, JoinSet::new());
         for (lease, (task, job)) in std::mem::take(&mut self.proving) {
             task.abort();
             // Nothing reads the work stream any more, so the report is a call of its own.

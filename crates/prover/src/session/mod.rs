@@ -32,7 +32,7 @@ use crate::pushed::Inbox;
 use crate::retry::until_answered;
 use crate::risk_policy::{Audit, RiskPolicy, Statement};
 use crate::upkeep::Upkeep;
-use crate::{DaemonError, Executor, GaveUp, Job, Observer, Qualm, Step};
+use crate::{DaemonError, DeclineReason, Executor, GaveUp, Job, Observer, Step};
 
 /// What a task brings back.
 enum Done {
@@ -187,7 +187,7 @@ impl<'a> Session<'a> {
     fn drain(&mut self) {
         self.book.drain();
         for lease in self.unclaimed.clone() {
-            self.leave_unclaimed(lease, Qualm::Leaving, None);
+            self.leave_unclaimed(lease, DeclineReason::Leaving, None);
         }
     }
 
@@ -368,7 +368,7 @@ impl<'a> Session<'a> {
             Err(reason) => {
                 tracing::info!(%lease, %reason, "gave up");
                 self.promises.note_objection(lease, job.and_then(|job| job.objection(&reason)));
-                self.leave_unclaimed(lease, Qualm::Failed, reason.cause);
+                self.leave_unclaimed(lease, DeclineReason::Failed, reason.cause);
                 match reason.cause {
                     Some(cause) => self.book.failed(lease, cause),
                     None => self.book.gave_up(lease),

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use super::{Done, Session, endings};
 use crate::retry::until_answered;
 use crate::risk_policy::RiskPolicy;
-use crate::{Qualm, Step};
+use crate::{DeclineReason, Step};
 
 /// How many offers may wait, and how many requests may be under way, beyond those for the slots.
 const SPARE: usize = 16;
@@ -48,13 +48,13 @@ impl Session<'_> {
         }
         match self.risk_policy.as_mut().map_or(Ok(()), |it| it.weigh(&offer, now)) {
             Ok(()) => self.book.assigned(offer),
-            Err(qualm) => self.pass(&offer, qualm),
+            Err(reason) => self.decline(&offer, reason),
         }
     }
 
-    fn pass(&mut self, offer: &Assignment, qualm: Qualm) {
-        self.report(offer.lease, Step::Passed(qualm));
-        if let Some(cause) = self.risk_policy.as_ref().and_then(|it| it.report(offer, qualm)) {
+    fn decline(&mut self, offer: &Assignment, reason: DeclineReason) {
+        self.report(offer.lease, Step::Declined(reason));
+        if let Some(cause) = self.risk_policy.as_ref().and_then(|it| it.report(offer, reason)) {
             // Some offers end with no lapse.
             if self.unfit.len() >= self.most_postponed() {
                 self.unfit.remove(0);

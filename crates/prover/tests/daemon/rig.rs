@@ -243,7 +243,7 @@ impl Observer for Hand {
                 Seen::Slashed
             }
             Step::Gone => Seen::Gone,
-            Step::Passed(_) => Seen::Passed,
+            Step::Declined(_) => Seen::Passed,
             Step::GivenBack => Seen::GivenBack,
             _ => return,
         };

@@ -14,7 +14,7 @@ use crate::output::Output;
 
 pub(super) const POLL: Duration = Duration::from_millis(500);
 /// Running members confirm a removal within seconds. One that takes longer is worth a warning.
-const REMOVAL_PATIENCE: Duration = Duration::from_secs(10);
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub(super) struct ConsentOptions {
@@ -101,7 +101,7 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
         }
         let mut news = progress(&membership);
         news.extend(incomplete_removal(&membership).filter(|_| {
-            incomplete_since.get_or_insert_with(Instant::now).elapsed() >= REMOVAL_PATIENCE
+            incomplete_since.get_or_insert_with(Instant::now).elapsed() >= REMOVAL_TIMEOUT
         }));
         news.iter().filter(|line| !said.contains(*line)).for_each(|line| tracing::info!("{line}"));
         said = news;

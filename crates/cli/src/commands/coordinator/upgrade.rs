@@ -26,7 +26,7 @@ Example:
   coppice coordinator upgrade --config north/node.toml --wait";
 
 /// A node in service takes a snapshot at least every 30 s.
-const SNAPSHOT_PATIENCE: Duration = Duration::from_mins(2);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_mins(2);
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -109,7 +109,7 @@ async fn check_nodes(client: &Client, config: &Config, own: Address) -> Outcome 
 /// A migration that failed at the switch would fail on every node, and stop the network.
 async fn try_on_a_copy(config: &Config) -> Outcome {
     let (previous, began) = (Releases::find().previous()?, Instant::now());
-    while began.elapsed() < SNAPSHOT_PATIENCE {
+    while began.elapsed() < SNAPSHOT_TIMEOUT {
         let copy = Command::new(&previous).arg("trial-handover").arg(&config.data_dir).output();
         let copy = copy.await.with_context(|| format!("cannot run {}", previous.display()))?;
         if !copy.status.success() {

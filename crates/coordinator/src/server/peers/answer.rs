@@ -101,7 +101,7 @@ impl Host for WorkerDoor {
 
     fn hear_introduction(&self, sender: Address, message: &Bytes) {
         if let Some((topic, body)) = self.node.core.peers.open(message) {
-            self.node.steward.hear_stranger(sender, topic, &body);
+            self.node.reconfigurer.hear_stranger(sender, topic, &body);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! `coppice prover run`
 
-mod diary;
 mod name;
+mod reporter;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,8 +11,8 @@ use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestExecutor, until
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
-use self::diary::Diary;
 use self::name::Name;
+use self::reporter::Reporter;
 use super::settings::{FileOption, Settings, WorkOptions};
 use crate::failure::Outcome;
 use crate::metrics;
@@ -69,7 +69,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let signer = signing.signer_with(key, *owner)?.with_conditions(settings.conditions()?);
     let (account, client) = (signer.account(), signer.client().clone());
     let (mut signals, slots) = (StopSignals::listen_as_daemon()?, settings.slots.unwrap_or(1));
-    let (diary, mut interval) = (Arc::new(Diary::default()), USUAL_INTERVAL);
+    let (reporter, mut interval) = (Arc::new(Reporter::default()), USUAL_INTERVAL);
     let start = async {
         let genesis = until_answered(|| client.genesis()).await?;
         tokio::spawn(client.clone().follow_membership());
@@ -81,17 +81,17 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     };
     let (genesis, catalog, mut name) = tokio::select! {
         started = start => started?,
-        () = signals.next() => return sign_off("before the network answered", &diary, output),
+        () = signals.next() => return sign_off("before the network answered", &reporter, output),
     };
 
     if let Some(address) = settings.metrics_listen {
         let listener = metrics::listen(address, spare_ports).await?;
-        tokio::spawn(coppice_telemetry::serve(listener, diary.clone()));
+        tokio::spawn(coppice_telemetry::serve(listener, reporter.clone()));
         interval = WATCHED_INTERVAL;
     }
 
     let systems = settings.systems(&catalog)?;
-    diary.watch(&systems);
+    reporter.watch(&systems);
     let executor = Arc::new(HonestExecutor::new(systems));
     let shutdown = CancellationToken::new();
     loop {
@@ -101,12 +101,12 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
             json!({ "account": account, "machine": machine, "network": network, "slots": slots });
         output.print_event(&start, text);
         let signer = signer.clone().on_machine(machine);
-        let watch = diary.keep_up(&client, signer.machine(), interval);
+        let watch = reporter.keep_up(&client, signer.machine(), interval);
         let inputs = format!("inputs/{network}/{account}-{machine}");
         let daemon = Daemon::new(signer, executor.clone(), Config { slots, stake_target: *stake })
             .with_caution(Caution { max_at_risk: *max_at_risk, paces: settings.paces.clone() })
             .keeping_inputs_in(home.join(inputs))
-            .observed_by(diary.clone());
+            .observed_by(reporter.clone());
         let ended = tokio::select! {
             ended = work_until_signalled(daemon, &mut signals, &shutdown) => ended?,
             never = watch => match never {},
@@ -124,11 +124,11 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
             ended => break ended?,
         }
     }
-    sign_off("with no lease open", &diary, output)
+    sign_off("with no lease open", &reporter, output)
 }
 
-fn sign_off(how: &str, diary: &Diary, output: Output) -> Outcome {
-    let (earned, lost) = diary.summary();
+fn sign_off(how: &str, reporter: &Reporter, output: Output) -> Outcome {
+    let (earned, lost) = reporter.summary();
     let text = format!("Stopped {how}. This run earned {earned}, and lost {lost}.");
     output.print_event(&json!({ "earned": earned, "lost": lost }), text);
     Ok(())

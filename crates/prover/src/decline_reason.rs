@@ -5,7 +5,7 @@ use coppice_market::{Amount, Span};
 /// Why an offer was left to lapse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message is its documentation")]
-pub enum Qualm {
+pub enum DeclineReason {
     #[error("its bond of {bond}, with {bonded} bonded and {lost} lost, would pass max_at_risk")]
     TooMuchAtRisk { bond: Amount, bonded: Amount, lost: Amount },
     #[error("it would take this machine about {expected}, and the lease allows {allowed}")]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use coppice_consensus::{Lineup, MembershipCheck, NodeId};
+use coppice_consensus::{Configuration, MembershipCheck, NodeId};
 use coppice_market::{Agreement, Membership};
 use coppice_protocol::Anchor;
 
@@ -10,8 +10,8 @@ use super::SnapshotCheck;
 use crate::peers::contacts;
 
 impl MembershipCheck for SnapshotCheck {
-    fn allows(&self, lineup: &Lineup) -> bool {
-        is_agreed(&(self.trusted)(), &self.replica.membership(), lineup)
+    fn allows(&self, configuration: &Configuration) -> bool {
+        is_agreed(&(self.trusted)(), &self.replica.membership(), configuration)
     }
 }
 
@@ -19,7 +19,11 @@ impl MembershipCheck for SnapshotCheck {
 /// that was agreed. What is agreed stays so, since a market may be ahead of the entry that it judges.
 ///
 /// A market that is behind the `anchor` may be in an era whose keys are all stolen.
-pub(super) fn is_agreed(anchor: &Anchor, membership: &Membership, lineup: &Lineup) -> bool {
+pub(super) fn is_agreed(
+    anchor: &Anchor,
+    membership: &Membership,
+    configuration: &Configuration,
+) -> bool {
     let members = |agreed: &Agreement| contacts(&agreed.proposal.members);
     let promoted = membership.transition.iter().filter(|_| membership.is_promoted());
     let proved = membership.eras.iter().map(|era| &era.agreement);
@@ -30,10 +34,10 @@ pub(super) fn is_agreed(anchor: &Anchor, membership: &Membership, lineup: &Lineu
     let given_up = given_up.chain(membership.transition.iter().flat_map(|it| &it.given_up));
     let places: BTreeSet<_> = membership.agreements().chain(given_up).flat_map(members).collect();
 
-    (1..=2).contains(&lineup.voters.len())
-        && lineup.voters.iter().all(|voters| sets.contains(voters))
-        && lineup.contenders.iter().all(|id| sets.iter().any(|voters| voters.contains(id)))
-        && lineup.contenders.iter().all(|id| lineup.members.contains_key(id))
-        && lineup.members.clone().into_iter().all(|member| places.contains(&member))
+    (1..=2).contains(&configuration.voters.len())
+        && configuration.voters.iter().all(|voters| sets.contains(voters))
+        && configuration.contenders.iter().all(|id| sets.iter().any(|voters| voters.contains(id)))
+        && configuration.contenders.iter().all(|id| configuration.members.contains_key(id))
+        && configuration.members.clone().into_iter().all(|member| places.contains(&member))
         && anchor.vouches_for(membership)
 }

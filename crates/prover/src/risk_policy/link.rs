@@ -6,25 +6,25 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A line that is slower than this cannot upload to a coordinator either.
+/// A link that is slower than this cannot upload to a coordinator either.
 const SLOWEST_BYTES_PER_SECOND: f64 = 16_000.0;
 /// No more is counted on, however quick a download was. Its coordinator may be the only near one.
 const QUICKEST_BYTES_PER_SECOND: f64 = 200_000.0;
-/// The quickest of this many downloads counts, so that one outage is not held against the line.
+/// The quickest of this many downloads counts, so that one outage is not held against the link.
 const SAMPLES: usize = 3;
 /// A download speaks for one of at most this many times its size.
 const MAX_EXTRAPOLATION: u64 = 4;
 /// There must be time for so many downloads. Each coordinator of a minority can send a false copy,
-/// stop short of the end, or take a share of the line.
+/// stop short of the end, or take a share of the link.
 const DOWNLOADS: f64 = 8.0;
 
 #[derive(Default)]
-pub(super) struct Line {
+pub(super) struct Link {
     /// The sizes and times of the latest downloads.
     latest: VecDeque<(u64, Duration)>,
 }
 
-impl Line {
+impl Link {
     pub(super) fn learn(&mut self, bytes: u64, took: Duration) {
         self.latest.truncate(SAMPLES - 1);
         self.latest.push_front((bytes, took));
@@ -38,7 +38,7 @@ impl Line {
     }
 }
 
-/// How long so many bytes take on the slowest line.
+/// How long so many bytes take on the slowest link.
 pub(crate) fn longest_time(bytes: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND)
 }
@@ -60,11 +60,11 @@ mod tests {
 
     #[test]
     fn only_small_inputs_are_sure_to_come_however_quick_the_line_has_been() {
-        let (mut line, lease) = (Line::default(), Duration::from_secs(9));
-        assert!(line.surely_brings(10_000, lease) && !line.surely_brings(100_000, lease));
-        line.learn(100_000, Duration::from_secs(3));
-        assert!(!line.surely_brings(100_000, lease));
-        line.learn(1_000_000, Duration::from_millis(10));
-        assert!(line.surely_brings(200_000, lease) && !line.surely_brings(1_000_000, lease));
+        let (mut link, lease) = (Link::default(), Duration::from_secs(9));
+        assert!(link.surely_brings(10_000, lease) && !link.surely_brings(100_000, lease));
+        link.learn(100_000, Duration::from_secs(3));
+        assert!(!link.surely_brings(100_000, lease));
+        link.learn(1_000_000, Duration::from_millis(10));
+        assert!(link.surely_brings(200_000, lease) && !link.surely_brings(1_000_000, lease));
     }
 }

@@ -10,7 +10,7 @@ use crate::{Members, NodeId};
 
 /// A membership, as the application is asked to judge it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Lineup {
+pub struct Configuration {
     /// One set of voters, or two in the middle of a change.
     pub voters: Vec<BTreeSet<NodeId>>,
     /// Those who may lead or campaign: the voters, newcomers that are next to vote, and leavers.
@@ -19,7 +19,7 @@ pub struct Lineup {
     pub members: Members,
 }
 
-impl Lineup {
+impl Configuration {
     pub(crate) fn of(membership: &MembershipOf<Types>) -> Self {
         let seats = || membership.nodes().map(|(id, seat)| (*id, Seat::read(seat)));
         let past_learning = seats().filter(|(_, seat)| !seat.is_learning).map(|(id, _)| id);

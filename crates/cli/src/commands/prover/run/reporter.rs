@@ -15,13 +15,13 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 /// A coordinator that takes longer over a read is as good as gone.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct Diary(Mutex<Pages>);
+pub(super) struct Reporter(Mutex<Counters>);
 
 #[derive(Default)]
-struct Pages {
+struct Counters {
     endings: BTreeMap<&'static str, u64>,
     earned: Amount,
     lost: Amount,
@@ -32,19 +32,19 @@ struct Pages {
     systems: Vec<Weak<dyn ProofSystem>>,
 }
 
-impl Observer for Diary {
+impl Observer for Reporter {
     fn observe(&self, lease: LeaseId, step: Step<'_>) {
-        let pages = &mut *self.0.lock();
+        let counters = &mut *self.0.lock();
         match step {
-            Step::Offered(_) => pages.is_holding_back = false,
+            Step::Offered(_) => counters.is_holding_back = false,
             Step::Resumed(_) => tracing::info!(%lease, "took up a lease from an earlier run"),
-            Step::Passed(qualm) => {
-                tracing::warn!(%lease, "left an offer to lapse, at no cost: {qualm}");
-                pages.is_holding_back = true;
-                *pages.endings.entry("passed").or_default() += 1;
+            Step::Declined(reason) => {
+                tracing::warn!(%lease, "left an offer to lapse, at no cost: {reason}");
+                counters.is_holding_back = true;
+                *counters.endings.entry("passed").or_default() += 1;
             }
             Step::GivingBack(cause) => tracing::warn!(%lease, "giving the job back: {cause}"),
-            Step::Ended(outcome) => pages.note(lease, outcome),
+            Step::Ended(outcome) => counters.note(lease, outcome),
             Step::Gone => {
                 tracing::warn!(%lease, "ended while out of touch; see `coppice prover status`");
             }
@@ -53,7 +53,7 @@ impl Observer for Diary {
     }
 }
 
-impl Pages {
+impl Counters {
     /// Why no proof system is fit for work, if none is. The market knows only that none was announced.
     fn outages(&self) -> Option<String> {
         let outages = self.systems.iter().filter_map(Weak::upgrade).map(|it| {
@@ -99,7 +99,7 @@ impl Pages {
     }
 }
 
-impl Diary {
+impl Reporter {
     /// Lets the readiness probe say why these `systems` are unfit.
     pub(super) fn watch(&self, systems: &Systems) {
         self.0.lock().systems = systems.iter().map(Arc::downgrade).collect();
@@ -116,7 +116,7 @@ impl Diary {
         loop {
             sleep(interval).await;
             let report =
-                timeout(PATIENCE, client.machine_report(machine)).await.ok().and_then(Result::ok);
+                timeout(TIMEOUT, client.machine_report(machine)).await.ok().and_then(Result::ok);
             let idle = report.as_ref().filter(|report| report.outlook < Outlook::InReserve);
             if let Some(report) = idle.filter(|report| Some(report.outlook) != said) {
                 tracing::info!(outlook = %report.outlook, "{}", report.explanation);
@@ -128,19 +128,19 @@ impl Diary {
 
     /// What this run has earned, and lost.
     pub(super) fn summary(&self) -> (Amount, Amount) {
-        let pages = self.0.lock();
-        (pages.earned, pages.lost)
+        let counters = self.0.lock();
+        (counters.earned, counters.lost)
     }
 }
 
-impl Monitored for Diary {
+impl Monitored for Reporter {
     fn readiness(&self) -> Result<(), String> {
-        let pages = self.0.lock();
-        pages.outages().map_or(Ok(()), Err)?;
-        match &pages.report {
+        let counters = self.0.lock();
+        counters.outages().map_or(Ok(()), Err)?;
+        match &counters.report {
             None => Err("no coordinator has answered lately".into()),
             Some(report) if report.outlook >= Outlook::NoDemand => Ok(()),
-            Some(_) if pages.is_holding_back => {
+            Some(_) if counters.is_holding_back => {
                 Err("it passed on its last offer; see its log".into())
             }
             Some(report) => Err(report.explanation.clone()),
@@ -149,17 +149,17 @@ impl Monitored for Diary {
 
     fn measure(&self, scrape: &mut Scrape) {
         scrape.flag("coppice_prover_ready", "It could be offered a job", self.readiness().is_ok());
-        let pages = self.0.lock();
-        let endings = pages.endings.iter().map(|(ending, count)| (ending, *count));
+        let counters = self.0.lock();
+        let endings = counters.endings.iter().map(|(ending, count)| (ending, *count));
         scrape.counters(
             "coppice_prover_leases",
             "Offers and leases, by how they ended",
             "outcome",
             endings,
         );
-        scrape.counter("coppice_prover_earned", "Rewards in this run", pages.earned.0 as f64);
-        scrape.counter("coppice_prover_lost", "Slashes in this run", pages.lost.0 as f64);
-        let Some(ProverReport { account, performance, .. }) = &pages.report else { return };
+        scrape.counter("coppice_prover_earned", "Rewards in this run", counters.earned.0 as f64);
+        scrape.counter("coppice_prover_lost", "Slashes in this run", counters.lost.0 as f64);
+        let Some(ProverReport { account, performance, .. }) = &counters.report else { return };
         scrape.gauge(
             "coppice_prover_balance",
             "What its owner may spend",

@@ -14,18 +14,20 @@ use openraft::raft::AppendEntriesRequest;
 use std::time::Duration;
 use tokio::time::timeout;
 
-use crate::Lineup;
+use crate::Configuration;
 use crate::node::Node;
 use crate::peers::refusal::{Answer, Refusal};
 use crate::raft::{Entry, LogId, Types};
 
 /// How long an append waits for the state machine. It is under the time for which its leader waits.
-const APPLY_PATIENCE: Duration = Duration::from_secs(2);
+const APPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Whether `entry` is no membership, or one that the state machine has agreed to.
 fn is_agreed(node: &Node, entry: &Entry) -> bool {
     match (&entry.payload, &node.membership_check) {
-        (EntryPayload::Membership(members), Some(check)) => check.allows(&Lineup::of(members)),
+        (EntryPayload::Membership(members), Some(check)) => {
+            check.allows(&Configuration::of(members))
+        }
         _ => true,
     }
 }
@@ -44,7 +46,7 @@ pub(crate) fn split_off_unagreed(
 /// Refuses the membership `entry`, unless it is agreed to once all that is `committed` is applied.
 pub(crate) async fn check(node: &Node, committed: Option<LogId>, entry: &Entry) -> Answer<()> {
     if let Some(committed) = committed {
-        let applied = timeout(APPLY_PATIENCE, node.applied_through(committed));
+        let applied = timeout(APPLY_TIMEOUT, node.applied_through(committed));
         applied.await.or(Err(Refusal::OutOfOrder))?;
     }
     is_agreed(node, entry).then_some(()).ok_or(Refusal::NotAgreed)
