@@ -29,7 +29,7 @@ pub enum Step<'a> {
         expires_at: LeaseTime,
     },
     /// The claim was refused, or no longer needed.
-    Declined,
+    ClaimRefused,
     /// The proof is about to be sent.
     Delivering,
     /// The proof of a merge is about to be sent on its notice. The offer may yet go to another machine.

@@ -303,7 +303,7 @@ impl RiskPolicy {
             Step::GivenBack | Step::DeliveryRefused | Step::GiveBackRefused => {
                 _ = self.let_go(lease)
             }
-            Step::Ended(_) | Step::Declined(_) | Step::Declined | Step::Gone => {
+            Step::Ended(_) | Step::Declined(_) | Step::ClaimRefused | Step::Gone => {
                 if let Step::Ended(LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. }) =
                     step
                 {

@@ -170,7 +170,7 @@ fn the_bonds_of_an_earlier_run_count_until_they_are_freed_though_no_notice_says_
 fn an_expired_lease_is_at_risk_until_its_slash_settles() {
     let false_win = Step::Ended(LeaseOutcome::Won { reward: Amount(6) });
     for step in
-        [Step::DeliveryRefused, Step::GiveBackRefused, Step::Gone, Step::Declined, false_win]
+        [Step::DeliveryRefused, Step::GiveBackRefused, Step::Gone, Step::ClaimRefused, false_win]
     {
         let mut story = Story::risking(6);
         assert!(story.takes(0));

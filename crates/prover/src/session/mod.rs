@@ -300,7 +300,7 @@ impl<'a> Session<'a> {
             }
             Done::Claim(answer) => {
                 tracing::debug!(%lease, ?answer, "the claim was declined");
-                self.report(lease, Step::Declined);
+                self.report(lease, Step::ClaimRefused);
                 self.release(lease, answer.err());
                 self.upkeep.review();
             }

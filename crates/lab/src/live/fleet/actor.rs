@@ -205,7 +205,7 @@ impl Observer for Actor {
             Told::Offered(assignment) => Step::Offered { time_allowed: assignment.time_allowed },
             Told::Claiming => Step::Claiming,
             Told::Leased { expires_at } => Step::Leased { expires_at },
-            Told::Declined => Step::Declined,
+            Told::Declined => Step::ClaimRefused,
             Told::Delivering => Step::Delivering { valid: is_valid() },
             Told::DeliveringAhead => Step::DeliveringAhead { valid: is_valid() },
             Told::DeliveryRefused => Step::DeliveryRefused,
