@@ -114,7 +114,7 @@ fn a_slash_for_an_unclaimed_offer() {
 fn a_slash_for_a_declined_claim() {
     let mut history = truth();
     let (_, staller) = history.expired_lease();
-    *history.step(staller, |step| matches!(step, Step::Leased { .. })).1 = Step::ClaimRefused;
+    *history.step(staller, |step| matches!(step, Step::Leased { .. })).1 = Step::Declined;
     history.breaks("fair_slashes", "its claim was declined");
 }
 

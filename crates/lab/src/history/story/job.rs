@@ -200,7 +200,7 @@ impl LeaseStory {
             }
             Step::Claiming => first(&mut self.claim_sent, at),
             Step::Leased { expires_at } => first(&mut self.granted, (at, expires_at)),
-            Step::ClaimRefused => self.declined = true,
+            Step::Declined => self.declined = true,
             Step::Worked { conduct, work, took } => {
                 first(&mut self.proving, at.saturating_sub(took)..at);
                 if conduct == Conduct::Honest {

@@ -205,7 +205,7 @@ impl Observer for Actor {
             Told::Offered(assignment) => Step::Offered { time_allowed: assignment.time_allowed },
             Told::Claiming => Step::Claiming,
             Told::Leased { expires_at } => Step::Leased { expires_at },
-            Told::Declined => Step::ClaimRefused,
+            Told::ClaimRefused => Step::Declined,
             Told::Delivering => Step::Delivering { valid: is_valid() },
             Told::DeliveringAhead => Step::DeliveringAhead { valid: is_valid() },
             Told::DeliveryRefused => Step::DeliveryRefused,
@@ -215,7 +215,7 @@ impl Observer for Actor {
                 self.forged.lock().remove(&lease);
                 Step::Ended(outcome)
             }
-            Told::Passed(_)
+            Told::Declined(_)
             | Told::Resumed(_)
             | Told::Delivered { .. }
             | Told::GiveBackRefused
