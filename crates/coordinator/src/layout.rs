@@ -2,4 +2,4 @@
 
 /// `cargo xtask layout` raises it when a stored type has changed, and notes their fingerprint here.
 /// For any other change to what is on disk, raise it by hand.
-pub(crate) const LAYOUT: u32 = 29; // fa55e83a1538b34c
+pub(crate) const LAYOUT: u32 = 29; // 3ac3db14d4c39582
