@@ -47,3 +47,9 @@ impl consensus::SnapshotCheck for SnapshotCheck {
         self.pool.run(check).await
     }
 }
+
+impl consensus::MembershipCheck for SnapshotCheck {
+    fn allows(&self, configuration: &Configuration) -> bool {
+        is_agreed(&(self.trusted)(), &self.replica.membership(), configuration)
+    }
+}
