@@ -75,6 +75,21 @@ export async function every(milliseconds, signal, refresh) {
   while (!signal.aborted && (await refresh()) !== SETTLED) await pause(milliseconds);
 }
 
+/**
+ * Like `untilChanged`, for a slow read that must not hold up its page. The function returns the latest answer
+ * at once, or nothing before the first. One read runs at a time, and the next call repeats one that failed.
+ */
+export function inBackground(fetchAfresh) {
+  let [last, isRunning] = [null, false];
+  return version => {
+    if (!isRunning && last?.version !== version) {
+      isRunning = true;
+      fetchAfresh().then(answer => { last = { version, answer }; }, () => {}).finally(() => { isRunning = false; });
+    }
+    return last?.answer;
+  };
+}
+
 /** Gives a function that repeats its last answer until its first argument, a version, changes. */
 export function untilChanged(fetchAfresh) {
   let last = null;

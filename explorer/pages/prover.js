@@ -1,7 +1,7 @@
 // One account: its rollups, its stake, its record, every movement of its money, and why it has work or none.
 
 import { checksummed } from '../lib/address.js';
-import { every, read, untilChanged } from '../lib/api.js';
+import { every, inBackground, read, untilChanged } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { ago, count, length, moment, percent, plural, shorten, slotsInUse, speed, variant } from '../lib/format.js';
 import { to, withQuery } from '../lib/links.js';
@@ -37,13 +37,14 @@ export async function proverPage({ address: given, before }, { signal, draw }) {
   const entries = untilChanged(() => read('ledger/recent', { account: address, before, limit: ENTRIES }));
   const slashes = untilChanged(() => read('slashes', { account: address, limit: SLASHES }));
   const operated = untilChanged(() => rollupsWhere(rollup => rollup.operator === address, signal));
-  const earned = untilChanged(() => latestRewards(address));
+  const earned = inBackground(() => latestRewards(address));
   await every(1000, signal, async () => {
     const [report, { time }] = await Promise.all([read('provers/{address}/report', { address: given }), read('market')]);
     const { account, prover } = report;
     const money = [account.next_nonce, account.balance, account.stake, account.unbonding].join();
     const survey = Math.floor(report.lease_time / SURVEY_MS);
-    const [ledger, slashed, rollups, rewards] = await Promise.all([entries(money), slashes(prover?.tally.slashed), operated(survey), prover && earned(survey)]);
+    const rewards = prover && earned(survey);
+    const [ledger, slashed, rollups] = await Promise.all([entries(money), slashes(prover?.tally.slashed), operated(survey)]);
     const isStaker = Boolean(prover) || account.stake !== '0' || account.unbonding !== '0';
     const [role, ...trail] = prover ? ['Prover ', link('#/provers', 'Provers')] : rollups.length ? ['Operator ', link('#/rollups', 'Rollups')] : ['Account '];
     draw(shorten(checksummed(address)),

@@ -24,7 +24,17 @@ pub(crate) fn read(path: &Path) -> Outcome<Vec<u8>> {
 }
 
 pub(crate) fn read_text(path: &Path) -> Outcome<String> {
-    open(path).and_then(io::read_to_string).map_err(|error| unreadable(path, &error))
+    String::from_utf8(read(path)?).map_err(|_| {
+        Failure::bad_input(
+            "cannot_read",
+            format!("{} is not UTF-8; save it as that", path.display()),
+        )
+    })
+}
+
+/// `text` without the byte order mark that some editors put at the start of a file.
+pub(crate) fn without_bom(text: &str) -> &str {
+    text.strip_prefix('\u{feff}').unwrap_or(text)
 }
 
 pub(crate) fn write(path: &Path, contents: impl AsRef<[u8]>) -> Outcome {

@@ -2,8 +2,10 @@
 
 use coppice_protocol::{Member, RpcUrl};
 
+use crate::files::without_bom;
+
 pub(crate) fn parse_card(text: &str) -> Result<Member, String> {
-    let [address, rpc, peer] = text.split(',').collect::<Vec<_>>()[..] else {
+    let [address, rpc, peer] = without_bom(text).trim().split(',').collect::<Vec<_>>()[..] else {
         return Err(
             "give the card itself, as in $(cat north.card): three parts, with commas between"
                 .into(),

@@ -39,7 +39,13 @@ impl PasswordOptions {
             Some(password) => password,
             None => prompt(&format!("Password for {}: ", path.display()))?,
         };
-        Ok(on_several_cores(|| keystore::load(path, &password))??)
+        let bare = files::without_bom(&password);
+        let load = || match keystore::load(path, bare) {
+            // Release 0.1.0 and geth take a file's byte order mark as part of its password.
+            Err(_) if bare != *password => keystore::load(path, &password),
+            loaded => loaded,
+        };
+        Ok(on_several_cores(load)??)
     }
 
     /// Encrypts `key` into a new keystore at `path`.
@@ -51,10 +57,11 @@ impl PasswordOptions {
             Some(password) => password,
             None => choose()?,
         };
+        let password = files::without_bom(&password);
         if password.is_empty() {
             tracing::warn!("the password is empty, so whoever can read the keystore has its key");
         }
-        Ok(on_several_cores(|| keystore::save(path, key, &password))??)
+        Ok(on_several_cores(|| keystore::save(path, key, password))??)
     }
 
     fn given(&self) -> Outcome<Option<Zeroizing<String>>> {

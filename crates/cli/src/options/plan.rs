@@ -31,7 +31,8 @@ impl PlanFile {
     pub(crate) fn read(path: &Path) -> Outcome<Self> {
         let unreadable =
             |error| Failure::bad_input("bad_plan", format!("{}: {error}", path.display()));
-        let mut file: Self = serde_json::from_slice(&files::read(path)?).map_err(unreadable)?;
+        let text = files::read_text(path)?;
+        let mut file: Self = serde_json::from_str(files::without_bom(&text)).map_err(unreadable)?;
         for witness in file.leaves.iter_mut().filter_map(|leaf| leaf.witness.as_mut()) {
             *witness = path.parent().unwrap_or(Path::new("")).join(&witness);
         }

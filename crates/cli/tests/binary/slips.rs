@@ -31,13 +31,50 @@ fn a_refusal_names_the_command_that_mends_it() {
         |time| user.json(&format!("coppice ledger list default --since {time}"))["entries"].clone();
     assert_eq!(since("24h"), user.json("coppice ledger list default")["entries"]);
     assert_eq!(since("2999-01-01"), serde_json::json!([]));
-    let days = user.json("coppice ledger totals");
-    let sum =
-        |key| days.as_object().unwrap().values().map(|day| day[key].as_u64().unwrap()).sum::<u64>();
-    assert_eq!(
-        (sum("received"), account["balance"].as_u64()),
-        (10_000_000, Some(10_000_000 - sum("paid")))
-    );
+}
+
+#[test]
+fn daily_totals_resume_only_from_an_entry_that_the_ledger_has() {
+    let network = Network::start(1);
+    let user = network.newcomer();
+    let sum = |key| {
+        let days = user.json("coppice ledger totals");
+        days.as_object().unwrap().values().map(|day| day[key].as_u64().unwrap()).sum::<u64>()
+    };
+    assert_eq!((sum("received"), sum("paid")), (10_000_000, 0));
+    user.run("coppice rollup register one");
+    let balance = user.json("coppice wallet balance")["balance"].as_u64().unwrap();
+    assert_eq!((sum("received"), sum("paid")), (10_000_000, 10_000_000 - balance));
+
+    // A changed sum shows whether the saved file was used.
+    user.run(r#"sed -i 's/"received":10000000/"received":7/' .coppice/totals/*"#);
+    assert_eq!(sum("received"), 7);
+    user.run(r#"sed -i 's/"amount":/"amount":1/' .coppice/totals/*"#);
+    assert_eq!(sum("received"), 10_000_000);
+}
+
+#[test]
+fn a_byte_order_mark_and_crlf_change_no_file_s_meaning() {
+    let network = Network::start(1);
+    let user = network.stranger();
+    let save = |file, text: &str| user.write(file, format!("\u{feff}{text}\r\n"));
+    save("key.hex", &format!("{:064}", 7));
+    save("marked", "sesame");
+    user.write("plain", "sesame");
+    user.run("coppice wallet import --password-file marked < key.hex");
+    save("copy.json", &user.read(".coppice/keystores/default"));
+    user.run("coppice wallet faucet --keystore copy.json --password-file plain");
+    user.run("coppice rollup register one --password-file marked");
+    save("plan.json", r#"{"leaves": [{"witness": "plain"}]}"#);
+    user.run("coppice batch submit --plan plan.json --password-file plain marked");
+
+    let key = format!("{:064}", 8).parse().unwrap();
+    coppice_protocol::keystore::save(&user.path("old.json"), &key, "\u{feff}sesame").unwrap();
+    user.run("coppice wallet faucet --keystore old.json --password-file marked");
+
+    user.run("coppice coordinator init north --host 127.0.0.1 > north.card");
+    save("north.card", user.read("north.card").trim());
+    user.run("coppice genesis new --name trial --coordinator $(cat north.card)");
 }
 
 #[test]

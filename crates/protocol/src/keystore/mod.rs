@@ -86,7 +86,8 @@ pub fn address(path: &Path) -> Result<Option<Address>, KeystoreError> {
 
 fn read<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T, KeystoreError> {
     let text = fs::read(path).map_err(|error| KeystoreError::Io(path.into(), error))?;
-    serde_json::from_slice(&text).map_err(|error| invalid(path, error))
+    let json = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
+    serde_json::from_slice(json).map_err(|error| invalid(path, error))
 }
 
 fn invalid(path: &Path, reason: impl ToString) -> KeystoreError {

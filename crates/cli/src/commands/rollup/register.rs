@@ -2,7 +2,7 @@
 
 use coppice_client::Signer;
 use coppice_market::{Instruction, RefusalCode, Registration, Span};
-use coppice_proof::{Digest, RollupName, State};
+use coppice_proof::{Digest, RollupName, StandIn, State};
 use serde_json::json;
 
 use crate::failure::{Failure, Outcome};
@@ -51,6 +51,12 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         arguments;
     let ((profile, program), start) =
         (profile.resolve(&backends)?, start.unwrap_or(State(Digest::ZERO)));
+    let is_stand_in = profile.system.as_str() == StandIn::NAME;
+    if program.is_some() && is_stand_in {
+        tracing::warn!(
+            "the stand-in stores a program, and never runs it; name a zkVM with --system"
+        );
+    }
     let registration = Registration { name, profile, start, window, backlog_limit, thrifty };
     let signer = order.signer().await?;
     if order.is_repeat() || !is_registered(&signer, &registration).await? {
@@ -64,7 +70,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         tracing::warn!("the order did apply, but the rollup cannot be shown: {message}");
         output.print(&json!({ "registration": { "name": name } }), format!("Registered {name}."));
     }
-    output.hint(format!("batch submit --rollup {} --wait FILE", shell::quote(name)));
+    let plan = if program.is_some() && !is_stand_in { " --plan PLAN" } else { "" };
+    output.hint(format!("batch submit --rollup {}{plan} --wait FILE", shell::quote(name)));
     Ok(())
 }
 

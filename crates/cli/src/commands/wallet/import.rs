@@ -7,6 +7,7 @@ use coppice_protocol::Key;
 use zeroize::Zeroizing;
 
 use crate::failure::{Failure, Outcome};
+use crate::files::without_bom;
 use crate::output::Output;
 
 /// Far more than a key in hexadecimal needs.
@@ -34,6 +35,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
         io::read_to_string(io::stdin().take(MOST_INPUT_BYTES))
     };
     let text = Zeroizing::new(text.context("cannot read the key")?);
-    let key: Key = text.trim().parse().map_err(|error| Failure::bad_input("bad_key", error))?;
+    let key: Key =
+        without_bom(&text).trim().parse().map_err(|error| Failure::bad_input("bad_key", error))?;
     arguments.wallet.keep(&key, output)
 }
