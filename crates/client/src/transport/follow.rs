@@ -97,8 +97,11 @@ impl<F: Feed> Follower<F> {
     async fn next_items(&mut self) -> Result<Vec<F::Item>, Error> {
         let (transport, feed, refusals) = (&self.transport, &self.feed, &self.refusals);
         let home = transport.home();
-        let back_home = transport.preferred() == home;
-        let stays = |(anchor, _): &(Anchor, _)| anchor.index == home || !back_home;
+        let preferred = transport.preferred();
+        // Away from home, a stream that has a road follows the calls, so that they can take the road.
+        let stays = |&(Anchor { index, .. }, _): &(Anchor, _)| {
+            index == home || index == preferred || preferred != home && !transport.has_road(index)
+        };
         let (anchor, messages, message) = match self.open.take().filter(stays) {
             Some((anchor, messages)) => transport.listen(feed, refusals, anchor, messages).await?,
             None => transport.open(feed, refusals).await?,

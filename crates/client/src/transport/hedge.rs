@@ -126,18 +126,23 @@ impl Transport {
                     (index, self.limit(index, limit, attempt).await, started.elapsed())
                 });
             }
-            tokio::select! {
-                            biased;
-                            Some((index, outcome, took)) = attempts.next() => match outcome {
-                                Err(error) if error.retryable => hedge.fail(index, &error),
-            Err(error) if error.is(ErrorCode::Unsupported) && hedge.may_find_support(index) => hedge.fail(index, &error),
-                                answer => {
-                                    hedge.finish(index, took);
-                                    return Ok((index, answer?));
-                                }
-                            },
-                            () = sleep_until(hedge.set_timer()) => {}
-                        }
+            let (index, outcome, took) = tokio::select! {
+                biased;
+                Some(ended) = attempts.next() => ended,
+                () = sleep_until(hedge.set_timer()) => continue,
+            };
+            match outcome {
+                Err(error)
+                    if error.retryable
+                        || error.is(ErrorCode::Unsupported) && hedge.may_find_support(index) =>
+                {
+                    hedge.fail(index, &error);
+                }
+                answer => {
+                    hedge.finish(index, took);
+                    return Ok((index, answer?));
+                }
+            }
         }
     }
 }
@@ -280,8 +285,13 @@ impl<'a> Hedge<'a> {
         if self.haste != Haste::Download && !was_outage {
             note(&mut self.transport.state.lock().latency, took, self.size);
         }
+        if index == self.first && (self.size > 0 || self.haste == Haste::Download) {
+            self.transport.credit_road(index);
+        }
         if self.launches > 1 {
-            self.transport.prefer(self.first, index);
+            let was_outrun = index != self.first && self.running.contains(&self.first);
+            let stays = was_outrun && self.transport.forgives_lost_race(self.first);
+            self.transport.prefer(self.first, if stays { self.first } else { index });
         }
     }
 }

@@ -92,7 +92,7 @@ impl Transport {
         let probe = channel.clone().oneshot(Request::get("/readyz").body(Body::empty()).ok()?);
         waits::within(STATUS_TIMEOUT, probe).await?.ok().filter(|it| it.status().is_success())?;
         self.with_junction(index, |junction| {
-            junction.roads.push((place, Arc::new(Road { channel, failed: Default::default() })));
+            junction.roads.push((place, Road::new(channel)));
             junction.is_known.set(()).ok()
         })
     }

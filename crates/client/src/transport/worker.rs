@@ -22,15 +22,26 @@ use super::{Index, Transport, dial, waits};
 /// A worker's coordinator notices its death sooner. This is for a line that is cut only to the worker.
 const SILENCE: Duration = Duration::from_secs(5);
 
+/// In prompt answers. A coordinator that loses more than one race in five loses the prover.
+const RACE_COST: u32 = 4;
+/// Enough for one stall that strikes all eight slots of a machine.
+const MOST_CREDIT: u32 = 8 * RACE_COST;
+
 /// The open road to each coordinator's worker.
 pub(super) type Roads = Arc<Mutex<BTreeMap<Index, Weak<Road>>>>;
 
 pub(super) struct Road {
     pub(super) channel: transport::Channel,
     pub(super) failed: Notify,
+    /// One for each prompt answer, less [`RACE_COST`] for each lost race. At most [`MOST_CREDIT`].
+    credit: Mutex<u32>,
 }
 
 impl Road {
+    pub(super) fn new(channel: transport::Channel) -> Arc<Self> {
+        Arc::new(Self { channel, failed: Notify::new(), credit: Mutex::new(0) })
+    }
+
     /// The worker's call that does what the coordinator's call at `uri` does.
     pub(super) fn translate(uri: &Uri) -> Option<Uri> {
         match uri.path().rsplit('/').next()? {
@@ -72,7 +83,7 @@ impl Transport {
         let channel = self.worker_channel(index, worker, address)?;
         let mut stub = WorkerClient::new(channel.clone());
         let mut pulses = stub.attend(tonic::Request::new(hello.to_wire())).await?.into_inner();
-        let road = Arc::new(Road { channel, failed: Notify::new() });
+        let road = Road::new(channel);
         loop {
             let pulse = tokio::select! {
                 biased;
@@ -102,6 +113,25 @@ impl Transport {
 
     /// Whether calls to the coordinator at `index` can take a road to its worker.
     pub(crate) fn has_road(&self, index: Index) -> bool {
-        self.roads.lock().get(&index).is_some_and(|road| road.strong_count() > 0)
+        self.road(index).is_some()
+    }
+
+    fn road(&self, index: Index) -> Option<Arc<Road>> {
+        self.roads.lock().get(&index)?.upgrade()
+    }
+
+    /// Notes that the coordinator at `index` has moved some bytes before any other did.
+    pub(super) fn credit_road(&self, index: Index) {
+        let Some(road) = self.road(index) else { return };
+        let mut credit = road.credit.lock();
+        *credit = MOST_CREDIT.min(*credit + 1);
+    }
+
+    /// Whether the coordinator at `index` stays preferred although another has answered sooner.
+    /// A prover has only one road, so at any other coordinator all its bytes would miss the workers.
+    pub(super) fn forgives_lost_race(&self, index: Index) -> bool {
+        let Some(road) = self.road(index) else { return false };
+        let mut credit = road.credit.lock();
+        credit.checked_sub(RACE_COST).inspect(|&left| *credit = left).is_some()
     }
 }

@@ -194,3 +194,30 @@ async fn an_outage_of_most_coordinators_does_not_make_the_frozen_ones_cost_more_
     let outcome = hedge(&transport, &[Freeze, Freeze, AnswerAfter(10)]).await;
     assert_eq!((outcome.attempts, outcome.millis), (3, 1_510));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_prover_stays_by_its_worker_until_the_coordinator_is_often_outrun() {
+    let transport = transport(0);
+    let _road = open_road(&transport, 0);
+    let download = |script| hedge_with(Haste::Download, &transport, script);
+    for _ in 0..8 {
+        download(&[AnswerAfter(10)]).await;
+    }
+    for _ in 0..2 {
+        assert_ne!(download(&[Freeze, AnswerAfter(10)]).await.winner, Ok(0));
+        assert_eq!(transport.preferred(), 0);
+    }
+    download(&[Freeze, AnswerAfter(10)]).await;
+    assert_ne!(transport.preferred(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prover_leaves_its_worker_at_once_if_the_coordinator_fails() {
+    let transport = transport(0);
+    let _road = open_road(&transport, 0);
+    for _ in 0..8 {
+        hedge_with(Haste::Download, &transport, &[AnswerAfter(10)]).await;
+    }
+    hedge_with(Haste::Download, &transport, &[Fail, AnswerAfter(10)]).await;
+    assert_ne!(transport.preferred(), 0);
+}

@@ -20,6 +20,14 @@ fn transport(seed: u64) -> Arc<Transport> {
     Arc::new(Transport::new(urls.collect(), Connector::default(), PATIENCE, seed))
 }
 
+/// Gives the coordinator at `index` a road to a worker, until the road is dropped. It never dials.
+fn open_road(transport: &Transport, index: Index) -> Arc<worker::Road> {
+    let url = transport.state.lock().urls[index].clone();
+    let road = worker::Road::new(dial::channel(&url, None, &transport.connector));
+    transport.roads.lock().insert(index, Arc::downgrade(&road));
+    road
+}
+
 /// What a coordinator does with an attempt.
 #[derive(Clone, Copy)]
 enum Reaction {
