@@ -48,3 +48,21 @@ export function latestBatches(most) {
     return known.get(name);
   };
 }
+
+/** The batch that rewound past the one numbered `sequence`, on the chain that ends at the first of `newestFirst`. */
+export function orphanedBy(sequence, newestFirst) {
+  let parent = Infinity;
+  for (const { record: { admission: { batch, rewind } } } of newestFirst) {
+    if (Number(batch.sequence) <= Number(sequence)) break;
+    if (Number(batch.sequence) > parent) continue;
+    parent = rewind ? Number(rewind.after ?? -1) : batch.sequence - 1;
+    if (parent < Number(sequence)) return batch;
+  }
+}
+
+/** The API has no index of rewinds, so only so many later batches are searched for one. It is one page. */
+const REWIND_REACH = 50;
+
+/** The batches just after the one numbered `sequence`, newest first. */
+export const successorsOf = async ({ rollup, sequence }) =>
+  (await read('batches/{rollup}', { rollup, before: Number(sequence) + 1 + REWIND_REACH, limit: REWIND_REACH })).batches;

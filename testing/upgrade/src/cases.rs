@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::{sleep, timeout};
 
+use crate::case::Case;
 use crate::network::MEMBERS;
 use crate::terminal::wait_for;
 use crate::trial::{Switch, Trial};
@@ -18,22 +19,6 @@ const TAKE_OVER: Duration = Duration::from_secs(60);
 const WARM_UP: Duration = Duration::from_secs(60);
 /// A pause that begins this soon after the switch counts against the benchmark too.
 const AFTERMATH: Duration = Duration::from_secs(30);
-
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-pub(crate) enum Case {
-    /// The nodes are upgraded in turn, and one goes back. Afterwards some lose their disks
-    Rolling,
-    /// All are killed, and one stays down until long after the switch
-    Killed,
-    /// Two switch before two others have heard of it, and the fifth is down
-    Split,
-    /// All are killed in the middle of the hand-over
-    Crashed,
-    /// One node with no peers and no load crashes at each point of the hand-over
-    Lone,
-    #[value(skip)]
-    Benchmark,
-}
 
 impl Case {
     pub(crate) async fn play(self, trial: &mut Trial<'_>) -> Result<Switch> {
