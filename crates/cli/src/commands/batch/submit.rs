@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use coppice_client::{AgreedRollup, BatchOptions, Client, Signer};
+use coppice_client::{BatchOptions, Client, Signer};
 use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Timestamp};
 use coppice_proof::{
     BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Transactions, Tree,
@@ -127,15 +127,17 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         Some(rollup) => rollup,
         None => only_rollup(&signer).await?,
     };
-    let AgreedRollup { registration, next, .. } = signer.client().agreed_rollup(rollup).await?;
-    let registered = registration.profile;
+    let agreed = signer.client().agreed_rollup(rollup).await?;
+    let next = agreed.next;
+    let profile =
+        signer.client().profile_in(&agreed, arguments.sequence.unwrap_or(next.sequence)).await?;
     let tree = arguments
         .leaves
         .or(arguments.depth.map(Depth::tree))
         .or(plan.as_ref().and_then(PlanFile::tree));
     let transactions = arguments.leaf_work.declare(
-        registered.system,
-        tree.unwrap_or(registered.depth.tree()),
+        profile.system,
+        tree.unwrap_or(profile.depth.tree()),
         transactions,
     )?;
     let transactions =
