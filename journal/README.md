@@ -77,6 +77,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Vetting: groups that size themselves, and whom to wait for](vetting.md) · `03b53eb`
 - [Blobs go in append-only segments, and nothing on disk records a deletion](blob-store.md) · `a29c981`
 - [History is one chapter for each log entry](history-and-repair.md) · `a29c981`
+- [Old history moves to an object store, under a catalog that the node signs](history-store.md)
 - [Unpaid bytes stopped coordinators: check first, reserve, and then store](disk-space.md)
 - [A number for the data directory's layout, and a test that keeps it true](layout.md) · `2690fc4`
 - [Changing the coordinators](membership.md) · `e112ae0`

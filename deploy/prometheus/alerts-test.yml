@@ -17,6 +17,10 @@ tests:
       - { series: coppice_market_time_seconds, values: 0+60x90 }
       - { series: coppice_repairing, values: 1x5 0x85 }
       - { series: coppice_fork, values: 0x90 }
+      - { series: coppice_history_store_in_trouble, values: 0x85 1x4 }
+      - { series: coppice_history_local_bytes, values: 900x90 }
+      - { series: coppice_history_local_bound_bytes, values: 2000x90 }
+      - { series: coppice_history_failed_checks, values: 0x90 }
       - { series: 'coppice_anchor{instance="a"}', values: 0x40 1x50 }
       - { series: 'coppice_anchor{instance="b"}', values: 0x41 1x49 }
       - { series: coppice_term, values: 1x40 2x50 }
@@ -44,6 +48,10 @@ tests:
     input_series:
       - { series: coppice_repairing, values: 1x90 }
       - { series: coppice_backends_out, values: 1x90 }
+      - { series: 'coppice_history_store_in_trouble{instance="a"}', values: 1x90 }
+      - { series: 'coppice_history_local_bytes{instance="b"}', values: 2100x90 }
+      - { series: 'coppice_history_local_bound_bytes{instance="b"}', values: 2000x90 }
+      - { series: 'coppice_history_failed_checks{instance="c"}', values: 0x60 1x29 }
       - { series: coppice_worker_linked, values: 0x90 }
       - { series: coppice_workers_in_trouble, values: 1x90 }
       - { series: coppice_worker_unreachable_peers, values: 1x90 }
@@ -68,6 +76,7 @@ tests:
         eval_time: 90m
         exp_samples:
           - { labels: '{alertname="CoppiceRepairStuck"}', value: 1 }
+          - { labels: '{alertname="CoppiceHistoryStoreInTrouble"}', value: 3 }
           - { labels: '{alertname="CoppiceWorkerDown"}', value: 1 }
           - { labels: '{alertname="CoppiceWorkerInTrouble"}', value: 1 }
           - { labels: '{alertname="CoppiceWorkerCutOff"}', value: 1 }

@@ -141,6 +141,16 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} still lacks some data. Do not wipe or remove another node.'
 
+      - alert: CoppiceHistoryStoreInTrouble
+        expr: >-
+          coppice_history_store_in_trouble == 1
+          or coppice_history_local_bytes > coppice_history_local_bound_bytes
+          or delta(coppice_history_failed_checks[1h]) > 0
+        for: 10m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} cannot move old history to its store, or has found damage there. See `coppice status`.'
+
       - alert: CoppiceBackendOut
         expr: coppice_backends_out > 0
         for: 2m

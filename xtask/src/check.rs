@@ -28,6 +28,7 @@ const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[
     ("curl", &["--version"], "the documents' curl commands"),
     ("promtool", &["--version"], "the alerts and the dashboard"),
     ("python3", &["-c", "import ensurepip, tomllib"], "the examples (Python 3.11, with venv)"),
+    ("weed", &["version"], "history in a real S3 store (SeaweedFS)"),
 ];
 
 pub(crate) fn everything(root: &Path) -> Result<()> {

@@ -41,7 +41,7 @@ mod upgrade;
 mod vetting;
 
 pub use chores::Divergence;
-pub use config::{Config, ConfigError, TlsFiles, sweep_watermarks};
+pub use config::{Config, ConfigError, HistoryStoreConfig, TlsFiles, sweep_watermarks};
 pub use coppice_admission::Limits;
 pub use gateway::{Feed, Reads, Work, Writes};
 pub use machine::Machine;

@@ -11,6 +11,7 @@ mod power_cut;
 mod process;
 mod proxies;
 mod python;
+mod s3_server;
 mod thief;
 
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub use self::power_cut::tear;
 pub use self::process::{run_within, wait_within};
 pub use self::proxies::{Call, Proxies, Reply};
 pub use self::python::python;
+pub use self::s3_server::S3Server;
 pub use self::thief::{THIEF_TERM, Thief};
 
 /// Only a test that has failed waits this long.

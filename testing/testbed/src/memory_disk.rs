@@ -72,7 +72,11 @@ struct Segment {
 impl MemoryDisk {
     /// The disk, as a node is given it.
     pub fn open(&self) -> Disk {
-        Disk { segments: Arc::new(self.clone()), table: Arc::new(self.clone()) }
+        Disk {
+            segments: Arc::new(self.clone()),
+            table: Arc::new(self.clone()),
+            history_store: None,
+        }
     }
 
     /// A separate disk with what this one would hold after a power cut.
@@ -332,6 +336,15 @@ impl Table for MemoryDisk {
 
     async fn scrub(&self, _from: Vec<u8>, _bytes: usize) -> io::Result<Option<Vec<u8>>> {
         self.read_rows(|_| None)
+    }
+
+    async fn size(&self) -> io::Result<u64> {
+        Ok(self.with(|disk| disk.used_bytes() - disk.segment_bytes() as u64))
+    }
+
+    /// A deleted row takes no space here.
+    async fn compact(&self) -> io::Result<()> {
+        Ok(())
     }
 
     async fn start_afresh(&self) -> io::Result<()> {

@@ -93,7 +93,14 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let news = rulebook.as_ref().map(super::rules::news).unwrap_or_default();
     let data =
         json!({ "coordinators": coordinators, "market": market.as_ref().ok(), "rules": news });
-    let notes = [workers(&nodes), forks(&nodes), abstentions(&nodes), shortages(&nodes)].concat();
+    let notes = [
+        workers(&nodes),
+        history_stores(&nodes),
+        forks(&nodes),
+        abstentions(&nodes),
+        shortages(&nodes),
+    ]
+    .concat();
     output.print(&data, format!("{table}\n{notes}{summary}\n{}", news.join("\n")));
     if let Some(split) = split {
         let advice = "a coordinator may have been restored from a backup. Stop the side that lacks \
@@ -198,6 +205,21 @@ fn workers(nodes: &Statuses) -> String {
         table.row(&[url, name, address, &condition.unwrap_or("serving"), &backlog, &free]);
     }
     if workers.count() == 0 { String::new() } else { format!("{table}\n") }
+}
+
+/// A line for each coordinator that moves its old history to a store.
+fn history_stores(nodes: &Statuses) -> String {
+    let line = |(url, status): &(String, Result<NodeStatus, _>)| {
+        let store = status.as_ref().ok()?.history_store.as_ref()?;
+        let [stored, local, bound] =
+            [store.stored_bytes, store.local_bytes, store.local_bound].map(|bytes| bytes >> 20);
+        let trouble = store.trouble.as_ref().map(|it| format!("; {it}")).unwrap_or_default();
+        Some(format!(
+            "{url} has {stored} MiB of history in its store, and {local} of at most {bound} MiB \
+             on its disk{trouble}\n"
+        ))
+    };
+    nodes.iter().filter_map(line).collect()
 }
 
 /// A line for each coordinator that has refused a fork.

@@ -1,5 +1,7 @@
 //! One coordinator's settings. What all coordinators must share is in the genesis file instead.
 
+mod history_store;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -11,6 +13,8 @@ use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
 use coppice_admission::Limits;
+
+pub use self::history_store::HistoryStoreConfig;
 
 /// A coordinator's config file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +71,9 @@ pub struct Config {
     /// An authority's certificate, for clients that know this coordinator by its host's name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsFiles>,
+    /// Where old history moves. Without it, the data directory holds all of history for good.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_store: Option<HistoryStoreConfig>,
     /// The bounds on the port for clients.
     #[serde(default)]
     pub limits: Limits,
@@ -143,6 +150,7 @@ impl Config {
             peers: BTreeMap::new(),
             backends: Programs::new(),
             tls: None,
+            history_store: None,
             limits: Limits::default(),
         }
     }
@@ -158,7 +166,8 @@ impl Config {
         let required = [&mut config.data_dir, &mut config.key, &mut config.genesis];
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         let optional = [&mut config.anchor, &mut config.clock_offset_file].into_iter().flatten();
-        for path in required.into_iter().chain(optional).chain(tls) {
+        let credentials = config.history_store.iter_mut().flat_map(|it| &mut it.credentials);
+        for path in required.into_iter().chain(optional).chain(tls).chain(credentials) {
             *path = folder.join(&path);
         }
         config.watermark_dir = folder.join(&config.watermark_dir);
@@ -217,7 +226,13 @@ mod tests {
         let [given, spelt_out] =
             [template(), uncommented].map(|it| toml::from_str::<Config>(&it).unwrap());
         assert_eq!(
-            Config { clock_offset_file: None, tls: None, backends: Programs::new(), ..spelt_out },
+            Config {
+                clock_offset_file: None,
+                tls: None,
+                history_store: None,
+                backends: Programs::new(),
+                ..spelt_out
+            },
             given
         );
     }

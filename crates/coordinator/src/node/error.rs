@@ -29,6 +29,8 @@ pub enum NodeError {
     Removed(Address),
     #[error("cannot dial {peer} at \"{place}\"; write its address as host:port")]
     BadPeerAddress { peer: Address, place: String },
+    #[error("cannot use the history store: {0}; correct [history_store] in the config file")]
+    HistoryStore(String),
     #[error("cannot listen on {address}: {cause}; free the port, or choose another")]
     Listen { address: SocketAddr, cause: io::Error },
     #[error("cannot use the data directory: {0}; check its path, owner and free space")]

@@ -6,6 +6,7 @@
 //! | `history` | the ledger, rollups' events, and settled orders, leases and slashes | for good |
 //! | `archive` | final proofs and forgeries | for good |
 //!
+//! With a history store, the old part of the last two moves there (`history/cold`).
 //! `repair` restores what any of them lacks from the other coordinators. `gauge` says which
 //! writes the disk has space for.
 //!
@@ -39,7 +40,7 @@ pub(crate) use self::workers::Body;
 pub(crate) use self::workers::Referral;
 use self::{
     archive::Pin,
-    history::{History, first_page},
+    history::{Cold, History, first_page},
     keepsake::Keepsake,
     key_locks::KeyLocks,
     peers::Neighbours,
@@ -106,6 +107,7 @@ pub struct Storage {
     peers: Neighbours,
     blobs: Arc<Blobs>,
     history: History,
+    cold: Option<Cold>,
     pins: Mutex<BTreeMap<Keepsake, Pin>>,
     archiving: KeyLocks<Keepsake>,
     fetching: KeyLocks<Digest>,
@@ -157,6 +159,7 @@ impl Storage {
             blobs: built_in.blobs.clone(),
             workers: Workers::new(built_in),
             history,
+            cold: disk.history_store.map(Cold::new),
             pins: Mutex::default(),
             archiving: KeyLocks::new(),
             fetching: KeyLocks::new(),

@@ -71,7 +71,7 @@ pub trait Peers: Send + Sync {
     }
 }
 
-/// Each is answered from the peer's own disk alone, with an `Option` of what it names.
+/// Each is answered from the peer's own disk and store alone, with an `Option` of what it names.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// A blob's bytes.
@@ -118,20 +118,13 @@ impl Storage {
                 {
                     sleep(CATCH_UP_PAUSE).await;
                 }
-                let view = self.history.view().await.ok()?;
-                view.coverage.covers(&range).then_some(())?;
-                let mut hits = view.search(search).await?;
-                // Peers must be able to agree, however far beyond the range each has come.
-                hits.retain(|number, _| range.contains(number));
-                encode(&Some(hits))
+                encode(&self.search_for_peer(search, &range).await)
             }
-            Request::Pages(range) => {
-                encode(&Some(self.history.view().await.ok()?.pages_back(&range).await))
-            }
+            Request::Pages(range) => encode(&self.pages_back(&range).await),
             Request::Synced(range) => encode(&self.has_synced(&range).await.ok()?.then_some(())),
             Request::KeepsakeDigest(keepsake) => encode(&self.holdings(&[keepsake]).await?.pop()?),
             Request::WholeBefore(end) => {
-                let covers = self.history.coverage().await.ok()?.covers(&(0..end));
+                let covers = self.coverage().await.ok()?.covers(&(0..end));
                 let holds = self.pins.lock().values().all(|pin| pin.is_held || pin.page >= end);
                 encode(&(covers && holds && self.health().is_whole()).then_some(()))
             }

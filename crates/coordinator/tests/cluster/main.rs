@@ -5,6 +5,7 @@
 mod certificates;
 mod clocks;
 mod declarations;
+mod history_store;
 mod impostors;
 mod isolation;
 mod membership;

@@ -15,7 +15,7 @@ use coppice_testbed::Cluster;
 
 use crate::world::World;
 
-const FORGERY: Bytes = Bytes::from_static(b"trust me");
+pub(crate) const FORGERY: Bytes = Bytes::from_static(b"trust me");
 
 /// Logs are compacted so often that a node which returns must take a snapshot.
 async fn forgetful_cluster() -> Cluster {
@@ -33,7 +33,7 @@ fn spoil(path: &Path) {
 }
 
 /// Takes one job as a new prover, and delivers rubbish for it.
-async fn forge_and_leave(cluster: &Cluster) -> LeaseId {
+pub(crate) async fn forge_and_leave(cluster: &Cluster) -> LeaseId {
     let forger = cluster.signer().await;
     forger.order(Instruction::Stake(Amount(10_000_000))).await.unwrap();
     let mut work = forger.work();

@@ -10,6 +10,7 @@ mod files;
 mod full;
 mod hearsay;
 mod history;
+mod history_store;
 mod journals;
 mod pages;
 mod repair;

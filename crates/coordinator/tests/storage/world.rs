@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::{
-    machine::{Disk, ThreadPool, disk::DiskFailure},
+    machine::{
+        Disk, ThreadPool,
+        disk::{DiskFailure, HistoryStore},
+    },
     storage::{Chapter, Content, Link as Head, Needs, Peers, Settings, Storage},
 };
 use coppice_market::{Blob, Event, LeaseTime, Span};
@@ -43,6 +46,8 @@ type Network = Arc<Mutex<BTreeMap<Address, (Arc<Storage>, Conduct)>>>;
 
 pub(crate) struct World {
     pub(crate) disks: Vec<MemoryDisk>,
+    /// The history store with which a node starts, if it has one.
+    pub(crate) stores: BTreeMap<usize, HistoryStore>,
     network: Network,
     upkeeps: BTreeMap<usize, JoinHandle<DiskFailure>>,
     log: Vec<(LeaseTime, Vec<Event>)>,
@@ -62,9 +67,9 @@ impl World {
 
     pub(crate) fn stopped(nodes: usize) -> Self {
         let disks = (0..nodes).map(|_| MemoryDisk::default()).collect();
-        let (network, upkeeps, log) = Default::default();
+        let (stores, network, upkeeps, log) = Default::default();
         let needed = Arc::new(Mutex::new(Some(Vec::new())));
-        Self { disks, network, upkeeps, log, needed, began: Instant::now() }
+        Self { disks, stores, network, upkeeps, log, needed, began: Instant::now() }
     }
 
     pub(crate) fn node(&self, node: usize) -> Arc<Storage> {
@@ -90,6 +95,7 @@ impl World {
         };
         let others = (0..self.disks.len()).filter(|other| *other != node).map(address).collect();
         let link = Arc::new(Link { network: self.network.clone(), others });
+        let disk = Disk { history_store: self.stores.get(&node).cloned(), ..disk };
         let opened = Storage::open(disk, settings, link, ThreadPool::inline()).await;
         let (storage, upkeep) = opened?;
         let (needed, began) = (self.needed.clone(), self.began);
@@ -153,6 +159,19 @@ impl World {
         for (storage, _) in self.network.lock().values() {
             self.record(storage, self.log.len() - 1);
         }
+    }
+
+    pub(crate) fn running(&self) -> Vec<usize> {
+        self.upkeeps.keys().copied().collect()
+    }
+
+    pub(crate) fn entries(&self) -> usize {
+        self.log.len()
+    }
+
+    /// Keeps only the first `entries` of the log, as a restore of every node from a backup does.
+    pub(crate) fn roll_back(&mut self, entries: usize) {
+        self.log.truncate(entries);
     }
 
     fn record(&self, storage: &Storage, index: usize) {

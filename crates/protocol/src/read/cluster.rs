@@ -37,6 +37,23 @@ pub struct NodeStatus {
     pub fork: Option<String>,
     /// The worker processes that have a link to it.
     pub workers: Vec<LinkedWorker>,
+    /// The S3 store to which its old history moves, if it has one.
+    pub history_store: Option<HistoryStoreStatus>,
+}
+
+/// The condition of one coordinator's history store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStoreStatus {
+    /// The bytes of history in the store.
+    pub stored_bytes: u64,
+    /// The bytes that history takes on the coordinator's own disk.
+    pub local_bytes: u64,
+    /// The most that it should take there.
+    pub local_bound: u64,
+    /// How many reads have found an object missing or altered, since the coordinator started.
+    pub failed_checks: u64,
+    /// Why history cannot be moved to the store, or read from it.
+    pub trouble: Option<String>,
 }
 
 /// One worker process, as its coordinator last heard from it.

@@ -19,7 +19,8 @@ use coppice_protocol::{GenesisFile, Key, Member, NodeStatus, RpcUrl};
 use tempfile::TempDir;
 use tracing_subscriber::EnvFilter;
 
-use self::host::{Host, Port};
+use self::host::Host;
+pub(crate) use self::host::Port;
 use self::workers::WorkerSeat;
 use crate::{PATIENCE, eventually};
 

@@ -7,6 +7,7 @@ mod deadlines;
 
 use coppice_consensus::Gate;
 use coppice_market::{Headroom, Market, Space, Span};
+use coppice_protocol::HistoryStoreStatus;
 use coppice_telemetry::{Monitored, Scrape};
 
 use super::{Core, Node};
@@ -31,6 +32,9 @@ impl Monitored for Node {
     fn measure(&self, scrape: &mut Scrape) {
         self.measure_condition(scrape);
         self.measure_disk(scrape);
+        if let Some(store) = self.core.storage.history_store() {
+            measure_history_store(&store, scrape);
+        }
         self.core.checkers.built_in.measure(&self.genesis().rules, scrape);
         self.core.replica.activity.measure(scrape);
         // A market that is out of date would raise alarms about batches that are long final.
@@ -95,6 +99,23 @@ impl Node {
         scrape.gauge("coppice_term", "Rises with every election", status.term as f64);
         scrape.gauge("coppice_applied_index", "The last log entry applied", status.applied as f64);
     }
+}
+
+fn measure_history_store(store: &HistoryStoreStatus, scrape: &mut Scrape) {
+    for (name, help, value) in [
+        ("coppice_history_stored_bytes", "History in the S3 store", store.stored_bytes),
+        ("coppice_history_local_bytes", "History on the local disk", store.local_bytes),
+        ("coppice_history_local_bound_bytes", "The most that it should be", store.local_bound),
+        (
+            "coppice_history_failed_checks",
+            "Reads of missing or altered objects",
+            store.failed_checks,
+        ),
+    ] {
+        scrape.gauge(name, help, value as f64);
+    }
+    let help = "History cannot be moved to the store, or read from it";
+    scrape.flag("coppice_history_store_in_trouble", help, store.trouble.is_some());
 }
 
 /// Seen through the log, so each operator learns of an absent member without scraping its machine.

@@ -12,7 +12,10 @@ use crate::storage::{Content, Storage, Unavailable, history::blobs_of, peers::Re
 
 impl Storage {
     /// A keepsake's bytes, which this node then keeps if it has space. A batch that is not final has none.
-    pub(super) async fn obtain(&self, keepsake: Keepsake) -> Result<Option<Bytes>, Unavailable> {
+    pub(in crate::storage) async fn obtain(
+        &self,
+        keepsake: Keepsake,
+    ) -> Result<Option<Bytes>, Unavailable> {
         let _turn = self.archiving.lock(keepsake).await;
         if let Some(bytes) = self.kept(keepsake).await? {
             return Ok(Some(bytes));
@@ -77,7 +80,7 @@ impl Storage {
     }
 
     /// The length of a batch's final proof, which sets the timeout for a peer to send it.
-    fn final_proof_bytes(&self, proved: &ProvedBatch) -> u64 {
+    pub(in crate::storage) fn final_proof_bytes(&self, proved: &ProvedBatch) -> u64 {
         let (ProvedBatch { profile, proofs, .. }, tree) = (proved, proved.tree());
         let system = self.systems().get(profile.system).cloned();
         let parts = system.map(|system| system.parts(tree)).unwrap_or_default();
@@ -90,7 +93,7 @@ impl Storage {
 
     /// A peer's copy of a final proof. The batch's data may be gone, and with it the means to check it
     /// as its reader will. But history has the digest of each part.
-    async fn copy(&self, proved: &ProvedBatch) -> Option<Bytes> {
+    pub(in crate::storage) async fn copy(&self, proved: &ProvedBatch) -> Option<Bytes> {
         let system = self.systems().get(proved.profile.system).ok()?.clone();
         let (keepsake, size) = (Keepsake::FinalProof(proved.batch), self.final_proof_bytes(proved));
         let (peers, request) = (self.peers.all(), Request::Keepsake(keepsake));

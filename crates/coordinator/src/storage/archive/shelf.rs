@@ -1,5 +1,7 @@
 //! This node's own copies of keepsakes.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use coppice_proof::Digest;
 use coppice_protocol::codec::{decode, encode};
@@ -22,7 +24,11 @@ impl Storage {
         &self,
         keepsake: Keepsake,
     ) -> Result<Option<Bytes>, Stopped> {
-        Ok(self.history.view().await?.kept(keepsake).await.map(|(bytes, _)| bytes))
+        let own = self.history.view().await?.kept(keepsake).await;
+        Ok(match (own, &self.cold) {
+            (None, Some(cold)) => cold.kept(keepsake).await,
+            (own, _) => own.map(|(bytes, _)| bytes),
+        })
     }
 
     /// For each keepsake, its digest if this node's copy would survive a power cut.
@@ -30,7 +36,11 @@ impl Storage {
         &self,
         keepsakes: &[Keepsake],
     ) -> Option<Vec<Option<Digest>>> {
-        self.history.view().await.ok()?.holdings(keepsakes).await
+        let mut digests = self.history.view().await.ok()?.holdings(keepsakes).await?;
+        if let Some(cold) = &self.cold {
+            cold.complete_holdings(keepsakes, &mut digests).await;
+        }
+        Some(digests)
     }
 
     /// Without space it keeps nothing, and the keepsake stays pending.
@@ -38,9 +48,15 @@ impl Storage {
         let Some(_claim) = self.gauge.claim(bytes.len() as u64, Watermark::History) else {
             return Ok(());
         };
+        self.history.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         let digest = Change::Put(Key::Shelved(keepsake).encode(), encode(&Digest::of(&bytes)));
         let put = Change::Put(Key::Kept(keepsake).encode(), bytes);
-        self.history.view().await?.change(vec![digest, put]).await
+        let view = self.history.view().await?;
+        // Only the eviction of its page deletes a keepsake, so one without a page would stay for good.
+        if self.cold.is_some() && !view.calls_for(keepsake).await {
+            return Ok(());
+        }
+        view.change(vec![digest, put]).await
     }
 
     /// Syncs this node's copies, all at once, and only then tells peers that it holds them. Returns
@@ -63,20 +79,37 @@ impl Storage {
     /// Deletes the keepsakes' pending rows, unless the table has lost the copies meanwhile. Returns
     /// those that it has not.
     pub(super) async fn settle(&self, keepsakes: Vec<Keepsake>) -> Result<Vec<Keepsake>, Stopped> {
+        let stored = self.only_in_store(&keepsakes).await?;
         let view = self.history.view().await?;
         let digests = view.holdings(&keepsakes).await.unwrap_or_default();
         let held = keepsakes.into_iter().zip(digests);
-        let held: Vec<_> =
-            held.filter_map(|(keepsake, digest)| digest.and(Some(keepsake))).collect();
+        let held = held.filter(|(keepsake, digest)| digest.is_some() || stored.contains(keepsake));
+        let held = Vec::from_iter(held.map(|(keepsake, _)| keepsake));
         if !held.is_empty() {
             let delete = |keepsake: &Keepsake| Change::Delete(Key::Pending(*keepsake).encode());
             view.change(held.iter().map(delete).collect()).await?;
         }
         Ok(held)
     }
+
+    /// Those of the keepsakes that the history store has, and the table has not.
+    async fn only_in_store(&self, keepsakes: &[Keepsake]) -> Result<Vec<Keepsake>, Stopped> {
+        let Some(cold) = &self.cold else { return Ok(Vec::new()) };
+        let own = self.history.view().await?.holdings(keepsakes).await.unwrap_or_default();
+        let mut all = own.clone();
+        cold.complete_holdings(keepsakes, &mut all).await;
+        Ok((0..own.len()).filter(|it| own[*it] != all[*it]).map(|it| keepsakes[it]).collect())
+    }
 }
 
 impl View<'_> {
+    /// Whether a page in the table calls for the keepsake, as far as the table can be read.
+    async fn calls_for(&self, keepsake: Keepsake) -> bool {
+        let get = |key: Key| self.read(move |table| table.get(key.encode()));
+        get(Key::Pending(keepsake)).await != Some(None)
+            || get(Key::Held(keepsake)).await != Some(None)
+    }
+
     /// A copy that does not match its digest counts as none, and so is made again.
     async fn kept(&self, keepsake: Keepsake) -> Option<(Bytes, Digest)> {
         let get = |key: Key| self.read(move |table| table.get(key.encode()));

@@ -19,13 +19,14 @@ impl Storage {
     pub(in crate::storage) async fn backfill_mirrors(&self) -> Result<(), Stopped> {
         loop {
             let has_space = !self.gauge.is_below(Watermark::NewWork);
+            let turn = self.history.mirroring.lock().await;
             let view = self.history.view().await?;
             let pause = match view.next_mirrors().await {
                 Some(changes) if changes.is_empty() => return Ok(()),
                 Some(changes) if has_space => view.change(changes).await.map(|()| STEP_PAUSE)?,
                 _ => RETRY_PAUSE,
             };
-            drop(view);
+            drop((view, turn));
             sleep(pause).await;
         }
     }

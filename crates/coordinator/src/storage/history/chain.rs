@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::page::{EncodedPage, Page, first_page};
 use super::{Chapter, View, keys::Key};
+use crate::storage::Storage;
 
 const EXCERPT_BYTES: usize = 1 << 20;
 /// Precedes a page's bytes in its digest. It is the postcard form of the word "page".
@@ -77,9 +78,22 @@ impl Excerpt {
     }
 }
 
+impl Storage {
+    /// The last few pages of `wanted`, newest first, from the table or the store.
+    pub(in crate::storage) async fn pages_back(&self, wanted: &Range<u64>) -> Option<Vec<Page>> {
+        let pages = self.history.view().await.ok()?.pages_back(wanted).await;
+        match &self.cold {
+            Some(cold) if pages.is_empty() => cold.pages_back(wanted).await,
+            _ => Some(pages),
+        }
+    }
+}
+
 impl View<'_> {
     /// What stands for all the pages before the end of `gap`, unless that is in a later gap.
     pub(in crate::storage) async fn link_into(&self, gap: &Range<u64>) -> Option<Link> {
+        // The store may have the start of the table's gap, or its end.
+        let gap = self.coverage.gaps.iter().find(|whole| whole.end == gap.end)?;
         let run = self.coverage.run_after(gap);
         let keys = Key::Page(run.start).encode()..Key::Page(run.end).encode();
         match self.read(|table| table.scan(keys, 1)).await?.pop() {

@@ -94,8 +94,11 @@ impl View<'_> {
     }
 
     fn damaged<T>(&self, sign: &str) -> Option<T> {
-        self.has_met_damage.store(true, Relaxed);
-        note_damage(&self.history.is_damaged, &io::Error::other(sign));
+        // A row that was evicted between two reads looks the same. Real damage is met again.
+        if !self.is_overtaken() {
+            self.has_met_damage.store(true, Relaxed);
+            note_damage(&self.history.is_damaged, &io::Error::other(sign));
+        }
         None
     }
 }

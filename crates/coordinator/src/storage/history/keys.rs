@@ -65,6 +65,8 @@ pub(in crate::storage) enum Key {
     Mirror(Topic, #[serde(with = "postcard::fixint::be")] u64),
     /// A key before which every pointer has its mirror.
     Backfilled,
+    /// The signed catalog of what is in the history store.
+    Catalog,
 }
 
 impl Key {

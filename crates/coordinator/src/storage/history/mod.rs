@@ -17,6 +17,7 @@ mod backfill;
 mod chain;
 mod chapter;
 mod checked;
+mod cold;
 mod copies;
 mod coverage;
 #[cfg(test)]
@@ -33,9 +34,10 @@ mod writer;
 
 use std::{
     io,
+    ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -45,7 +47,7 @@ use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 pub(crate) use self::recall::missing_from_history;
 use self::writer::{Step, Writer};
 pub(super) use self::{
-    chain::Excerpt, coverage::Coverage, keys::Key, page::first_page, record::blobs_of,
+    chain::Excerpt, cold::Cold, coverage::Coverage, keys::Key, page::first_page, record::blobs_of,
     search::Search,
 };
 pub use self::{chain::Link, chapter::Chapter, queries::SlashRecord};
@@ -66,6 +68,13 @@ pub(super) struct History {
     /// Starting afresh takes this exclusively, so that no view outlives the rows it speaks for.
     replacement: RwLock<()>,
     is_damaged: Arc<AtomicBool>,
+    /// How many evictions have been queued. One waits for no view, since a client's stalled stream may
+    /// hold that for long. A view that an eviction [has overtaken](View::is_overtaken) allows for it.
+    evictions: Mutex<u64>,
+    /// Held from reading pointers to writing their mirrors, and by an eviction, which deletes both.
+    mirroring: tokio::sync::Mutex<()>,
+    /// About how much the pages and keepsakes of this run take.
+    pub(super) written_bytes: AtomicU64,
 }
 
 /// The table, once everything queued so far is in it.
@@ -74,6 +83,8 @@ pub(super) struct View<'a> {
     pub(super) coverage: Coverage,
     /// Whether a row that was read through this view has failed its check.
     has_met_damage: AtomicBool,
+    /// How many evictions the coverage is sure to show.
+    evictions: u64,
     _steady: RwLockReadGuard<'a, ()>,
 }
 
@@ -82,14 +93,29 @@ impl History {
     pub(super) fn new(table: Arc<dyn Table>) -> (Self, Writer) {
         let (steps, queue) = mpsc::unbounded_channel();
         let (unconfirmed, head, replacement, is_damaged) = Default::default();
+        let (evictions, mirroring, written_bytes) = Default::default();
         let writer = Writer::new(table.clone(), queue, Arc::clone(&is_damaged));
-        (Self { table, steps, unconfirmed, head, replacement, is_damaged }, writer)
+        (
+            Self {
+                table,
+                steps,
+                unconfirmed,
+                head,
+                replacement,
+                is_damaged,
+                evictions,
+                mirroring,
+                written_bytes,
+            },
+            writer,
+        )
     }
 
     pub(super) fn append(&self, index: u64, chapter: Chapter) {
         self.unconfirmed.fetch_add(1, Relaxed);
         let mut head = self.head.lock();
         let pages = head.extend(index, chapter);
+        self.written_bytes.fetch_add(pages.iter().map(|page| page.bytes()).sum(), Relaxed);
         self.queue(Step::Append(index, pages, *head));
     }
 
@@ -121,6 +147,23 @@ impl History {
         self.perform(Step::Fill(excerpt.range, excerpt.pages)).await
     }
 
+    /// Makes a gap of `pages`, with the `deletions` of all their rows. `before` stands for all earlier pages.
+    async fn evict(
+        &self,
+        pages: Range<u64>,
+        before: Link,
+        deletions: Vec<Change>,
+    ) -> Result<(), Stopped> {
+        let _turn = self.mirroring.lock().await;
+        {
+            // Under the lock, so that a view which sees the new count also waits for the step.
+            let mut evictions = self.evictions.lock();
+            *evictions += 1;
+            self.queue(Step::Evict(pages, before, deletions));
+        }
+        self.coverage().await.map(drop)
+    }
+
     /// Gives up every row, which makes all of history a gap.
     pub(super) async fn start_afresh(&self) -> Result<(), Stopped> {
         let _alone = self.replacement.write().await;
@@ -148,8 +191,9 @@ impl History {
 
     pub(super) async fn view(&self) -> Result<View<'_>, Stopped> {
         let _steady = self.replacement.read().await;
+        let evictions = *self.evictions.lock();
         let (coverage, has_met_damage) = (self.coverage().await?, AtomicBool::new(false));
-        Ok(View { history: self, coverage, has_met_damage, _steady })
+        Ok(View { history: self, coverage, has_met_damage, evictions, _steady })
     }
 
     async fn perform(&self, step: Step) -> Result<(), Stopped> {
@@ -177,6 +221,11 @@ impl View<'_> {
             }
         };
         read(&*self.history.table).await.inspect_err(note_failure).ok()
+    }
+
+    /// Whether rows that its coverage claims may have moved to the history store since.
+    fn is_overtaken(&self) -> bool {
+        *self.history.evictions.lock() != self.evictions
     }
 
     /// Changes rows that are no part of a page.

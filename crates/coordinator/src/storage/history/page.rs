@@ -36,9 +36,9 @@ pub(in crate::storage) struct Page {
 
 /// A page that is encoded once, so that the bytes that are hashed are the bytes that are stored.
 pub(super) struct EncodedPage {
-    number: u64,
-    page: Page,
-    row: Bytes,
+    pub(super) number: u64,
+    pub(super) page: Page,
+    pub(super) row: Bytes,
 }
 
 /// Leads from a topic to a page.

@@ -6,6 +6,7 @@
 use coppice_market::Entry;
 use coppice_proof::Address;
 
+use super::View;
 use super::keys::{Key, Topic};
 use crate::storage::{Storage, Unavailable};
 
@@ -58,17 +59,10 @@ impl Storage {
         steps: usize,
     ) -> Result<u64, Unavailable> {
         let view = self.history.view().await?;
-        let key = |position| Key::Pointer(topic, position).encode();
-        // The record at a pointer's own position counts at once, and its others from the next step.
-        let (mut position, mut passed, mut beside) = (before, 0, 0);
-        while passed < steps {
-            let row = view.read(|table| table.last(key(0)..key(position))).await.flatten();
-            let Some(row) = row else { return Ok(0) };
-            let Some(earlier) = view.follow(row).await else { return Ok(0) };
-            (position, passed) = (earlier.position, passed + beside + 1);
-            beside = earlier.pointer.records - 1;
-        }
-        Ok(position)
+        let (own, gaps) = (view.step_back(topic, before, steps).await, view.coverage.gaps.clone());
+        drop(view);
+        let Some(cold) = &self.cold else { return Ok(own) };
+        Ok(cold.step_back(topic, own..before, &gaps, steps).await.unwrap_or(own))
     }
 
     async fn read_back(
@@ -90,5 +84,22 @@ impl Storage {
             }
         }
         Err(Unavailable::History)
+    }
+}
+
+impl View<'_> {
+    /// As [`Storage::step_back`], by the table alone.
+    async fn step_back(&self, topic: Topic, before: u64, steps: usize) -> u64 {
+        let key = |position| Key::Pointer(topic, position).encode();
+        // The record at a pointer's own position counts at once, and its others from the next step.
+        let (mut position, mut passed, mut beside) = (before, 0, 0);
+        while passed < steps {
+            let row = self.read(|table| table.last(key(0)..key(position))).await.flatten();
+            let Some(row) = row else { return 0 };
+            let Some(earlier) = self.follow(row).await else { return 0 };
+            (position, passed) = (earlier.position, passed + beside + 1);
+            beside = earlier.pointer.records - 1;
+        }
+        position
     }
 }

@@ -72,6 +72,11 @@ impl Record {
         }
     }
 
+    pub(super) fn proved(&self) -> Option<ProvedBatch> {
+        let Record::Proved(proved) = self else { return None };
+        Some(ProvedBatchV1::clone(proved).load())
+    }
+
     /// The topics under which it is found, with its position in each.
     pub(super) fn topics(&self) -> impl Iterator<Item = (Topic, u64)> + use<> {
         let alone = |topic| [Some((topic, 0)), None, None, None];

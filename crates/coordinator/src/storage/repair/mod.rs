@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 pub(super) use self::fetch::{DOWNLOAD_BUDGET, MENDING_BUDGET};
 pub use self::health::Health;
 pub(super) use self::placed::RESTORING_BUDGET;
-use super::{Storage, keepsake::Keepsake};
+use super::{Storage, history::Cold, keepsake::Keepsake};
 use crate::machine::disk::DiskFailure;
 
 /// What the market needs of this node, read from one and the same state.
@@ -76,12 +76,18 @@ impl Storage {
         missing_blobs.extend(&repair.missing_blobs);
         Health {
             is_reconciling: repair.stage == Stage::Reconciling || repair.absences.is_none(),
-            is_damaged: self.history.is_damaged(),
+            is_damaged: self.history.is_damaged()
+                || self.cold.as_ref().is_some_and(Cold::is_damaged),
             is_unreadable: repair.is_unreadable,
             missing_blobs: missing_blobs.len(),
             missing_chapters: repair.missing_chapters,
             missing_keepsakes: repair.missing_keepsakes,
         }
+    }
+
+    /// Whether the latest survey found the node in service.
+    pub(super) fn has_caught_up(&self) -> bool {
+        self.repair.lock().absences.is_some()
     }
 
     pub(super) fn lose_track(&self, now: LeaseTime) {
@@ -117,6 +123,7 @@ impl Upkeep {
                     storage.mend_missing(),
                     storage.scrub_history(),
                     storage.backfill_mirrors(),
+                    storage.keep_cold_history(),
                 );
                 // A chore ends only if a writer has, and that writer knows why.
                 pending::<Result<(), _>>().await

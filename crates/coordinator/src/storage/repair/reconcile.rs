@@ -6,7 +6,11 @@ use coppice_market::LeaseTime;
 use tokio::time::sleep;
 
 use super::Stage;
-use crate::storage::{Stopped, Storage, Watermark, history::Excerpt, peers::Request};
+use crate::storage::{
+    Stopped, Storage, Watermark,
+    history::{Excerpt, Link},
+    peers::Request,
+};
 
 const ROUND: Duration = Duration::from_millis(500);
 
@@ -41,15 +45,21 @@ impl Storage {
     /// Copies whatever the peers have of each gap, and says whether none is left.
     async fn fill_gaps(&self) -> Result<bool, Stopped> {
         loop {
-            let coverage = self.history.coverage().await?;
+            let coverage = self.coverage().await?;
+            if coverage.gaps.is_empty() {
+                self.finish_filling();
+            }
             self.repair.lock().missing_chapters = coverage.missing();
-            if self.gauge.is_below(Watermark::History) {
+            if self.gauge.is_below(Watermark::History) || !self.may_fill() {
                 return Ok(coverage.gaps.is_empty());
             }
             let mut has_progressed = false;
             for gap in coverage.gaps.iter().rev() {
-                if let Some(excerpt) = self.fetch_excerpt(gap).await {
-                    self.history.fill(excerpt).await?;
+                let link = self.history.view().await?.link_into(gap).await;
+                if let Some(link) = link
+                    && let Some(excerpt) = self.fetch_excerpt(gap, link).await
+                {
+                    self.fill(excerpt).await?;
                     has_progressed = true;
                 }
             }
@@ -60,9 +70,12 @@ impl Storage {
         }
     }
 
-    /// The end of a `gap`, from the first peer that has the true pages.
-    async fn fetch_excerpt(&self, gap: &Range<u64>) -> Option<Excerpt> {
-        let link = self.history.view().await.ok()?.link_into(gap).await?;
+    /// The end of a `gap`, for which `link` stands, from the first peer that has the true pages.
+    pub(in crate::storage) async fn fetch_excerpt(
+        &self,
+        gap: &Range<u64>,
+        link: Link,
+    ) -> Option<Excerpt> {
         if let Some(nothing) = Excerpt::check(gap, link, Vec::new()) {
             return Some(nothing);
         }

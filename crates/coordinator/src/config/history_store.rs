@@ -1,0 +1,101 @@
+//! The S3 store to which old history moves.
+
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig, prefix::PrefixStore};
+use serde::{Deserialize, Serialize};
+
+/// The table's journals and one compaction take a few hundred megabytes, whatever it holds.
+const LEAST_LOCAL_BYTES: u64 = 1_000_000_000;
+
+/// The section `[history_store]` of a config file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HistoryStoreConfig {
+    /// `s3://BUCKET`, or `s3://BUCKET/PREFIX`.
+    pub url: String,
+    /// The most that history may take of the local disk.
+    #[serde(deserialize_with = "local_bytes")]
+    pub local_bytes: u64,
+    /// The server's URL, if it is not Amazon's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub endpoint: Option<String>,
+    /// The bucket's region.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
+    /// A TOML file with `access_key_id` and `secret_access_key`. With it no `AWS_` variable is read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Credentials {
+    access_key_id: String,
+    secret_access_key: String,
+}
+
+fn local_bytes<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let too_small = || serde::de::Error::custom(format!("it must be at least {LEAST_LOCAL_BYTES}"));
+    Some(u64::deserialize(deserializer)?)
+        .filter(|it| *it >= LEAST_LOCAL_BYTES)
+        .ok_or_else(too_small)
+}
+
+impl HistoryStoreConfig {
+    /// A client of the store, or what is wrong with these settings. Nothing is sent yet.
+    pub fn client(&self) -> Result<Arc<dyn ObjectStore>, String> {
+        let place = self.url.strip_prefix("s3://").unwrap_or_default();
+        let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+        if bucket.is_empty() {
+            return Err(format!("\"{}\" is not of the form s3://BUCKET/PREFIX", self.url));
+        }
+        // Storage gives each call a time limit by its size, and tries again by itself.
+        let retry = RetryConfig {
+            max_retries: 2,
+            retry_timeout: Duration::from_secs(2),
+            ..RetryConfig::default()
+        };
+        let mut builder = self.with_credentials()?.with_bucket_name(bucket).with_retry(retry);
+        builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "10m");
+        if let Some(endpoint) = &self.endpoint {
+            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+        }
+        let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+        if let Some(endpoint) = endpoints.iter().find_map(|key| builder.get_config_value(key)) {
+            let scheme = reqwest::Url::parse(&endpoint).map(|url| url.scheme().to_owned());
+            builder = match scheme.as_deref() {
+                Ok(scheme @ ("http" | "https")) => builder.with_allow_http(scheme == "http"),
+                _ => return Err(format!("\"{endpoint}\" is not of the form https://HOST:PORT")),
+            };
+        }
+        if let Some(region) = &self.region {
+            builder = builder.with_region(region);
+        }
+        // It fails only if the process has its provider already.
+        let _ = Arc::unwrap_or_clone(coppice_protocol::tls::provider()).install_default();
+        let store = builder.build().map_err(|error| error.to_string())?;
+        Ok(Arc::new(PrefixStore::new(store, prefix)))
+    }
+
+    /// Given no key, the library would ask the machine's metadata service, which nobody has configured.
+    fn with_credentials(&self) -> Result<AmazonS3Builder, String> {
+        let Some(path) = &self.credentials else {
+            let builder = AmazonS3Builder::from_env();
+            return match builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId) {
+                Some(_) => Ok(builder),
+                None => Err("it has neither `credentials` nor AWS_ACCESS_KEY_ID".into()),
+            };
+        };
+        let text = fs::read_to_string(path)
+            .map_err(|error| format!("cannot read {}: {error}", path.display()))?;
+        // The parser's own message would quote the secret.
+        let Credentials { access_key_id, secret_access_key } =
+            toml::from_str(&text).map_err(|_| {
+                format!("{} must set `access_key_id` and `secret_access_key`", path.display())
+            })?;
+        let builder = AmazonS3Builder::new().with_access_key_id(access_key_id);
+        Ok(builder.with_secret_access_key(secret_access_key))
+    }
+}

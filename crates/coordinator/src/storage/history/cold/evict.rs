@@ -1,0 +1,91 @@
+//! Deleting old rows from the table, so that it stays inside the local bound.
+//!
+//! | share of the bound | is for |
+//! |---|---|
+//! | a quarter | the newest volumes' rows, which stay |
+//! | a quarter | rows that are in no volume yet, and deleted rows that still take space |
+//! | a half | a compaction, which writes before it deletes, and an outage of the store |
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use coppice_protocol::codec::decode;
+
+use super::catalog::{Direction, Part};
+use super::{Cold, Fault, volume::pages_of};
+use crate::machine::disk::Change;
+use crate::storage::Storage;
+use crate::storage::history::{Key, page::Page};
+
+/// One write of this many deletions holds up the log's own writes for a few milliseconds.
+const ROWS_PER_STEP: usize = 2_000;
+
+impl Storage {
+    /// Evicts every volume that is old enough. `evicted_bytes` counts them since the last compaction.
+    pub(super) async fn evict_old(
+        &self,
+        cold: &Cold,
+        evicted_bytes: &mut u64,
+    ) -> Result<bool, Fault> {
+        let (mut has_evicted, bound) = (false, cold.settings.local_bytes);
+        // A damaged table may be dropping its writes.
+        while !self.history.is_damaged()
+            && let Some(page) = self.next_to_evict(cold).await?
+        {
+            let Some((volume, bytes)) = self.read_back_or_mend(cold, page).await? else { break };
+            let checked = volume.clone();
+            let pages = self.pool.run(move || pages_of(&checked, &bytes)).await;
+            self.evict(&volume, pages.ok_or(Fault::UnknownFormat)?).await?;
+            (has_evicted, *evicted_bytes) = (true, evicted_bytes.saturating_add(volume.bytes));
+        }
+        if cold.table_bytes.load(Relaxed) > bound / 2 && *evicted_bytes >= bound / 16 {
+            let compacted = self.history.table.compact().await;
+            compacted.map_err(|error| Fault::Compaction(error.to_string()))?;
+            *evicted_bytes = 0;
+        }
+        Ok(has_evicted)
+    }
+
+    /// The oldest page that is both in the table and in a volume which is not among the newest.
+    async fn next_to_evict(&self, cold: &Cold) -> Result<Option<u64>, Fault> {
+        let (coverage, catalog) = (self.history.coverage().await?, cold.catalog().await);
+        let mut room = cold.settings.local_bytes / 4;
+        let overflows =
+            move |part: &Part| room.checked_sub(part.bytes).map(|it| room = it).is_none();
+        let Some(newest) =
+            cold.walk(catalog.clone(), Direction::Backwards, overflows).next().await?
+        else {
+            return Ok(None);
+        };
+        let oldest = catalog.0.iter().find_map(|part| coverage.first_in(&part.pages));
+        Ok(oldest.filter(|page| *page < newest.pages.end))
+    }
+
+    /// Deletes the rows of `pages`, which have just been read back from `volume`.
+    async fn evict(&self, volume: &Part, pages: Vec<(u64, Bytes)>) -> Result<(), Fault> {
+        let (mut start, mut before, mut keys) = (volume.pages.start, volume.before, Vec::new());
+        let deletions = |keys: &mut Vec<Key>| keys.drain(..).map(delete).collect();
+        for (number, row) in pages {
+            let page: Page = decode(&row).ok_or(Fault::UnknownFormat)?;
+            if keys.len() >= ROWS_PER_STEP {
+                self.history.evict(start..number, before, deletions(&mut keys)).await?;
+                (start, before) = (number, page.previous);
+            }
+            keys.push(Key::Page(number));
+            for (topic, (position, _)) in page.pointers(number) {
+                keys.extend([Key::Pointer(topic, position), Key::Mirror(topic, position)]);
+            }
+            for (keepsake, _) in page.records.iter().filter_map(|record| record.keepsake()) {
+                keys.extend([Key::Kept, Key::Held, Key::Shelved].map(|key| key(keepsake)));
+            }
+        }
+        if volume.last != volume.before {
+            keys.push(Key::Edge(volume.last.end()));
+        }
+        Ok(self.history.evict(start..volume.pages.end, before, deletions(&mut keys)).await?)
+    }
+}
+
+fn delete(key: Key) -> Change {
+    Change::Delete(key.encode())
+}

@@ -1,0 +1,181 @@
+//! Cold history: the pages and keepsakes that a node has moved to an object store.
+//!
+//! | object | holds | is checked against |
+//! |---|---|---|
+//! | a [`volume`] | a range of pages, their pointers and their keepsakes | a digest in its group, or in the catalog |
+//! | a group | the descriptions of a few neighbouring volumes or groups | the same |
+//! | the [`catalog`] | the descriptions that are in no group yet | this node's signature, and the chain of pages |
+//!
+//! Only the catalog ever changes, and no object is deleted. The table has a copy of the catalog, so a
+//! question about recent history never reaches the store. Each node has objects of its own, and no
+//! peer knows whether a node has a store.
+//!
+//! One task does all that changes the store, in turn:
+//!
+//! 1. [`adopt`], once after each start: take up the store's catalog, if the disk has forgotten it.
+//! 2. [`mend`]: replace an object that has failed its check.
+//! 3. [`seal`]: write a volume, from the table or from peers, and then a catalog that names it.
+//! 4. [`evict`]: read an old volume back, and delete its rows from the table.
+//!
+//! An evicted range is a gap in the table's [coverage](super::Coverage). So whatever goes wrong with the store, a
+//! read asks the peers or fails, and never answers that there is nothing. The log waits for none of this.
+
+mod adopt;
+mod catalog;
+mod evict;
+mod gaps;
+mod mend;
+mod objects;
+mod reads;
+mod seal;
+mod summary;
+mod volume;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::{collections::BTreeSet, num::NonZeroUsize, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use coppice_proof::Digest;
+use coppice_protocol::HistoryStoreStatus;
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::sleep};
+
+use self::{catalog::Catalog, objects::Objects};
+use crate::machine::disk::HistoryStore;
+use crate::storage::{Stopped, Storage};
+
+/// The wait when there is nothing to do.
+const ROUND: Duration = Duration::from_secs(1);
+/// The wait after a failure, since each attempt may read or make a whole volume.
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
+/// Enough for a few paths from the catalog to a volume.
+const CACHED_GROUPS: NonZeroUsize = NonZeroUsize::new(16).expect("it is not zero");
+
+/// Why something could not be read from the store, or moved there.
+///
+/// Anybody may read a node's status, and a store's own messages name its address and its key. So those
+/// are only in the `Debug` form, which goes to the node's log.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(in crate::storage) enum Fault {
+    #[error("the store does not answer, or refuses the credentials")]
+    Outage(String),
+    #[error("the store takes no writes")]
+    Unwritable(String),
+    #[error("the object {0} is missing or altered")]
+    Damaged(String),
+    #[error("the store has an object in a format that this release does not know")]
+    UnknownFormat,
+    #[error("neither this node nor any peer can supply some of the history")]
+    NoSource,
+    #[error("the local history cannot be compacted")]
+    Compaction(String),
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}
+
+/// This node's history in its object store.
+pub(in crate::storage) struct Cold {
+    settings: HistoryStore,
+    objects: Arc<Objects>,
+    /// Nothing until the table's copy has been read.
+    catalog: watch::Sender<Option<Catalog>>,
+    /// The same, as this node has signed it.
+    signed: Mutex<Bytes>,
+    groups: Mutex<LruCache<Digest, Catalog>>,
+    /// Whether the first attempt at adoption has ended. Until then no gap is filled.
+    has_looked: AtomicBool,
+    /// The first page of each volume or group that has failed a check, until it is mended.
+    damaged: Mutex<BTreeSet<u64>>,
+    /// What failed in the latest round.
+    trouble: Mutex<Option<Fault>>,
+    /// What repair has put in the table since this node last lacked no page.
+    filled_bytes: AtomicU64,
+    table_bytes: AtomicU64,
+}
+
+impl Cold {
+    pub(in crate::storage) fn new(settings: HistoryStore) -> Self {
+        let folder = format!("{}/{:x}", settings.network, settings.key.address());
+        Self {
+            objects: Arc::new(Objects::new(settings.objects.clone(), folder)),
+            settings,
+            catalog: watch::Sender::new(None),
+            groups: Mutex::new(LruCache::new(CACHED_GROUPS)),
+            has_looked: AtomicBool::new(false),
+            damaged: Mutex::default(),
+            trouble: Mutex::default(),
+            filled_bytes: AtomicU64::new(0),
+            signed: Mutex::default(),
+            table_bytes: AtomicU64::new(0),
+        }
+    }
+
+    pub(in crate::storage) fn is_damaged(&self) -> bool {
+        !self.damaged.lock().is_empty()
+    }
+}
+
+impl Storage {
+    /// The condition of this node's history store, if it has one.
+    pub fn history_store(&self) -> Option<HistoryStoreStatus> {
+        let cold = self.cold.as_ref()?;
+        let trouble = cold.objects.outage().or_else(|| cold.trouble.lock().clone());
+        Some(HistoryStoreStatus {
+            stored_bytes: cold.catalog.borrow().as_ref().map_or(0, Catalog::bytes),
+            local_bytes: cold.table_bytes.load(Relaxed),
+            local_bound: cold.settings.local_bytes,
+            failed_checks: cold.objects.failed_checks.load(Relaxed),
+            trouble: trouble.map(|fault| fault.to_string()),
+        })
+    }
+
+    /// Moves history to the store for as long as storage runs, if there is a store.
+    pub(in crate::storage) async fn keep_cold_history(&self) -> Result<(), Stopped> {
+        let Some(cold) = &self.cold else { return Ok(()) };
+        self.load_catalog(cold).await?;
+        tokio::select! {
+            biased;
+            stopped = self.move_history(cold) => Err(stopped),
+            never = cold.objects.watch_for_recovery() => match never {},
+            never = cold.scrub() => match never {},
+        }
+    }
+
+    async fn move_history(&self, cold: &Cold) -> Stopped {
+        // An earlier run may have left a volume's worth unsealed, and deletions uncompacted.
+        let (mut is_adopted, mut sealed_at, mut evicted_bytes) = (false, None, u64::MAX);
+        loop {
+            if let Ok(bytes) = self.history.table.size().await {
+                cold.table_bytes.store(bytes, Relaxed);
+            }
+            // Each step says whether it may have more to do. One that fails does not hold up the others.
+            let steps = if is_adopted {
+                vec![
+                    self.mend_next(cold).await,
+                    self.seal_next(cold, &mut sealed_at).await,
+                    self.evict_old(cold, &mut evicted_bytes).await,
+                ]
+            } else {
+                let adopted = self.adopt(cold).await;
+                cold.has_looked.store(true, Relaxed);
+                is_adopted = adopted.is_ok();
+                vec![adopted.map(|()| true)]
+            };
+            let is_busy = steps.iter().any(|step| matches!(step, Ok(true)));
+            let fault = steps.into_iter().find_map(Result::err);
+            let pause =
+                if matches!(fault, None | Some(Fault::Outage(_))) { ROUND } else { RETRY_PAUSE };
+            let earlier = std::mem::replace(&mut *cold.trouble.lock(), fault.clone());
+            match (earlier, fault) {
+                (_, Some(Fault::Stopped(stopped))) => return stopped,
+                (None, Some(fault)) => tracing::warn!(?fault, "trouble with the history store"),
+                (Some(_), None) => tracing::info!("the history store works again"),
+                _ => {}
+            }
+            if !is_busy {
+                sleep(pause).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! The calls to the object store. Each has a time limit, and none takes the store's word.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{convert::Infallible, num::NonZeroUsize, ops::Range, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use coppice_market::Blob;
+use coppice_proof::Digest;
+use lru::LruCache;
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Fault, ROUND};
+use crate::storage::key_locks::KeyLocks;
+
+const CATALOG: &str = "catalog";
+/// Enough for a million accounts in each level of groups.
+const MOST_CATALOG_BYTES: u64 = 256 << 20;
+/// A call may take this long, and a millisecond more for each so many bytes: 1 MB a second.
+const PATIENCE: Duration = Duration::from_secs(3);
+const BYTES_PER_MILLISECOND: u64 = 1_000;
+const READS_AT_ONCE: usize = 64;
+const CACHED_EXTENTS: NonZeroUsize = NonZeroUsize::new(64).expect("it is not zero");
+const MOST_CACHED_EXTENT_BYTES: usize = 256 << 10;
+
+/// Some of an object's bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Extent {
+    pub(super) range: Range<u64>,
+    pub(super) digest: Digest,
+}
+
+pub(super) struct Objects {
+    store: Arc<dyn ObjectStore>,
+    folder: String,
+    /// While this is set every read fails at once, so that no reader waits for a store that is out.
+    outage: Mutex<Option<Fault>>,
+    reads: Semaphore,
+    fetching: KeyLocks<Digest>,
+    extents: Mutex<LruCache<Digest, Bytes>>,
+    pub(super) failed_checks: AtomicU64,
+}
+
+impl Objects {
+    pub(super) fn new(store: Arc<dyn ObjectStore>, folder: String) -> Self {
+        Self {
+            store,
+            folder,
+            outage: Mutex::default(),
+            reads: Semaphore::new(READS_AT_ONCE),
+            fetching: KeyLocks::new(),
+            extents: Mutex::new(LruCache::new(CACHED_EXTENTS)),
+            failed_checks: AtomicU64::new(0),
+        }
+    }
+
+    pub(super) fn outage(&self) -> Option<Fault> {
+        self.outage.lock().clone()
+    }
+
+    /// Ends an outage as soon as the store answers again.
+    pub(super) async fn watch_for_recovery(&self) -> Infallible {
+        loop {
+            sleep(ROUND).await;
+            if self.outage().is_some() {
+                let answer = attempt(0, self.store.head(&self.path(CATALOG))).await;
+                *self.outage.lock() = answer.err().map(Fault::Outage);
+            }
+        }
+    }
+
+    /// Stores `bytes`, which are `object`, and reads them back.
+    pub(super) async fn put(&self, object: Blob, bytes: Bytes) -> Result<(), Fault> {
+        self.write(&self.path_of(object), bytes).await?;
+        self.get(object).await.map(drop)
+    }
+
+    /// A whole object, from the store itself and never from a cache.
+    pub(super) async fn get(&self, object: Blob) -> Result<Bytes, Fault> {
+        self.fetch(object, &Extent { range: 0..object.size, digest: object.digest }).await
+    }
+
+    /// Part of an object, in the same way.
+    pub(super) async fn fetch(&self, object: Blob, extent: &Extent) -> Result<Bytes, Fault> {
+        let path = self.path_of(object);
+        let bytes = self.read_range(&path, extent.range.clone()).await?;
+        bytes.filter(|bytes| Digest::of(bytes) == extent.digest).ok_or_else(|| self.damaged(&path))
+    }
+
+    /// Part of an object, which a crowd of readers fetches once.
+    pub(super) async fn cached(
+        self: &Arc<Self>,
+        object: Blob,
+        extent: &Extent,
+    ) -> Result<Bytes, Fault> {
+        // In a task of its own, so that a client's stalled stream holds no lock and no permit.
+        let (objects, extent) = (self.clone(), extent.clone());
+        let task = tokio::spawn(async move { objects.fetch_once(object, &extent).await });
+        AbortOnDropHandle::new(task).await.map_err(|error| Fault::Outage(error.to_string()))?
+    }
+
+    async fn fetch_once(&self, object: Blob, extent: &Extent) -> Result<Bytes, Fault> {
+        let _turn = self.fetching.lock(extent.digest).await;
+        let cached = self.extents.lock().get(&extent.digest).cloned();
+        if let Some(bytes) = cached.filter(|bytes| Digest::of(bytes) == extent.digest) {
+            return Ok(bytes);
+        }
+        let bytes = self.fetch(object, extent).await?;
+        if bytes.len() <= MOST_CACHED_EXTENT_BYTES {
+            // The answer may be a slice of a much larger buffer.
+            self.extents.lock().put(extent.digest, Bytes::copy_from_slice(&bytes));
+        }
+        Ok(bytes)
+    }
+
+    /// Replaces the catalog, and reads it back.
+    pub(super) async fn put_catalog(&self, bytes: &Bytes) -> Result<(), Fault> {
+        self.write(&self.path(CATALOG), bytes.clone()).await?;
+        let is_there = self.get_catalog().await?.as_ref() == Some(bytes);
+        is_there.then_some(()).ok_or_else(|| self.damaged_catalog())
+    }
+
+    /// What the store has in the catalog's place. The caller checks it.
+    pub(super) async fn get_catalog(&self) -> Result<Option<Bytes>, Fault> {
+        let path = self.path(CATALOG);
+        match self.read(0, self.store.head(&path)).await?.map(|meta| meta.size) {
+            None => Ok(None),
+            Some(size @ 1..MOST_CATALOG_BYTES) => self.read_range(&path, 0..size).await,
+            Some(_) => Ok(Some(Bytes::new())),
+        }
+    }
+
+    pub(super) fn damaged_catalog(&self) -> Fault {
+        self.damaged(&self.path(CATALOG))
+    }
+
+    fn damaged(&self, path: &Path) -> Fault {
+        self.failed_checks.fetch_add(1, Relaxed);
+        Fault::Damaged(path.to_string())
+    }
+
+    /// Nothing, if the object is missing or too short.
+    async fn read_range(&self, path: &Path, range: Range<u64>) -> Result<Option<Bytes>, Fault> {
+        let read = async {
+            match self.store.get_range(path, range.clone()).await {
+                // A store refuses a range beyond an object's end with an error like any other.
+                Err(_) if self.store.head(path).await?.size < range.end => Ok(None),
+                read => read.map(Some),
+            }
+        };
+        Ok(self.read(range.end - range.start, read).await?.flatten())
+    }
+
+    async fn read<T>(
+        &self,
+        bytes: u64,
+        call: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<Option<T>, Fault> {
+        self.outage().map_or(Ok(()), Err)?;
+        let _permit = self.reads.acquire().await;
+        self.outage().map_or(Ok(()), Err)?;
+        let outcome = attempt(bytes, call).await.map_err(Fault::Outage);
+        outcome.inspect_err(|outage| *self.outage.lock() = Some(outage.clone()))
+    }
+
+    /// A store that is full or read-only still serves reads, so a failure here begins no outage.
+    async fn write(&self, path: &Path, bytes: Bytes) -> Result<(), Fault> {
+        let written = attempt(bytes.len() as u64, self.store.put(path, bytes.into())).await;
+        let written = written.and_then(|it| it.ok_or_else(|| "there is no such bucket".into()));
+        written.map(drop).map_err(Fault::Unwritable)
+    }
+
+    fn path_of(&self, object: Blob) -> Path {
+        self.path(&format!("objects/{:x}", object.digest))
+    }
+
+    fn path(&self, name: &str) -> Path {
+        format!("{}/{name}", self.folder).into()
+    }
+}
+
+/// The outcome of a `call` that carries so many `bytes`. It is nothing if the object is not found.
+async fn attempt<T>(
+    bytes: u64,
+    call: impl Future<Output = object_store::Result<T>>,
+) -> Result<Option<T>, String> {
+    match timeout(PATIENCE + Duration::from_millis(bytes / BYTES_PER_MILLISECOND), call).await {
+        Ok(Ok(answer)) => Ok(Some(answer)),
+        Ok(Err(object_store::Error::NotFound { .. })) => Ok(None),
+        Ok(Err(error)) => Err(error.to_string()),
+        Err(_) => Err("a call timed out".into()),
+    }
+}

@@ -1,0 +1,131 @@
+//! What the volumes answer. No read holds a view of the table while it waits for the store.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coppice_proof::Digest;
+use coppice_protocol::codec::decode;
+use futures::future::{join_all, try_join_all};
+
+use super::catalog::{Catalog, Direction, Part};
+use super::{Cold, Fault, summary::Places};
+use crate::storage::history::keys::{Key, Topic};
+use crate::storage::history::page::{Page, Pointer};
+use crate::storage::history::search::{Hits, Search};
+use crate::storage::keepsake::Keepsake;
+
+impl Cold {
+    /// The hits of a `search` in the volumes that overlap `gap`, and the stretches of it that are in none.
+    pub(in crate::storage) async fn search(
+        &self,
+        search: Search,
+        gap: &Range<u64>,
+    ) -> Result<(Hits, Vec<Range<u64>>), Fault> {
+        // One catalog says both what is there and what is not.
+        let (catalog, positions) = (self.catalog().await, search.from..u64::MAX);
+        let lacking = catalog.lacking(gap);
+        let wanted = Wanted { topic: search.topic, positions, gaps: std::slice::from_ref(gap) };
+        let pointers = self.pointers(catalog, wanted, Direction::Forwards, search.limit()).await?;
+        let follow = |(volume, _, pointer): (Arc<Part>, u64, Pointer)| async move {
+            let row = self.row(&volume, Key::Page(pointer.page)).await?;
+            let page = row.and_then(|row| decode(&row)).ok_or(Fault::UnknownFormat)?;
+            Ok::<_, Fault>((pointer.page, search.sift(page)))
+        };
+        Ok((Hits::from_iter(try_join_all(pointers.into_iter().map(follow)).await?), lacking))
+    }
+
+    /// A position from which the volumes in `gaps` have at least `steps` records until the end of `positions`.
+    pub(in crate::storage) async fn step_back(
+        &self,
+        topic: Topic,
+        positions: Range<u64>,
+        gaps: &[Range<u64>],
+        steps: usize,
+    ) -> Option<u64> {
+        let (catalog, wanted) = (self.catalog().await, Wanted { topic, positions, gaps });
+        let pointers = self.pointers(catalog, wanted, Direction::Backwards, steps).await.ok()?;
+        let mut passed = 0;
+        pointers.into_iter().find_map(|(_, position, pointer)| {
+            let is_enough = passed + 1 >= steps;
+            passed += pointer.records;
+            is_enough.then_some(position)
+        })
+    }
+
+    /// The last few pages of `wanted`, newest first, if a volume has them.
+    pub(in crate::storage) async fn pages_back(&self, wanted: &Range<u64>) -> Option<Vec<Page>> {
+        let volume = self.volume_at(wanted.end.checked_sub(1)?).await.ok()??;
+        let keys = Key::Page(wanted.start).encode()..Key::Page(wanted.end).encode();
+        let rows = self.scan(&volume, keys, Direction::Backwards, usize::MAX).await.ok()?;
+        rows.iter().map(|(_, row)| decode(row)).collect::<Option<Vec<Page>>>()
+    }
+
+    /// A keepsake's bytes, if a volume has them intact.
+    pub(in crate::storage) async fn kept(&self, keepsake: Keepsake) -> Option<Bytes> {
+        self.keepsake_row(keepsake, Key::Kept).await
+    }
+
+    /// Fills in the missing `digests` of those `keepsakes` that a volume has.
+    pub(in crate::storage) async fn complete_holdings(
+        &self,
+        keepsakes: &[Keepsake],
+        digests: &mut [Option<Digest>],
+    ) {
+        let mut reads = Vec::new();
+        for (keepsake, digest) in keepsakes.iter().zip(digests).filter(|(_, it)| it.is_none()) {
+            reads.push(async move {
+                *digest = self.keepsake_row(*keepsake, Key::Held).await.and_then(|it| decode(&it));
+            });
+        }
+        join_all(reads).await;
+    }
+
+    async fn keepsake_row(&self, keepsake: Keepsake, key: fn(Keepsake) -> Key) -> Option<Bytes> {
+        let places = Places::of_keepsake(keepsake);
+        let is_wanted = move |part: &Part| part.summary.may_have(places);
+        let mut volumes = self.walk(self.catalog().await, Direction::Forwards, is_wanted);
+        loop {
+            let volume = volumes.next().await.ok()??;
+            if let Some(row) = self.row(&volume, key(keepsake)).await.ok()? {
+                return Some(row);
+            }
+        }
+    }
+
+    /// The first `limit` pointers in this `direction`, each with its volume and its position.
+    async fn pointers(
+        &self,
+        catalog: Catalog,
+        Wanted { topic, positions, gaps }: Wanted<'_>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Vec<(Arc<Part>, u64, Pointer)>, Fault> {
+        let places = Places::of_topic(topic, positions.start..=positions.end.saturating_sub(1));
+        let is_wanted = move |part: &Part| {
+            gaps.iter().any(|gap| part.overlaps(gap)) && part.summary.may_have(places)
+        };
+        let key = |position| Key::Pointer(topic, position).encode();
+        let (mut volumes, mut found) = (self.walk(catalog, direction, is_wanted), Vec::new());
+        while found.len() < limit
+            && let Some(volume) = volumes.next().await?
+        {
+            let keys = key(positions.start)..key(positions.end);
+            for (key, value) in self.scan(&volume, keys, direction, limit - found.len()).await? {
+                let Some((Key::Pointer(_, position), pointer)) = decode(&key).zip(decode(&value))
+                else {
+                    return Err(Fault::UnknownFormat);
+                };
+                found.push((volume.clone(), position, pointer));
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// The pointers on a topic at some positions, in the volumes that overlap some gaps.
+struct Wanted<'a> {
+    topic: Topic,
+    positions: Range<u64>,
+    gaps: &'a [Range<u64>],
+}

@@ -1,0 +1,138 @@
+//! Making volumes of the pages that are in none yet.
+//!
+//! Pages are gathered backwards from a known link, so each is checked by the chain, whether it comes
+//! from the table or from a peer. A long gap thus goes from the peers to the store, and not to the disk.
+
+use std::{ops::Range, sync::atomic::Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Cold, Fault, catalog::Part, volume::Contents};
+use crate::storage::history::{Excerpt, Link, page::EncodedPage, record::Record};
+use crate::storage::{Storage, keepsake::Keepsake};
+
+/// A volume is made in memory, and a wiped node copies up to this much from its peers.
+const VOLUME_BYTES: u64 = 16 << 20;
+/// The catalog is written again with each volume, so a volume is at least this many times as long.
+const CATALOGS_PER_VOLUME: u64 = 8;
+/// The local bound has room for at least this many volumes.
+const VOLUMES_PER_BOUND: u64 = 32;
+/// About what a record's pointers take.
+const POINTER_BYTES: u64 = 48;
+const KEEPSAKES_AT_ONCE: usize = 8;
+
+impl Cold {
+    fn volume_bytes(&self) -> u64 {
+        let wanted = VOLUME_BYTES.max(CATALOGS_PER_VOLUME * self.signed.lock().len() as u64);
+        wanted.min(self.settings.local_bytes / VOLUMES_PER_BOUND)
+    }
+}
+
+impl Storage {
+    /// Seals one volume, if any is due. `sealed_at` is how much had been written to the table when the
+    /// newest pages were last sealed.
+    pub(super) async fn seal_next(
+        &self,
+        cold: &Cold,
+        sealed_at: &mut Option<u64>,
+    ) -> Result<bool, Fault> {
+        cold.objects.outage().map_or(Ok(()), Err)?;
+        let (written, volume_bytes) =
+            (self.history.written_bytes.load(Relaxed), cold.volume_bytes());
+        let (coverage, catalog) = (self.history.coverage().await?, cold.catalog().await);
+        let mut stretches = catalog.lacking(&(0..coverage.next));
+        let newest = stretches.pop_if(|stretch| stretch.end == coverage.next).filter(|newest| {
+            let is_full = sealed_at.is_none_or(|sealed_at| written - sealed_at >= volume_bytes);
+            (is_full && coverage.head.end() > newest.start) || !coverage.covers(newest)
+        });
+        // Sealing the newest pages may leave a stretch behind, so they go first only while few are left.
+        let place = if stretches.len() > 1 { 1 } else { stretches.len() };
+        stretches.splice(place..place, newest);
+
+        let mut outcome = Ok(false);
+        while let Some(stretch) = stretches.pop() {
+            let next = catalog.0.iter().find(|part| part.pages.start == stretch.end);
+            let last = next.map_or(coverage.head, |part| part.before);
+            // The newest pages have grown since they fell due, and should still fit in one volume.
+            match self.make_volume(cold, &stretch, last, volume_bytes / 2 * 3).await {
+                Err(Fault::NoSource) => outcome = Err(Fault::NoSource),
+                volume => {
+                    let (volume, mut catalog) = (volume?, cold.draft().await);
+                    let has_more = volume.pages != stretch || !stretches.is_empty();
+                    catalog.insert(volume);
+                    self.publish(cold, catalog).await?;
+                    if stretch.end == coverage.next {
+                        *sealed_at = Some(written);
+                    }
+                    return Ok(has_more);
+                }
+            }
+        }
+        outcome
+    }
+
+    /// Stores a volume with about `most_bytes` from the end of `stretch`, for which `last` stands.
+    pub(super) async fn make_volume(
+        &self,
+        cold: &Cold,
+        stretch: &Range<u64>,
+        last: Link,
+        most_bytes: u64,
+    ) -> Result<Part, Fault> {
+        let (mut before, mut pages, mut calls, mut bytes) = (last, Vec::new(), Vec::new(), 0);
+        while before.end() > stretch.start && bytes <= most_bytes {
+            for page in self.excerpt(&(stretch.start..before.end()), before).await?.pages {
+                if bytes <= most_bytes {
+                    (before, bytes) = (page.page.previous, bytes + self.weigh(&page));
+                    let call = |record: Record| Some((record.keepsake()?.0, record));
+                    calls.extend(page.page.records.into_iter().filter_map(call));
+                    pages.push((page.number, page.row));
+                }
+            }
+        }
+        let keepsakes = stream::iter(calls).map(|(keepsake, record)| self.gather(keepsake, record));
+        let keepsakes = keepsakes.buffered(KEEPSAKES_AT_ONCE).try_collect().await?;
+        let range = before.end().max(stretch.start)..stretch.end;
+        let contents = Contents { range, before, last, pages, keepsakes };
+        let (volume, bytes) = self.pool.run(move || contents.bind()).await;
+        cold.objects.put(volume.object, bytes).await?;
+        Ok(volume)
+    }
+
+    /// The last few of `pages`, for which `link` stands: from the table if it has them intact.
+    pub(super) async fn excerpt(&self, pages: &Range<u64>, link: Link) -> Result<Excerpt, Fault> {
+        let (own, range) = (self.history.view().await?.pages_back(pages).await, pages.clone());
+        match self.pool.run(move || Excerpt::check(&range, link, own)).await {
+            Some(excerpt) => Ok(excerpt),
+            None => self.fetch_excerpt(pages, link).await.ok_or(Fault::NoSource),
+        }
+    }
+
+    /// The bytes of the `keepsake` that `record` calls for.
+    async fn gather(&self, keepsake: Keepsake, record: Record) -> Result<(Keepsake, Bytes), Fault> {
+        let is_pinned = self.pins.lock().contains_key(&keepsake);
+        let bytes = match (self.kept(keepsake).await?, record.proved()) {
+            (Some(bytes), _) => Some(bytes),
+            (None, Some(proved)) if !is_pinned => self.copy(&proved).await,
+            (None, _) => self.obtain(keepsake).await.ok().flatten(),
+        };
+        Ok((keepsake, bytes.ok_or(Fault::NoSource)?))
+    }
+
+    /// About how many bytes a page takes, with its pointers and its keepsakes.
+    pub(super) fn weigh(&self, page: &EncodedPage) -> u64 {
+        let keepsake_bytes = |record: &Record| match record.proved() {
+            Some(proved) => self.final_proof_bytes(&proved),
+            None => record.keepsake().map_or(0, |(_, blobs)| blobs.iter().map(|it| it.size).sum()),
+        };
+        page.bytes() + page.page.records.iter().map(keepsake_bytes).sum::<u64>()
+    }
+}
+
+impl EncodedPage {
+    /// About how many bytes it takes, with its pointers.
+    pub(in crate::storage::history) fn bytes(&self) -> u64 {
+        self.row.len() as u64 + POINTER_BYTES * self.page.records.len() as u64
+    }
+}

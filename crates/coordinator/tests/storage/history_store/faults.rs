@@ -1,0 +1,214 @@
+//! The store fails, loses objects or changes them.
+
+use bytes::Bytes;
+use coppice_market::{Amount, Entry, Event};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tokio::time::Instant;
+
+use super::bucket::Mood;
+use super::scene::{LOCAL_BYTES, PAYMENTS_PER_ROUND, Scene};
+use crate::story::payment;
+use crate::world::{wait, while_not};
+
+const BAD_MOODS: [Mood; 5] =
+    [Mood::Fails, Mood::Hangs, Mood::ReadOnly, Mood::DropsWrites, Mood::CutsWrites];
+
+/// What may become of an object: it is missing, cut short, altered, or swapped for an `other`.
+fn harms(bytes: &Bytes, other: &Bytes) -> Vec<Option<Bytes>> {
+    let flipped = |place: usize| {
+        let mut bytes = bytes.to_vec();
+        bytes[place] ^= 1;
+        Some(bytes.into())
+    };
+    let (middle, last) = (bytes.len() / 2, bytes.len() - 1);
+    vec![None, Some(bytes.slice(..middle)), flipped(middle), flipped(last), Some(other.clone())]
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_deleted_that_has_not_been_read_back() {
+    for mood in BAD_MOODS {
+        let mut scene = Scene::of(1, 1, 0).await;
+        scene.set_mood(mood);
+        scene.grow(20).await;
+        assert_eq!(scene.refusals(0).await, 0, "{mood:?}");
+        assert!(scene.status(0).trouble.is_some() && scene.status(0).stored_bytes == 0, "{mood:?}");
+
+        scene.set_mood(Mood::Works);
+        wait(30).await;
+        assert_eq!(scene.status(0).trouble, None);
+        scene.check_alone(0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_volume_that_is_lost_before_its_eviction_is_made_again_from_the_table() {
+    let mut scene = Scene::of(1, 1, 4).await;
+    // The scrub has made its pass, and rests.
+    wait(10).await;
+    for (path, _) in scene.buckets[0].contents().await {
+        scene.buckets[0].set(&path, None).await;
+    }
+    scene.grow(20).await;
+    assert!(scene.status(0).failed_checks > 0);
+    scene.check_alone(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn recent_history_never_waits_for_a_store_that_hangs() {
+    let mut scene = Scene::of(3, 3, 20).await;
+    scene.world.node(1).flush().await.unwrap();
+    scene.set_mood(Mood::Hangs);
+    scene.world.cut_power(1).await;
+    let began = Instant::now();
+    scene.grow(1).await;
+    assert_eq!(began.elapsed().as_secs(), 2, "a round takes only its own pause");
+
+    // A short gap is still repaired, so that the log can let go of its entries.
+    scene.world.start(1).await;
+    scene.world.install_snapshot(1);
+    scene.world.until_whole(1).await;
+    scene.grow(3).await;
+    let began = Instant::now();
+    for node in 0..3 {
+        assert_eq!(scene.refusals_on(&scene.world.node(node), 23).await, 0);
+        assert!(scene.refusals(node).await > 0 && scene.status(node).trouble.is_some());
+        scene
+            .world
+            .node(node)
+            .await_copies(0..300, |peers, own| own && peers.len() == 2)
+            .await
+            .unwrap();
+    }
+    assert_eq!(began.elapsed().as_secs(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_answer_for_a_node_whose_store_is_out_even_if_it_is_wiped() {
+    let mut scene = Scene::of(3, 2, 30).await;
+    *scene.buckets[0].mood.lock() = Mood::Fails;
+    assert_eq!(scene.refusals(0).await, 0);
+    scene.world.wipe(0).await;
+    wait(30).await;
+    assert_eq!(scene.refusals(0).await, 0);
+    assert!(!scene.world.node(0).health().is_whole());
+    assert!(scene.table_bytes(0).await < LOCAL_BYTES / 2);
+    scene.set_mood(Mood::Works);
+    scene.check_alone(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_harm_to_any_object_gives_a_wrong_answer_and_each_is_reported() {
+    let mut scene = Scene::of(1, 1, 12).await;
+    let (bucket, mut refusals) = (scene.buckets[0].clone(), 0);
+    scene.world.node(0).flush().await.unwrap();
+    let contents = bucket.contents().await;
+    for (place, (path, bytes)) in contents.iter().enumerate().skip(1) {
+        for harmed in harms(bytes, &contents[place - 1].1) {
+            bucket.set(path, harmed).await;
+            scene.world.restart(0).await;
+            refusals += scene.refusals(0).await;
+            while_not(|| scene.status(0).failed_checks > 0).await;
+
+            bucket.set(path, Some(bytes.clone())).await;
+            scene.check_alone(0).await;
+        }
+    }
+    assert!(refusals > 0, "some of those objects were the only copy");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_has_lost_everything_is_filled_again_from_the_peers() {
+    let mut scene = Scene::of(3, 3, 30).await;
+    for node in 0..3 {
+        for (path, _) in scene.buckets[node].contents().await {
+            scene.buckets[node].set(&path, None).await;
+        }
+        // Nobody reads, so only the scrub can find that.
+        wait(700).await;
+        scene.world.wipe(node).await;
+        scene.check_alone(node).await;
+        assert_eq!(scene.status(node).failed_checks, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_node_is_misled_by_no_catalog() {
+    for harm in 0..6 {
+        let mut scene = Scene::of(3, 3, 10).await;
+        let (_, stale) = scene.buckets[2].contents().await.remove(0);
+        scene.grow(10).await;
+        let (path, catalog) = scene.buckets[2].contents().await.remove(0);
+        let (_, foreign) = scene.buckets[1].contents().await.remove(0);
+        let harmed = [harms(&catalog, &foreign), vec![Some(stale)]].concat().remove(harm);
+        scene.buckets[2].set(&path, harmed).await;
+        scene.world.wipe(2).await;
+        scene.check_repair_within_bound(2).await;
+        assert_eq!(scene.status(2).failed_checks, u64::from((1..5).contains(&harm)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_that_was_rolled_back_is_not_taken_up_again() {
+    let mut scene = Scene::of(3, 3, 20).await;
+    for node in 0..3 {
+        scene.world.node(node).flush().await.unwrap();
+    }
+    let (entries, backups) =
+        (scene.world.entries(), scene.world.disks.iter().map(|it| it.backup()).collect());
+    scene.grow(10).await;
+    for node in 0..3 {
+        scene.world.cut_power(node).await;
+    }
+    scene.world.roll_back(entries);
+    scene.batches.truncate(20);
+    scene.world.disks = backups;
+
+    // The first node starts before the new log has passed the old one, and the others after.
+    scene.world.restart(0).await;
+    wait(5).await;
+    let from = 20 * PAYMENTS_PER_ROUND;
+    let others =
+        Vec::from_iter((from..from + 200).map(|it| Entry { amount: Amount(7), ..payment(it) }));
+    others.iter().for_each(|entry| scene.world.commit(vec![Event::Entry(*entry)]));
+    scene.world.restart(1).await;
+    scene.world.wipe(2).await;
+    for node in 0..3 {
+        scene.world.until_whole(node).await;
+        wait(5).await;
+        let all = (0..from).map(payment).chain(others.clone()).collect();
+        assert_eq!(scene.world.node(node).ledger(0, None, 1_000).await, Ok(all));
+        assert_eq!(scene.world.node(node).order(crate::world::address(1), 25).await, Ok(None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_faults_of_stores_and_disks_lose_nothing() {
+    for seed in 0..std::env::var("SEEDS").map_or(6, |it| it.parse().unwrap()) {
+        let (mut scene, mut random) = (Scene::of(3, 2, 3).await, StdRng::seed_from_u64(seed));
+        for _ in 0..12 {
+            let node = random.random_range(0..2);
+            let mood = *[&BAD_MOODS[..], &[Mood::Works; 5]].concat().choose(&mut random).unwrap();
+            *scene.buckets[node].mood.lock() = mood;
+            if let Some((path, _)) = scene.buckets[node].contents().await.choose(&mut random) {
+                scene.buckets[node].set(path, None).await;
+            }
+            scene.world.cut_power(node).await;
+            scene.grow(random.random_range(0..4)).await;
+            match random.random_range(0..3) {
+                0 => scene.world.wipe(node).await,
+                1 => scene.world.restart(node).await,
+                _ => {
+                    scene.world.start(node).await;
+                    scene.world.install_snapshot(node);
+                }
+            }
+            scene.grow(random.random_range(0..4)).await;
+            scene.refusals(node).await;
+        }
+        scene.set_mood(Mood::Works);
+        wait(800).await;
+        for node in 0..3 {
+            scene.check_alone(node).await;
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Old history moves to an object store, which may be out, forgetful or wrong.
+
+mod bucket;
+mod faults;
+mod scene;
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use coppice_coordinator::machine::disk::{Change, Table};
+use coppice_market::{Event, Pot};
+use futures::FutureExt;
+use tokio::time::Instant;
+
+use self::scene::{LOCAL_BYTES, PAYMENTS_PER_ROUND, Scene};
+use crate::history::check_ledger;
+use crate::story::payment;
+use crate::world::{Conduct, address, wait};
+
+impl Scene {
+    /// The node is whole and inside any bound, and answers everything with no help from its peers.
+    async fn check_alone(&self, node: usize) {
+        self.world.until_whole(node).await;
+        self.world.set_conduct(&self.world.running(), Conduct::Unreachable);
+        assert_eq!(self.refusals(node).await, 0);
+        self.world.set_conduct(&self.world.running(), Conduct::Answers);
+        if self.world.stores.contains_key(&node) {
+            assert!(self.table_bytes(node).await <= LOCAL_BYTES / 2);
+        }
+    }
+
+    /// The same, and the node stays inside its bound while it is repaired.
+    async fn check_repair_within_bound(&self, node: usize) {
+        let give_up_at = Instant::now() + coppice_testbed::PATIENCE;
+        while !self.world.node(node).health().is_whole() && Instant::now() < give_up_at {
+            assert!(self.table_bytes(node).await <= LOCAL_BYTES / 2);
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        self.check_alone(node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_table_stays_inside_its_bound_and_every_read_spans_both() {
+    let mut scene = Scene::of(1, 1, 0).await;
+    // Enough volumes for a group of groups.
+    for _ in 0..90 {
+        scene.grow(1).await;
+        assert!(scene.table_bytes(0).await <= LOCAL_BYTES / 2);
+    }
+    assert!(scene.status(0).stored_bytes > 3 * LOCAL_BYTES);
+    check_ledger(&scene.world, 0, 90 * PAYMENTS_PER_ROUND).await;
+    scene.check_alone(0).await;
+    scene.world.restart(0).await;
+    scene.check_alone(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_node_is_whole_without_copying_what_is_in_its_store() {
+    let mut scene = Scene::of(3, 3, 80).await;
+    let (bucket, stored) = (scene.buckets[2].clone(), scene.status(2).stored_bytes);
+    let traffic = || bucket.bytes_read.load(Relaxed) + bucket.bytes_written.load(Relaxed);
+    scene.world.cut_power(2).await;
+    scene.grow(1).await;
+    let before = traffic();
+    scene.world.wipe(2).await;
+    scene.world.until_whole(2).await;
+    assert!(traffic() - before + scene.table_bytes(2).await < stored / 8);
+    scene.check_alone(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_takes_up_the_later_catalog() {
+    let mut scene = Scene::of(3, 3, 15).await;
+    scene.world.node(2).flush().await.unwrap();
+    let backup = scene.world.disks[2].backup();
+    scene.grow(30).await;
+    scene.world.cut_power(2).await;
+    scene.world.disks[2] = backup;
+    let written = scene.buckets[2].bytes_written.load(Relaxed);
+    scene.world.start(2).await;
+    scene.world.install_snapshot(2);
+    scene.check_alone(2).await;
+    assert!(scene.buckets[2].bytes_written.load(Relaxed) - written < LOCAL_BYTES / 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_without_a_store_is_repaired_from_the_stores_of_others() {
+    let mut scene = Scene::of(3, 2, 30).await;
+    scene.world.wipe(2).await;
+    assert_eq!(scene.refusals(2).await, 0, "two peers agree on what is in their stores");
+    scene.world.wipe(2).await;
+    scene.check_alone(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_gap_goes_from_the_peers_to_the_store_and_not_to_the_disk() {
+    let mut scene = Scene::of(3, 1, 40).await;
+    // A newcomer, and then the same node after a long absence.
+    scene.give_store(2);
+    scene.world.wipe(2).await;
+    scene.check_repair_within_bound(2).await;
+    scene.world.cut_power(2).await;
+    scene.grow(40).await;
+    scene.world.set_conduct(&[1], Conduct::Embezzles);
+    scene.world.start(2).await;
+    scene.world.install_snapshot(2);
+    scene.check_repair_within_bound(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_of_the_first_release_moves_to_a_store_and_comes_back_without_one() {
+    let mut scene = Scene::of(3, 0, 40).await;
+    // That release wrote no mirrors, which are the rows from 8 on.
+    let disk = scene.world.disks[0].clone();
+    let later = disk.scan(vec![8]..vec![0xff], usize::MAX).await.unwrap();
+    disk.write(later.into_iter().map(|(key, _)| Change::Delete(key)).collect()).await.unwrap();
+    Table::sync(&disk).await.unwrap();
+    assert!(scene.table_bytes(0).await > LOCAL_BYTES);
+
+    scene.give_store(0);
+    scene.world.restart(0).await;
+    wait(5).await;
+    scene.check_alone(0).await;
+
+    scene.world.node(0).flush().await.unwrap();
+    scene.world.stores.clear();
+    scene.world.restart(0).await;
+    assert_eq!(scene.refusals(0).await, 0);
+    scene.check_alone(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_account_s_latest_entries_are_found_behind_any_number_of_earlier_ones() {
+    let mut scene = Scene::of(1, 1, 0).await;
+    let paid = |serial| {
+        let to = Pot::Balance(address(if serial < 11_000 { 5 } else { 6 }));
+        coppice_market::Entry { to, ..payment(serial) }
+    };
+    for serials in Vec::from_iter(0..14_000).chunks(100) {
+        scene.world.commit(serials.iter().map(|serial| Event::Entry(paid(*serial))).collect());
+    }
+    wait(5).await;
+    assert!(scene.table_bytes(0).await <= LOCAL_BYTES / 2);
+    let read = scene.buckets[0].bytes_read.load(Relaxed);
+    let latest = scene.world.node(0).recent_entries(Some(address(5)), 14_000, 3).await;
+    assert_eq!(latest, Ok([10_999, 10_998, 10_997].map(paid).into()));
+    assert!(scene.buckets[0].bytes_read.load(Relaxed) - read < scene.status(0).stored_bytes / 20);
+}
+
+/// A client that stops reading its stream leaves a search unfinished for as long as it likes.
+#[tokio::test(start_paused = true)]
+async fn a_stalled_reader_holds_up_no_eviction_and_is_not_misled_by_one() {
+    for (rounds, polls) in itertools::iproduct!([1, 12], 1..5) {
+        let mut scene = Scene::of(1, 1, rounds).await;
+        let node = scene.world.node(0);
+        let mut read = Box::pin(futures::future::maybe_done(node.order(address(1), rounds - 1)));
+        for _ in 0..polls {
+            (&mut read).now_or_never();
+            wait(1).await;
+        }
+        scene.grow(15).await;
+        scene.check_alone(0).await;
+        (&mut read).await;
+        assert!(matches!(read.as_mut().take_output(), Some(Ok(Some(_)))));
+        assert!(node.health().is_whole());
+    }
+}
