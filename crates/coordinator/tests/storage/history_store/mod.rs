@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use coppice_coordinator::machine::disk::{Change, Table};
 use coppice_market::{Event, Pot};
+use coppice_testbed::PATIENCE;
 use futures::FutureExt;
 use tokio::time::Instant;
 
@@ -19,7 +20,12 @@ use crate::world::{Conduct, address, wait};
 impl Scene {
     /// The node is whole and inside any bound, and answers everything with no help from its peers.
     async fn check_alone(&self, node: usize) {
-        self.world.until_whole(node).await;
+        let (storage, give_up_at) = (self.world.node(node), Instant::now() + PATIENCE);
+        while !storage.health().is_whole() {
+            let (lack, store) = (storage.health(), storage.history_store());
+            assert!(Instant::now() < give_up_at, "node {node} lacks {lack}: {store:?}");
+            wait(1).await;
+        }
         self.world.set_conduct(&self.world.running(), Conduct::Unreachable);
         assert_eq!(self.refusals(node).await, 0);
         self.world.set_conduct(&self.world.running(), Conduct::Answers);
@@ -30,7 +36,7 @@ impl Scene {
 
     /// The same, and the node stays inside its bound while it is repaired.
     async fn check_repair_within_bound(&self, node: usize) {
-        let give_up_at = Instant::now() + coppice_testbed::PATIENCE;
+        let give_up_at = Instant::now() + PATIENCE;
         while !self.world.node(node).health().is_whole() && Instant::now() < give_up_at {
             assert!(self.table_bytes(node).await <= LOCAL_BYTES / 2);
             tokio::time::sleep(std::time::Duration::from_millis(1)).await;

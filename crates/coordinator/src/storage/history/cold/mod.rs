@@ -137,7 +137,7 @@ impl Storage {
         tokio::select! {
             biased;
             stopped = self.move_history(cold) => Err(stopped),
-            never = cold.objects.watch_for_recovery() => match never {},
+            never = cold.objects.probe() => match never {},
             never = cold.scrub() => match never {},
         }
     }

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Fault, ROUND};
+use super::Fault;
 use crate::storage::key_locks::KeyLocks;
 
 const CATALOG: &str = "catalog";
@@ -23,6 +23,7 @@ const MOST_CATALOG_BYTES: u64 = 256 << 20;
 /// A call may take this long, and a millisecond more for each so many bytes: 1 MB a second.
 const PATIENCE: Duration = Duration::from_secs(3);
 const BYTES_PER_MILLISECOND: u64 = 1_000;
+const PROBE_PAUSE: Duration = Duration::from_secs(2);
 const READS_AT_ONCE: usize = 64;
 const CACHED_EXTENTS: NonZeroUsize = NonZeroUsize::new(64).expect("it is not zero");
 const MOST_CACHED_EXTENT_BYTES: usize = 256 << 10;
@@ -62,14 +63,12 @@ impl Objects {
         self.outage.lock().clone()
     }
 
-    /// Ends an outage as soon as the store answers again.
-    pub(super) async fn watch_for_recovery(&self) -> Infallible {
+    /// Finds the end of an outage, and its start if every reader gives up before a call's time limit.
+    pub(super) async fn probe(&self) -> Infallible {
         loop {
-            sleep(ROUND).await;
-            if self.outage().is_some() {
-                let answer = attempt(0, self.store.head(&self.path(CATALOG))).await;
-                *self.outage.lock() = answer.err().map(Fault::Outage);
-            }
+            sleep(PROBE_PAUSE).await;
+            let answer = attempt(0, self.store.head(&self.path(CATALOG))).await;
+            *self.outage.lock() = answer.err().map(Fault::Outage);
         }
     }
 
