@@ -47,8 +47,11 @@ const BATCH_BYTES: u64 = 310_000;
 const PEER_BATCHES: u64 = 200;
 const POLL: Duration = Duration::from_millis(10);
 
-#[tokio::main]
-async fn main() -> Result<()> {
+fn main() -> Result<()> {
+    coppice_admission::Threads::new("heavy", 2)?.handle().block_on(measure())
+}
+
+async fn measure() -> Result<()> {
     let arguments = Vec::from_iter(env::args().skip(1).filter(|it| it != "--bench"));
     let [gigabytes, server_folder, late @ ..] = &arguments[..] else { return Ok(()) };
     let batches = gigabytes.parse::<u64>()? * 1_000_000_000 / BATCH_BYTES;

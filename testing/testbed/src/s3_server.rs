@@ -50,6 +50,8 @@ impl S3Server {
             command.arg(format!("-{service}.port={}", http.address().port()));
             command.arg(format!("-{service}.port.grpc={}", grpc.address().port()));
         }
+        // A new server waits 15 s before it makes a second file of data.
+        command.env("WEED_MASTER_VOLUME_GROWTH_COPY_1", "1");
         command.current_dir(&folder).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
         let process = match command.spawn() {
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
@@ -91,5 +93,9 @@ impl Drop for S3Server {
     fn drop(&mut self) {
         _ = self.process.kill();
         _ = self.process.wait();
+        for (service, [_, grpc]) in SERVICES.iter().zip(&self.ports) {
+            let port = grpc.address().port();
+            _ = fs::remove_file(format!("/tmp/seaweedfs-{service}-grpc-{port}.sock"));
+        }
     }
 }

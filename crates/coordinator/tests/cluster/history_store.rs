@@ -3,7 +3,7 @@
 use std::{env, fs};
 
 use coppice_coordinator::{Config, HistoryStoreConfig};
-use coppice_protocol::HistoryStoreStatus;
+use coppice_protocol::{HistoryStoreStatus, LedgerQuery};
 use coppice_testbed::{Cluster, S3Server, eventually};
 
 use crate::repair::{FORGERY, forge_and_leave};
@@ -35,6 +35,8 @@ async fn history_outlives_an_outage_of_the_store_and_every_disk() {
     for _ in 0..3 {
         world.prove().await;
     }
+    let first_page = cluster.client_of(2).ledger(LedgerQuery::default()).await.unwrap();
+    assert!(first_page.entries.len() > 50);
     until(&cluster, 0, |store| store.stored_bytes > LOCAL_BYTES / 2).await;
 
     server.set_frozen(true);
@@ -49,7 +51,9 @@ async fn history_outlives_an_outage_of_the_store_and_every_disk() {
         cluster.wipe(node);
         cluster.restart(node);
         cluster.whole(node).await;
-        world.audit(&cluster.client_of(node)).await;
+        world.check_final_proofs(&cluster.client_of(node), usize::MAX).await;
+        let page = cluster.client_of(node).ledger(LedgerQuery::default()).await.unwrap();
+        assert!(page.entries.starts_with(&first_page.entries));
         assert_eq!(cluster.client_of(node).slash(lease).await.unwrap().proof, Some(FORGERY));
     }
     until(&cluster, 0, |store| store.trouble.is_none() && store.failed_checks == 0).await;

@@ -111,12 +111,15 @@ impl Storage {
 
     /// The bytes of the `keepsake` that `record` calls for.
     async fn gather(&self, keepsake: Keepsake, record: Record) -> Result<(Keepsake, Bytes), Fault> {
-        let is_pinned = self.pins.lock().contains_key(&keepsake);
-        let bytes = match (self.kept(keepsake).await?, record.proved()) {
-            (Some(bytes), _) => Some(bytes),
-            (None, Some(proved)) if !is_pinned => self.copy(&proved).await,
-            (None, _) => self.obtain(keepsake).await.ok().flatten(),
+        let (proved, is_pinned) = (record.proved(), self.pins.lock().contains_key(&keepsake));
+        let mut bytes = match proved.is_none() || is_pinned {
+            true => self.obtain(keepsake).await.ok().flatten(),
+            false => self.kept(keepsake).await?,
         };
+        // Obtaining a final proof searches for its record, which takes two peers. Here one will do.
+        if let (None, Some(proved)) = (&bytes, proved) {
+            bytes = self.copy(&proved).await;
+        }
         Ok((keepsake, bytes.ok_or(Fault::NoSource)?))
     }
 
