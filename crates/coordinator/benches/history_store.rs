@@ -30,7 +30,7 @@ use coppice_proof::{
 };
 use coppice_protocol::codec::{decode, encode};
 use coppice_protocol::{Key, NetworkId};
-use coppice_testbed::S3Server;
+use coppice_testbed::{S3Server, eventually};
 use tokio::{task::JoinHandle, time::sleep};
 
 #[global_allocator]
@@ -93,6 +93,7 @@ async fn measure() -> Result<()> {
     _ = link.0.set(peer.storage.clone());
     for _ in 0..5 {
         node.stop().await?;
+        drop(eventually("the table", async || Disk::open(folder.path()).ok()).await);
         fs::remove_dir_all(folder.path().join("history"))?;
         let began = Instant::now();
         node = Node::open(folder.path(), Some(store.clone()), &link).await?;
@@ -124,7 +125,9 @@ struct Node {
 
 impl Node {
     async fn open(folder: &Path, store: Option<HistoryStore>, peer: &Arc<Peer>) -> Result<Node> {
-        let disk = Disk { history_store: store, ..Disk::open(folder)? };
+        // The threads of an earlier table may not have let go of its files yet.
+        let disk = eventually("the table", async || Disk::open(folder).ok()).await;
+        let disk = Disk { history_store: store, ..disk };
         let systems = Systems::default().with(StandIn::default());
         let (settings, pool) =
             (Settings { systems, retention: Span::ZERO }, ThreadPool::pool("check", 2)?);
@@ -135,9 +138,6 @@ impl Node {
     async fn stop(self) -> Result<()> {
         self.storage.flush().await?;
         self.upkeep.abort();
-        drop(self.storage);
-        // The table's threads let go of its files.
-        sleep(Duration::from_secs(2)).await;
         Ok(())
     }
 }

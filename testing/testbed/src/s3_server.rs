@@ -50,7 +50,7 @@ impl S3Server {
             command.arg(format!("-{service}.port={}", http.address().port()));
             command.arg(format!("-{service}.port.grpc={}", grpc.address().port()));
         }
-        // A new server waits 15 s before it makes a second file of data.
+        // One file of data at a time is enough, and a new server is slow to make more.
         command.env("WEED_MASTER_VOLUME_GROWTH_COPY_1", "1");
         command.current_dir(&folder).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
         let process = match command.spawn() {

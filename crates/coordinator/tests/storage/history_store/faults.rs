@@ -183,7 +183,7 @@ async fn history_that_was_rolled_back_is_not_taken_up_again() {
 
 #[tokio::test(start_paused = true)]
 async fn random_faults_of_stores_and_disks_lose_nothing() {
-    for seed in 0..std::env::var("SEEDS").map_or(6, |it| it.parse().unwrap()) {
+    for seed in 0..6 {
         let (mut scene, mut random) = (Scene::of(3, 2, 3).await, StdRng::seed_from_u64(seed));
         for _ in 0..12 {
             let node = random.random_range(0..2);

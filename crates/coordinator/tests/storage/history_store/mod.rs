@@ -6,15 +6,15 @@ mod scene;
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use coppice_coordinator::machine::disk::{Change, Table};
+use coppice_coordinator::machine::disk::{Change, Disk, Table};
 use coppice_market::{Event, Pot};
-use coppice_testbed::PATIENCE;
+use coppice_testbed::{PATIENCE, eventually};
 use futures::FutureExt;
 use tokio::time::Instant;
 
 use self::scene::{LOCAL_BYTES, PAYMENTS_PER_ROUND, Scene};
 use crate::history::check_ledger;
-use crate::story::payment;
+use crate::story::{noise, payment};
 use crate::world::{Conduct, address, wait};
 
 impl Scene {
@@ -170,4 +170,28 @@ async fn a_stalled_reader_holds_up_no_eviction_and_is_not_misled_by_one() {
         assert!(matches!(read.as_mut().take_output(), Some(Ok(Some(_)))));
         assert!(node.health().is_whole());
     }
+}
+
+#[tokio::test]
+async fn a_compaction_gives_back_the_space_of_deleted_rows_on_real_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let table = Disk::open(folder.path()).unwrap().table;
+    let put = |key: u8| Change::Put(vec![key], noise(key.into(), 100_000));
+    table.write((0..50).map(put).collect()).await.unwrap();
+    table.compact().await.unwrap();
+    table
+        .write((0..50).map(|key| Change::Delete(vec![key])).chain([put(50)]).collect())
+        .await
+        .unwrap();
+
+    fn bytes_in(path: &std::path::Path) -> u64 {
+        let files = std::fs::read_dir(path).into_iter().flatten().flatten();
+        path.metadata().map_or(0, |it| it.len()) + files.map(|it| bytes_in(&it.path())).sum::<u64>()
+    }
+    eventually("the space", async || {
+        table.compact().await.unwrap();
+        (bytes_in(&folder.path().join("history/keyspaces")) < 1_000_000).then_some(())
+    })
+    .await;
+    assert_eq!(table.scan(vec![0]..vec![99], 99).await.unwrap(), [(vec![50], noise(50, 100_000))]);
 }

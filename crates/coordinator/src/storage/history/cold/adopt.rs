@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use coppice_market::Blob;
 use tokio::time::sleep;
 
 use super::{Cold, Fault, catalog::Catalog};
@@ -32,9 +33,10 @@ impl Storage {
                 if objects(&confirmed) == objects(&stored) {
                     return Ok(self.install(cold, stored, signed).await?);
                 }
-                tracing::warn!(
-                    "the history store has pages that the log lacks, which are left out"
-                );
+                // It may be the only way to the lost history.
+                let copy = Blob::of(&signed);
+                cold.objects.put(copy, signed).await?;
+                tracing::warn!(copy = %copy.digest, "the log lacks some of the catalog's history");
                 let larger = if confirmed.bytes() > own.bytes() { confirmed } else { own };
                 return self.publish(cold, larger).await;
             }
