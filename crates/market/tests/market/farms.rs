@@ -64,6 +64,18 @@ fn a_machine_that_stops_or_lets_an_offer_lapse_does_not_idle_the_others() {
 }
 
 #[test]
+fn a_machine_that_finishes_its_last_job_is_not_told_to_start() {
+    let mut world = farm(Policy::Timeout, 0, &["north"]);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    announce(&mut world, ADA, "north", 0).unwrap();
+    let advice = |world: &World| world.market.machine_report(ADA, name("north")).explanation;
+    assert!(!advice(&world).contains("Start it"));
+    world.deliver(&lease).unwrap();
+    assert!(advice(&world).contains("Start it"));
+}
+
+#[test]
 fn one_machine_may_rescue_another_whose_bond_is_still_slashed() {
     let mut world = farm(Policy::Race, 0, &["north"]);
     world.submit(kestrel(0)).unwrap();
