@@ -93,14 +93,8 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let news = rulebook.as_ref().map(super::rules::news).unwrap_or_default();
     let data =
         json!({ "coordinators": coordinators, "market": market.as_ref().ok(), "rules": news });
-    let notes = [
-        workers(&nodes),
-        history_stores(&nodes),
-        forks(&nodes),
-        abstentions(&nodes),
-        shortages(&nodes),
-    ]
-    .concat();
+    let notes = [workers, history_stores, forks, abstentions, shortages];
+    let notes = notes.map(|note| note(&nodes)).concat();
     output.print(&data, format!("{table}\n{notes}{summary}\n{}", news.join("\n")));
     if let Some(split) = split {
         let advice = "a coordinator may have been restored from a backup. Stop the side that lacks \
