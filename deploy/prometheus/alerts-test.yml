@@ -17,7 +17,7 @@ tests:
       - { series: coppice_market_time_seconds, values: 0+60x90 }
       - { series: coppice_repairing, values: 1x5 0x85 }
       - { series: coppice_fork, values: 0x90 }
-      - { series: coppice_history_store_in_trouble, values: 0x85 1x4 }
+      - { series: coppice_history_store_in_trouble, values: 0x40 1x4 0x44 }
       - { series: coppice_history_local_bytes, values: 900x90 }
       - { series: coppice_history_local_bound_bytes, values: 2000x90 }
       - { series: coppice_history_failed_checks, values: 0x90 }

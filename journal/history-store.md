@@ -1,0 +1,45 @@
+# Old history moves to an object store, under a catalog that the node signs
+
+**The problem.** Every coordinator kept all of history on its own disk: 1.8 TB a month at the target of many jobs. A wiped node copied all of
+it before it was whole, which took [two minutes after 100,000 tiny batches](longevity.md). Three things grow for ever: pages with their pointers, final proofs,
+and forgeries. All three are rows of one table, and all three move.
+
+## The choices
+
+Only the last option of each list was built. The others were rejected on paper, so their figures are arithmetic.
+
+**Whose word a wiped node takes.**
+
+1. *Volumes in the replicated state.* Every node would have to cut history at the same places, with or without a store, and the rules would change.
+2. *The chain of pages alone.* It is checked only backwards, so by reading everything. It says nothing of an index that leaves a row out.
+3. *Two peers' digests.* Peers without a store have none.
+4. *Its own signature, and one link of the chain.* The key outlives the disk. The signature shows that the node checked those pages when it sealed them. The link
+   shows that no rollback has replaced them. No message between peers is new.
+
+**How a read finds its volume.**
+
+1. *Pointers stay local.* They are about a tenth of history, so the disk is not bounded.
+2. *A local row for each account and volume.* Up to 1% of history with 20,000 provers, and a wiped node must rebuild it.
+3. *A merged index in the store.* It needs merges of terabytes, and deletions.
+4. *A tree over time, in which each part has the first and last place of each subject.* The node holds at most seven parts of each height: a month has seven heights.
+   Copying the path at each insertion would leave garbage, so parts wait in the catalog until eight make a group. The price is the catalog's size, some 20 bytes
+   for each active account and part, or 10 MB with 20,000 busy provers. Volumes then grow to eight times that. This was not measured.
+
+**Damage.** The same pages always give the same volume, so a damaged one is made again from a peer, under its old name. Only a group knows its members' names.
+A lost group makes a gap of its whole range, which is then copied again. That is costly, and rare.
+
+## What it does
+
+@FIGURES@
+
+## Wrong guesses
+
+- **Eviction first took the lock that replacing a damaged table takes.** That lock is fair, and a client that stops reading a stream can leave a search holding it. One such client
+  would have held up every read. Now an eviction waits for nobody, and a search that it overtakes looks at the coverage again. For the same reason a read of the store runs in a task of its own.
+- **We expected readers to notice a store that hangs.** A peer gives up after 2 s, and a call's limit is 3 s. So no call ever timed out, and every old read waited: 98 s in a test that now takes none.
+  A probe runs every 2 s.
+- **A volume could not be mended while another node's store was damaged too.** The random faults found it. A replayed log had pinned the volume's final proofs, and obtaining
+  one searched for its record, which takes two peers. The record is in the page that is being sealed.
+- **The first benchmark showed 850 MB of memory,** and as much without a store. It ran on tokio's default pool, with 133 threads and a heap for each. A node's pool is smaller.
+- **fjall has no way to compact one range.** A strategy of our own cannot be written, since it needs a private type. So small tables are compacted whole, and large ones in steps by fjall's own strategy with tiny levels.
+- **SeaweedFS 4.18 takes no writes for its first 15 s,** which doubled the time of the test. CI installs 4.09.
