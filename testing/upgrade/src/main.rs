@@ -4,10 +4,12 @@
 //! on it, and plays one of the [`cases`]. The [`verdict`] rests on what clients saw. Throughout, the
 //! [`old_users`] keep the first release's programs. `cargo xtask upgrade` builds all the programs.
 
+mod case;
 mod cases;
 mod lone;
 mod network;
 mod old_users;
+mod run;
 mod steps;
 mod terminal;
 mod trial;
@@ -19,7 +21,7 @@ use std::thread;
 
 use clap::{Parser, ValueEnum};
 
-use crate::cases::Case;
+use crate::case::Case;
 
 /// The release that founds each network.
 const FIRST: &str = "0.1.0";
@@ -69,7 +71,7 @@ fn main() -> ExitCode {
         let first_port = options.first_port.map(|first| first + number * network::PORTS);
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
-        let played = runtime.map(|it| it.block_on(trial::run(case, options, first_port)));
+        let played = runtime.map(|it| it.block_on(run::run(case, options, first_port)));
         let played = played.map_err(anyhow::Error::from).flatten();
         played.inspect_err(|error| eprintln!("upgrade, {case:?}: FAILED: {error:#}")).is_ok()
     };

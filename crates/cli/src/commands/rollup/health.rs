@@ -46,7 +46,7 @@ impl Health {
         Ok(Self {
             rollup: name,
             backlog: rollup.next_sequence.0.saturating_sub(rollup.next_final.0),
-            backlog_limit: rollup.registration.backlog_limit,
+            backlog_limit: rollup.next_terms().backlog_limit,
             balance: account.balance,
             funded_batches: cost.and_then(|cost| account.balance.0.checked_div(cost.0)),
             last_accepted_at: latest.map(|it| it.admitted_at),
