@@ -1,7 +1,7 @@
 //! An object store in memory, which a test can break and tamper with.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{fmt, future::pending};
+use std::{collections::BTreeSet, fmt, future::pending};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -30,6 +30,10 @@ pub(super) enum Mood {
 pub(super) struct Bucket {
     objects: InMemory,
     pub(super) mood: Mutex<Mood>,
+    /// Every read of these fails until they are written again, as with a server's bad sector.
+    pub(super) unreadable: Mutex<BTreeSet<Path>>,
+    /// It begins to hang after so many more calls.
+    pub(super) calls_left: Mutex<Option<u32>>,
     pub(super) bytes_read: AtomicU64,
     pub(super) bytes_written: AtomicU64,
 }
@@ -43,6 +47,15 @@ impl Bucket {
             contents.push((location, bytes));
         }
         contents
+    }
+
+    fn mood_for_call(&self) -> Mood {
+        let mut calls_left = self.calls_left.lock();
+        if *calls_left == Some(0) {
+            *self.mood.lock() = Mood::Hangs;
+        }
+        *calls_left = calls_left.and_then(|calls| calls.checked_sub(1));
+        *self.mood.lock()
     }
 
     pub(super) async fn set(&self, path: &Path, bytes: Option<Bytes>) {
@@ -66,10 +79,13 @@ impl fmt::Display for Bucket {
 #[async_trait]
 impl ObjectStore for Bucket {
     async fn put_opts(&self, path: &Path, payload: PutPayload, _: PutOptions) -> Result<PutResult> {
-        let (mood, bytes) = (*self.mood.lock(), Bytes::from(payload));
+        let (mood, bytes) = (self.mood_for_call(), Bytes::from(payload));
         self.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
         match mood {
-            Mood::Works => self.objects.put(path, bytes.into()).await,
+            Mood::Works => {
+                self.unreadable.lock().remove(path);
+                self.objects.put(path, bytes.into()).await
+            }
             Mood::Fails | Mood::ReadOnly => Err(refusal()),
             Mood::Hangs => pending().await,
             Mood::DropsWrites => InMemory::new().put(path, bytes.into()).await,
@@ -78,10 +94,11 @@ impl ObjectStore for Bucket {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let mood = *self.mood.lock();
+        let mood = self.mood_for_call();
         let found = match mood {
             Mood::Fails => return Err(refusal()),
             Mood::Hangs => pending().await,
+            _ if !options.head && self.unreadable.lock().contains(path) => return Err(refusal()),
             _ => self.objects.get_opts(path, options).await?,
         };
         self.bytes_read.fetch_add(found.range.end - found.range.start, Relaxed);

@@ -212,3 +212,80 @@ async fn random_faults_of_stores_and_disks_lose_nothing() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_object_is_mended_and_is_no_outage() {
+    let scene = Scene::of(3, 3, 20).await;
+    let bucket = &scene.buckets[0];
+    for (path, _) in bucket.contents().await.into_iter().skip(1).step_by(3) {
+        bucket.unreadable.lock().insert(path);
+        wait(700).await;
+        assert!(bucket.unreadable.lock().is_empty() && scene.status(0).trouble.is_none());
+        scene.check_alone(0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_catalog_is_replaced() {
+    let mut scene = Scene::of(1, 1, 20).await;
+    let (catalog, _) = scene.buckets[0].contents().await.remove(0);
+    scene.buckets[0].unreadable.lock().insert(catalog);
+    scene.world.node(0).flush().await.unwrap();
+    scene.world.restart(0).await;
+    scene.grow(20).await;
+    scene.check_alone(0).await;
+}
+
+/// The node has no peer, so any row that it deleted too early would be lost.
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_between_any_two_calls_to_the_store_loses_nothing() {
+    for (calls, is_synced) in itertools::iproduct!(0..30, [false, true]) {
+        // The next two rounds seal volumes, form a group and evict.
+        let mut scene = Scene::of(1, 1, 14).await;
+        scene.world.node(0).flush().await.unwrap();
+        *scene.buckets[0].calls_left.lock() = Some(calls);
+        scene.grow(4).await;
+        assert_eq!(*scene.buckets[0].mood.lock(), Mood::Hangs);
+        if is_synced {
+            scene.world.node(0).flush().await.unwrap();
+        }
+        scene.world.cut_power(0).await;
+        scene.set_mood(Mood::Works);
+        scene.world.restart(0).await;
+        scene.grow(2).await;
+        scene.check_alone(0).await;
+    }
+}
+
+/// As when a server starts without its data, or every node is given the wrong bucket.
+#[tokio::test(start_paused = true)]
+async fn a_shared_bucket_that_is_empty_for_a_while_loses_nothing() {
+    let mut scene = Scene::of(3, 0, 0).await;
+    let bucket = scene.buckets[0].clone();
+    scene.buckets.fill(bucket.clone());
+    for node in 0..3 {
+        scene.give_store(node);
+        scene.world.restart(node).await;
+    }
+    for restarts in [false, true] {
+        scene.grow(18).await;
+        let contents = bucket.contents().await;
+        for (path, _) in &contents {
+            bucket.set(path, None).await;
+        }
+        for node in (0..3).filter(|_| restarts) {
+            scene.world.node(node).flush().await.unwrap();
+            scene.world.restart(node).await;
+        }
+        scene.grow(10).await;
+        wait(700).await;
+        assert!(scene.refusals(0).await > 0);
+        for (path, bytes) in contents {
+            bucket.set(&path, Some(bytes)).await;
+        }
+        wait(700).await;
+        for node in 0..3 {
+            scene.check_alone(node).await;
+        }
+    }
+}

@@ -195,3 +195,25 @@ async fn a_compaction_gives_back_the_space_of_deleted_rows_on_real_files() {
     .await;
     assert_eq!(table.scan(vec![0]..vec![99], 99).await.unwrap(), [(vec![50], noise(50, 100_000))]);
 }
+
+/// Each write leaves a row of its own, which no eviction deletes.
+#[tokio::test]
+async fn a_compaction_deletes_the_stubs_that_no_restart_needs() {
+    let folder = tempfile::tempdir().unwrap();
+    let table = Disk::open(folder.path()).unwrap().table;
+    let stubs = async || table.scan(vec![0xff]..vec![0xff; 20], usize::MAX).await.unwrap().len();
+    for _ in 0..3_000 {
+        table.write(vec![Change::Put(vec![0], noise(0, 10))]).await.unwrap();
+    }
+    // A journal ends at 64 MB.
+    let filler = Change::Put(vec![1], noise(1, 34_000_000));
+    eventually("the journal's end", async || {
+        table.write(vec![filler.clone()]).await.unwrap();
+        table.compact().await.unwrap();
+        (stubs().await < 1_000).then_some(())
+    })
+    .await;
+    drop(table);
+    let table = eventually("the table", async || Disk::open(folder.path()).ok()).await.table;
+    assert_eq!(table.get(vec![0]).await.unwrap(), Some(noise(0, 10)));
+}

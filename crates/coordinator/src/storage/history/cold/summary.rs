@@ -35,6 +35,7 @@ impl Places {
             Topic::Lease(lease) => of_lease("lease", lease),
             Topic::Slash(lease) => of_lease("slash", lease),
             Topic::Verdicts(lease) => of_lease("verdicts", lease),
+            Topic::LaterLeases(job) => of_batch("later leases", job.batch),
             Topic::Unfinished(batch) => of_batch("unfinished", batch),
             Topic::Proofs(batch) => of_batch("proofs", batch),
             Topic::Finality(rollup, sequence) => Self::one("finality", &rollup, sequence.0),
