@@ -3,7 +3,7 @@
 //! It runs storage alone, on real files and a real S3 server, with made-up batches of 511 jobs:
 //!
 //! ```sh
-//! cargo bench -p coppice-coordinator --bench history_store -- GIGABYTES SERVER_FOLDER [late]
+//! cargo bench -p coppice-coordinator --bench history_store -- HISTORY_GB BOUND_GB SERVER_FOLDER [late]
 //! ```
 //!
 //! With `late` the node is given its store only once all of that history is on its disk.
@@ -36,7 +36,6 @@ use tokio::{task::JoinHandle, time::sleep};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const LOCAL_BYTES: u64 = 2_000_000_000;
 const ROLLUPS: u64 = 100;
 const PROVERS: u64 = 1_000;
 const JOBS: u64 = 511;
@@ -53,12 +52,13 @@ fn main() -> Result<()> {
 
 async fn measure() -> Result<()> {
     let arguments = Vec::from_iter(env::args().skip(1).filter(|it| it != "--bench"));
-    let [gigabytes, server_folder, late @ ..] = &arguments[..] else { return Ok(()) };
+    let [gigabytes, bound, server_folder, late @ ..] = &arguments[..] else { return Ok(()) };
     let batches = gigabytes.parse::<u64>()? * 1_000_000_000 / BATCH_BYTES;
+    let local_bytes = bound.parse::<u64>()? * 1_000_000_000;
     let server = S3Server::start(server_folder.as_ref()).await.context("install SeaweedFS")?;
-    let objects = server.config(LOCAL_BYTES).client().map_err(anyhow::Error::msg)?;
+    let objects = server.config(local_bytes).client().map_err(anyhow::Error::msg)?;
     let (key, network) = (Key::random(), NetworkId(Digest::ZERO));
-    let store = HistoryStore { objects, local_bytes: LOCAL_BYTES, key, network };
+    let store = HistoryStore { objects, local_bytes, key, network };
     let (folder, peer_folder) = (tempfile::tempdir()?, tempfile::tempdir()?);
     let (peaks, link) = (watch_peaks(folder.path()), Arc::new(Peer::default()));
 

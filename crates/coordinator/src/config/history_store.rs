@@ -43,12 +43,16 @@ fn local_bytes<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64,
         .ok_or_else(too_small)
 }
 
+fn is_name(text: &str) -> bool {
+    !text.is_empty() && text.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
+}
+
 impl HistoryStoreConfig {
     /// A client of the store, or what is wrong with these settings. Nothing is sent yet.
     pub fn client(&self) -> Result<Arc<dyn ObjectStore>, String> {
         let place = self.url.strip_prefix("s3://").unwrap_or_default();
         let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-        if bucket.is_empty() {
+        if !is_name(bucket) {
             return Err(format!("\"{}\" is not of the form s3://BUCKET/PREFIX", self.url));
         }
         // Storage gives each call a time limit by its size, and tries again by itself.
@@ -64,14 +68,23 @@ impl HistoryStoreConfig {
         }
         let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
         if let Some(endpoint) = endpoints.iter().find_map(|key| builder.get_config_value(key)) {
-            let scheme = reqwest::Url::parse(&endpoint).map(|url| url.scheme().to_owned());
-            builder = match scheme.as_deref() {
-                Ok(scheme @ ("http" | "https")) => builder.with_allow_http(scheme == "http"),
+            let uri = reqwest::Url::parse(&endpoint).ok().and(endpoint.parse::<hyper::Uri>().ok());
+            builder = match uri.as_ref().and_then(hyper::Uri::scheme_str) {
+                Some(scheme @ ("http" | "https")) => builder.with_allow_http(scheme == "http"),
                 _ => return Err(format!("\"{endpoint}\" is not of the form https://HOST:PORT")),
             };
         }
         if let Some(region) = &self.region {
             builder = builder.with_region(region);
+        }
+        // The library panics at its first request if one of these does not fit in a header or a URL.
+        let value = |key| builder.get_config_value(&key);
+        if let Some(region) = value(AmazonS3ConfigKey::Region).filter(|it| !is_name(it)) {
+            return Err(format!("\"{region}\" is not the name of a region"));
+        }
+        let in_headers = [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::Token].map(value);
+        if !in_headers.iter().flatten().all(|it| it.bytes().all(|byte| byte.is_ascii_graphic())) {
+            return Err("the access key's id or token has a space or an unusual character".into());
         }
         // It fails only if the process has its provider already.
         let _ = Arc::unwrap_or_clone(coppice_protocol::tls::provider()).install_default();

@@ -80,5 +80,17 @@ fn wrong_settings_are_named_and_no_secret_is_shown() {
     fs::write(&path, "access_key_id = \"me\"\nsecret_access_key = \"hush\"").unwrap();
     assert!(complaint("bucket", endpoint).contains("s3://BUCKET"));
     assert!(complaint(url, "127.0.0.1:1").contains("https://HOST"));
-    parse(url, endpoint, 1 << 30).unwrap().client().unwrap();
+    assert!(complaint("s3://my bucket", endpoint).contains("s3://BUCKET"));
+    assert!(complaint(url, "https://127.0.0.1:1 ").contains("https://HOST"));
+    let sound = parse(url, endpoint, 1 << 30).unwrap();
+    sound.client().unwrap();
+    let spaced = HistoryStoreConfig { region: Some("us east".into()), ..sound.clone() };
+    assert!(spaced.client().unwrap_err().contains("region"));
+    // Making a client sends nothing. Without a key there is no client, which could ask elsewhere for one.
+    if env::var_os("AWS_ACCESS_KEY_ID").is_none() {
+        let keyless = HistoryStoreConfig { credentials: None, ..sound };
+        assert!(keyless.client().unwrap_err().contains("neither"));
+    }
+    fs::write(&path, "access_key_id = \"me\\n\"\nsecret_access_key = \"hush\"").unwrap();
+    assert!(complaint(url, endpoint).contains("unusual character"));
 }

@@ -3,18 +3,17 @@
 //! fjall compacts when a level has grown, and a deletion is much smaller than the row that it deletes.
 //! So left to itself it may keep gigabytes of deleted final proofs.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use fjall::{AbstractTree, Database, Keyspace, compaction::Leveled};
+
+use super::Ballast;
 
 /// Tables up to this size are rewritten all at once. No other compaction runs meanwhile, and fjall
 /// holds up writes after twenty flushes without one, so this must take well under a minute.
 const MOST_AT_ONCE_BYTES: u64 = 1 << 30;
-
-/// The most space that the next [`step`] needs, as far as that can be told.
-pub(super) fn room_for_step(rows: &Keyspace) -> u64 {
-    table_bytes(rows).min(MOST_AT_ONCE_BYTES)
-}
+/// About the most that one of fjall's own compactions rewrites.
+pub(super) const COMPACTION_BYTES: u64 = 256 << 20;
 
 /// What a [`step`] has done.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,10 +23,14 @@ pub(super) enum Step {
     Nothing,
 }
 
-/// Merges all deletions with their rows, or some if the tables are large. This blocks.
-pub(super) fn step(database: &Database, rows: &Keyspace) -> fjall::Result<Step> {
-    if table_bytes(rows) <= MOST_AT_ONCE_BYTES {
+/// Merges all deletions with their rows, or some if the tables are large or the disk is short. This blocks.
+pub(super) fn step(database: &Database, rows: &Keyspace, ballast: &Ballast) -> fjall::Result<Step> {
+    let bytes = table_bytes(rows);
+    if bytes <= MOST_AT_ONCE_BYTES && ballast.is_spared_by(bytes) {
         return rows.major_compact().map(|()| Step::Whole);
+    }
+    if !ballast.is_spared_by(COMPACTION_BYTES) {
+        return Err(io::Error::from(io::ErrorKind::StorageFull).into());
     }
     // fjall's own strategy, with levels so small that nearly everything sinks to the last.
     let eager = Leveled::default().with_l0_threshold(1).with_level_ratio_policy(vec![1.0]);

@@ -67,6 +67,22 @@ pub(super) fn cut_to_sound_prefix(directory: &Path) -> io::Result<u64> {
     Ok(writes)
 }
 
+/// At least as many writes as a restart could find of those that were in the journals at the call.
+pub(super) fn count_writes(directory: &Path) -> io::Result<u64> {
+    let mut writes = 0;
+    for path in list(directory)? {
+        let mut journal = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            file => BufReader::with_capacity(BUFFER_BYTES, file?),
+        };
+        while next_write(&mut journal)?.is_some() {
+            writes += 1;
+        }
+    }
+    // Otherwise a power cut could bring back a journal that was deleted before the count.
+    sync_directory(directory).map(|()| writes)
+}
+
 /// Oldest first.
 fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let number =

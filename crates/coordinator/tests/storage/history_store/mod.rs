@@ -153,6 +153,21 @@ async fn an_idle_account_s_latest_entries_are_found_behind_any_number_of_earlier
     assert!(scene.buckets[0].bytes_read.load(Relaxed) - read < scene.status(0).stored_bytes / 20);
 }
 
+/// Objects are never migrated, and a subject under a new number would read as having no records.
+#[tokio::test(start_paused = true)]
+async fn the_format_of_the_objects_is_frozen() {
+    let mut scene = Scene::of(1, 0, 20).await;
+    scene.world.node(0).flush().await.unwrap();
+    scene.give_store(0);
+    scene.world.restart(0).await;
+    wait(5).await;
+    let contents = scene.buckets[0].contents().await;
+    assert!(contents.len() > 10, "there is a group");
+    // The catalog names every other object by its digest.
+    let digest = format!("{:x}", coppice_proof::Digest::of(&contents[0].1));
+    assert_eq!(digest, "PIN");
+}
+
 /// A client that stops reading its stream leaves a search unfinished for as long as it likes.
 #[tokio::test(start_paused = true)]
 async fn a_stalled_reader_holds_up_no_eviction_and_is_not_misled_by_one() {

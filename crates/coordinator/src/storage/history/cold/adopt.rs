@@ -28,18 +28,16 @@ impl Storage {
             if objects(&stored) == objects(&own) {
                 return Ok(());
             }
-            if stored.bytes() > own.bytes() {
+            let mut larger = own;
+            if stored.bytes() > larger.bytes() {
                 let confirmed = self.confirm(cold, stored.clone()).await?;
                 if objects(&confirmed) == objects(&stored) {
                     return Ok(self.install(cold, stored, signed).await?);
                 }
-                // It may be the only way to the lost history.
-                let copy = Blob::of(&signed);
-                cold.objects.put(copy, signed).await?;
-                tracing::warn!(copy = %copy.digest, "the log lacks some of the catalog's history");
-                let larger = if confirmed.bytes() > own.bytes() { confirmed } else { own };
-                return self.publish(cold, larger).await;
+                larger = std::cmp::max_by_key(confirmed, larger, Catalog::bytes);
             }
+            cold.set_aside(signed).await?;
+            return self.publish(cold, larger).await;
         }
         // A node that knows of no volume has nothing to tell the store.
         if own.0.is_empty() { Ok(()) } else { self.publish(cold, own).await }

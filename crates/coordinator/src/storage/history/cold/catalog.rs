@@ -206,6 +206,14 @@ impl Cold {
         Ok(())
     }
 
+    /// Stores a copy of a `signed` catalog, which may be the only way to objects that its successor leaves out.
+    pub(super) async fn set_aside(&self, signed: Bytes) -> Result<(), Fault> {
+        let copy = Blob::of(&signed);
+        self.objects.put(copy, signed).await?;
+        tracing::warn!(copy = %copy.digest, "a catalog is set aside, since the next may name less");
+        Ok(())
+    }
+
     fn sign(&self, catalog: &Catalog) -> Bytes {
         let payload = encode_after(FORMAT, catalog);
         let digest = Digest::of(&payload);

@@ -3,8 +3,8 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coppice_market::LeaseTime;
-use coppice_protocol::codec::decode;
+use coppice_market::{Blob, LeaseTime};
+use coppice_protocol::codec::{decode, encode};
 use tokio::time::sleep;
 
 use super::catalog::{Catalog, Part};
@@ -71,7 +71,7 @@ impl Storage {
     }
 
     /// The volume with this `page`, and its bytes. Those, and every group on the way, are read from the
-    /// store itself. A damaged volume is made again. A damaged group is given up, and there is no volume then.
+    /// store itself. If one is damaged it is mended, and there is no volume then.
     pub(super) async fn read_back_or_mend(
         &self,
         cold: &Cold,
@@ -99,9 +99,7 @@ impl Storage {
                     break None;
                 }
                 (Err(Fault::Damaged(_)), _) => {
-                    self.check_for_copy(&part).await?;
-                    self.publish(cold, catalog).await?;
-                    self.lose_track(LeaseTime::default());
+                    self.mend_group(cold, &part, catalog).await?;
                     break None;
                 }
                 (Err(fault), _) => return Err(fault),
@@ -111,14 +109,24 @@ impl Storage {
         Ok(found)
     }
 
+    /// Writes a damaged `group` again from the cache, or else publishes the `rest` of the catalog without it.
+    ///
     /// Only a group knows its members' names, and its operator may yet restore it. So it is given up
     /// only if the table or a peer has its pages.
-    async fn check_for_copy(&self, group: &Part) -> Result<(), Fault> {
+    async fn mend_group(&self, cold: &Cold, group: &Part, rest: Catalog) -> Result<(), Fault> {
+        let cached = cold.groups.lock().peek(&group.object.digest).map(encode);
+        if let Some(bytes) = cached.filter(|bytes| Blob::of(bytes) == group.object) {
+            return cold.objects.put(group.object, bytes).await;
+        }
         if !self.history.coverage().await?.covers(&group.pages) {
             let request = Request::WholeBefore(group.pages.end);
             self.peers.ask_any::<()>(&request).await.ok_or(Fault::NoSource)?;
             self.fetch_excerpt(&group.pages, group.last).await.ok_or(Fault::NoSource)?;
         }
+        let signed = cold.signed.lock().clone();
+        cold.set_aside(signed).await?;
+        self.publish(cold, rest).await?;
+        self.lose_track(LeaseTime::default());
         Ok(())
     }
 }

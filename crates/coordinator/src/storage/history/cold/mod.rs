@@ -62,7 +62,7 @@ pub(in crate::storage) enum Fault {
     Outage(String),
     #[error("the store takes no writes")]
     Unwritable(String),
-    #[error("the object {0} is missing or altered")]
+    #[error("the object {0} is missing, unreadable or altered")]
     Damaged(String),
     #[error("the store has an object in a format that this release does not know")]
     UnknownFormat,

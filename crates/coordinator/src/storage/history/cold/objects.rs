@@ -18,6 +18,10 @@ use super::Fault;
 use crate::storage::key_locks::KeyLocks;
 
 const CATALOG: &str = "catalog";
+/// A few bytes that are written and read back, to tell one unreadable object from an outage.
+const CANARY: &str = "canary";
+/// An object counts as missing after this many failed reads, each followed by a sound canary.
+const READ_ATTEMPTS: usize = 2;
 /// Enough for a million accounts in each level of groups.
 const MOST_CATALOG_BYTES: u64 = 256 << 20;
 /// A call may take this long, and a millisecond more for each so many bytes: 1 MB a second.
@@ -126,7 +130,7 @@ impl Objects {
     /// What the store has in the catalog's place. The caller checks it.
     pub(super) async fn get_catalog(&self) -> Result<Option<Bytes>, Fault> {
         let path = self.path(CATALOG);
-        match self.read(0, self.store.head(&path)).await?.map(|meta| meta.size) {
+        match self.read(0, || self.store.head(&path)).await?.map(|meta| meta.size) {
             None => Ok(None),
             Some(size @ 1..MOST_CATALOG_BYTES) => self.read_range(&path, 0..size).await,
             Some(_) => Ok(Some(Bytes::new())),
@@ -142,9 +146,9 @@ impl Objects {
         Fault::Damaged(path.to_string())
     }
 
-    /// Nothing, if the object is missing or too short.
+    /// Nothing, if the object is missing, unreadable or too short.
     async fn read_range(&self, path: &Path, range: Range<u64>) -> Result<Option<Bytes>, Fault> {
-        let read = async {
+        let read = || async {
             match self.store.get_range(path, range.clone()).await {
                 // A store refuses a range beyond an object's end with an error like any other.
                 Err(_) if self.store.head(path).await?.size < range.end => Ok(None),
@@ -154,16 +158,35 @@ impl Objects {
         Ok(self.read(range.end - range.start, read).await?.flatten())
     }
 
-    async fn read<T>(
-        &self,
-        bytes: u64,
-        call: impl Future<Output = object_store::Result<T>>,
-    ) -> Result<Option<T>, Fault> {
+    /// A server answers for an object on a bad sector with the same errors as in an outage.
+    async fn read<T, F>(&self, bytes: u64, call: impl Fn() -> F) -> Result<Option<T>, Fault>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
         self.outage().map_or(Ok(()), Err)?;
         let _permit = self.reads.acquire().await;
         self.outage().map_or(Ok(()), Err)?;
-        let outcome = attempt(bytes, call).await.map_err(Fault::Outage);
-        outcome.inspect_err(|outage| *self.outage.lock() = Some(outage.clone()))
+        for _ in 0..READ_ATTEMPTS {
+            let outage = match attempt(bytes, call()).await {
+                Ok(answer) => return Ok(answer),
+                Err(message) => Fault::Outage(message),
+            };
+            let is_known = self.outage.lock().replace(outage.clone()).is_some();
+            if is_known || !self.returns_canary().await {
+                return Err(outage);
+            }
+            *self.outage.lock() = None;
+        }
+        Ok(None)
+    }
+
+    async fn returns_canary(&self) -> bool {
+        let (path, bytes) = (self.path(CANARY), CANARY.len() as u64);
+        let round_trip = async {
+            self.store.put(&path, CANARY.into()).await?;
+            self.store.get_range(&path, 0..bytes).await
+        };
+        attempt(bytes, round_trip).await == Ok(Some(CANARY.into()))
     }
 
     /// A store that is full or read-only still serves reads, so a failure here begins no outage.
