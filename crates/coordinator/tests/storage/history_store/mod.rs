@@ -165,7 +165,7 @@ async fn the_format_of_the_objects_is_frozen() {
     assert!(contents.len() > 10, "there is a group");
     // The catalog names every other object by its digest.
     let digest = format!("{:x}", coppice_proof::Digest::of(&contents[0].1));
-    assert_eq!(digest, "PIN");
+    assert_eq!(digest, "0xf56a124e0b1ea393820cb3f13eb105a72c5f217e5edd6590a57f2765c5824029");
 }
 
 /// A client that stops reading its stream leaves a search unfinished for as long as it likes.

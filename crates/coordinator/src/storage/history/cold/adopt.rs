@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use coppice_market::Blob;
 use tokio::time::sleep;
 
 use super::{Cold, Fault, catalog::Catalog};
