@@ -28,9 +28,20 @@ Only the last option of each list was built. The others were rejected on paper, 
 **Damage.** The same pages always give the same volume, so a damaged one is made again from a peer, under its old name. Only a group knows its members' names.
 A lost group makes a gap of its whole range, which is then copied again. That is costly, and rare.
 
-## What it does
+## What a second reading found
 
-@FIGURES@
+None of these lost data or gave a wrong answer. The first two were shown by tests that failed before the fix.
+
+- **The disk was not bounded.** Each write to the table leaves a stub, and nothing deleted stubs. A short benchmark cannot show that. A compaction now deletes
+  those that are older than every journal. It counts the journals' writes for that, so the check at a restart is unchanged. Keeping a fixed number of stubs was rejected: a wrong guess would call a sound table damaged.
+- **One unreadable object was an outage for ever.** A server's error for one object looked like any other, and the scrub read that object again and again, so it was never mended.
+  After a failed read the node now writes a canary and reads it back. Two failures with a sound canary after each count as damage. A `HEAD` could not be the control, since a server may answer it from metadata alone.
+- **A group was given up although the node had it in its cache,** which costs a copy of its whole range. It is now written again. A catalog is also set aside before any that names less.
+- **A compaction asked for up to 1 GB of room,** which a disk may lack after a long outage. It now falls back to small steps.
+- **A space in a bucket's name or a newline in a key's id** reached the library unchecked. Both are refused at the start.
+
+Two suspicions were wrong, and have tests now. A power cut between any two calls to the store loses nothing. And nodes that share a bucket which is
+empty for a while cannot all give up the same group: each shows its own damage before it asks whether a peer is whole.
 
 ## Wrong guesses
 
