@@ -27,6 +27,8 @@ use crate::{AgreedRollup, Error, Signer};
 
 /// So many final batches' proofs are kept for a caller that has yet to check them. The oldest goes first.
 const MOST_PROOFS_KEPT: usize = 16;
+/// So many batches' own trees are remembered: the largest backlog under the default rules. The oldest goes first.
+const MOST_TREES_KEPT: usize = 10_000;
 
 /// The operator of one rollup. Keep it between batches: it asks a majority about the next batch ahead
 /// of time, every 10 s for as long as it lives, so that a sealed batch leaves at once.
@@ -40,6 +42,8 @@ pub struct Operator {
     lookahead: Lookahead,
     /// The final batches that were waited for, and what came with each.
     prefetched: Arc<Mutex<BTreeMap<Sequence, (BatchId, Prefetch)>>>,
+    /// The trees that the caller chose for its latest batches, against which their proofs are checked.
+    trees: Arc<Mutex<BTreeMap<Sequence, Tree>>>,
 }
 
 /// What the check of a final proof needs from the network.
@@ -92,7 +96,8 @@ impl Operator {
     fn new(signer: Signer, registration: Registration, next: BatchId) -> Self {
         let trusted = TrustedProfiles::new(&registration.profile, &[]);
         let lookahead = Lookahead::start(signer.clone(), next);
-        Self { signer, registration, next, trusted, lookahead, prefetched: Arc::default() }
+        let (prefetched, trees) = Default::default();
+        Self { signer, registration, next, trusted, lookahead, prefetched, trees }
     }
 
     /// Registers a rollup, or carries on with it if this account already did so on these terms.
@@ -240,7 +245,18 @@ impl Operator {
         let admission = signer.settle_batch(submission, &data, head_start).await?;
         stage.send_replace(Acceptance::Agreed);
         lookahead.expect_successor(submission, admission.end);
+        self.remember_tree(batch.sequence, options.tree);
         Ok((admission, upload))
+    }
+
+    fn remember_tree(&self, sequence: Sequence, tree: Option<Tree>) {
+        let mut trees = self.trees.lock();
+        // An abandoned batch may have had this number.
+        trees.remove(&sequence);
+        trees.extend(tree.map(|tree| (sequence, tree)));
+        if trees.len() > MOST_TREES_KEPT {
+            trees.pop_first();
+        }
     }
 
     /// What `transactions` would cost as the next batch, when they should be final, and whether they
@@ -362,11 +378,12 @@ impl Operator {
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
-        let tree = transactions.planned_tree().unwrap_or(self.registration.profile.depth.tree());
+        let chosen = transactions.planned_tree().or(self.trees.lock().get(&sequence).copied());
+        let tree = chosen.unwrap_or(self.registration.profile.depth.tree());
         self.verified_proof_of_tree(systems, tree, sequence, start, transactions).await
     }
 
-    /// Does as [`Operator::verified_proof_with`] for a batch that was given its own
+    /// Does as [`Operator::verified_proof_with`] for a batch that another process gave its own
     /// [tree](BatchOptions::tree). Like `start`, take `tree` from your own records.
     pub async fn verified_proof_of_tree(
         &self,

@@ -62,7 +62,10 @@ async fn a_batch_keeps_its_own_depth_and_work_after_it_is_final() -> Result<()> 
     let (operator, systems) = (&scene.operator, scene.cluster.genesis().systems());
     operator.wait_final(Sequence(0)).await?;
     operator.verified_proof_of_tree(systems, tree, Sequence(0), START, &data).await?;
-    let at_full_depth = operator.verified_proof(Sequence(0), START, &data).await;
+    operator.verified_proof(Sequence(0), START, &data).await?;
+    // Another process has no record of the tree, and does not take it from the network.
+    let restarted = coppice_client::Operator::open(scene.owner.clone(), batch(0).rollup).await?;
+    let at_full_depth = restarted.verified_proof(Sequence(0), START, &data).await;
     assert_eq!(at_full_depth.unwrap_err().code(), "bad_proof");
     assert_eq!(scene.client.batch(batch(0)).await?.levels.len(), 1);
 

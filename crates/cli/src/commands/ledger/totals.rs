@@ -31,6 +31,9 @@ Examples:
   coppice ledger totals 0x5aAe.. --since 2030-01-01 --json";
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
+/// A coordinator charges as much for one account's entry as for so many of the whole ledger. So an
+/// account with a larger share of the entries reads them all.
+const LOOKUP_COST: u64 = 8;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -107,9 +110,13 @@ pub(crate) async fn run(Arguments { since, whose, network }: Arguments, output: 
         None => first_serial_since(&client, since, end).await?,
     };
     let progress = output.spinner("reading the ledger");
+    let mut only = Some(account);
     while from < end {
-        let query = LedgerQuery { from, account: Some(account), ..LedgerQuery::default() };
-        let page = client.ledger(query).await?;
+        let query = LedgerQuery { from, account: only, ..LedgerQuery::default() };
+        let mut page = client.ledger(query).await?;
+        page.entries.retain(|it| [it.from.account(), it.to.account()].contains(&Some(account)));
+        let is_sparse = page.entries.len() as u64 * LOOKUP_COST < page.next.saturating_sub(from);
+        only = is_sparse.then_some(account);
         for entry in page.entries.iter().filter(|entry| entry.made_at() >= totals.since) {
             totals.days.entry(day_of(entry.made_at())).or_default().add(account, entry);
             totals.last = Some(*entry);

@@ -41,6 +41,12 @@ impl ConsentOptions {
 
         let output = output.once_applied();
         if self.wait {
+            if !output.json {
+                output.note(
+                    &(),
+                    progress(&client.agreed_rulebook().await?, amendment.serial).join("\n"),
+                );
+            }
             let _progress = output.spinner("waiting for the amendment to come into force");
             until_in_force(&client, &amendment).await?;
         }
