@@ -8,12 +8,12 @@
 //!
 //! | what runs out | how it is shared | see |
 //! |---|---|---|
-//! | connections | a newcomer displaces the oldest stranger of the most crowded source | `lobby` |
+//! | connections | a newcomer displaces the oldest stranger of the most crowded source | `connection_table` |
 //! | regulars' seats | no [`Role`] may have them all; a connection that finds none stays a stranger | `limits` |
 //! | handshakes | so many a second for each source, and for the port | [`Visitor::turn_to_shake_hands`] |
 //! | CPU, bandwidth | all is charged to the connection, which is not read while it is in debt | `charges` |
 //! | memory for answers | it is taken before the read, and whoever asks for least goes first | `room` |
-//! | memory | when a class holds too much, those who hold most are dismissed | `lobby` |
+//! | memory | when a class holds too much, those who hold most are dismissed | `connection_table` |
 //!
 //! A flood is thus made to wait, not refused: a refusal costs as much as a cheap answer, and invites
 //! the next request at once.
@@ -21,9 +21,9 @@
 mod bucket;
 mod cgroup;
 mod charges;
+mod connection_table;
 pub mod http;
 mod limits;
-mod lobby;
 mod metered;
 mod read_ahead;
 mod room;
@@ -47,8 +47,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use self::bucket::{Bucket, Rate};
 use self::charges::Purses;
 pub use self::charges::{CALL, CALL_MEMORY, Class};
+use self::connection_table::ConnectionTable;
 pub use self::limits::Limits;
-use self::lobby::Lobby;
 pub use self::metered::Metered;
 pub use self::read_ahead::ReadAhead;
 use self::room::Room;
@@ -65,18 +65,18 @@ const HANDSHAKES_PER_SOURCE: Rate = Rate { per_second: 2_000, burst: 10_000 };
 const MAX_LONG_READS_BY_STRANGERS: usize = 32;
 
 /// What the connections of one port share.
-struct Door {
-    lobby: Mutex<Lobby>,
+struct Port {
+    table: Mutex<ConnectionTable>,
     commons: Allowance,
     long_reads: Arc<Semaphore>,
     /// One for each class.
     rooms: [Room; 2],
 }
 
-impl Door {
-    fn new(limits: Limits) -> Arc<Door> {
-        Arc::new(Door {
-            lobby: Mutex::new(Lobby::new(limits)),
+impl Port {
+    fn new(limits: Limits) -> Arc<Port> {
+        Arc::new(Port {
+            table: Mutex::new(ConnectionTable::new(limits)),
             commons: Allowance::of_port(),
             long_reads: Semaphore::new(MAX_LONG_READS_BY_STRANGERS).into(),
             rooms: [limits.stranger_memory, limits.regular_memory].map(Room::within),
@@ -84,10 +84,10 @@ impl Door {
     }
 
     fn sweep(&self) {
-        let mut lobby = self.lobby.lock();
-        lobby.sweep();
+        let mut table = self.table.lock();
+        table.sweep();
         for class in [Class::Stranger, Class::Regular] {
-            lobby.clear_room(class, self.rooms[class as usize].shortage());
+            table.clear_room(class, self.rooms[class as usize].shortage());
         }
     }
 }
@@ -139,7 +139,7 @@ pub async fn keep<Socket, Visit: Future<Output = Option<()>> + Send + 'static>(
     attend: impl Fn(Arc<Visitor>, Socket) -> Visit,
 ) -> Infallible {
     let mut arrivals = pin!(arrivals);
-    let door = Door::new(limits);
+    let port = Port::new(limits);
     let (mut visits, mut sweeps) = (JoinSet::new(), interval(SWEEP_INTERVAL));
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -147,10 +147,10 @@ pub async fn keep<Socket, Visit: Future<Output = Option<()>> + Send + 'static>(
         let has_files = visits.len() <= limits.connections;
         tokio::select! {
                     biased;
-                    _ = sweeps.tick() => door.sweep(),
+                    _ = sweeps.tick() => port.sweep(),
                     Some(_) = visits.join_next() => {}
                     Some((socket, from)) = arrivals.next(), if has_files => {
-                let visitor = door.lobby.lock().enter(&door, source(from));
+                let visitor = port.table.lock().enter(&port, source(from));
                 if let Some(visitor) = visitor {
                     let visit = attend(visitor.clone(), socket);
                     visits.spawn(visitor.stay(visit));

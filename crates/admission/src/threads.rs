@@ -10,7 +10,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 /// each with a stack and a heap of its own, and reads no faster.
 const DISK_THREADS: usize = 16;
 /// They take work in turn, so under tokio's ten seconds a trickle keeps them all, and their heaps.
-const DISK_THREAD_PATIENCE: Duration = Duration::from_millis(500);
+const DISK_THREAD_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Dropping it ends its tasks, and returns once they have let go of all that they held.
 pub struct Threads(Option<Runtime>);
@@ -22,7 +22,7 @@ impl Threads {
         let runtime = builder
             .worker_threads(count)
             .max_blocking_threads(DISK_THREADS)
-            .thread_keep_alive(DISK_THREAD_PATIENCE)
+            .thread_keep_alive(DISK_THREAD_TIMEOUT)
             .thread_name(name)
             .enable_all()
             .build();

@@ -14,11 +14,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::charges::Tab;
 use crate::room::{Backlog, Room};
-use crate::{Allowance, Class, Door};
+use crate::{Allowance, Class, Port};
 
 /// How long a connection may take over its handshakes and the start of its first call.
-const FIRST_CALL_PATIENCE: Duration = Duration::from_secs(10);
-const IDLE_PATIENCE: Duration = Duration::from_secs(120);
+const FIRST_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How often a busy regular's key is looked up.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_LONG_READS: usize = 64;
@@ -26,7 +26,7 @@ const MAX_LONG_READS: usize = 64;
 /// One admitted connection: its class, its debt and the memory that it holds.
 pub struct Visitor {
     number: Number,
-    pub(crate) door: Arc<Door>,
+    pub(crate) port: Arc<Port>,
     source: Arc<Allowance>,
     pub(crate) dismissal: CancellationToken,
     tab: Mutex<Tab>,
@@ -62,11 +62,11 @@ struct Footprint {
 }
 
 impl Visitor {
-    pub(crate) fn new(number: Number, door: Arc<Door>, source: Arc<Allowance>) -> Visitor {
-        let idle_at = Instant::now() + FIRST_CALL_PATIENCE;
+    pub(crate) fn new(number: Number, port: Arc<Port>, source: Arc<Allowance>) -> Visitor {
+        let idle_at = Instant::now() + FIRST_CALL_TIMEOUT;
         Visitor {
             number,
-            door,
+            port,
             source,
             dismissal: CancellationToken::new(),
             tab: Mutex::new(Tab::new()),
@@ -82,7 +82,7 @@ impl Visitor {
         struct Seated(Arc<Visitor>);
         impl Drop for Seated {
             fn drop(&mut self) {
-                self.0.door.lobby.lock().dismiss(self.0.number);
+                self.0.port.table.lock().dismiss(self.0.number);
             }
         }
         // The visit is boxed, or each layer of future around it would keep a copy of its size.
@@ -97,7 +97,7 @@ impl Visitor {
     /// connections go in the order of their coming, and the sources take turns at the port.
     pub async fn turn_to_shake_hands(&self) {
         let _first_of_its_source = self.source.take_handshake().await;
-        let _first_of_all = self.door.commons.take_handshake().await;
+        let _first_of_all = self.port.commons.take_handshake().await;
     }
 
     /// The present class of the connection.
@@ -109,7 +109,7 @@ impl Visitor {
     pub fn promote(&self, account: Address, role: Role, size: impl FnOnce() -> FarmSize) {
         if self.class() == Class::Stranger {
             let size = size();
-            self.door.lobby.lock().promote(self.number, account, role, size);
+            self.port.table.lock().promote(self.number, account, role, size);
         }
     }
 
@@ -131,7 +131,7 @@ impl Visitor {
     /// Makes the connection a stranger again.
     pub fn demote(&self) {
         *self.voucher.lock() = None;
-        self.door.lobby.lock().demote(self.number);
+        self.port.table.lock().demote(self.number);
     }
 
     pub(crate) fn move_to(&self, class: Class) {
@@ -169,7 +169,7 @@ impl Visitor {
     }
 
     pub(crate) fn room(&self, class: Class) -> &Room {
-        &self.door.rooms[class as usize]
+        &self.port.rooms[class as usize]
     }
 
     pub(crate) fn overdue_answers(&self, class: Class, now: Instant) -> Option<u64> {
@@ -197,7 +197,7 @@ impl Future for Debt {
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
         let Debt { visitor, total, alarm } = self.get_mut();
-        let (source, port) = (&visitor.source.purses, &visitor.door.commons.purses);
+        let (source, port) = (&visitor.source.purses, &visitor.port.commons.purses);
         loop {
             let later = visitor.tab.lock().wait(*total, Instant::now(), source, port);
             let Some(later) = later else { return Poll::Ready(()) };
@@ -229,6 +229,6 @@ impl Drop for Hold {
     fn drop(&mut self) {
         let mut footprint = self.visitor.footprint.lock();
         footprint.held -= self.bytes;
-        footprint.idle_at = Instant::now() + IDLE_PATIENCE;
+        footprint.idle_at = Instant::now() + IDLE_TIMEOUT;
     }
 }

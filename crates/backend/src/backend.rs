@@ -6,8 +6,8 @@ use std::time::Instant;
 use coppice_proof::{Cancelled, ProveError, RollupName, SystemName};
 
 use crate::pool::{Pool, rollup_as_sender, sender};
-use crate::rehearsal::Repertoire;
 use crate::remote::Remote;
+use crate::self_test::SelfTest;
 use crate::supervisor::{Orders, Supervisor};
 use crate::wire::{call, reply};
 use crate::{Deadlines, Pin, Program, Purpose};
@@ -19,7 +19,7 @@ pub struct Backend {
     name: SystemName,
     pin: Pin,
     processes: Processes,
-    repertoire: Arc<Repertoire>,
+    self_test: Arc<SelfTest>,
 }
 
 /// A checker's input comes from strangers. A prover's has been accepted by the network.
@@ -38,21 +38,21 @@ impl Backend {
         purpose: Purpose,
         deadlines: Deadlines,
     ) -> Self {
-        let repertoire = Arc::<Repertoire>::default();
+        let self_test = Arc::<SelfTest>::default();
         let orders =
-            Orders { name, pin, program, purpose, deadlines, repertoire: repertoire.clone() };
+            Orders { name, pin, program, purpose, deadlines, self_test: self_test.clone() };
         let processes = match purpose {
             Purpose::Check => Processes::Many(Box::new(Pool::start(orders))),
             Purpose::Prove => Processes::One(Supervisor::start(orders)),
         };
-        Self { name, pin, processes, repertoire }
+        Self { name, pin, processes, self_test }
     }
 
     /// A system of the network for which this machine has no program. It can still assemble.
     pub fn missing(name: SystemName, pin: Pin) -> Self {
         let advice = format!("no program is set for it; give one with --backend {name}=PROGRAM");
         let processes = Processes::One(Supervisor::without_a_program(advice));
-        Self { name, pin, processes, repertoire: Arc::default() }
+        Self { name, pin, processes, self_test: Arc::default() }
     }
 
     /// There is at least one.
@@ -79,7 +79,7 @@ impl Backend {
                 pool.call(rollup.map_or_else(|| sender(&call), rollup_as_sender), &call)
             }
         };
-        self.repertoire.note(call, reply.as_ref().ok(), began.elapsed());
+        self.self_test.note(call, reply.as_ref().ok(), began.elapsed());
         reply
     }
 }

@@ -11,7 +11,7 @@
 //! | [`Process`] | one run of the program: its calls, their deadlines, and its death |
 //! | `remote` | each method of a proof system as one of those calls |
 //! | `supervisor` | keeps a process running, and knows whether it is fit for work |
-//! | `rehearsal` | how a process shows that it is |
+//! | `self_test` | how a process shows that it is |
 //! | `pool` | a checker's processes, each of which works for one sender at a time |
 //!
 //! Only a reply of `rejected` is ever a verdict. Whatever else goes wrong, from a missing file to
@@ -24,8 +24,8 @@ mod pool;
 mod process;
 mod program;
 mod proof_system;
-mod rehearsal;
 mod remote;
+mod self_test;
 mod serve;
 mod supervisor;
 pub mod wire;

@@ -8,7 +8,7 @@ use coppice_proof::{Cancelled, CheckError, ProveError, SystemName};
 use parking_lot::{Condvar, Mutex};
 
 use crate::process::{Remains, TICK};
-use crate::rehearsal::Repertoire;
+use crate::self_test::SelfTest;
 use crate::wire::{Empty, call, reply};
 use crate::{Deadlines, Pin, Process, Program, Purpose};
 
@@ -27,7 +27,7 @@ pub(crate) struct Orders {
     pub(crate) program: Program,
     pub(crate) purpose: Purpose,
     pub(crate) deadlines: Deadlines,
-    pub(crate) repertoire: Arc<Repertoire>,
+    pub(crate) self_test: Arc<SelfTest>,
 }
 
 /// How far a supervisor has come with its latest process.
@@ -58,11 +58,11 @@ struct Post {
 struct State {
     /// Only one whose greeting matches the pin.
     process: Option<Arc<Process>>,
-    /// Why it is not fit for work. It stays until a rehearsal has gone well.
+    /// Why it is not fit for work. It stays until a self-test has gone well.
     outage: Option<String>,
     condition: Condition,
-    /// Whether a rehearsal is due. It outlasts the process.
-    is_doubted: bool,
+    /// Whether a self-test is due. It outlasts the process.
+    needs_self_test: bool,
     /// Whether this process has answered a call that was not its supervisor's own, or taken a stranger's.
     has_served: bool,
     is_dismissed: bool,
@@ -84,7 +84,8 @@ impl Supervisor {
     }
 
     fn vacant(outage: String, condition: Condition) -> Self {
-        let state = State { outage: Some(outage), condition, is_doubted: true, ..State::default() };
+        let state =
+            State { outage: Some(outage), condition, needs_self_test: true, ..State::default() };
         Self(Arc::new(Post { state: Mutex::new(state), changed: Condvar::new() }))
     }
 
@@ -93,10 +94,10 @@ impl Supervisor {
         state.outage.clone().or_else(|| state.process.as_ref()?.death())
     }
 
-    /// Has the process rehearse. It still takes calls meanwhile, for the sake of leases in hand.
+    /// Has the process test itself. It still takes calls meanwhile, for the sake of leases in hand.
     pub(crate) fn doubt(&self) {
         let mut state = self.0.state.lock();
-        state.is_doubted = true;
+        state.needs_self_test = true;
         state.outage.get_or_insert_with(|| "it has failed, and is being tested".into());
     }
 
@@ -194,9 +195,9 @@ impl Minder {
                 tracing::warn!(%system, "a backend is out, and will be started again: {reason}");
             }
             let process = state.process.take().inspect(|process| process.kill(&reason));
-            // If a fit process died during a job, whoever gave the job decides on a rehearsal.
+            // If a fit process died during a job, whoever gave the job decides on a self-test.
             let was_fit = state.outage.is_none();
-            state.is_doubted |= !(was_fit && process.is_some_and(|it| it.died_during_a_job()));
+            state.needs_self_test |= !(was_fit && process.is_some_and(|it| it.died_during_a_job()));
             state.outage = Some(reason);
             state.condition = match state.condition {
                 Condition::Living => Condition::Restarting,
@@ -216,14 +217,14 @@ impl Minder {
         if self.earlier.len() >= MOST_DYING {
             return Err(format!("{MOST_DYING} of its processes were killed, and have not gone"));
         }
-        let Orders { name, pin, program, purpose, deadlines, repertoire } = &self.orders;
+        let Orders { name, pin, program, purpose, deadlines, self_test } = &self.orders;
         let is_dismissed = || self.post.state.lock().is_dismissed;
         let process = Arc::new(Process::start(program, *purpose, *deadlines, &is_dismissed)?);
         self.earlier.push(process.remains());
         process.greeting().mismatch(*name, *pin).map_or(Ok(()), Err)?;
         self.change(|state| {
             state.process = Some(process.clone());
-            if !state.is_doubted {
+            if !state.needs_self_test {
                 (state.outage, state.condition) = (None, Condition::Living);
             }
         });
@@ -231,12 +232,12 @@ impl Minder {
         let mut idle_since = Instant::now();
         while !is_dismissed() {
             process.death().map_or(Ok(()), Err)?;
-            if std::mem::take(&mut self.post.state.lock().is_doubted) {
-                repertoire.rehearse(&process, *purpose, deadlines.batch, &is_dismissed)?;
+            if std::mem::take(&mut self.post.state.lock().needs_self_test) {
+                self_test.run(&process, *purpose, deadlines.batch, &is_dismissed)?;
                 self.change(|state| {
                     state.condition = Condition::Living;
-                    // This rehearsal also answers the doubts that came while it ran.
-                    (state.outage, state.is_doubted) = (None, false);
+                    // This self-test also serves the requests for one that came while it ran.
+                    (state.outage, state.needs_self_test) = (None, false);
                 });
                 let version = &process.greeting().version;
                 tracing::info!(system = %name, version, "a backend is fit for work");

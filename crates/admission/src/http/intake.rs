@@ -18,7 +18,7 @@ use crate::{Class, Hold, Visitor};
 /// Room for any message but a proof, a chunk of a batch or a heartbeat.
 pub const SMALL_MESSAGE_BYTES: usize = 8 << 10;
 /// An upload that falls this far behind the slowest rate is given up. A quick start buys no more.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_SECOND: f64 = 16_000.0;
 
 /// The body of a gRPC call, whose memory is counted against its connection.
@@ -58,7 +58,7 @@ impl Intake {
 
     /// A body that is kept whole in memory, and so must keep coming.
     pub fn timed(body: Incoming, visitor: Arc<Visitor>) -> Intake {
-        let upload = Upload { deadline: Instant::now() + PATIENCE, alarm: None };
+        let upload = Upload { deadline: Instant::now() + TIMEOUT, alarm: None };
         Intake { upload: Some(upload), ..Intake::endless(body, visitor) }
     }
 
@@ -103,7 +103,7 @@ impl Intake {
         let kept = match &mut self.upload {
             Some(Upload { deadline, .. }) => {
                 let earned = Duration::from_secs_f64(bytes.len() as f64 / SLOWEST_BYTES_PER_SECOND);
-                *deadline = (*deadline + earned).min(Instant::now() + PATIENCE);
+                *deadline = (*deadline + earned).min(Instant::now() + TIMEOUT);
                 bytes.len()
             }
             None => self.framing.follow(bytes),

@@ -129,7 +129,7 @@ async fn attend<Visit: Future<Output = Option<()>>>(
     }
 }
 
-/// It is the door that ends a connection which is idle, or slow over its headers.
+/// It is the port that ends a connection which is idle, or slow over its headers.
 fn http1() -> http1::Builder {
     let mut http = http1::Builder::new();
     // The buffer's size alone is no bound, since one read may go past it.

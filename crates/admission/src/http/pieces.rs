@@ -11,15 +11,15 @@ use tokio::time::timeout;
 use tonic::Streaming;
 
 /// How long a stream may take to say who it is from.
-const GREETING_PATIENCE: Duration = Duration::from_secs(10);
+const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an upload may stay silent while it holds memory.
-const CHUNK_PATIENCE: Duration = Duration::from_secs(10);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The first message of a stream, which must come soon.
 pub async fn greeting<T>(
     messages: &mut (impl Stream<Item = Result<T, ApiError>> + Unpin),
 ) -> Result<T, ApiError> {
-    let first = timeout(GREETING_PATIENCE, messages.next()).await.ok().flatten();
+    let first = timeout(GREETING_TIMEOUT, messages.next()).await.ok().flatten();
     first.ok_or_else(|| ApiError::unavailable("the stream's first message is late"))?
 }
 
@@ -47,7 +47,7 @@ pub async fn read_chunks(
     let mut chunks = pin!(chunks);
     let mut data = BytesMut::with_capacity(named.size as usize);
     while (data.len() as u64) < named.size {
-        let chunk = timeout(CHUNK_PATIENCE, chunks.next()).await;
+        let chunk = timeout(CHUNK_TIMEOUT, chunks.next()).await;
         match chunk.map_err(|_| ApiError::unavailable("the upload stalled"))?.transpose()? {
             Some(chunk) if !chunk.is_empty() => data.extend_from_slice(&chunk),
             Some(_) => return Err(Malformed::new("a chunk is empty").into()),

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::Class;
 
 /// How long a connection may fall behind with its answers, while others wait for their room.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// It keeps up if it would take them all in this time: a MiB a second, for the largest leaf.
 const TIME_TO_TAKE: Duration = Duration::from_secs(64);
 
@@ -90,7 +90,7 @@ impl Backlog {
         if self.made() > 0 {
             let earned = TIME_TO_TAKE.mul_f64(bytes as f64 / self.made() as f64);
             let now = Instant::now();
-            self.due_at = (self.due_at.max(now) + earned).min(now + PATIENCE);
+            self.due_at = (self.due_at.max(now) + earned).min(now + TIMEOUT);
         }
     }
 }

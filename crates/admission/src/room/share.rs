@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
-use super::{PATIENCE, Ticket};
+use super::{TIMEOUT, Ticket};
 use crate::{Class, Visitor};
 
 /// What one long read by a stranger counts as, of those.
@@ -68,7 +68,7 @@ impl Share {
     pub fn fill(&mut self, bytes: u64) {
         let mut backlog = self.visitor.backlog.lock();
         if backlog.made() == 0 {
-            backlog.due_at = Instant::now() + PATIENCE;
+            backlog.due_at = Instant::now() + TIMEOUT;
         }
         let counted = if self.stage == Stage::Made { self.bytes } else { 0 };
         let made = &mut backlog.made[self.class as usize];
@@ -111,7 +111,7 @@ impl Visitor {
         self.charge(0).await;
         let share = Share::take(self, bytes).await;
         let common = match is_stranger {
-            true => self.door.long_reads.clone().acquire_owned().await.ok(),
+            true => self.port.long_reads.clone().acquire_owned().await.ok(),
             false => None,
         };
         Turn { share, _permits: [own, common] }
@@ -140,14 +140,14 @@ mod tests {
     use tokio::time::advance;
 
     use super::*;
-    use crate::{Door, Limits};
+    use crate::{Limits, Port};
 
-    /// A door whose strangers have a room of 1,000 bytes.
-    fn strangers<const COUNT: usize>() -> (Arc<Door>, [Arc<Visitor>; COUNT]) {
-        let door = Door::new(Limits { stranger_memory: 2_000, ..Limits::default() });
-        let enter = |_| door.lobby.lock().enter(&door, [10, 0, 0, 1].into()).unwrap();
+    /// A port whose strangers have a room of 1,000 bytes.
+    fn strangers<const COUNT: usize>() -> (Arc<Port>, [Arc<Visitor>; COUNT]) {
+        let port = Port::new(Limits { stranger_memory: 2_000, ..Limits::default() });
+        let enter = |_| port.table.lock().enter(&port, [10, 0, 0, 1].into()).unwrap();
         let visitors = std::array::from_fn(enter);
-        (door, visitors)
+        (port, visitors)
     }
 
     fn answer(visitor: &Arc<Visitor>, bytes: u64) -> Share {
@@ -158,7 +158,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_long_answer_waits_for_room_and_a_short_one_passes_it() {
-        let (_door, [first, second, third]) = strangers();
+        let (_port, [first, second, third]) = strangers();
         let unread = answer(&first, 400);
         let mut long = Box::pin(Share::take(&second, 400));
         assert!(poll!(&mut long).is_pending());
@@ -169,7 +169,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_answer_longer_than_the_room_keeps_out_only_its_like() {
-        let (_door, [first, second, third]) = strangers();
+        let (_port, [first, second, third]) = strangers();
         let _unread = answer(&first, 1_500);
         assert!(Share::take(&second, 1_500).now_or_never().is_none());
         answer(&third, 100);
@@ -177,7 +177,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_reader_that_stalls_is_dismissed_once_another_waits_and_a_steady_one_never() {
-        let (door, [steady, trickling, late]) = strangers();
+        let (port, [steady, trickling, late]) = strangers();
         let _calls = [&steady, &trickling, &late].map(|visitor| visitor.hold(1));
         let _answers = [answer(&steady, 320), answer(&trickling, 320)];
         let pass = async |seconds| {
@@ -185,7 +185,7 @@ mod tests {
                 steady.note_sent(6);
                 trickling.note_sent(1);
                 advance(Duration::from_secs(1)).await;
-                door.sweep();
+                port.sweep();
             }
             [&steady, &trickling, &late].map(|visitor| visitor.dismissal.is_cancelled())
         };

@@ -26,7 +26,7 @@ use crate::wire::{self, Call, Empty, Reply, call, reply};
 const TICKS_TO_EXIT: u32 = 20;
 /// How long to wait for the end of a killed program's standard error. A process that has left the
 /// group can keep that stream open.
-const OUTPUT_PATIENCE: Duration = Duration::from_secs(10);
+const OUTPUT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What is left of a program in the operating system.
 #[derive(Clone, Debug)]
@@ -171,7 +171,7 @@ impl Line {
 
     /// Waits until a killed program's last lines are in the log, since they may explain its failure.
     pub(super) fn wait_for_output(&self) {
-        _ = self.output_ended.lock().recv_timeout(OUTPUT_PATIENCE);
+        _ = self.output_ended.lock().recv_timeout(OUTPUT_TIMEOUT);
     }
 
     pub(super) fn is_idle(&self) -> bool {

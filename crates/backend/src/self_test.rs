@@ -18,9 +18,9 @@ use crate::{Process, Purpose};
 /// A prover checks each proof as soon as it is made, so few wait for that at once.
 const MOST_UNCHECKED: usize = 16;
 
-/// The calls that a backend rehearses: one of each kind that matters.
+/// The calls of a backend's self-test: one of each kind that matters.
 #[derive(Debug, Default)]
-pub(crate) struct Repertoire {
+pub(crate) struct SelfTest {
     pieces: Mutex<Pieces>,
     /// Jobs that gave a proof, each with that proof, until it has been checked.
     unchecked: Mutex<VecDeque<(wire::Proof, call::Kind)>>,
@@ -35,7 +35,7 @@ struct Pieces {
     longest: Duration,
 }
 
-impl Repertoire {
+impl SelfTest {
     /// Keeps the latest call of its kind that succeeded. One that failed is never kept: its input
     /// may be to blame, and then no program could ever pass the test. A job has succeeded only
     /// once its proof has passed its check.
@@ -63,8 +63,8 @@ impl Repertoire {
         pieces.longest = pieces.longest.max(took);
     }
 
-    /// A rehearsal that hangs is given up after `least_patience` or more, and the next gets longer.
-    pub(crate) fn rehearse(
+    /// A self-test that hangs is given up after `least_patience` or more, and the next gets longer.
+    pub(crate) fn run(
         &self,
         process: &Process,
         purpose: Purpose,

@@ -11,7 +11,7 @@ use coppice_proof::Address;
 use tokio::time::Instant;
 
 use crate::visitor::Number;
-use crate::{Allowance, Class, Door, Limits, Role, Visitor};
+use crate::{Allowance, Class, Limits, Port, Role, Visitor};
 
 /// One stake buys only so much. The oldest gives way, as it may well be dead.
 const REGULARS_PER_STAKE: usize = 8;
@@ -26,7 +26,7 @@ fn most_regulars(FarmSize { staked_machines, bonded_machines }: FarmSize) -> usi
     (REGULARS_PER_STAKE * staked_machines.max(1)).max(REGULARS_PER_BOND * bonded_machines)
 }
 
-pub(crate) struct Lobby {
+pub(crate) struct ConnectionTable {
     limits: Limits,
     next: Number,
     seats: BTreeMap<Number, Seat>,
@@ -69,9 +69,9 @@ impl Source {
     }
 }
 
-impl Lobby {
-    pub(crate) fn new(limits: Limits) -> Lobby {
-        Lobby {
+impl ConnectionTable {
+    pub(crate) fn new(limits: Limits) -> ConnectionTable {
+        ConnectionTable {
             limits,
             next: Number::default(),
             seats: BTreeMap::new(),
@@ -88,7 +88,7 @@ impl Lobby {
     ///
     /// One that would only wait in line for a handshake displaces nobody. The oldest of its source is
     /// the one whose turn has just come, so no handshake would ever be finished.
-    pub(crate) fn enter(&mut self, door: &Arc<Door>, source: IpAddr) -> Option<Arc<Visitor>> {
+    pub(crate) fn enter(&mut self, port: &Arc<Port>, source: IpAddr) -> Option<Arc<Visitor>> {
         while self.seats.len() >= self.limits.connections || self.strangers >= self.limits.strangers
         {
             if self.sources.get(&source).is_some_and(|source| source.allowance.has_a_line()) {
@@ -100,7 +100,7 @@ impl Lobby {
         let number = self.next;
         self.next.0 += 1;
         let allowance = self.sources.entry(source).or_insert_with(Source::new).allowance.clone();
-        let visitor = Arc::new(Visitor::new(number, door.clone(), allowance));
+        let visitor = Arc::new(Visitor::new(number, port.clone(), allowance));
         self.seats.insert(number, Seat { visitor: visitor.clone(), source, account: None });
         self.set_stranger(number, source, true);
         Some(visitor)
@@ -239,20 +239,20 @@ mod tests {
 
     use super::*;
 
-    fn door(connections: usize, strangers: usize) -> Arc<Door> {
-        Door::new(Limits { connections, strangers, stranger_memory: 100, regular_memory: 100 })
+    fn port(connections: usize, strangers: usize) -> Arc<Port> {
+        Port::new(Limits { connections, strangers, stranger_memory: 100, regular_memory: 100 })
     }
 
-    fn enter(door: &Arc<Door>, source: u8) -> Option<Arc<Visitor>> {
-        door.lobby.lock().enter(door, [10, 0, 0, source].into())
+    fn enter(port: &Arc<Port>, source: u8) -> Option<Arc<Visitor>> {
+        port.table.lock().enter(port, [10, 0, 0, source].into())
     }
 
-    fn regular(door: &Arc<Door>, account: u8) -> Arc<Visitor> {
-        acting_as(Role::Prover, door, account)
+    fn regular(port: &Arc<Port>, account: u8) -> Arc<Visitor> {
+        acting_as(Role::Prover, port, account)
     }
 
-    fn acting_as(role: Role, door: &Arc<Door>, account: u8) -> Arc<Visitor> {
-        enter(door, 1)
+    fn acting_as(role: Role, port: &Arc<Port>, account: u8) -> Arc<Visitor> {
+        enter(port, 1)
             .inspect(|visitor| visitor.promote([account; 20].into(), role, FarmSize::default))
             .unwrap()
     }
@@ -263,35 +263,35 @@ mod tests {
 
     #[test]
     fn a_crowd_displaces_neither_regulars_nor_another_source_s_strangers() {
-        let door = door(100, 10);
-        let (regular, outsider) = (regular(&door, 1), enter(&door, 2).unwrap());
-        let crowd: Vec<_> = (0..1_000).filter_map(|_| enter(&door, 1)).collect();
+        let port = port(100, 10);
+        let (regular, outsider) = (regular(&port, 1), enter(&port, 2).unwrap());
+        let crowd: Vec<_> = (0..1_000).filter_map(|_| enter(&port, 1)).collect();
         assert!(stays(&regular) && stays(&outsider));
         assert_eq!(crowd.iter().position(|visitor| stays(visitor)), Some(991));
     }
 
     #[test]
     fn one_account_cannot_take_every_seat() {
-        let door = door(20, 20);
-        let replays: Vec<_> = (0..100).map(|_| regular(&door, 1)).collect();
+        let port = port(20, 20);
+        let replays: Vec<_> = (0..100).map(|_| regular(&port, 1)).collect();
         assert_eq!(replays.iter().filter(|it| it.class() == Class::Regular).count(), 8);
-        let others = [2, 3].map(|account| regular(&door, account));
+        let others = [2, 3].map(|account| regular(&port, account));
         assert!(others.iter().all(|other| stays(other) && other.class() == Class::Regular));
     }
 
     #[test]
     fn no_role_takes_the_seats_of_strangers_or_of_another_role() {
         for (many, few) in [(Role::Prover, Role::Operator), (Role::Operator, Role::Prover)] {
-            let door = door(128, 8_192);
-            let crowd = Vec::from_iter((0..200).map(|account| acting_as(many, &door, account)));
-            let (probe, other) = (enter(&door, 2).unwrap(), acting_as(few, &door, 255));
-            (0..1_000).for_each(|_| _ = acting_as(many, &door, 200));
+            let port = port(128, 8_192);
+            let crowd = Vec::from_iter((0..200).map(|account| acting_as(many, &port, account)));
+            let (probe, other) = (enter(&port, 2).unwrap(), acting_as(few, &port, 255));
+            (0..1_000).for_each(|_| _ = acting_as(many, &port, 200));
             assert!(stays(&probe) && stays(&other));
             assert_eq!(crowd.iter().position(|visitor| !stays(visitor)), Some(84));
 
             drop(crowd[0].clone().stay(async {}));
             crowd[1].demote();
-            let next = [201, 202, 203].map(|account| acting_as(many, &door, account).class());
+            let next = [201, 202, 203].map(|account| acting_as(many, &port, account).class());
             assert_eq!(next, [Class::Regular, Class::Regular, Class::Stranger]);
         }
     }
@@ -299,8 +299,8 @@ mod tests {
     #[test]
     fn a_farm_has_seats_for_its_stake_or_for_its_machines_at_work() {
         let regulars = |staked_machines, bonded_machines| {
-            let (door, size) = (door(1_000, 1_000), FarmSize { staked_machines, bonded_machines });
-            let farm: Vec<_> = (0..500).filter_map(|_| enter(&door, 1)).collect();
+            let (port, size) = (port(1_000, 1_000), FarmSize { staked_machines, bonded_machines });
+            let farm: Vec<_> = (0..500).filter_map(|_| enter(&port, 1)).collect();
             farm.iter().for_each(|machine| machine.promote(Address::ZERO, Role::Prover, || size));
             farm.iter().filter(|machine| machine.class() == Class::Regular).count()
         };
@@ -309,16 +309,16 @@ mod tests {
 
     #[test]
     fn a_third_of_twenty_thousand_provers_may_come_at_once_from_one_address() {
-        let door = Door::new(Limits::default());
-        let _settled: Vec<_> = (0..=255).map(|account| regular(&door, account)).collect();
-        let rush: Vec<_> = (0..6_700).filter_map(|_| enter(&door, 1)).collect();
+        let port = Port::new(Limits::default());
+        let _settled: Vec<_> = (0..=255).map(|account| regular(&port, account)).collect();
+        let rush: Vec<_> = (0..6_700).filter_map(|_| enter(&port, 1)).collect();
         let goes_at_once = |it: &Visitor| it.turn_to_shake_hands().now_or_never().is_some();
         assert!(rush.iter().all(|visitor| stays(visitor) && goes_at_once(visitor)));
     }
 
     /// Whether one connection gets through its handshake, which `takes` so long.
-    async fn shake_hands(door: &Arc<Door>, takes: Duration) -> bool {
-        let (Some(visitor), mut is_done) = (enter(door, 1), false) else { return false };
+    async fn shake_hands(port: &Arc<Port>, takes: Duration) -> bool {
+        let (Some(visitor), mut is_done) = (enter(port, 1), false) else { return false };
         let visit = async {
             visitor.turn_to_shake_hands().await;
             if !takes.is_zero() {
@@ -331,38 +331,38 @@ mod tests {
     }
 
     /// Whether one connection gets as far as its handshake.
-    async fn knock(door: &Arc<Door>) -> bool {
-        shake_hands(door, Duration::ZERO).await
+    async fn knock(port: &Arc<Port>) -> bool {
+        shake_hands(port, Duration::ZERO).await
     }
 
     /// Each connection of a flood is made anew as soon as it ends. There are 64 seats for strangers.
-    async fn flooded_by(connections: usize) -> Arc<Door> {
-        let door = door(100, 64);
-        for door in vec![door.clone(); connections] {
+    async fn flooded_by(connections: usize) -> Arc<Port> {
+        let port = port(100, 64);
+        for port in vec![port.clone(); connections] {
             tokio::spawn(async move {
                 loop {
-                    knock(&door).await;
+                    knock(&port).await;
                     tokio::time::sleep(Duration::from_millis(1)).await;
                 }
             });
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
-        door
+        port
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_newcomer_gets_its_turn_during_a_flood_from_its_own_address() {
-        let door = flooded_by(60).await;
+        let port = flooded_by(60).await;
         for _ in 0..20 {
-            assert!(knock(&door).await, "the newcomer is turned away");
+            assert!(knock(&port).await, "the newcomer is turned away");
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_newcomer_that_tries_again_gets_in_though_its_own_address_overfills_the_seats() {
-        let door = flooded_by(100).await;
+        let port = flooded_by(100).await;
         for _ in 0..500 {
-            if shake_hands(&door, Duration::from_millis(10)).await {
+            if shake_hands(&port, Duration::from_millis(10)).await {
                 return;
             }
             tokio::time::sleep(Duration::from_millis(1)).await;
@@ -370,31 +370,31 @@ mod tests {
         panic!("no handshake is ever finished");
     }
 
-    /// A limit: see `journal/bugs/handshake-line.md`. Whichever of these is the newcomer, the door sees the same.
+    /// A limit: see `journal/bugs/handshake-line.md`. Whichever of these is the newcomer, the port sees the same.
     #[tokio::test(start_paused = true)]
     async fn of_more_connections_from_one_address_than_there_are_seats_some_must_try_again() {
-        let door = flooded_by(100).await;
-        let just_before_it: Vec<_> = (0..64).filter_map(|_| enter(&door, 1)).collect();
-        assert!(!knock(&door).await);
-        let outsider = enter(&door, 2).unwrap();
+        let port = flooded_by(100).await;
+        let just_before_it: Vec<_> = (0..64).filter_map(|_| enter(&port, 1)).collect();
+        assert!(!knock(&port).await);
+        let outsider = enter(&port, 2).unwrap();
         outsider.turn_to_shake_hands().await;
         assert!(stays(&outsider) && just_before_it.len() < 64);
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_sweep_takes_the_heaviest_and_then_the_idle() {
-        let door = door(10, 10);
-        let [light, heavy, idle] = [1, 1, 1].map(|source| enter(&door, source).unwrap());
-        let regular = regular(&door, 1);
+        let port = port(10, 10);
+        let [light, heavy, idle] = [1, 1, 1].map(|source| enter(&port, source).unwrap());
+        let regular = regular(&port, 1);
         let _held = [light.hold(30), heavy.hold(80), regular.hold(90)];
-        door.lobby.lock().sweep();
+        port.table.lock().sweep();
         assert_eq!(
             [&light, &heavy, &idle, &regular].map(|it| stays(it)),
             [true, false, true, true]
         );
 
         tokio::time::advance(Duration::from_secs(3_600)).await;
-        door.lobby.lock().sweep();
+        port.table.lock().sweep();
         assert_eq!([&light, &idle].map(|it| stays(it)), [true, false]);
     }
 }
