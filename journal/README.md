@@ -59,6 +59,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [The prover daemon](prover-daemon.md) · `73cf853`
 - [The command line, and the dev network](command-line.md) · `c5313cb`
 - [The first ten minutes, from the README alone](first-ten-minutes.md) · `ccd4498`
+- [Timing each new feature as a user meets it](features-timed.md)
 - [The daemon passes on offers, and then rests](prudence.md) · `bc98a61`
 - [When the daemon gives a job back](giving-back-in-the-daemon.md) · `d5db04a`
 - [Farms: a name for each daemon, and who has it](farms.md)
