@@ -2,7 +2,7 @@
 
 The question was whether any feature of 0.2.0 is slow on one of its three roads: the command line, the SDK and JSON.
 
-**Method.** A release build of `49d2493b` with the first fix below. Three coordinators, one prover of 512 slots and the client shared four cores, over loopback.
+**Method.** A release build of `79ee08fe` with the first fix below. Three coordinators, one prover of 512 slots and the client shared four cores, over loopback.
 The data was on tmpfs, so a sync cost nothing. Jobs declared 1 ms of the stand-in's work, and witnesses were random bytes. Each figure is one run, in seconds.
 An earlier run of the command line, on a busier machine, took up to 1.7 times as long. JSON has only reads.
 
