@@ -1,5 +1,7 @@
 //! Brings an amendment into force. This is the only place where the rules or the proof systems change.
 
+use std::collections::BTreeSet;
+
 use coppice_proof::{Address, BatchId, SystemName};
 use coppice_scheduler::{Ending, LeaseEvent};
 
@@ -47,7 +49,7 @@ impl Market {
             }
             Change::RetireSystem(system) => _ = self.governance.retired.insert(system),
             Change::SuspendSystem(system) => self.suspend(system),
-            Change::ResumeSystem(system) => _ = self.governance.suspended.remove(&system),
+            Change::ResumeSystem(system) => self.resume(system),
             Change::CancelPending => {
                 let statuses = self.governance.amendments.iter_mut().map(|it| &mut it.status);
                 let pending = statuses.filter(|status| **status == AmendmentStatus::Pending);
@@ -64,6 +66,15 @@ impl Market {
         for batch in Vec::from_iter(batches.map(|batch| batch.id())) {
             self.panels.close(batch);
             self.excuse_leases(batch);
+        }
+    }
+
+    /// A batch that was proved before the suspension may have become its rollup's oldest meanwhile.
+    fn resume(&mut self, system: SystemName) {
+        self.governance.suspended.remove(&system);
+        let batches = self.rollups.batches().filter(|batch| batch.profile.system == system);
+        for rollup in BTreeSet::from_iter(batches.map(|batch| batch.id().rollup)) {
+            self.finalize(rollup);
         }
     }
 

@@ -132,3 +132,21 @@ fn terms_that_could_not_be_registered_are_refused() {
         assert_eq!(refused(world.set_terms(0, terms)), code);
     }
 }
+
+#[test]
+fn a_proved_batch_of_a_suspended_system_is_final_only_after_the_resumption() {
+    let mut world = World::new(Policy::Race, 0);
+    world.set_terms(1, moved()).unwrap();
+    world.set_terms(2, registered()).unwrap();
+    (0..3).for_each(|number| _ = world.admit(kestrel(number)));
+    world.join_only(BEN, other_system());
+    world.prove_everything(BEN);
+
+    let next_final = |world: &World| world.market.rollup(kestrel(0).rollup).unwrap().next_final.0;
+    world.agree_to(&[Change::SuspendSystem(other_system())]);
+    world.join_only(ADA, system());
+    world.prove_everything(ADA);
+    assert_eq!(next_final(&world), 1);
+    world.amend(&[Change::ResumeSystem(other_system())]);
+    assert_eq!((next_final(&world), world.market.supply().escrowed), (3, Amount::ZERO));
+}

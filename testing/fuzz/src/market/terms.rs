@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use coppice_market::*;
 use coppice_proof::{BatchId, RollupName, Sequence};
 
+use super::amendments::is_suspended;
+
 #[derive(Default)]
 pub(super) struct Terms {
     ordered: BTreeMap<RollupName, BTreeMap<Sequence, BatchTerms>>,
@@ -36,6 +38,7 @@ impl Terms {
                 assert!(rollup.next_sequence.0 - rollup.next_final.0 <= terms.backlog_limit.into());
                 self.admitted.insert(batch, terms.clone());
             }
+            (Event::Proved(proved), _) => assert!(!is_suspended(market, proved.profile.system)),
             (Event::Offered(offer), _) => {
                 let (terms, profile) =
                     (&self.admitted[&offer.lease.job.batch], &offer.task.profile);
