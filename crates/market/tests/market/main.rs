@@ -26,6 +26,7 @@ mod membership;
 mod money;
 mod names;
 mod neighbours;
+mod newcomers;
 mod notices;
 mod objections;
 mod overtime;

@@ -14,7 +14,12 @@ impl World {
         self.apply(Command::Submit(vetted))
     }
 
-    fn join_on(&mut self, prover: Address, min_price: u64, refused: &[RollupName]) -> Answer {
+    pub(crate) fn join_on(
+        &mut self,
+        prover: Address,
+        min_price: u64,
+        refused: &[RollupName],
+    ) -> Answer {
         self.order(prover, Instruction::Stake(STAKE)).unwrap();
         let serial = self.market.prover(prover).map_or(1, |view| view.announcement_serial + 1);
         let conditions =

@@ -163,7 +163,7 @@ impl<'a> Candidate<'a> {
         if let Some(noticed) = self.noticed() {
             return Some(offer(noticed));
         }
-        if let Some(machine) = self.trial().filter(|&it| !self.is_barred(it)) {
+        if let Some(machine) = self.trial() {
             return Some(Decision::Offer(self.id, machine, Purpose::Trial));
         }
         if let Some(any) = self.by_head() {
@@ -201,7 +201,6 @@ impl<'a> Candidate<'a> {
         }
         if forecast.is_slow(score)
             && let Some(machine) = self.trial_for_speed(calendar, rank).filter(has_room)
-            && !self.is_barred(machine)
         {
             return Some(Decision::Offer(self.id, machine, Purpose::Trial));
         }

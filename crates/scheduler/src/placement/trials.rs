@@ -9,13 +9,25 @@ use crate::forecast::Forecast;
 use crate::{MachineId, Ratio};
 
 impl Candidate<'_> {
+    /// The machine that has been owed a trial for longest, and may take this job. A barred machine gets
+    /// no trial, and so stays first in line. The machines behind it are then drawn by lot.
+    fn owed_a_trial(&self) -> Option<MachineId> {
+        let Forecast { params, fleet, now, .. } = self.forecast;
+        let first = self.idle.owed_a_trial(now.lease)?;
+        if !self.is_barred(first) {
+            return Some(first);
+        }
+        let turns = self.by_lot(params.draws).map(|(_, id)| (fleet.get(id).trial_at, id));
+        turns.min().filter(|&(owed_since, _)| owed_since <= now.lease).map(|(_, id)| id)
+    }
+
     /// For a merge with slack, the machine that has been owed a trial for longest.
     pub(super) fn trial(&self) -> Option<MachineId> {
         let (forecast, level) = (self.forecast, self.id.position.level);
         let lowest = self.batch.depth().min(1);
         let margin = if level == lowest { Ratio::ONE } else { forecast.params.slack_margin };
         let is_fit = self.job.offers == 0 && self.batch.trials_left > 0 && level >= lowest;
-        let owed = is_fit.then(|| self.idle.owed_a_trial(forecast.now.lease))?;
+        let owed = is_fit.then(|| self.owed_a_trial())?;
         owed.filter(|_| {
             self.has_slack_on(forecast.usual_pace() * margin) && self.can_afford_a_trial()
         })
@@ -33,10 +45,7 @@ impl Candidate<'_> {
         // Its wait and its own time are longer than the trial and its own time.
         let (needs, pace) = (self.batch.needs(), forecast.trial_pace().times(2));
         let waits = || !calendar.is_sooner(forecast, self.work, needs, pace, rank);
-        let new = self
-            .idle
-            .owed_a_trial(now.lease)
-            .filter(|&it| fleet.get(it).record.pace.get().is_none());
+        let new = self.owed_a_trial().filter(|&it| fleet.get(it).record.pace.get().is_none());
         back.or_else(|| new.filter(|_| waits()))
     }
 
