@@ -1,9 +1,9 @@
 //! The reads behind the explorer: trees, attempts, reports and lists.
 
 use anyhow::Result;
-use coppice_client::Operator;
+use coppice_client::{Operator, Signer};
 use coppice_market::{
-    Entry, FailureCause, Instruction, LeaseId, LeaseOutcome, OpenPhase, Outlook, Span,
+    Assignment, Entry, FailureCause, Instruction, LeaseId, LeaseOutcome, OpenPhase, Outlook, Span,
 };
 use coppice_proof::{Address, Position, Sequence};
 use coppice_proof::{StandInSettings, Work};
@@ -78,6 +78,14 @@ async fn a_tree_reads_the_same_as_it_fills_in_and_from_history() -> Result<()> {
     Ok(())
 }
 
+async fn single_offer(prover: &Signer) -> Result<Assignment> {
+    prover.announce(1, vec![kestrel().profile.system]).await?;
+    let offered = async || prover.client().prover(prover.account()).await.ok()??.assignments.pop();
+    let offer = eventually("an offer", offered).await;
+    prover.announce(0, vec![kestrel().profile.system]).await?;
+    Ok(offer)
+}
+
 /// A cluster whose only prover has given so many offers of one batch back, some of them unclaimed.
 async fn after_give_backs(depth: u8, count: usize, claims: fn(u32) -> bool) -> Result<Cluster> {
     let patient = |genesis: &mut GenesisFile| {
@@ -85,7 +93,7 @@ async fn after_give_backs(depth: u8, count: usize, claims: fn(u32) -> bool) -> R
             (Span::seconds(3_600), Span(10));
     };
     let cluster = Cluster::builder(1).genesis(patient).start().await;
-    let (client, prover) = (cluster.client(), cluster.signer().await);
+    let prover = cluster.signer().await;
     let mut rollup = kestrel();
     // Jobs are so long that every give-back is early.
     let settings = StandInSettings::new(Work(600_000), Work(1_000));
@@ -96,10 +104,7 @@ async fn after_give_backs(depth: u8, count: usize, claims: fn(u32) -> bool) -> R
         .await?;
     prover.order(Instruction::Stake(cluster.genesis().rules.minimum_stake)).await?;
     for _ in 0..count {
-        prover.announce(1, vec![kestrel().profile.system]).await?;
-        let offered = async || client.prover(prover.account()).await.ok()??.assignments.pop();
-        let offer = eventually("an offer", offered).await;
-        prover.announce(0, vec![kestrel().profile.system]).await?;
+        let offer = single_offer(&prover).await?;
         let expiry = if claims(offer.lease.attempt) { prover.claim(&offer).await? } else { None };
         prover.give_back(offer.lease, FailureCause::Other).await?;
         if expiry.is_none() {
@@ -122,6 +127,21 @@ async fn a_run_of_unclaimed_offers_is_a_gap_beyond_the_paid_attempts() -> Result
     }
     let updates: Vec<_> = watch_tree(&cluster).await?.take(1).try_collect().await?;
     assert!(updates[0].ended.iter().map(|it| it.lease.attempt).eq(kept()));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reader_hears_the_end_of_an_open_offer_that_leaves_no_record() -> Result<()> {
+    let cluster = after_give_backs(0, 16, |_| false).await?;
+    let prover = cluster.signer().await;
+    prover.order(Instruction::Stake(cluster.genesis().rules.minimum_stake)).await?;
+    let offer = single_offer(&prover).await?;
+    let mut updates = watch_tree(&cluster).await?;
+    assert_eq!(updates.try_next().await?.unwrap().open[0].lease, offer.lease);
+
+    prover.give_back(offer.lease, FailureCause::Other).await?;
+    let mut endings = updates.try_filter(|it| std::future::ready(!it.ended.is_empty()));
+    assert_eq!(endings.try_next().await?.unwrap().ended[0].lease, offer.lease);
     Ok(())
 }
 

@@ -91,7 +91,8 @@ impl Reads {
             return Err(ApiError::not_found(format!("job {job}")));
         }
         let mut told = Told { next: from, ..Told::default() };
-        let News { open, ended, more } = self.tell(job, attempts.as_ref(), &mut told).await?;
+        let News { open, ended, more } =
+            self.tell(job, attempts.as_ref(), lease_time, &mut told).await?;
         Ok(AttemptPage { lease_time, open, ended, next: more.then_some(told.next) })
     }
 
@@ -100,6 +101,7 @@ impl Reads {
         &self,
         job: JobId,
         attempts: Option<&Attempts>,
+        lease_time: LeaseTime,
         told: &mut Told,
     ) -> Result<News, ApiError> {
         let mut news = News::default();
@@ -109,7 +111,11 @@ impl Reads {
                 Some(now) if now == earlier => told.open.push(now),
                 Some(now) => told.hear_open(now, &mut news),
                 None => {
-                    let record = self.storage.lease(earlier.lease).await?;
+                    let record = self
+                        .storage
+                        .lease(earlier.lease)
+                        .await?
+                        .or(unrecorded_end(earlier, lease_time));
                     told.hear_ended(record.ok_or_else(missing_from_history)?, &mut news);
                 }
             }
@@ -151,6 +157,14 @@ impl Reads {
             .flat_map(|it| it.open.iter().map(|open| open.lease.attempt).chain([it.count]));
         Ok(in_market.filter(|&attempt| attempt > unrecorded.attempt).chain(recorded).min())
     }
+}
+
+/// The end of an `offer` that was open at the last look, if history may have kept no record of that end.
+fn unrecorded_end(offer: OpenLease, ended_at: LeaseTime) -> Option<LeaseRecord> {
+    let OpenLease { lease, prover, machine, offered_at, term, .. } = offer;
+    let (outcome, proof) = (LeaseOutcome::Lapsed, None);
+    let record = LeaseRecord { lease, prover, machine, offered_at, term, ended_at, outcome, proof };
+    (!record.is_kept()).then_some(record)
 }
 
 impl Told {
@@ -198,7 +212,7 @@ impl TreeWatch {
                     Some(status) => status,
                     None => reads.accepted_batch(batch.into()).await?,
                 };
-                let News { open, ended, more } = self.catch_up(tree.as_deref()).await?;
+                let News { open, ended, more } = self.catch_up(tree.as_deref(), lease_time).await?;
                 let critical_path =
                     if more { Vec::new() } else { critical_path(self.tree, &self.jobs) };
                 self.has_more = more;
@@ -207,7 +221,11 @@ impl TreeWatch {
             .await
     }
 
-    async fn catch_up(&mut self, attempts: Option<&[Attempts]>) -> Result<News, ApiError> {
+    async fn catch_up(
+        &mut self,
+        attempts: Option<&[Attempts]>,
+        lease_time: LeaseTime,
+    ) -> Result<News, ApiError> {
         let TreeWatch { reads, batch, tree, jobs, .. } = self;
         let (mut all, mut jobs) =
             (News::default(), tree.positions().zip(jobs).enumerate().peekable());
@@ -217,7 +235,8 @@ impl TreeWatch {
             }
             let mut group = Vec::new();
             for (slot, (position, told)) in jobs.by_ref().take(JOBS_AT_ONCE) {
-                group.push(reads.tell(batch.job(position), attempts.map(|all| &all[slot]), told));
+                let attempts = attempts.map(|all| &all[slot]);
+                group.push(reads.tell(batch.job(position), attempts, lease_time, told));
             }
             for news in try_join_all(group).await? {
                 all.open.extend(news.open);
