@@ -90,7 +90,7 @@ pub enum Start {
 }
 
 /// Audits as [`audit`] does, and checks bad proofs again with the backends among `systems`.
-/// Only an audit that passes can be saved, so whatever fails one also fails the next.
+/// Only an audit that passes can be saved. After one that fails, call [`SavedAudit::dispute`].
 pub async fn audit_with(
     source: &impl Source,
     systems: &Systems,
@@ -108,7 +108,8 @@ pub async fn audit_with(
     let (supply, amendments) = (books.supply(), history.amendments_in_force());
     let found = Audit { supply, rewards: books.rewards, amendments, ..found };
     let amendments = history.digest_before(supply.next_serial);
-    let saved = SavedAudit { network: history.network, books, amendments, eras };
+    let saved =
+        SavedAudit { network: history.network, books, amendments, eras, is_disputed: false };
     let saved = found.objections.is_empty().then_some(saved);
     Ok((found, saved))
 }
@@ -155,8 +156,12 @@ impl<S: Source> Auditor<'_, S> {
         self.read_amendments().await?;
         let has_caught_up = match start {
             Start::Genesis => true,
-            Start::After(saved) => self.fits(&saved, length) && self.resume(saved).await?,
-            Start::Repeating(saved) => self.fits(&saved, length) && self.repeat(saved).await?,
+            Start::After(saved) if !saved.is_disputed => {
+                self.fits(&saved, length) && self.resume(saved).await?
+            }
+            Start::After(saved) | Start::Repeating(saved) => {
+                self.fits(&saved, length) && self.repeat(saved).await?
+            }
         };
         Ok(has_caught_up && self.replay_to(reported, &mut Unmatched::new()).await?)
     }

@@ -19,12 +19,20 @@ pub struct SavedAudit {
     pub(crate) amendments: Digest,
     /// The members by which the slashes were judged.
     pub(crate) eras: Vec<Era>,
+    /// Whether a later audit has failed.
+    pub(crate) is_disputed: bool,
 }
 
 impl SavedAudit {
     /// The network that was audited.
     pub fn network(&self) -> NetworkId {
         self.network
+    }
+
+    /// Notes that a later audit has failed. The flaw may lie among the entries that this audit passed, so
+    /// whoever resumes from here reads those entries again.
+    pub fn dispute(self) -> Self {
+        Self { is_disputed: true, ..self }
     }
 
     /// The contents of a file, which end with their checksum.

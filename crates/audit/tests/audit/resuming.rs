@@ -50,6 +50,12 @@ pub(crate) async fn assert_rewrites_are_noticed(truth: &Transcript) {
     }
     assert!(run(truth, Start::Repeating(saved.clone())).await.1.is_some());
 
+    let mut forgetful = truth.clone();
+    forgetful.slashes.clear();
+    let whole = saved_at(truth, length).await.unwrap();
+    assert!(run(&forgetful, Start::After(whole.clone())).await.1.is_some());
+    assert!(run(&forgetful, Start::After(whole.dispute())).await.1.is_none());
+
     let (mut other, mut file) = (truth.clone(), saved.encode());
     other.genesis.rules.max_slots += 1;
     assert!(run(&other, Start::After(saved)).await.0.objections[0].contains("another network"));

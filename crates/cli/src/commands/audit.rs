@@ -15,7 +15,8 @@ use crate::table::Table;
 
 const EXAMPLES: &str = "\
 An audit that passes is saved, and the next reads only the entries since. It still compares every
-balance, and fails if the network has lost what the last one saw.
+balance, and fails unless the last 100 entries that it saw are still there. After an audit that
+fails, the next reads everything.
 
 Examples:
   coppice audit
@@ -42,13 +43,15 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let id = client.genesis().await?.id();
     let usual = network.notes_home().join("audits").join(id.to_string());
     let path = saved.as_ref().unwrap_or(&usual);
-    let start = match load(path, id, saved.is_some())? {
+    let earlier = load(path, id, saved.is_some())?;
+    let start = match earlier.clone() {
         Some(earlier) if full => Start::Repeating(earlier),
         Some(earlier) => Start::After(earlier),
         None => Start::Genesis,
     };
     let (found, result) =
         audit_with(&client, &backends.checkers(&client, &[]).await?, start).await?;
+    let result = result.or(earlier.map(SavedAudit::dispute));
     if let Some(Err(error)) = result.map(|result| save(path, &result)) {
         tracing::warn!("the next audit cannot resume from this one: {}: {error}", path.display());
     }
