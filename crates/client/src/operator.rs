@@ -326,7 +326,7 @@ impl Operator {
         key: &[u8],
     ) -> Result<(), Error> {
         let settings = Settings::with_program(program.blob(), key).map_err(Error::malformed)?;
-        let last = self.trusted.pinned(from).unwrap_or(&self.registration.profile);
+        let last = self.trusted.expected(from).unwrap_or(&self.registration.profile);
         self.pin_profile(from, Profile { settings, ..*last });
         Ok(())
     }
@@ -348,7 +348,7 @@ impl Operator {
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
         let systems = self
-            .systems(self.trusted.pinned(sequence).unwrap_or(&self.registration.profile))
+            .systems(self.trusted.expected(sequence).unwrap_or(&self.registration.profile))
             .await?;
         self.verified_proof_with(systems, sequence, start, transactions).await
     }

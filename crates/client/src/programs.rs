@@ -69,8 +69,7 @@ impl Operator {
         let name = registration.name;
         let operator = Self::register(signer.clone(), registration).await?;
         // The rollup may have changed its program since an earlier call.
-        let versions = signer.client().agreed_rollup(name).await?.versions;
-        if versions.iter().any(|version| version.program == Some(program.blob())) {
+        if signer.client().agreed_rollup(name).await?.names(program) {
             signer.upload_program(name, program).await?;
         }
         Ok(operator)

@@ -1,13 +1,18 @@
 //! The terms of a rollup's batches: changing them, and learning which a batch has.
 
 use coppice_market::{BatchTerms, Instruction, TermsChange};
-use coppice_proof::{BatchQuery, Profile, RollupName, Sequence};
+use coppice_proof::{BatchQuery, GuestProgram, Profile, RollupName, Sequence};
 use coppice_protocol::Wire;
 
 use crate::transport::decode;
 use crate::{AgreedRollup, Client, Error, Signer};
 
 impl AgreedRollup {
+    /// Whether an open or future batch has this `program`.
+    pub fn names(&self, program: &GuestProgram) -> bool {
+        self.versions.iter().any(|version| version.program == Some(program.blob()))
+    }
+
     /// The terms of an open or future batch.
     pub fn terms_of_batch(&self, sequence: Sequence) -> BatchTerms {
         self.registration.terms_of_batch(&self.versions, sequence)

@@ -42,6 +42,12 @@ impl TrustedProfiles {
         self.pins.range(..=sequence).next_back().map(|(_, profile)| profile)
     }
 
+    /// The pinned or known profile that starts last, at or before this batch.
+    pub(crate) fn expected(&self, sequence: Sequence) -> Option<&Profile> {
+        let latest = [&self.known, &self.pins].map(|it| it.range(..=sequence).next_back());
+        latest.into_iter().flatten().max_by_key(|(from, _)| **from).map(|(_, profile)| profile)
+    }
+
     /// The only profile that the caller accepts for this batch, if the network's word cannot change that.
     pub(crate) fn only(&self, sequence: Sequence) -> Option<&Profile> {
         self.pinned(sequence)
@@ -54,5 +60,22 @@ impl TrustedProfiles {
             let have_programs = own.settings.program().and(agreed.settings.program()).is_some();
             own.system == agreed.system && (own.settings == agreed.settings || have_programs)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_of_system_that_the_caller_found_comes_before_an_earlier_pin() {
+        let [old, new] = ["old", "new"].map(|name| Profile {
+            system: name.parse().unwrap(),
+            depth: "0".parse().unwrap(),
+            settings: Default::default(),
+        });
+        let known = [(Sequence(5), new.clone())].into();
+        let trusted = TrustedProfiles { known, pins: [(Sequence(0), old.clone())].into() };
+        assert_eq!([4, 5].map(|it| trusted.expected(Sequence(it))), [Some(&old), Some(&new)]);
     }
 }

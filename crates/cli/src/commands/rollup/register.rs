@@ -1,6 +1,6 @@
 //! `coppice rollup register`
 
-use coppice_client::Signer;
+use coppice_client::{AgreedRollup, Signer};
 use coppice_market::{Instruction, RefusalCode, Registration, Span};
 use coppice_proof::{Digest, RollupName, State};
 use serde_json::json;
@@ -53,11 +53,20 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         (profile.resolve(&backends)?, start.unwrap_or(State(Digest::ZERO)));
     let registration = Registration { name, profile, start, window, backlog_limit, thrifty };
     let signer = order.signer().await?;
-    if order.is_repeat() || !is_registered(&signer, &registration).await? {
-        order.give(&signer, Instruction::Register(registration)).await?;
+    let earlier = if order.is_repeat() { None } else { registered(&signer, &registration).await? };
+    if earlier.is_none() {
+        let answer = order.give(&signer, Instruction::Register(registration.clone())).await;
+        // Another run of this command may have been quicker.
+        let is_taken = answer.as_ref().is_err_and(|it| it.code == "rollup_exists");
+        if !is_taken || registered(&signer, &registration).await?.is_none() {
+            answer?;
+        }
     }
     let output = output.once_applied();
-    if let Some(program) = &program {
+    // The rollup may have changed its program since an earlier run.
+    if let Some(program) = &program
+        && earlier.is_none_or(|it| it.names(program))
+    {
         super::set_terms::upload(&signer, name, program, output).await?;
     }
     if let Err(Failure { message, .. }) = super::show::show(signer.client(), name, output).await {
@@ -68,11 +77,14 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     Ok(())
 }
 
-/// Whether the account of `signer` operates a rollup that was registered on exactly these terms.
-async fn is_registered(signer: &Signer, terms: &Registration) -> Outcome<bool> {
+/// The rollup, if the account of `signer` operates it, and it was registered on exactly these terms.
+async fn registered(signer: &Signer, terms: &Registration) -> Outcome<Option<AgreedRollup>> {
     match signer.client().agreed_rollup(terms.name).await {
-        Ok(rollup) => Ok(rollup.operator == signer.account() && rollup.registration == *terms),
-        Err(error) if error.is(RefusalCode::UnknownRollup) => Ok(false),
+        Ok(rollup) => {
+            Ok(Some(rollup)
+                .filter(|it| it.operator == signer.account() && it.registration == *terms))
+        }
+        Err(error) if error.is(RefusalCode::UnknownRollup) => Ok(None),
         Err(error) => Err(Failure::from(error).if_unanswered(NOTHING_SENT)),
     }
 }

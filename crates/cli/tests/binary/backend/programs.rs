@@ -73,6 +73,8 @@ fn a_rollup_changes_its_program_and_the_proofs_of_both_verify_offline() {
     let first = prove(&operator, "--sequence 0");
     owner.run("grep -q print ${COPPICE_HOME:-~/.coppice}/inputs/*/*/programs/*");
     assert_eq!(operator.json("coppice rollup show own")["versions"][0]["from"], 1);
+    let register = "coppice rollup register own --window 1h --system example-vm";
+    operator.run(&format!("{register} --program first.guest{VM_FLAG}"));
     assert_eq!(operator.json(&format!("coppice audit{VM_FLAG}"))["slashes"], 0);
     drop(network);
 
