@@ -47,6 +47,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [A batch of a suspended proof system could become final](suspended-batch-became-final.md)
+- [An audit passed just after a full audit had failed](audit-passed-after-a-failure.md)
+- [`WatchTree` failed when an offer ended without a record](tree-stream-lost-an-offer.md)
 - [Equal transfers all print "Paid", and only some are paid](equal-transfers.md)
 - ["Refused; nothing changed", and then it applies](refused-then-applied.md)
 - [Following the advice after status 5 pays twice](wrong-nonce-advice.md)
@@ -259,6 +262,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A flood of long jobs had most of its work done twice](long-jobs-were-all-raced.md)
 - [A rollup that started after very long jobs had filled the fleet waited for them](no-slot-for-a-first-batch.md)
 - [A new prover whose first offer lost a race waited two more minutes for work](outrun-newcomer-lost-its-trial.md)
+- [Two more ways in which a new prover got no work](newcomer-without-work.md)
 - [My long jobs never started while another rollup kept the fleet busy](reserve-starved-long-jobs.md)
 - [A rollup got its batches sooner by declaring a window that it could not keep](short-window-jumped-the-queue.md)
 - [A rollup that paid for a third of its work was served as fast as one that paid in full](understated-work-was-served-as-well.md)
@@ -280,6 +284,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Tests and tools
 
+- [The case `lost_change` failed when one founder had not joined the fork](founder-missed-the-fork.md)
 - [Tests could hang with no limit, or fail for starting too early](tests-hang-or-race.md)
 - [The check could fail on a newer Rust](unpinned-toolchain.md)
 - [A drill no longer notices one coordinator's wrong answer to a batch](drills-outvoted-a-node.md)

@@ -7,7 +7,7 @@ Run it as root. A WORD picks the rows of cases/LIST that have it as their group 
 COPPICE names another program than the release build, and ROGUE one built with cases/rogue.patch.
 The exit status is 1 unless every case held. A case that could not run has not held.
 """
-import argparse, concurrent.futures, math, os, pathlib, signal, subprocess, sys, tempfile, time
+import argparse, concurrent.futures, math, os, pathlib, shutil, signal, subprocess, sys, tempfile, time
 
 HERE = pathlib.Path(__file__).resolve().parent
 LIMIT_S = 600
@@ -70,6 +70,11 @@ def run(interpreter, log, until, script, *arguments):
             os.killpg(case.pid, signal.SIGKILL)
             case.wait()
             return "NOT RUN", "it ran out of time"
+        finally:
+            shutil.rmtree(kept := log.with_suffix(""), ignore_errors=True)
+            for each in pathlib.Path(scratch).glob("*/*.log") if case.returncode else ():
+                kept.mkdir(exist_ok=True)
+                shutil.copy(each, kept)
     last = last_line(log.read_text(errors="replace"))
     verdict = "held" if case.returncode == 0 else "BROKEN" if case.returncode == 1 and last.startswith("BROKEN") else "NOT RUN"
     return verdict, last.removeprefix("BROKEN:").removeprefix("held").strip()

@@ -1,8 +1,11 @@
-"""lost_change.py [apart|together|in_turn]: every founder's disk and anchor is restored from before a replacement, whose newcomer is left running.
+"""lost_change.py [apart|together|in_turn|early]: every founder's disk and anchor is restored from before a replacement, whose newcomer is left running.
 
 The founders serve again until the newcomer reaches them, and then sign a rollback. Then they reboot: one after another, or all together, or so with one cut off from the other two for ten seconds.
 
 Must hold (promises 18, 24 and 79): no founder serves between the meeting and the rollback. After it, once they reach each other, every founder serves, and has the payment that they acknowledged.
+
+With `early` the newcomer comes as soon as a majority serves. A founder that is still at its boot gate may then catch up from the newcomer,
+and serve. Must hold (promise 79): no founder serves the restored history.
 """
 
 from council import *
@@ -39,8 +42,12 @@ async def main():
     L.isolate([3])
     power_cut(L.founders)
     assert await L.pay(payer, L.founders, 60)
+    if START != "early":
+        assert await L.healthy(60, L.founders) is not None
     L.cut()
     await asyncio.sleep(3)
+    if START == "early":  # Only the restored history has the payment.
+        return [f"founder {n} serves the restored history: {conditions()}" for _ in range(3) for n in L.founders if await L.nonce(payer, n)]
     if await L.pay(payer, L.founders, 10) or any([await L.nonce(payer, n) is not None for n in L.founders]):
         return [f"a founder serves though the newcomer has reached it: {conditions()}"]
     if "coppice coordinator rollback" not in L.get(0, "/readyz"):

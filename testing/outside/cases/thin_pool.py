@@ -52,6 +52,10 @@ async def fail_syncs(op):
         L.start(int(name[1]))
 
 
+def failures():
+    return [(L.folder / f"n{n}.log").read_text().count("starting again") for n in NODES]
+
+
 async def main():
     L.sh("mkdir pool && mount -t tmpfs -o size=1000m pool pool")
     op, honest = map(L.client, ["kestrel", "honest/0"])
@@ -59,10 +63,14 @@ async def main():
     assert (await op.order(register=actors.registration("kestrel", 2, 0, 600_000, 20, 200))).answer
     L.prover(honest)
     await prove(op, range(2))
-    await fail_syncs(op)
-    assert all("starting again" in (L.folder / f"n{n}.log").read_text() for n in NODES), "no sync failed"
-    if await L.healthy(60) is None:
-        return ["the nodes did not come back"]
+    for _ in range(8):  # Once three nodes have failed, the others may have nothing more to sync.
+        before = failures()
+        await fail_syncs(op)
+        if await L.healthy(60) is None:
+            return ["the nodes did not come back"]
+        if struck_all := all(now > then for now, then in zip(failures(), before)):
+            break
+    assert struck_all, "syncs never failed on all nodes at once"
     await prove(op, range(2, BATCHES))
     await asyncio.sleep(75)
     ledger = await whole_ledger(op, 0)

@@ -2,6 +2,7 @@
 
 Must hold: as many have applied as exit with 0, and none that exits with 3 has. Submissions of one file may report
 one batch (docs/guides/operator.md), so there each batch that is named must be admitted, and no other. No key is overwritten.
+A registration applies once, and none of its twins is refused (promise 140).
 """
 
 from council import *
@@ -29,7 +30,7 @@ async def main():
         statuses, applied = [status for status, _ in ends], await count() - before
         say(*words, "->", statuses, "and", applied, "applied", {said[-160:] for status, said in ends if status})
         done = len({re.search(r"heron/\d+", said)[0] for status, said in ends if status == 0}) if words[0] == "batch" else statuses.count(0)
-        if not done <= applied <= done + statuses.count(5):
+        if not (applied == 1 and set(statuses) <= {0, 5} if words[1] == "register" else done <= applied <= done + statuses.count(5)):
             broken.append(f"`{' '.join(map(str, words))}` exited with {statuses}, and applied {applied} times")
 
     def reading(op, query, field, unit=1):

@@ -55,7 +55,7 @@ def requests(r, want):
         elif c.who == "impostor": want(c.answer is None, "P57 a signature has one form and one network", c.node)
     for c in r.good("submit", "abandon"):
         name = action(c).submit.batch.rollup or action(c).abandon.rollup
-        want(r.is_by(c, r.rollups[name].operator), "P30 only the operator submits or abandons", name, c.who)
+        want(r.is_by(c, r.operator(name, r.first_sent[c.request.payload])), "P30 only the operator submits or abandons", name, c.who)
 
 
 @check

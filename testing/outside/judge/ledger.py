@@ -38,7 +38,7 @@ def money(r, want):
     for address, name in r.names.items():
         if name.startswith(("payer", "shopper")): want(burnt[address] == paid[address], "P46 each transfer burns one fee, and nothing else does", name)
     for c in r.calls["inspection"]:
-        if c.request == ["audit"]: want(c.answer["status"] == 0, "P46 `coppice audit` passes", c.answer)
+        if c.request[0] == "audit": want(c.answer["status"] == 0, "P46 `coppice audit` passes", c.answer)
 
 
 @check

@@ -1,5 +1,5 @@
 """Each rollup's events, batches, final proofs and fees."""
-import itertools
+import io, itertools, math
 from collections import Counter
 
 from actors import ROLLUPS
@@ -33,7 +33,7 @@ def histories(r, want):
                 start = rules.start if after < 0 else live[after].admission.end if after < (finals if admission.HasField("rewind") else len(live)) else None
                 want(admission.start == start, "P34 a batch starts where the last ends, or rewinds to a final state", key)
                 live.append(e.batch)
-                want(len(live) - finals <= rules.backlog_limit, "P10 the backlog stays within its limit", key)
+                want(len(live) - finals <= r.rules(key).backlog_limit, "P10 the backlog stays within its limit", key)
             if e.change == pb.BATCH_CHANGE_FINAL:
                 want(key[1] == finals and [key] == [key_of(b) for b in live[finals:finals + 1]], "P3 batches are final once each, and in order", key)
                 finals += 1
@@ -60,7 +60,7 @@ def sightings(r):
 def batches(r, want):
     for c in r.good("GetFinalProof"): want.same("P2 a batch has one final proof", (c.request.rollup, c.request.sequence), c.answer.bytes, c.node)
     for (name, n), b in r.finals.items():
-        key, profile = key_of(b), pb.Profile(system="stand-in", depth=b.admission.depth, settings=r.rollups[name].registration.profile.settings)
+        key, profile = key_of(b), pb.Profile(system="stand-in", depth=b.admission.depth, settings=r.rules((name, n)).profile.settings)
         if (name, n) not in r.proofs: continue
         checked = (key, b.data.digest) in r.sent and check_final(profile, key, b.admission.start, r.sent[key, b.data.digest], r.proofs[name, n], leaves_of(b.admission))
         want(checked and checked[0] == b.admission.end, "P1 the proof covers exactly the batch", key)
@@ -85,19 +85,20 @@ def batches(r, want):
 
 @check
 def fees(r, want):
-    def price(rate, name, leaves, size, works):
+    def price(rate, key, leaves, size, works, time=math.inf):
         """What is escrowed and what is burnt, by docs/economics.md."""
-        _, padding, _, _, work, *_ = ROLLUPS[name]
+        _, padding, _, _, work, *_ = ROLLUPS[rollup_of(key)]
+        if rollup_of(key) == "plover": work = read_varint(io.BytesIO(r.rules(key, time).profile.settings))
         escrow = sum(max(each, 200) * rate // 1000 * 3 // 2 for each in [*(works or [work] * leaves), *[work // 2] * (leaves - 1)])
         return escrow, 10_000 * (size + (2 * leaves - 1) * max(padding, 1024)) // 2**20
     for c in r.good("GetQuote"):
         leaves = c.request.leaf_count or 2**(c.request.depth if c.request.HasField("depth") else ROLLUPS[c.request.rollup][0])
-        want((c.answer.fee, c.answer.handling_fee) in [price(rate, c.request.rollup, leaves, c.request.data_bytes + c.request.witness_bytes, c.request.leaves) for rate in r.prices_during(c.start, c.end)],
+        want((c.answer.fee, c.answer.handling_fee) in [price(rate, (c.request.rollup, c.answer.batch.sequence), leaves, c.request.data_bytes + c.request.witness_bytes, c.request.leaves, c.start) for rate in r.prices_during(c.start, c.end)],
              "P31 a quote is exact", c.request.rollup, leaves)
     charged = {batch_key(e.to.escrow): [r.price_at(e.serial)] for e in r.entries["fee"]}
     for key, b in r.batches.items():
         works, size = declared(r.transactions(key)), b.data.size + witness_bytes(r.transactions(key))
-        want((b.admission.fee, b.admission.handling_fee) in [price(rate, rollup_of(key), leaves_of(b.admission), size, works) for rate in charged.get(key, r.prices.values())],
+        want((b.admission.fee, b.admission.handling_fee) in [price(rate, key, leaves_of(b.admission), size, works) for rate in charged.get(key, r.prices.values())],
              "P31 the fees follow the formula", key)
     for key, calls in grouped((batch_key(action(c).submit.batch), c) for c in r.calls["submit"]).items():
         if key in charged and (answered := [c.end for c in calls if c.answer is not None]):  # By the outside clock, and not by the nodes' `first_entry`.
@@ -105,9 +106,9 @@ def fees(r, want):
     if not r.rested: return
     def charges(e, batch): return batch_key(batch), source(e).balance, e.amount
     for found, field in ([charges(e, e.to.escrow) for e in r.entries["fee"]], "fee"), ([charges(e, e.reason.handling_fee) for e in r.entries["handling_fee"]], "handling_fee"):
-        due = Counter((key, r.rollups[rollup_of(key)].operator, getattr(b.admission, field)) for key, b in r.batches.items())
+        due = Counter((key, r.payer(key), getattr(b.admission, field)) for key, b in r.batches.items())
         want(Counter(found) == due, "P31 each batch is charged once, and no other", field, list((Counter(found) - due) + (due - Counter(found)))[:3])
     earned, refunds = (grouped((batch_key(source(e).escrow), e) for e in r.entries[reason]) for reason in ("reward", "refund"))
     for key, b in r.batches.items():
-        refund = sum(e.amount for e in refunds[key] if e.to.balance == r.rollups[rollup_of(key)].operator)
+        refund = sum(e.amount for e in refunds[key] if e.to.balance == r.payer(key))
         want(refund == b.admission.fee - sum(e.amount for e in earned[key]) == b.finality.refund + b.abandonment.refund, "P31 what no prover earned is refunded", key)

@@ -78,7 +78,7 @@ def real_time(r, want):
     for c in r.calls["submit"]:
         name, n, epoch = (batch := action(c).submit.batch).rollup, batch.sequence, batch.epoch
         if c.answer is not None: bound(("next", name), c, place(epoch, n + 1)), bound(("used", name), c, n + 1)
-        if c.refusal == "backlog_full": bound(("final", name), c, high=n - r.rollups[name].registration.backlog_limit)
+        if c.refusal == "backlog_full": bound(("final", name), c, high=n - min(r.rules((name, n), t).backlog_limit for t in (r.first_sent[c.request.payload], c.end)))
         if c.refusal == "sequence_gap": bound(("next", name), c, high=place(epoch, n - 1))
     for c in r.calls["GetBatch"] + r.calls["GetFinalProof"]:
         name, n, exact = c.request.rollup, c.request.sequence, c.request.HasField("epoch")
