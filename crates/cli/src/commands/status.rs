@@ -15,10 +15,10 @@ use crate::output::Output;
 use crate::table::Table;
 use crate::time::date;
 
-const DISCOVERY_PATIENCE: Duration = Duration::from_secs(2);
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);
 /// An election or a change of members can look like a split, but for less time than this.
-const SPLIT_PATIENCE: Duration = Duration::from_secs(3);
+const SPLIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Each URL, and what its coordinator said.
 type Statuses = Vec<(String, Result<NodeStatus, ApiError>)>;
@@ -44,7 +44,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let progress = output.spinner("asking the coordinators");
     let is_overdue = wait && timeout(network.patience(), until_whole(&client)).await.is_err();
     let statuses = async {
-        let _ = timeout(DISCOVERY_PATIENCE, client.discover()).await;
+        let _ = timeout(DISCOVERY_TIMEOUT, client.discover()).await;
         let nodes = each_once(client.node_statuses().await);
         let split = lasting_split(&client, &nodes).await;
         (nodes, split)
@@ -93,7 +93,8 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let news = rulebook.as_ref().map(super::rules::news).unwrap_or_default();
     let data =
         json!({ "coordinators": coordinators, "market": market.as_ref().ok(), "rules": news });
-    let notes = [workers(&nodes), forks(&nodes), abstentions(&nodes), shortages(&nodes)].concat();
+    let notes = [workers, history_stores, forks, abstentions, shortages];
+    let notes = notes.map(|note| note(&nodes)).concat();
     output.print(&data, format!("{table}\n{notes}{summary}\n{}", news.join("\n")));
     if let Some(split) = split {
         let advice = "a coordinator may have been restored from a backup. Stop the side that lacks \
@@ -119,12 +120,12 @@ fn each_once(mut nodes: Statuses) -> Statuses {
 async fn lasting_split(client: &Client, first_look: &Statuses) -> Option<String> {
     let (mut nodes, mut since) = (first_look.clone(), None);
     loop {
-        let chains = timeout(2 * DISCOVERY_PATIENCE, client.local_memberships()).await;
+        let chains = timeout(2 * DISCOVERY_TIMEOUT, client.local_memberships()).await;
         let chains = chains.into_iter().flatten().flatten();
         let chains = chains.filter_map(|(url, chain)| Some((url, chain.ok()?))).collect();
         let signs = two_eras(&nodes, &chains).into_iter().chain(two_leaders(&nodes));
         let split = signs.reduce(|first, second| format!("{first}; {second}"))?;
-        if since.get_or_insert_with(Instant::now).elapsed() >= SPLIT_PATIENCE {
+        if since.get_or_insert_with(Instant::now).elapsed() >= SPLIT_TIMEOUT {
             return Some(split);
         }
         sleep(POLL).await;
@@ -198,6 +199,21 @@ fn workers(nodes: &Statuses) -> String {
         table.row(&[url, name, address, &condition.unwrap_or("serving"), &backlog, &free]);
     }
     if workers.count() == 0 { String::new() } else { format!("{table}\n") }
+}
+
+/// A line for each coordinator that moves its old history to a store.
+fn history_stores(nodes: &Statuses) -> String {
+    let line = |(url, status): &(String, Result<NodeStatus, _>)| {
+        let store = status.as_ref().ok()?.history_store.as_ref()?;
+        let [stored, local, bound] =
+            [store.stored_bytes, store.local_bytes, store.local_bound].map(|bytes| bytes >> 20);
+        let trouble = store.trouble.as_ref().map(|it| format!("; {it}")).unwrap_or_default();
+        Some(format!(
+            "{url} has {stored} MiB of history in its store, and {local} of at most {bound} MiB \
+             on its disk{trouble}\n"
+        ))
+    };
+    nodes.iter().filter_map(line).collect()
 }
 
 /// A line for each coordinator that has refused a fork.
