@@ -5,6 +5,7 @@
 
 use std::{hint::black_box, time::Duration};
 
+use super::lanes::{MESSAGE_BYTES, keyed_hashes};
 use crate::{Address, Cancelled, Digest, ProofId, Task};
 
 const HITS: u8 = 64;
@@ -71,8 +72,7 @@ impl Puzzle {
         if prover(seal) != self.prover {
             return Err(Flaw::Prover);
         }
-        let nonces = seal[ADDRESS_BYTES..].as_chunks().0;
-        if !(0..HITS).zip(nonces).all(|(hit, &nonce)| self.is_hit(hit, nonce)) {
+        if draws(self.seed, seal).iter().any(|&draw| draw >= self.target) {
             return Err(Flaw::Miss);
         }
         if seal[BODY_BYTES..] != checksum(seal) {
@@ -89,11 +89,7 @@ impl Puzzle {
         (0..)
             .take_while(|tries| tries % HASHES_BETWEEN_POLLS != 0 || !cancelled())
             .map(nonce)
-            .find(|&nonce| self.is_hit(hit, nonce))
-    }
-
-    fn is_hit(&self, hit: u8, nonce: Nonce) -> bool {
-        draw(self.seed, hit, nonce) < self.target
+            .find(|&nonce| draw(self.seed, hit, nonce) < self.target)
     }
 }
 
@@ -109,6 +105,17 @@ fn draw(seed: Digest, hit: u8, nonce: Nonce) -> u64 {
     message[1..].copy_from_slice(&nonce);
     let hash = blake3::keyed_hash(seed.as_bytes(), &message);
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer than a u64"))
+}
+
+/// The [`draw`] of each hit of a seal.
+fn draws(seed: Digest, seal: &Seal) -> [u64; HITS as usize] {
+    let nonces: &[Nonce] = seal[ADDRESS_BYTES..].as_chunks().0;
+    let message = |hit: usize| {
+        let mut bytes = (hit as u64).to_le_bytes();
+        bytes[1..MESSAGE_BYTES].copy_from_slice(&nonces[hit]);
+        u64::from_le_bytes(bytes)
+    };
+    keyed_hashes(seed.as_bytes(), &std::array::from_fn(message))
 }
 
 /// In an easy puzzle a damaged nonce is often another hit, and the damage would go unseen.
