@@ -10,12 +10,14 @@ mod books;
 mod clients;
 mod genesis;
 mod membership;
+mod mischief;
 mod moves;
 mod owners;
 mod prices;
 mod programs;
 mod referee;
 mod stories;
+mod terms;
 
 use coppice_market::{Market, Rules};
 use coppice_proof::Digest;

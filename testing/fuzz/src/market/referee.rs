@@ -3,12 +3,12 @@
 use std::cmp::Ordering;
 
 use coppice_market::*;
-use coppice_proof::{Address, Digest};
+use coppice_proof::{Address, Digest, RollupName, Sequence};
 
 use super::books::Books;
-use super::clients::data_of;
 use super::prices::Prices;
 use super::stories::Stories;
+use super::terms::Terms;
 use crate::dice::Dice;
 
 type Answer = Result<Receipt, Refusal>;
@@ -21,6 +21,7 @@ pub(super) struct Referee {
     pub(super) outcomes: Digest,
     books: Books,
     prices: Prices,
+    terms: Terms,
     first_rules: Rules,
     /// A replica that was restored from the latest snapshot, and has had every command since.
     restored: Option<Market>,
@@ -42,6 +43,7 @@ impl Referee {
             outcomes: Digest::ZERO,
             books,
             prices: Prices::default(),
+            terms: Terms::default(),
             first_rules: genesis.rules.clone(),
             restored: None,
             accepted,
@@ -132,6 +134,7 @@ impl Referee {
         }
         self.books.follow(events, &self.market);
         self.prices.follow(command, events, &self.market);
+        events.iter().for_each(|event| self.terms.follow(event, command, &self.market));
         self.stories.follow(command, events, &self.market);
     }
 
@@ -276,4 +279,9 @@ fn is_majority(market: &Market, agrees: impl Fn(Address) -> bool) -> bool {
     incoming.into_iter().chain([membership.present()]).all(|Proposal { members, .. }| {
         2 * members.iter().filter(|member| agrees(member.address)).count() > members.len()
     })
+}
+
+/// The digest of the data of the batch that has this number now.
+pub(super) fn data_of(market: &Market, rollup: RollupName, number: Sequence) -> Option<Digest> {
+    Some(market.batch(market.batch_id(rollup, number)?)?.record.data.digest)
 }
