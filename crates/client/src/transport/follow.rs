@@ -101,7 +101,7 @@ impl<F: Feed> Follower<F> {
         let stays = |(anchor, _): &(Anchor, _)| anchor.index == home || !back_home;
         let (anchor, messages, message) = match self.open.take().filter(stays) {
             Some((anchor, messages)) => transport.listen(feed, refusals, anchor, messages).await?,
-            None => transport.open(feed, refusals).await?,
+            None => Box::pin(transport.open(feed, refusals)).await?,
         };
 
         let items = message.and_then(|message| self.feed.read(message));
@@ -165,7 +165,7 @@ impl Transport {
         self.leave(index);
         let elsewhere = async {
             sleep(self.jitter(RECONNECT_PAUSE)).await;
-            self.open(feed, refusals).await
+            Box::pin(self.open(feed, refusals)).await
         };
         let message = tokio::select! {
             biased;

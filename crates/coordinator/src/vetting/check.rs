@@ -59,7 +59,7 @@ impl Examiner {
             let _turn = turn;
             (!docket.accepted.is_cancelled()).then(|| docket.form_opinion(check))?
         };
-        checker.run(in_turn).await
+        Box::pin(checker.run(in_turn)).await
     }
 
     async fn check_proof(

@@ -89,7 +89,11 @@ impl Puzzle {
         (0..)
             .take_while(|tries| tries % HASHES_BETWEEN_POLLS != 0 || !cancelled())
             .map(nonce)
-            .find(|&nonce| draw(self.seed, hit, nonce) < self.target)
+            .find(|&nonce| self.is_hit(hit, nonce))
+    }
+
+    fn is_hit(&self, hit: u8, nonce: Nonce) -> bool {
+        draw(self.seed, hit, nonce) < self.target
     }
 }
 

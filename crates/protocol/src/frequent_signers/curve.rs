@@ -91,7 +91,8 @@ impl Sum {
     pub(super) fn points(sums: &[Sum]) -> Option<Vec<Point>> {
         let mut products = vec![Element::ONE];
         sums.iter().for_each(|sum| products.push(products[products.len() - 1] * sum.zzz));
-        let (mut inverse, mut points) = (products.pop()?.inverse()?, Vec::with_capacity(sums.len()));
+        let (mut inverse, mut points) =
+            (products.pop()?.inverse()?, Vec::with_capacity(sums.len()));
         for (sum, earlier_product) in sums.iter().zip(products).rev() {
             points.push(sum.scaled(inverse * earlier_product));
             inverse = inverse * sum.zzz;
@@ -114,8 +115,10 @@ mod tests {
 
     #[test]
     fn a_sum_that_meets_its_own_point_or_the_negation_gives_no_point_ever_after() {
-        let [oak, ash] = [1, 2].map(|it| SecretKey::from_secret_bytes([it; 32]).unwrap().public_key());
-        let (sum, both) = (Sum::from(Point::from(oak)).plus(&ash.into()), oak.combine(&ash).unwrap());
+        let [oak, ash] =
+            [1, 2].map(|it| SecretKey::from_secret_bytes([it; 32]).unwrap().public_key());
+        let (sum, both) =
+            (Sum::from(Point::from(oak)).plus(&ash.into()), oak.combine(&ash).unwrap());
         assert_eq!(sum.point(), Some(both.into()));
         for is_negative in [false, true] {
             let spoilt = sum.plus(&Point::from(both).negated_if(is_negative));

@@ -1,5 +1,7 @@
 //! The field of secp256k1's coordinates. Its time depends on the values, so it must never see a secret.
 
+#![expect(clippy::suspicious_arithmetic_impl, reason = "each operation is made of others on limbs")]
+
 use std::ops::{Mul, Sub};
 
 use ruint::aliases::U256;

@@ -1,4 +1,4 @@
-//! Checks the signatures of keys that sign often, at about a third of the cost of a recovery, by a [`table`] for each.
+//! Checks the signatures of keys that sign often, at about 40% of the cost of a recovery, by a [`table`] for each.
 //!
 //! A table can only confirm a signature. Any other signature is recovered, so the answer never depends on
 //! which keys a node has tables for. Nothing here is secret, so nothing has to take constant time.
@@ -8,8 +8,8 @@ mod field;
 mod table;
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
 use std::fmt;
+use std::sync::{Arc, OnceLock};
 
 use coppice_proof::Address;
 use parking_lot::Mutex;

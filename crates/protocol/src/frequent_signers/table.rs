@@ -14,7 +14,7 @@ use super::curve::{HALF_BITS, Point, Sum, split};
 use crate::Signature;
 
 const CURVE_ORDER: U256 = U256::from_be_bytes(constants::CURVE_ORDER);
-/// A signer's table takes 45 kB, and under a millisecond to make.
+/// A signer's table takes 45 kB, and about a millisecond to make.
 const SIGNER_WINDOW_BITS: usize = 6;
 /// The one table of the generator takes 1.4 MB.
 const GENERATOR_WINDOW_BITS: usize = 12;
@@ -47,7 +47,8 @@ impl Table {
         let mut sums = Vec::new();
         for _ in 0..rows(window_bits) {
             let powers = Vec::from_iter(doublings.by_ref().take(window_bits));
-            let from_two = iter::successors(Some(Sum::from(powers[1])), |it| Some(it.plus(&powers[0])));
+            let from_two =
+                iter::successors(Some(Sum::from(powers[1])), |it| Some(it.plus(&powers[0])));
             sums.extend(iter::once(powers[0].into()).chain(from_two).take(1 << (window_bits - 1)));
         }
         Table { key, window_bits, points: Sum::points(&sums).expect("the group has prime order") }
