@@ -4,10 +4,10 @@
 //! the tree. A write takes one slot out of the sum, and the next seal adds it again. So a write hashes
 //! one entry, and damage to the node stays a mismatch. A node is dropped when it is empty, and never merged.
 
-use std::cmp::Ordering;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use arrayvec::ArrayVec;
+use triomphe::Arc;
 
 use crate::Content;
 use crate::check::{LastCheck, Word, checksum, ensure, sum_to_store};
@@ -23,8 +23,33 @@ pub(crate) struct Node<K, V> {
     /// Over the slots that are not open.
     sum: Word,
     /// A bit for each slot that has been written since the last seal. Only such a child has open slots.
-    open: Word,
+    open: ShortWord,
+    /// Where the last search ended, and the next starts. No result depends on it, so it has no checksum.
+    finger: ShortWord,
     body: Arc<Body<K, V>>,
+}
+
+/// Like a [`Word`], of 16 bits.
+#[derive(Default)]
+struct ShortWord(AtomicU16);
+
+impl ShortWord {
+    #[inline]
+    fn get(&self) -> usize {
+        self.0.load(Relaxed).into()
+    }
+
+    #[inline]
+    fn set(&self, value: usize) {
+        self.0.store(value as u16, Relaxed);
+    }
+}
+
+impl Clone for ShortWord {
+    #[inline]
+    fn clone(&self) -> ShortWord {
+        ShortWord(self.0.load(Relaxed).into())
+    }
 }
 
 #[derive(Clone)]
@@ -52,7 +77,8 @@ impl<K, V> Default for Node<K, V> {
 impl<K, V> Node<K, V> {
     fn new(keys: List<K>, slots: Slots<K, V>) -> Self {
         let body = Arc::new(Body { last_check: LastCheck::default(), keys, slots });
-        let node = Node { sum: Word::default(), open: Word::default(), body };
+        let (sum, open, finger) = Default::default();
+        let node = Node { sum, open, finger, body };
         node.open.set(bits_below(node.slots()));
         node
     }
@@ -66,20 +92,13 @@ impl<K, V> Node<K, V> {
 }
 
 #[inline]
-fn bits_below(slot: usize) -> u64 {
+fn bits_below(slot: usize) -> usize {
     (1 << slot) - 1
-}
-
-/// How many of the sorted `keys` are at most `key`. A scan lets the CPU fetch several cache lines at once,
-/// where a binary search waits for each.
-#[inline]
-pub(crate) fn count_up_to<K: Ord>(keys: &[K], key: &K) -> usize {
-    keys.iter().take_while(|it| key.cmp(it).is_ge()).count()
 }
 
 impl<K: Content + Ord, V: Content> Node<K, V> {
     /// Its contents, for a reader.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn body(&self) -> &Body<K, V> {
         self.body.last_check.renew::<(K, V)>(|| {
             let are_keys_sound = match self.body.slots {
@@ -146,28 +165,35 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
     }
 
     /// The slot that leads to `key`, or else the place in a leaf where it belongs.
-    #[inline]
-    fn find(body: &Body<K, V>, key: &K) -> Result<usize, usize> {
-        if let Slots::Branch { .. } = body.slots {
-            return Ok(count_up_to(&body.keys, key));
+    ///
+    /// This is a finger search, because a command looks up the same few keys many times. A scan lets the
+    /// CPU fetch several cache lines at once, where a binary search waits for each.
+    #[inline(always)]
+    fn find(&self, key: &K) -> Result<usize, usize> {
+        let (keys, mut slot) = (self.body.keys.as_slice(), self.finger.get());
+        let is_leaf = matches!(self.body.slots, Slots::Leaf(_));
+        if is_leaf && keys.get(slot) == Some(key) {
+            return Ok(slot);
         }
-        for (slot, other) in body.keys.iter().enumerate() {
-            match key.cmp(other) {
-                Ordering::Greater => {}
-                Ordering::Equal => return Ok(slot),
-                Ordering::Less => return Err(slot),
-            }
+        while keys.get(slot).is_some_and(|it| key.cmp(it).is_ge()) {
+            slot += 1;
         }
-        Err(body.keys.len())
+        while slot > 0 && keys.get(slot - 1).is_none_or(|it| key.cmp(it).is_lt()) {
+            slot -= 1;
+        }
+        let is_in_leaf = is_leaf && keys[..slot].last() == Some(key);
+        slot -= usize::from(is_in_leaf);
+        self.finger.set(slot);
+        if is_leaf && !is_in_leaf { Err(slot) } else { Ok(slot) }
     }
 
     pub(crate) fn get(&self, key: &K) -> Option<(&K, &V)> {
-        let mut body = self.body();
+        let mut node = self;
         loop {
-            let slot = Self::find(body, key).ok()?;
+            let (body, slot) = (node.body(), node.find(key).ok()?);
             match &body.slots {
                 Slots::Leaf(values) => return Some((&body.keys[slot], &values[slot])),
-                Slots::Branch { children, .. } => body = children[slot].body(),
+                Slots::Branch { children, .. } => node = &children[slot],
             }
         }
     }
@@ -175,7 +201,7 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
     pub(crate) fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         let mut node = self;
         loop {
-            let slot = Self::find(&node.body, key).ok()?;
+            let slot = node.find(key).ok()?;
             node.open_slot(slot);
             match &mut Arc::make_mut(&mut node.body).slots {
                 Slots::Leaf(values) => return Some(&mut values[slot]),
@@ -209,7 +235,7 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
     }
 
     fn insert_below(&mut self, key: K, value: V) -> Option<V> {
-        let found = Self::find(&self.body, &key);
+        let found = self.find(&key);
         match found {
             Ok(slot) => self.open_slot(slot),
             Err(slot) => self.note_new_slot(slot),
@@ -290,7 +316,7 @@ impl<K: Content + Ord, V: Content> Node<K, V> {
     }
 
     fn remove_below(&mut self, key: &K) -> Option<(K, V)> {
-        let slot = Self::find(&self.body, key).ok()?;
+        let slot = self.find(key).ok()?;
         self.open_slot(slot);
         let Body { keys, slots, .. } = Arc::make_mut(&mut self.body);
         let removed = match slots {

@@ -2,10 +2,10 @@
 
 use std::fmt;
 use std::ops::{Deref, DerefMut};
-use std::sync::Arc;
 
 use coppice_proof::Checksum;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use triomphe::Arc;
 
 use crate::Content;
 use crate::check::{LastCheck, Word, checksum, ensure, sum_to_store, transplant_checksums};
