@@ -104,7 +104,7 @@ fn rests_grow_longer_and_end_when_a_bond_is_freed() {
 fn a_slow_machine_takes_only_what_it_can_finish() {
     let paces = [(offer(0).task.profile.system, 5.0)].into();
     let mut story = Story::new(Caution { paces, ..Caution::default() });
-    let too_slow = Qualm::TooSlow { expected: Span(30), allowed: Span(30) };
+    let too_slow = DeclineReason::TooSlow { expected: Span(30), allowed: Span(30) };
     assert_eq!(story.risk_policy.weigh(&offer(0), story.now), Err(too_slow));
     assert_eq!(
         story.risk_policy.weigh(&Assignment { work: Work(4), ..offer(1) }, story.now),
@@ -170,7 +170,7 @@ fn the_bonds_of_an_earlier_run_count_until_they_are_freed_though_no_notice_says_
 fn an_expired_lease_is_at_risk_until_its_slash_settles() {
     let false_win = Step::Ended(LeaseOutcome::Won { reward: Amount(6) });
     for step in
-        [Step::DeliveryRefused, Step::GiveBackRefused, Step::Gone, Step::Declined, false_win]
+        [Step::DeliveryRefused, Step::GiveBackRefused, Step::Gone, Step::ClaimRefused, false_win]
     {
         let mut story = Story::risking(6);
         assert!(story.takes(0));

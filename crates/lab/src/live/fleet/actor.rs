@@ -9,18 +9,22 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_backend::Purpose;
 use coppice_market::{Assignment, FailureCause, LeaseId};
-use coppice_proof::{Address, Capabilities, Digest, ProofSystem, StandIn, SystemName, Systems};
+use coppice_proof::{
+    Address, Capabilities, Digest, JobId, ProofSystem, StandIn, SystemName, Systems,
+};
 use coppice_prover::{Executor, GaveUp, HonestExecutor, Job, Observer};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use super::channel::Troupe;
-use super::life::Understatement;
 use crate::adversary::{Character, Conduct, Forgery, Opportunity, Plan};
 use crate::cast::{Prover, is_poisoned};
 use crate::history::{Fact, Step};
 use crate::live::Recorder;
 use crate::scenario::ProvingCosts;
+
+/// How many times longer each job takes than its operator has declared.
+pub type Understatement = Arc<dyn Fn(JobId) -> f64 + Send + Sync>;
 
 /// A prover's pace and vices.
 pub(super) struct Actor {
@@ -205,7 +209,7 @@ impl Observer for Actor {
             Told::Offered(assignment) => Step::Offered { time_allowed: assignment.time_allowed },
             Told::Claiming => Step::Claiming,
             Told::Leased { expires_at } => Step::Leased { expires_at },
-            Told::Declined => Step::Declined,
+            Told::ClaimRefused => Step::Declined,
             Told::Delivering => Step::Delivering { valid: is_valid() },
             Told::DeliveringAhead => Step::DeliveringAhead { valid: is_valid() },
             Told::DeliveryRefused => Step::DeliveryRefused,
@@ -215,7 +219,7 @@ impl Observer for Actor {
                 self.forged.lock().remove(&lease);
                 Step::Ended(outcome)
             }
-            Told::Passed(_)
+            Told::Declined(_)
             | Told::Resumed(_)
             | Told::Delivered { .. }
             | Told::GiveBackRefused
