@@ -18,7 +18,7 @@ use crate::peers::wire::Peers;
 use crate::raft::election::LostLeader;
 use crate::raft::election::{SeenVotes, Truce};
 use crate::raft::transfer::Incoming;
-use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots};
+use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots, read_state};
 use crate::suspects::Suspects;
 use crate::{Config, Eras, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
 
@@ -110,7 +110,7 @@ impl Node {
             return Ok(Report { vote, has_lost_data, incarnations, is_attester, ..found });
         };
         let (boot, log) = (self.boot(), self.log.clone());
-        let report = raft.with_raft_state(move |state| Report {
+        let report = read_state(raft, move |state| Report {
             boot,
             vote: Some(state.vote_ref().leader_id),
             last: state.log_ids.last().copied(),
@@ -124,6 +124,6 @@ impl Node {
             incarnations,
             is_attester: true,
         });
-        report.await.or(Err(Refusal::Stopped))
+        report.await.ok_or(Refusal::Stopped)
     }
 }

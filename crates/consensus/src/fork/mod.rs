@@ -30,7 +30,7 @@ use crate::disk::SavedSnapshot;
 use crate::node::Node;
 use crate::peers::codec;
 use crate::peers::refusal::{Answer, Refusal};
-use crate::raft::{LogId, Raft, Types, Vote};
+use crate::raft::{LogId, Raft, Types, Vote, read_state};
 
 /// What this node holds at one moment.
 struct Held {
@@ -47,7 +47,7 @@ struct Held {
 impl Held {
     async fn at(node: &Node, raft: &Raft, indexes: Vec<u64>) -> Answer<Held> {
         let (applied, watermark) = (node.lineage.clone(), node.log.watermark().applied());
-        let held = raft.with_raft_state(move |state| {
+        let held = read_state(raft, move |state| {
             let applied = applied.lock();
             let id_at = |index| Some((index, applied.id_at(index).or(state.log_ids.get(index))?));
             let committed = state.local_committed().copied().into_iter().chain(applied.last());
@@ -60,7 +60,7 @@ impl Held {
                 ids: indexes.into_iter().filter_map(id_at).collect(),
             }
         });
-        held.await.or(Err(Refusal::Stopped))
+        held.await.ok_or(Refusal::Stopped)
     }
 
     fn is_committed(&self, index: u64) -> bool {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::NodeId;
 use crate::node::Node;
 use crate::peers::refusal::{Answer, Refusal};
-use crate::raft::{LeaderId, LogId, Raft};
+use crate::raft::{LeaderId, LogId, Raft, read_state};
 
 /// What a voter tells a reader.
 #[derive(Serialize, Deserialize)]
@@ -32,11 +32,11 @@ pub(crate) async fn view(node: &Node, raft: &Raft) -> Answer<View> {
     if vote.node_id != node.config.id {
         return Ok(View { vote, lead: None });
     }
-    let lead = raft.with_raft_state(|state| {
+    let lead = read_state(raft, |state| {
         let is_own = |entry: &LogId| entry.leader_id == state.vote_ref().leader_id;
         let committed = state.cluster_committed().copied().filter(is_own)?;
         let voters = state.membership_state.effective().membership().get_joint_config().clone();
         state.server_state.is_leader().then_some(Lead { committed, voters })
     });
-    Ok(View { vote, lead: lead.await.or(Err(Refusal::Stopped))? })
+    Ok(View { vote, lead: lead.await.ok_or(Refusal::Stopped)? })
 }

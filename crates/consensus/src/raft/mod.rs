@@ -24,3 +24,13 @@ pub(crate) use self::types::{
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
+
+/// Reads Raft's state, unless Raft has stopped. The caller may give up, which `with_raft_state` would log as an error.
+pub(crate) async fn read_state<T: Send + 'static>(
+    raft: &Raft,
+    read: impl FnOnce(&openraft::RaftState<Types>) -> T + Send + 'static,
+) -> Option<T> {
+    let (sender, answer) = tokio::sync::oneshot::channel();
+    raft.external_request(|state| _ = sender.send(read(state))).await.ok()?;
+    answer.await.ok()
+}
