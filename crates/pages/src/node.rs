@@ -26,6 +26,7 @@ pub(crate) struct Node<K, V> {
     open: ShortWord,
     /// Where the last search ended, and the next starts. No result depends on it, so it has no checksum.
     finger: ShortWord,
+    /// This `Arc` has no weak count, so a write to an unshared node takes no locked instruction.
     body: Arc<Body<K, V>>,
 }
 
