@@ -27,6 +27,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [What a command costs the market](market-cost.md) · `f86bbd8`
 - [The market in checksummed pages](pages.md)
 - [A backlog must not lower capacity](backlog-cost.md)
+- [A burst wore the governor's rate down](governor.md)
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
 - [A majority's copies, and why long proofs collapsed](majority-copies.md)

@@ -26,6 +26,7 @@ All runs shared a very busy machine, whose load changed the capacity by a factor
 
 **The cause is not confirmed, and neither is the cure.** The fall was reproduced. Encoding took 7 to 8% of the coordinators' CPU before the burst, and `perf` could not attach during it.
 After the changes, throughput still fell for a minute while most slots were idle. So the governor's answer to the burst's first wave is the next suspect.
+[The governor was a cause.](governor.md)
 
 `coppice bench --backlog 500` against `--backlog 20` won 244 against 362 jobs/s over 20 s, and 272 against 278 over 45 s. The profiles of the second pair differ by about 2% of the CPU, half of it in encoding.
 

@@ -64,3 +64,21 @@ The first two and the last three rows are wall time, and the first two are singl
 - **The tests damage a market by decoding changed bytes,** which would give it valid checksums. `Page::with_damage` keeps the old ones, as a flipped bit does.
 
 **What it costs in promises.** Damage that nobody reads or writes stops its node within 5 s and one digest. In a small market that took about one second. No answer comes from it in either case.
+
+## A second try at 25 µs
+
+The variants ran side by side on a busy host, and ended with the same digest of the market. Each figure is one run, in µs a command.
+
+| variant | 600 provers | 20,000 provers | kept |
+|---|---|---|---|
+| Before | 25.0, 23.6 | 49, 50, 51, 49 | |
+| Each node starts a search where its last one ended | 22.0 | 49, 52, 56 | yes |
+| That, and an `Arc` with no weak count | 23.3, 19.4 | 50, 52, 53, 50 | yes |
+| Both, and a prefetch of a whole node when a search moves to it | 24.3 | 49 | no |
+| The first two with huge pages | | 39.5, against 49.0 | no: they cost [30 to 55% more memory](saturation.md) |
+
+*We guessed that repeated searches were the cost.* That holds only in a small market. With 20,000 provers, the hottest instructions are the first load from each node or page.
+A job touches about ten trees, and no caller had more than 7% of the time. The next step is one page for a prover's stake, machines and scores, found by the prover's number.
+That changes the stored layout, and was not built.
+
+A lower bound on the offers of one command would shorten the longest stall. But the last leaves of a large batch would then wait for a later command, so the bound stays at 512.

@@ -17,4 +17,6 @@
 
 **Cost.** The last two rows are still slower than without the damping. Every quicker return that we tried brought the swing back. None of this was measured on real nodes.
 
+[A later governor](../governor.md) replaced this mechanism, and passes the same tests.
+
 **Test.** `a_slow_second_now_and_then_does_not_hold_up_a_burst_of_work`, `a_long_overload_holds_up_a_burst_of_work_for_under_a_minute`

@@ -20,6 +20,8 @@ with proving times of 5 to 30 s, the worst moment is 6 to 20% better. The mean m
 
 **Cost.** After a long overload the capacity [returns more slowly](slow-second-holds-offers-back.md). That was not measured on real nodes.
 
+[A later governor](../governor.md) replaced this mechanism, and passes the same tests.
+
 **Test.** `whenever_a_steep_fall_comes_queues_are_short_after_110_seconds`, `whenever_a_steep_fall_comes_queues_are_short_soon_after_the_proofs_from_before_it`,
 `whatever_the_proving_time_an_overloaded_node_stays_busy_with_short_queues`, and for the limit
 `no_governor_that_keeps_a_node_busy_has_short_queues_90_seconds_after_a_steep_fall`
