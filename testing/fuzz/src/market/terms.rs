@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use coppice_market::*;
 use coppice_proof::{BatchId, RollupName, Sequence};
 
-use super::amendments::is_suspended;
+use super::stories::is_suspended;
 
 #[derive(Default)]
 pub(super) struct Terms {
