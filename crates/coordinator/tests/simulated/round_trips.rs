@@ -111,7 +111,6 @@ async fn seal_to_offer(batch: Transactions, witness: Bytes, pause: Duration) -> 
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "it needs pushed digests"]
 async fn a_leaf_is_offered_within_five_round_trips_of_its_seal() {
     let (sealed, offered) = seal_to_offer(transactions(), Bytes::new(), LONG_PAUSE).await;
     assert_round_trips(sealed, offered, 5.0);
@@ -119,7 +118,6 @@ async fn a_leaf_is_offered_within_five_round_trips_of_its_seal() {
 
 /// A witness is taken only once its batch has paid for it.
 #[tokio::test(start_paused = true)]
-#[ignore = "it needs pushed digests"]
 async fn a_witness_costs_one_more_way_through_the_log_and_nothing_else() {
     let witness = Bytes::from("witness");
     let batch = transactions().with_plan(Plan::even(1, [Some(Blob::of(&witness))])).unwrap();
