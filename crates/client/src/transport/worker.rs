@@ -26,8 +26,8 @@ const SILENCE: Duration = Duration::from_secs(5);
 pub(super) type Roads = Arc<Mutex<BTreeMap<Index, Weak<Road>>>>;
 
 pub(super) struct Road {
-    channel: transport::Channel,
-    failed: Notify,
+    pub(super) channel: transport::Channel,
+    pub(super) failed: Notify,
 }
 
 impl Road {
@@ -36,6 +36,7 @@ impl Road {
         match uri.path().rsplit('/').next()? {
             "Deliver" => Some(Uri::from_static("/coppice.v1.Worker/Deliver")),
             "GetInputs" => Some(Uri::from_static("/coppice.v1.Worker/GetInputs")),
+            "WatchInputs" => Some(Uri::from_static("/coppice.v1.Worker/WatchInputs")),
             _ => None,
         }
     }
@@ -68,13 +69,7 @@ impl Transport {
         address: &str,
         hello: SignedRequest,
     ) -> Result<Infallible, ApiError> {
-        let mut url: RpcUrl =
-            format!("https://{address}").parse().map_err(ApiError::unavailable)?;
-        url.security = match self.state.lock().urls[index].security {
-            Security::Cleartext => Security::Cleartext,
-            _ => Security::Holder(worker.0),
-        };
-        let channel = dial::channel(&url, Some(worker.1), &self.connector);
+        let channel = self.worker_channel(index, worker, address)?;
         let mut stub = WorkerClient::new(channel.clone());
         let mut pulses = stub.attend(tonic::Request::new(hello.to_wire())).await?.into_inner();
         let road = Arc::new(Road { channel, failed: Notify::new() });
@@ -89,8 +84,24 @@ impl Transport {
         }
     }
 
+    /// A channel to one `worker` of the coordinator at `index`, which dials when it is first used.
+    pub(super) fn worker_channel(
+        &self,
+        index: Index,
+        worker: (Address, MachineName),
+        address: &str,
+    ) -> Result<transport::Channel, ApiError> {
+        let mut url: RpcUrl =
+            format!("https://{address}").parse().map_err(ApiError::unavailable)?;
+        url.security = match self.state.lock().urls[index].security {
+            Security::Cleartext => Security::Cleartext,
+            _ => Security::Holder(worker.0),
+        };
+        Ok(dial::channel(&url, Some(worker.1), &self.connector))
+    }
+
     /// Whether calls to the coordinator at `index` can take a road to its worker.
-    pub(super) fn has_road(&self, index: Index) -> bool {
+    pub(crate) fn has_road(&self, index: Index) -> bool {
         self.roads.lock().get(&index).is_some_and(|road| road.strong_count() > 0)
     }
 }

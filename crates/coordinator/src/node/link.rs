@@ -9,10 +9,11 @@ use coppice_proof::{Address, JobId, MachineName};
 use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::log::Request;
 use coppice_protocol::{ApiError, Hello, SignedRequest};
-use coppice_worker::{Answer, Coordinator, LocatedInputs, link};
+use coppice_worker::{Answer, Coordinator, LocatedInputs, LocatedPush, Screening, link};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Node;
+use crate::replica::Push;
 use crate::storage::Attachment;
 
 impl Node {
@@ -86,6 +87,14 @@ impl Coordinator for Linked {
         self.node.core.replica.market().may_work(account, signer).is_err()
     }
 
+    async fn screen_upload(
+        &self,
+        demand: Option<String>,
+        request: SignedRequest,
+    ) -> Result<Answer<Screening>, ApiError> {
+        self.answer(demand, self.node.writes.screen_upload(request)).await
+    }
+
     async fn received(
         &self,
         demand: Option<String>,
@@ -111,5 +120,23 @@ impl Coordinator for Linked {
             self.answer(demand, self.node.reads.locate_inputs(job, has_room)).await?;
         let too_long = || ApiError::unavailable("this leaf is too long for a link");
         Ok(Answer { era, outcome: outcome.transpose().ok_or_else(too_long)? })
+    }
+
+    async fn next_push(
+        &self,
+        demand: Option<String>,
+        hello: SignedRequest,
+        waits: bool,
+    ) -> Result<Answer<Option<LocatedPush>>, ApiError> {
+        let next = async {
+            let queue = self.node.work.pushes(&hello)?;
+            if !waits {
+                return Ok(None);
+            }
+            let Push { job, inputs, notice } = queue.next().await?;
+            let inputs = self.node.reads.locate_pushed(inputs).await.ok();
+            Ok(inputs.map(|inputs| LocatedPush { job, inputs, notice }))
+        };
+        self.answer(demand, next).await
     }
 }

@@ -5,6 +5,7 @@
 //! | when a member on duty fails, abstains or disagrees | that majority can agree no more |
 //! | when one is far slower than another | it may be frozen |
 //! | during a change of members | every proposed member must come to hold every blob |
+//! | at once, if it is a proof of a tight batch | any member may be the gateway of the next merge's machine |
 //! | within [`LAST_CALL`] of its lease's expiry | see below |
 //!
 //! Suppose that checks are queued past the expiry, and one holder lies that it had nothing. With the
@@ -32,8 +33,10 @@ use crate::storage::{Body, Content};
 /// A proof that is undecided this close to its lease's expiry is offered to every member.
 const LAST_CALL: Span = Span::seconds(5);
 /// How long the members on duty are waited for: when all is quick, and at the most.
-const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+const LEAST_PATIENCE: Duration = Duration::from_millis(150);
 const MOST_PATIENCE: Duration = Duration::from_secs(10);
+/// What a majority is taken to need until one has reported, which makes the first wait half a second.
+const FIRST_USUAL: Duration = Duration::from_millis(120);
 /// What a healthy link carries at the least: 20 MB a second.
 const BYTES_PER_MILLISECOND: u64 = 20_000;
 /// How often a holder looks for proofs to offer. A proof's own gateway has at least this long.
@@ -41,7 +44,7 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const READ_AT_ONCE: usize = 8;
 
 /// How long `request` may still wait before every member must be offered it.
-pub(super) fn time_to_last_call(request: &Request, market: &Market) -> Duration {
+pub(crate) fn time_to_last_call(request: &Request, market: &Market) -> Duration {
     let Request::Deliver(signed) = request else { return Duration::MAX };
     let soon = market.lease_time() + LAST_CALL;
     match market.expiry(signed.request.lease) {
@@ -69,6 +72,7 @@ impl Widening {
         if after.is_zero() {
             token.cancel();
         }
+        let usual = if usual.is_zero() { FIRST_USUAL } else { usual };
         Widening { token, sent_at: Instant::now(), usual, for_bytes, after }
     }
 
@@ -76,7 +80,7 @@ impl Widening {
     /// So the wait goes by the first member to report, and by how long a majority usually takes.
     pub(super) fn note_report(&mut self) {
         let expected = self.sent_at.elapsed().max(self.usual);
-        self.after = self.after.min(LEAST_PATIENCE + self.for_bytes + 2 * expected);
+        self.after = self.after.min(LEAST_PATIENCE + self.for_bytes + 3 * expected);
     }
 
     /// Waits for `work`, and widens the group if its time comes meanwhile.
