@@ -138,14 +138,15 @@ impl World<'_> {
         }
     }
 
-    /// How long from now something that was just committed takes to reach a client.
-    pub(super) fn way_back(&mut self, line: Line) -> Duration {
-        self.relay(line.gateway) + self.delays.hop()
+    /// How long from now something that was just committed takes to reach a client. The leader tells
+    /// the members, they sync and push their digests, and any gateway answers once it has a majority's.
+    pub(super) fn way_back(&mut self) -> Duration {
+        self.delays.majority_write(self.cluster.serving.len()) + self.delays.hop()
     }
 
     /// Sends news of what was just committed down a client's stream.
     pub(super) fn stream(&mut self, line: Line, news: Happening) {
-        let arrives = self.now + self.way_back(line);
+        let arrives = self.now + self.way_back();
         let clear = &mut self.connections.of(line.client).stream_clear;
         *clear = arrives.max(*clear);
         self.agenda.add(*clear, news);

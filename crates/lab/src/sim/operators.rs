@@ -6,7 +6,7 @@ use std::time::Duration;
 use coppice_market::{
     Abandon, AbandonReceipt, Admission, Amount, BatchChange, BatchFinding, Blob, Command,
     Instruction, Preview, ProvedBatch, Receipt, Refusal, Registration, RollupEvent, Rules, Signed,
-    Submission, Vetted,
+    Submission, Vetted, is_long,
 };
 use coppice_proof::{
     Address, BatchId, Digest, JobId, Manifest, Position, Sequence, StandInSettings, State,
@@ -54,7 +54,7 @@ pub(super) struct SimulatedRollup {
     checks: VecDeque<Result<Digest, String>>,
     /// The state after the last batch that was checked.
     checked_state: State,
-    seen_final: u64,
+    proofs_collected: u64,
 }
 
 impl SimulatedRollup {
@@ -76,7 +76,7 @@ impl SimulatedRollup {
             checks: VecDeque::new(),
             checked_state: registration.start,
             registration,
-            seen_final: 0,
+            proofs_collected: 0,
         }
     }
 
@@ -95,7 +95,7 @@ impl SimulatedRollup {
     pub(super) fn is_drained(&mut self) -> bool {
         self.outbox.pending().is_none()
             && self.abandoning.is_none()
-            && self.seen_final >= self.outbox.batches_kept()
+            && self.proofs_collected >= self.outbox.batches_kept()
     }
 
     pub(super) fn is_poisoned(&self, job: JobId) -> bool {
@@ -205,7 +205,7 @@ impl World<'_> {
             }
             (answer, _) => Err(answer.expect_err("an abandon has only one kind of receipt")),
         };
-        let way_back = self.way_back(line);
+        let way_back = self.way_back();
         self.after(way_back, Happening::AbandonAnswer(line, Box::new(answer)));
     }
 
@@ -232,7 +232,7 @@ impl World<'_> {
 
     fn submit(&mut self, line: Line) {
         let bytes = self.rollups[line.client.number()].batch_bytes();
-        let storing = self.delays.store(bytes, self.cluster.serving.len());
+        let storing = self.storing(bytes);
         let delay = self.delays.transfer(bytes) + storing + self.ordering(line.gateway);
         self.after(delay, Happening::Submission(line));
     }
@@ -262,7 +262,7 @@ impl World<'_> {
                 self.admit(line.client.number(), submission)
             }
         };
-        let way_back = self.way_back(line);
+        let way_back = self.way_back();
         self.after(way_back, Happening::Answer(line, Box::new(answer)));
     }
 
@@ -325,13 +325,21 @@ impl World<'_> {
                 self.after(Duration::ZERO, Happening::Operates(rollup));
             }
             if change == BatchChange::Final {
-                self.rollups[rollup].seen_final += 1;
                 if let Some(result) = self.rollups[rollup].checks.pop_front() {
                     self.observe(Fact::ProofChecked { batch, result });
-                    self.observe(Fact::ProofCollected { batch });
                 }
+                // A gateway has only some of the long proofs. It asks its peers for their parts a hop
+                // before the news is confirmed, so the final proof comes a hop after the news.
+                let proof = Blob { digest: Digest::ZERO, size: self.proof_bytes() };
+                let assembly = if is_long(proof) { self.delays.hop() } else { Duration::ZERO };
+                self.after(assembly, Happening::Collects(rollup, batch));
             }
         }
+    }
+
+    pub(super) fn collect_proof(&mut self, rollup: usize, batch: BatchId) {
+        self.rollups[rollup].proofs_collected += 1;
+        self.observe(Fact::ProofCollected { batch });
     }
 }
 

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use coppice_market::{
-    Command, LeaseId, LeaseRequest, LeaseTime, ReceiptBatch, RequestKind, RequestReceipt, Span,
-    Workload,
+    Command, LeaseId, LeaseRequest, LeaseTime, MAX_CLOCK_SKEW, ReceiptBatch, RequestKind,
+    RequestReceipt, Span, Workload,
 };
 use coppice_proof::Digest;
 
-use super::World;
+use super::{TIMELINE, World};
 
 /// A coordinator gives a proof 250 ms to be decided, and then logs its receipt with the next batch.
 const RECEIPT_DELAY: Duration = Duration::from_millis(350);
@@ -41,6 +41,17 @@ impl Docket {
 }
 
 impl World<'_> {
+    /// From a gateway's having `bytes` until it could have a majority's verdicts, checks aside.
+    ///
+    /// No member signs while the market's time trails its own clock by more than a tolerance. On long
+    /// links that happens in every round of readings, and lasts until the next round is applied.
+    pub(super) fn storing(&mut self, bytes: u64) -> Duration {
+        let (rtt, interval) = (self.scenario.network.rtt, self.market.rules().reading_interval);
+        let lag = TIMELINE.timestamp(self.now + rtt / 2) - self.market.now();
+        let stale_for = Duration::from(lag - MAX_CLOCK_SKEW - interval.scaled(2, 1));
+        self.delays.store(bytes, self.cluster.serving.len()) + stale_for.min(2 * rtt)
+    }
+
     /// Sends the coordinators a proof that takes `storing` to reach their disks.
     pub(super) fn vet(&mut self, lease: LeaseId, storing: Duration, is_valid: bool) -> Docket {
         *self.dockets.entry(lease).or_insert_with(|| {
