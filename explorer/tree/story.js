@@ -4,7 +4,7 @@ import { STATES } from '../lib/attempts.js';
 import { h } from '../lib/dom.js';
 import { count, jobName, length, plural } from '../lib/format.js';
 import { to } from '../lib/links.js';
-import { card, figures, link, muted, table } from '../parts/layout.js';
+import { card, link, muted, table } from '../parts/layout.js';
 import { mark, state } from '../parts/marks.js';
 import { proverLink } from '../parts/names.js';
 import { empty } from '../parts/states.js';
@@ -47,12 +47,13 @@ export function criticalPath(tree, now, expectedIn) {
 
 /** Shows a `TimeSplit`. */
 export const timeSplit = ({ proving, transfer, checks, consensus, waiting }) =>
-  card('Where its time went', 'Along its critical path, by this coordinator', figures(
-    ['Proving', length(proving), 'until each proof had arrived'],
-    ['Transfer', length(transfer), 'of the batch and of inputs'],
-    ['Checks', length(checks), 'by the coordinators'],
-    ['Consensus', length(consensus), 'from verdict to log'],
-    ['Waiting', length(waiting), 'for provers or earlier batches']));
+  card('Where its time went', 'Along its critical path, by this coordinator', table([
+    ['Proving', 'until each proof had arrived', proving],
+    ['Transfer', 'of the batch and of inputs', transfer],
+    ['Checks', 'by the coordinators', checks],
+    ['Consensus', 'from each verdict to the log', consensus],
+    ['Waiting', 'for provers or earlier batches', waiting],
+  ], [['Part', row => row[0]], ['What it counts', row => muted(row[1]), 'wide'], ['Time', row => length(row[2]), 'number']]));
 
 /** The attempts that let a job down, with forgeries and the highest levels first. */
 export function incidents({ jobs }) {

@@ -35,6 +35,18 @@ impl Network {
         transit + self.timeouts().take_while(|_| draws.random_bool(self.loss)).sum::<Duration>()
     }
 
+    /// Draws how long a message waits behind an earlier, lost one, on a connection that carries a
+    /// message every `interval`. TCP delivers in order.
+    pub(crate) fn head_of_line_wait(&self, interval: Duration, draws: &mut impl Rng) -> Duration {
+        if self.loss == 0.0 {
+            return Duration::ZERO;
+        }
+        let since_last_loss =
+            draws.sample::<f64, _>(rand_distr::Exp1) * interval.as_secs_f64() / self.loss;
+        let timeout = (self.rtt + RETRANSMISSION_FLOOR).as_secs_f64();
+        Duration::from_secs_f64((timeout - since_last_loss).max(0.0))
+    }
+
     /// The delay from losses that only one message in a billion exceeds.
     pub(crate) fn worst_retransmissions(&self) -> Duration {
         self.timeouts().take(1e-9_f64.log(self.loss).ceil() as usize).sum()

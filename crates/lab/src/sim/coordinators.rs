@@ -46,6 +46,7 @@ pub(super) fn signed<T>(account: Address, number: u64, request: T) -> Signed<T> 
 impl World<'_> {
     /// Commits a command now, and tells everyone what it caused.
     pub(super) fn apply(&mut self, command: Command) -> Result<Receipt, Refusal> {
+        self.delays.note_command(self.now);
         let mut events = std::mem::take(&mut self.events);
         let answer = self.market.apply(command, &mut events);
         for event in events.drain(..) {
