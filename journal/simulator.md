@@ -64,3 +64,24 @@ the 80 checks a second that eight cores do. Nothing slows offers when checking i
 In four of the six, honest proofs waited longer than the slash delay and were slashed; in the other
 two the run did not finish. This has been seen only in the simulator, whose queue of checks has no
 bound. It was fixed later: see [the backlog of checks](check-backlog.md).
+
+## Long links
+
+The simulator was far too hopeful across continents. It lacked three steps, which are now modelled with the product's own numbers.
+
+| step | how it showed |
+|---|---|
+| No answer leaves before a majority's digests. Short inputs come with the offer, and long ones cost a read barrier | By reading the code |
+| No member signs while the market's time trails its clock by 0.7 s. That time trails by two to four round trips | With four leaves, a drill took 14 round trips at 150 ms, and 18 at 250 ms |
+| A lost packet holds up all that follows it on the log's connections | At 200 ms and 1% loss, consensus took 16.1 s of a drill's batch, and 4.9 s of the simulator's |
+
+| median, seal to final | drill | with the first step | with all three |
+|---|--:|--:|--:|
+| The usual load at 200 ms and 1% loss, with five faults | 70.7 s | 58.1 s | 68.0 s |
+| `one-block.toml` | 9.6 s | 5.0 s | 5.0 s |
+| The same with proofs of 40 kB and checks of 1 ms | 6.6 s | 4.9 s | 4.9 s |
+| Four leaves at 250 ms | 6.0 s | 4.3 s | 4.5 s |
+
+Each drill ran once, from a debug build, on four shared cores. There a step through the log took about 65 ms with no distance at all, and the checks of `one-block.toml` saturate those cores.
+The simulator describes an unhurried machine, so none of that was put into it. It does not explain the whole gap: at 150 ms about 0.1 s a step is left, and at 250 ms about 0.3 s.
+In the first row two errors partly cancel: the simulator has 6.6 s less of consensus, and 3.2 s more of waiting.
