@@ -18,6 +18,7 @@ impl Market {
     pub(super) fn enact(&mut self, serial: u64) {
         let (since, first_entry) = (self.now(), self.supply().next_serial);
         let (working_stake, proof_bytes) = (self.rules.working_stake(), self.rules.max_proof_bytes);
+        let price = self.rules.price;
         let agreed = &mut self.governance.amendments[serial as usize - 1];
         agreed.status = AmendmentStatus::InForce { since, first_entry };
         for change in agreed.amendment.changes.clone() {
@@ -30,6 +31,9 @@ impl Market {
         }
         if self.rules.max_proof_bytes != proof_bytes {
             self.recount_all_space();
+        }
+        if self.rules.price != price {
+            self.price_changed();
         }
         self.events.push(Event::Amended(serial));
     }

@@ -9,10 +9,12 @@ mod amendments;
 mod bounded_commands;
 mod capabilities;
 mod check_queue;
+mod conditions;
 mod declarations;
 mod difference;
 mod extra_time;
 mod holders;
+mod keys_and_owners;
 mod leaves;
 mod notices;
 mod objections;
@@ -42,6 +44,8 @@ const STEPS: &[Step] = &[
     receipts::step,
     objections::step,
     amendments::step,
+    conditions::step,
+    keys_and_owners::step,
     holders::step,
     check_queue::step,
     bounded_commands::step,
