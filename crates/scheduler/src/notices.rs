@@ -7,9 +7,9 @@
 //!
 //! The merge waits for its turn like any job, and goes elsewhere if the slot has been taken by then.
 
-use coppice_proof::{BatchId, Capabilities, JobId, LeaseId, Position, Span};
+use coppice_proof::{BatchId, Capabilities, JobId, LeaseId, LeaseTime, Position, Span};
 
-use crate::batch::Batch;
+use crate::batch::{Attempt, Batch};
 use crate::forecast::Forecast;
 use crate::pool::Pool;
 use crate::{MachineId, Offer, Purpose, placement};
@@ -25,9 +25,27 @@ impl Forecast<'_> {
         let terms = self.rollup.terms;
         terms.hurry && terms.window <= TIGHT_LEVEL.scaled(u64::from(batch.depth()) + 1, 1)
     }
+
+    /// Until when a merge counts on the attempt that had its notice. That attempt fetches nothing, and
+    /// its delivery waits for no claim, so it has half of the usual overhead.
+    pub(crate) fn noticed_proof_due_at(
+        &self,
+        batch: &Batch,
+        merge: Position,
+        attempt: &Attempt,
+    ) -> Option<LeaseTime> {
+        batch.had_notice(merge, attempt).then(|| {
+            self.due_at(batch, self.work(batch, merge), attempt)
+                .before(self.overhead().scaled(1, 2))
+        })
+    }
 }
 
 impl Batch {
+    pub(crate) fn had_notice(&self, merge: Position, attempt: &Attempt) -> bool {
+        attempt.number == 0 && self.notices.get(&merge) == Some(&attempt.machine)
+    }
+
     /// The merge whose left child is at `position`.
     fn merge_led_by(&self, position: Position) -> Option<Position> {
         let tree = self.tree();

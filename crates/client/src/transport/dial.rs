@@ -15,9 +15,10 @@ use tonic::transport::{Channel, Endpoint, Uri};
 use super::trust::{self, Roots};
 use crate::Error;
 
-/// Wide enough that a megabyte of inputs crosses a 100 ms link without waiting for credit.
-const STREAM_WINDOW: u32 = 4 << 20;
-const CONNECTION_WINDOW: u32 = 16 << 20;
+/// One stream pushes the inputs of all a machine's slots, and HTTP/2 returns credit only when half of a
+/// window is spent. So 8 MiB always cross without waiting a round trip for credit.
+const STREAM_WINDOW: u32 = 16 << 20;
+const CONNECTION_WINDOW: u32 = 32 << 20;
 /// TLS asks for 4 kB at a time, which would be sixty system calls for one proof.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// For TCP alone. A coordinator that thousands reach at once may take much longer to get round to

@@ -13,7 +13,8 @@
 //! A majority's checks are enough, so the gateway names one majority ([`duty_rota`]). A long inner proof
 //! goes to that majority alone, until there is a reason for [`widening`]. Everything else goes to every
 //! member. Those that are not on duty, if they are busy with costly checks, stand by: they check only what
-//! the log has not accepted a moment later ([`coppice_worker::Checker`] says how long that is).
+//! the log has not accepted a moment later ([`coppice_worker::Checker`] says how long that is), and what
+//! their own machines' notices wait for.
 //!
 //! Clients resend when answers are slow, which is when there is least to spare. So the bytes of a resent
 //! request are not pushed. A coordinator that turns out to lack them pulls them.

@@ -42,7 +42,10 @@ impl Observer for Counts {
 /// Has a daemon on this `line` prove a tight batch, which must cost it nothing. Says how many proofs
 /// it sent before their offers, and how many merges it claimed.
 async fn prove_on(line: impl FnOnce(Line) -> Line) -> (usize, usize) {
-    let stage = Stage::new(3, 0, |_| {}).await;
+    prove_at(Stage::new(3, 0, |_| {}).await, line).await
+}
+
+async fn prove_at(stage: Stage, line: impl FnOnce(Line) -> Line) -> (usize, usize) {
     let (key, reads) = (Key::from_seed(b"prover"), &stage.nodes[0].reads);
     let (address, stake) = (key.address(), Rules::default().minimum_stake.scaled(2, 1));
     stage.open_account(&key, Instruction::Stake(stake)).await;
@@ -92,6 +95,14 @@ async fn its_merges_are_delivered_before_their_offers_and_need_no_claims() {
     let (sent_ahead, claims) = prove_on(|line| line).await;
     assert!(sent_ahead >= MERGES - 1, "only one merge may be a trial, and {sent_ahead} were not");
     assert!(claims + sent_ahead <= MERGES, "it claimed {claims}, and sent {sent_ahead} ahead");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_gateway_that_is_off_duty_still_checks_what_its_notices_wait_for() {
+    let stage = Stage::with_checks_of(Duration::from_millis(5), 3, 0, |_| {}).await;
+    *stage.network.distance.lock() = Duration::from_millis(10);
+    let (sent_ahead, _) = prove_at(stage, |line| line).await;
+    assert!(sent_ahead >= MERGES, "only {sent_ahead} merges had notices");
 }
 
 #[tokio::test(start_paused = true)]

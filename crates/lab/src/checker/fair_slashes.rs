@@ -42,14 +42,14 @@ fn slashed_by(Payment { read_at, made_at, .. }: Payment, story: &Story) -> Durat
 
 /// Holds the slash against what the prover really did.
 fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
-    let is_forgery = |slash: &Slash| matches!(slash.evidence, Evidence::Forgery { .. });
-    let is_expiry = matches!(lease.outcome(), Some(LeaseOutcome::Expired { .. }))
-        || lease.evidence.as_deref().is_some_and(|it| !is_forgery(it));
-    // A forgery may have been its own claim, but no expiry follows from that.
-    let claimed = lease.claim_sent.or(lease.forgery_sent.filter(|_| !is_expiry));
+    // A forgery that was sent on a notice is its own claim, but no expiry follows from that.
+    let claimed = lease.claim_sent.or(lease.forged_at().filter(|_| lease.was_sent_ahead()));
     let claimed = claimed.ok_or("an offer that it had not claimed, or was done with")?;
-    let is_bound = lease.granted.is_some() || lease.forgery_sent.is_some() && !is_expiry;
-    require(!lease.declined || is_bound, "though its claim was declined")?;
+    // So is a forgery that did not wait for the answer to its claim.
+    let is_bound = |declined| {
+        lease.granted.is_some() || lease.forged_at().is_some_and(|sent| sent <= declined)
+    };
+    require(lease.declined.is_none_or(is_bound), "though its claim was declined")?;
     require(lease.rewards.is_empty(), "which had won")?;
     match lease.outcome() {
         Some(LeaseOutcome::Cancelled) => return Err("which was cancelled"),
@@ -61,9 +61,10 @@ fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
         }
         _ => {}
     }
-    if lease.forgery_sent.is_some() {
+    if lease.forged_at().is_some() {
         return Ok(());
     }
+    let is_forgery = |slash: &Slash| matches!(slash.evidence, Evidence::Forgery { .. });
     let accused = matches!(lease.outcome(), Some(LeaseOutcome::Forged { .. }))
         || lease.evidence.as_deref().is_some_and(is_forgery);
     require(!accused, "for a forgery that it never sent")?;
@@ -92,7 +93,7 @@ fn give_back(lease: &LeaseStory, slash: Payment, job: &JobStory, story: &Story) 
     let was_given_back = in_time.is_some_and(|(acknowledged, expiry)| acknowledged < expiry);
     let mut rewards = job.leases.iter().flat_map(|lease| &lease.rewards);
     let was_proved = job.reopened || rewards.any(|reward| reward.made_at <= slash.made_at);
-    let was_forged = lease.forgery_sent.is_some();
+    let was_forged = lease.forged_at().is_some();
     require(!was_given_back || was_proved || was_forged, "a job given back that nobody had proved")
 }
 

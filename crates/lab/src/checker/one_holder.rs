@@ -33,12 +33,12 @@ impl Promise for OneHolder {
 }
 
 /// The most leases of `job` that were certainly live at one moment.
+///
+/// A valid proof ends no term here. Nothing is granted after a win, so terms that overlap later were all live at the win.
 pub(crate) fn most_live_leases(job: &JobStory, story: &Story) -> usize {
-    // Any valid proof may have won the moment that it was sent.
-    let proved = job.leases.iter().filter_map(|lease| lease.valid_proof_sent).min();
     let term = |lease: &LeaseStory| {
         let expiry = earliest_expiry(lease, story).or(Some(Duration::ZERO));
-        let ends = [expiry, lease.forgery_sent, lease.give_back_sent, proved];
+        let ends = [expiry, lease.forged_at(), lease.give_back_sent];
         Some(lease.granted?.0..ends.into_iter().flatten().min()?)
     };
     let terms = job.leases.iter().filter_map(term);

@@ -111,7 +111,7 @@ impl Load {
         if let Err(breakdown) = played.and(closed.flatten()) {
             report.broke_down(format!("{breakdown:#}"));
         }
-        if !report.violations.is_empty() {
+        if !report.passed() {
             history.save(&self.directory.join("history.jsonl"))?;
         }
         Ok(report)

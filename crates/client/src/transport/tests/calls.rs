@@ -28,6 +28,16 @@ async fn a_busy_client_goes_on_being_answered_when_its_coordinator_freezes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pinned_uploads_never_start_at_the_spare() {
+    let transport = transport(0);
+    let (pin, _crowd) = (transport.pin_uploads(), [(); 3].map(|()| transport.ticket(0)));
+    assert_eq!(transport.ticket(750_000).index, 0);
+    assert_ne!(transport.ticket(0).index, 0);
+    drop(pin);
+    assert_ne!(transport.ticket(750_000).index, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_spare_that_lets_a_call_down_is_replaced() {
     let transport = transport(0);
     let _crowd = [(); 3].map(|()| transport.ticket(0));

@@ -6,7 +6,7 @@ use super::*;
 
 impl History {
     /// Adds another lease of the same job, claimed at `at` and granted.
-    fn grant_again(&mut self, at: Duration, lease: LeaseId) {
+    pub(super) fn grant_again(&mut self, at: Duration, lease: LeaseId) {
         self.grant(at, LeaseId { attempt: 99, ..lease });
     }
 
@@ -17,7 +17,7 @@ impl History {
         self.add_step(at, holding, Step::Leased { expires_at: LeaseTime(0) });
     }
 
-    fn claimed(&mut self, holding: Holding) -> Duration {
+    pub(super) fn claimed(&mut self, holding: Holding) -> Duration {
         *self.step(holding, |step| step == Step::Claiming).0
     }
 }

@@ -4,6 +4,7 @@ mod batches;
 mod giving_up;
 mod leases;
 mod money;
+mod notices;
 
 use std::sync::LazyLock;
 use std::time::Duration;

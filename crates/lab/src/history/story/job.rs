@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use coppice_market::{Amount, LeaseId, LeaseOutcome, LeaseTime, Slash, Span, Timestamp};
+use coppice_market::{Amount, Evidence, LeaseId, LeaseOutcome, LeaseTime, Slash, Span, Timestamp};
 use coppice_proof::{Address, JobId};
 
 use crate::adversary::Conduct;
@@ -18,9 +18,17 @@ pub(crate) struct JobStory {
     pub(crate) leases: Vec<LeaseStory>,
     /// The honest proving that each head start did before any offer: by whom, how much at speed 1, and when.
     worked_ahead: Vec<(Address, Duration, Range<Duration>)>,
-    /// The proofs that were sent on notices: by whom, when, and whether each was valid.
-    sent_ahead: Vec<(Address, Duration, bool)>,
+    sent_ahead: Vec<SentAhead>,
     pub(super) last_heard: Duration,
+}
+
+/// A proof that was sent on a notice, before any offer.
+#[derive(Clone, Copy)]
+struct SentAhead {
+    prover: Address,
+    machine: u16,
+    at: Duration,
+    valid: bool,
 }
 
 /// One offer or lease. Each time is the first at which that happened.
@@ -35,18 +43,19 @@ pub(crate) struct LeaseStory {
     pub(crate) claim_sent: Option<Duration>,
     /// When the claim was known to be granted, and the expiry that it stated.
     pub(crate) granted: Option<(Duration, LeaseTime)>,
-    pub(crate) declined: bool,
+    pub(crate) declined: Option<Duration>,
     /// Proving done in good faith, at speed 1.
     pub(crate) honest_work: Duration,
     pub(crate) valid_proof_sent: Option<Duration>,
     pub(crate) forgery_sent: Option<Duration>,
-    was_sent_ahead: bool,
+    /// The machines that sent a proof for it on a notice.
+    senders_ahead: Vec<u16>,
     pub(crate) give_back_sent: Option<Duration>,
     pub(crate) give_back_acknowledged: Option<Duration>,
-    /// When the latest proof was sent. A daemon that restarts proves and sends again, and can get
-    /// no answer to what it sent before.
-    last_sent: Duration,
-    /// From the sending of a refused proof until its refusal.
+    /// When the latest proof was sent, if it was valid. A daemon that restarts proves and sends again,
+    /// and can get no answer to what it sent before.
+    last_sent: Option<Duration>,
+    /// From the sending of a refused, valid proof until its refusal.
     pub(crate) delivery_refused: Option<Range<Duration>>,
     /// When the prover learnt how it ended.
     pub(crate) ended: Option<(Duration, LeaseOutcome)>,
@@ -73,14 +82,15 @@ impl JobStory {
     }
 
     /// Takes in what `prover` did on a notice. A proof counts for the first offer, if that is its prover's.
-    pub(super) fn absorb_ahead(&mut self, at: Duration, prover: Address, step: Step) {
+    pub(super) fn absorb_ahead(&mut self, at: Duration, prover: Address, machine: u16, step: Step) {
         match step {
             Step::WorkedAhead { conduct: Conduct::Honest, work, took } => {
                 self.worked_ahead.push((prover, work, at.saturating_sub(took)..at))
             }
             Step::DeliveringAhead { valid } => {
-                self.sent_ahead.push((prover, at, valid));
-                self.leases.iter_mut().for_each(|it| it.absorb_sent_ahead((prover, at, valid)));
+                let sent = SentAhead { prover, machine, at, valid };
+                self.sent_ahead.push(sent);
+                self.leases.iter_mut().for_each(|it| it.absorb_sent_ahead(sent));
             }
             _ => {}
         }
@@ -124,16 +134,21 @@ impl JobStory {
 
     /// A lease that was asked for after a proof of the job was acknowledged, and still granted.
     ///
-    /// The claim is what counts, because an offer may have been on its way all the while.
+    /// The claim is what counts, because an offer may have been on its way all the while. A proof
+    /// that is sent on a notice is a claim too, and any claim that follows its win is only a repeat.
     pub(crate) fn redone_by(&self) -> Option<&LeaseStory> {
         let acknowledged = if self.reopened { Duration::ZERO } else { self.first_win()?.0 };
         self.leases.iter().find(|lease| {
-            // A claim that follows its own winning delivery is answered as a repeat.
-            let is_repeat = lease.won_at().is_some()
-                && lease.valid_proof_sent.is_some_and(|sent| sent <= acknowledged);
-            !is_repeat
-                && lease.granted.is_some()
-                && lease.claim_sent.is_some_and(|sent| sent > acknowledged)
+            let is_accepted = match self.reopened {
+                // A resend is told of its original's win, so only the ledger can show a second one.
+                true => !lease.rewards.is_empty(),
+                false => lease.won_at().is_some(),
+            };
+            let by_proof = lease.valid_proof_sent.filter(|_| lease.was_sent_ahead() && is_accepted);
+            let by_claim = lease.granted.and(lease.claim_sent);
+            let is_late = |sent: Option<Duration>| sent > Some(acknowledged);
+            let is_repeat = by_proof.is_some() && lease.won_at() == Some(acknowledged);
+            is_late(by_proof) || is_late(by_claim) && !is_repeat
         })
     }
 
@@ -155,14 +170,14 @@ impl LeaseStory {
             time_allowed: None,
             claim_sent: None,
             granted: None,
-            declined: false,
+            declined: None,
             honest_work: Duration::ZERO,
             valid_proof_sent: None,
             forgery_sent: None,
-            was_sent_ahead: false,
+            senders_ahead: Vec::new(),
             give_back_sent: None,
             give_back_acknowledged: None,
-            last_sent: Duration::ZERO,
+            last_sent: None,
             delivery_refused: None,
             ended: None,
             revised: None,
@@ -172,16 +187,16 @@ impl LeaseStory {
         }
     }
 
-    fn absorb_sent_ahead(&mut self, (prover, at, valid): (Address, Duration, bool)) {
+    fn absorb_sent_ahead(&mut self, SentAhead { prover, machine, at, valid }: SentAhead) {
         if (self.id.attempt, self.prover) == (0, prover) {
-            self.was_sent_ahead = true;
+            self.senders_ahead.push(machine);
             self.note_sent(at, valid);
         }
     }
 
     fn note_sent(&mut self, at: Duration, valid: bool) {
         (if valid { &mut self.valid_proof_sent } else { &mut self.forgery_sent }).get_or_insert(at);
-        self.last_sent = at;
+        self.last_sent = valid.then_some(at);
     }
 
     pub(super) fn absorb(&mut self, at: Duration, machine: u16, step: Step) {
@@ -189,8 +204,8 @@ impl LeaseStory {
             known.get_or_insert(value);
         }
         // A proof that one machine sent on a notice also fits an offer to another of the same prover.
-        let may_be_a_sibling = self.was_sent_ahead && matches!(step, Step::Ended(_));
-        if !may_be_a_sibling && *self.machines[0].get_or_insert(machine) != machine {
+        let is_answer = self.senders_ahead.contains(&machine) && matches!(step, Step::Ended(_));
+        if !is_answer && *self.machines[0].get_or_insert(machine) != machine {
             first(&mut self.machines[1], machine);
         }
         match step {
@@ -200,7 +215,7 @@ impl LeaseStory {
             }
             Step::Claiming => first(&mut self.claim_sent, at),
             Step::Leased { expires_at } => first(&mut self.granted, (at, expires_at)),
-            Step::Declined => self.declined = true,
+            Step::Declined => first(&mut self.declined, at),
             Step::Worked { conduct, work, took } => {
                 first(&mut self.proving, at.saturating_sub(took)..at);
                 if conduct == Conduct::Honest {
@@ -211,12 +226,26 @@ impl LeaseStory {
             Step::Delivering { valid } => self.note_sent(at, valid),
             Step::GivingBack => first(&mut self.give_back_sent, at),
             Step::GivenBack => first(&mut self.give_back_acknowledged, at),
-            Step::DeliveryRefused => first(&mut self.delivery_refused, self.last_sent..at),
+            Step::DeliveryRefused => {
+                self.last_sent.iter().for_each(|&sent| first(&mut self.delivery_refused, sent..at))
+            }
             Step::Ended(outcome) if self.outcome().is_some_and(|known| known != outcome) => {
                 self.revised = Some(outcome);
             }
             Step::Ended(outcome) => first(&mut self.ended, (at, outcome)),
         }
+    }
+
+    pub(crate) fn was_sent_ahead(&self) -> bool {
+        !self.senders_ahead.is_empty()
+    }
+
+    /// When it sent a forgery that may have ended it. None did if it is known to have expired.
+    pub(crate) fn forged_at(&self) -> Option<Duration> {
+        let is_expiry = |slash: &Slash| matches!(slash.evidence, Evidence::Expiry { .. });
+        let has_expired = matches!(self.outcome(), Some(LeaseOutcome::Expired { .. }))
+            || self.evidence.as_deref().is_some_and(is_expiry);
+        self.forgery_sent.filter(|_| !has_expired)
     }
 
     pub(crate) fn outcome(&self) -> Option<LeaseOutcome> {
@@ -249,7 +278,7 @@ impl LeaseStory {
             Some(_) => true,
             // A prover that has had no answer to its proof may yet claim.
             None if self.claim_sent.is_none() => self.valid_proof_sent.is_none(),
-            None => self.declined || !self.rewards.is_empty() || !self.slashes.is_empty(),
+            None => self.declined.is_some() || !self.rewards.is_empty() || !self.slashes.is_empty(),
         }
     }
 }

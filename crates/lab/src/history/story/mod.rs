@@ -89,10 +89,10 @@ impl Story {
         match fact {
             &Fact::Lease {
                 prover,
+                machine,
                 lease,
                 step: step @ (Step::WorkedAhead { .. } | Step::DeliveringAhead { .. }),
-                ..
-            } => self.job(lease.job).absorb_ahead(at, prover, step),
+            } => self.job(lease.job).absorb_ahead(at, prover, machine, step),
             &Fact::Lease { prover, machine, lease, step } => {
                 self.lease(lease, prover).absorb(at, machine, step)
             }
