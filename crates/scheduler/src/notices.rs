@@ -12,7 +12,7 @@ use coppice_proof::{BatchId, Capabilities, JobId, LeaseId, LeaseTime, Position, 
 use crate::batch::{Attempt, Batch};
 use crate::forecast::Forecast;
 use crate::pool::Pool;
-use crate::{MachineId, Offer, Purpose, placement};
+use crate::{MachineId, Offer, Purpose, Ratio, placement};
 
 /// A batch is tight if its window has at most this long for each level of its tree. Across continents
 /// a level takes about half of that, beyond its proving, if its prover fetches and claims.
@@ -26,18 +26,31 @@ impl Forecast<'_> {
         terms.hurry && terms.window <= TIGHT_LEVEL.scaled(u64::from(batch.depth()) + 1, 1)
     }
 
-    /// Until when a merge counts on the attempt that had its notice. That attempt fetches nothing, and
-    /// its delivery waits for no claim, so it has half of the usual overhead.
-    pub(crate) fn noticed_proof_due_at(
+    /// Until when a *brief* job counts on an attempt. Such a job is in a tight batch, and takes no longer
+    /// than a claim. Its time is mostly round trips, which can be counted, and a needless copy is cheap.
+    pub(crate) fn brief_job_due_at(
         &self,
         batch: &Batch,
-        merge: Position,
+        position: Position,
         attempt: &Attempt,
     ) -> Option<LeaseTime> {
-        batch.had_notice(merge, attempt).then(|| {
-            self.due_at(batch, self.work(batch, merge), attempt)
-                .before(self.overhead().scaled(1, 2))
-        })
+        (self.is_tight(batch) && attempt.capabilities.contains(Capabilities::NOTICES))
+            .then_some(())?;
+        let claim = self.known_claim_delay()?;
+        // Tight batches have less than the usual overhead, which makes their machines seem too fast.
+        let pace = self.fleet.get(attempt.machine).record.pace.get()?.max(Ratio::ONE);
+        let proving = self.work(batch, position) * pace;
+        (proving <= claim && !attempt.is_renewed).then_some(())?;
+        // A claim takes 3.5 round trips. A proof takes 4.5 and its proving. After a notice it
+        // takes 1.5 and its proving, and at least 3.
+        let wait = if batch.had_notice(position, attempt) {
+            claim.max(claim.scaled(3, 7) + proving)
+        } else if attempt.is_claimed {
+            claim.scaled(9, 7) + proving
+        } else {
+            claim
+        };
+        Some(attempt.offered_at + wait + self.network_margin())
     }
 }
 

@@ -1,11 +1,13 @@
 //! How soon a job gets a second machine, once the first has stalled or vanished.
 
-use coppice_proof::{BatchId, Capabilities, LeaseId, Sequence, Span, SystemName, Timestamp};
+use coppice_proof::{
+    BatchId, Capabilities, LeaseId, Position, Sequence, Span, SystemName, Timestamp,
+};
 use coppice_scheduler::*;
 
 const TICK: Span = Span(100);
 
-/// Two machines, and batches of one leaf.
+/// Two machines, and small batches.
 struct World {
     scheduler: Scheduler,
     now: Now,
@@ -19,8 +21,7 @@ impl World {
         World::with(work, Span(600_000), TICK)
     }
 
-    /// The machines have proved enough jobs of this `work` to be measured.
-    fn with(work: Span, window: Span, claim_delay: Span) -> World {
+    fn unmeasured(work: Span, window: Span) -> World {
         let system: SystemName = "stand-in".parse().expect("a name");
         let network = Network { policy: Policy::Race, tick: TICK, lease_allowance: Span(10_000) };
         let mut scheduler = Scheduler::new(Params::DEFAULT, network, [system]);
@@ -31,25 +32,49 @@ impl World {
         let next = BatchId::new("tern".parse().expect("a name"), Sequence(0));
         let terms = RollupTerms { system, window, hurry: true, backlog_limit: 3 };
         scheduler.add_rollup(next.rollup, terms);
-        let mut world = World { scheduler, now: Now::default(), next, work, window };
-        for _ in 0..60 {
-            let lease = world.offer();
-            world.answer_after(claim_delay, lease, LeaseEvent::Claimed);
-            world.answer_after(work + claim_delay, lease, LeaseEvent::Ended(Ending::Proved));
-            world.scheduler.remove_batch(lease.job.batch);
-        }
+        World { scheduler, now: Now::default(), next, work, window }
+    }
+
+    /// The machines have proved enough jobs of this `work` to be measured.
+    fn with(work: Span, window: Span, claim_delay: Span) -> World {
+        let mut world = World::unmeasured(work, window);
+        world.prove(60, claim_delay, work + claim_delay);
         world
     }
 
+    /// Jobs of 200 ms in tight batches, at round trips of 150 ms.
+    fn across_continents(window: Span) -> World {
+        let mut world = World::unmeasured(Span(200), window);
+        world.prove(1_000, Span(500), Span(400));
+        world
+    }
+
+    fn prove(&mut self, jobs: usize, claim_delay: Span, claim_to_proof: Span) {
+        for _ in 0..jobs {
+            let lease = self.offer();
+            self.answer_after(claim_delay, lease, LeaseEvent::Claimed);
+            self.answer_after(claim_to_proof, lease, LeaseEvent::Ended(Ending::Proved));
+            self.scheduler.remove_batch(lease.job.batch);
+        }
+    }
+
     fn offer(&mut self) -> LeaseId {
+        self.add_batch(1);
+        self.next_lease()
+    }
+
+    fn add_batch(&mut self, leaves: usize) {
         let work = BatchWork {
-            leaves: vec![self.work],
+            leaves: vec![self.work; leaves],
             merge: self.work,
             needs: Capabilities::NONE,
             price: 0,
         };
         self.scheduler.add_batch(self.next, work, self.now.time + self.window);
         self.next.sequence = self.next.sequence.next();
+    }
+
+    fn next_lease(&mut self) -> LeaseId {
         let offer = self.scheduler.next_offer(|_| true).expect("a machine is idle");
         self.scheduler.lease_started(&offer, 0, self.now.lease);
         LeaseId { job: offer.job, attempt: 0 }
@@ -68,7 +93,12 @@ impl World {
 
     /// From an offer, to which nothing comes but this `answer`, until the job's next offer.
     fn time_to_race(&mut self, answer: Option<LeaseEvent>) -> Span {
-        let (lease, offered_at) = (self.offer(), self.now.lease);
+        let lease = self.offer();
+        self.time_to_race_of(lease, answer)
+    }
+
+    fn time_to_race_of(&mut self, lease: LeaseId, answer: Option<LeaseEvent>) -> Span {
+        let offered_at = self.now.lease;
         answer.into_iter().for_each(|event| self.answer_after(TICK, lease, event));
         while self.scheduler.next_offer(|_| true).is_none() {
             self.tick();
@@ -117,4 +147,37 @@ fn an_outage_spares_a_lease_only_as_far_as_its_window_allows() {
         world.now.lease - back_at
     });
     assert!((Span(1_000)..Span(1_500)).contains(&short) && long == Span(3_000), "{short:?}");
+}
+
+#[test]
+fn across_continents_a_brief_job_is_raced_once_its_round_trips_are_over() {
+    let world = || World::across_continents(Span(3_000));
+    assert_eq!(world().time_to_race(None), Span(600));
+    assert_eq!(world().time_to_race(Some(LeaseEvent::Claimed)), Span(900));
+}
+
+#[test]
+fn across_continents_a_merge_that_stalls_after_its_notice_is_raced_within_a_second() {
+    let mut world = World::across_continents(Span(6_000));
+    world.add_batch(2);
+    let leaves = [(); 2].map(|()| world.next_lease());
+    for event in [LeaseEvent::Claimed, LeaseEvent::Ended(Ending::Proved)] {
+        world.answer_after(Span(500), leaves[0], event);
+        world.answer_after(Span::ZERO, leaves[1], event);
+    }
+    let root = leaves[0].job.batch.job(Position { level: 1, index: 0 });
+    world.scheduler.job_ready(root, world.now.lease);
+    let merge = world.next_lease();
+    let wait = world.time_to_race_of(merge, Some(LeaseEvent::Claimed));
+    assert_eq!(wait, Span(600));
+}
+
+#[test]
+fn a_network_s_first_claim_makes_no_other_offer_seem_unanswered() {
+    let mut world = World::unmeasured(Span(700), Span(10_000));
+    world.add_batch(8);
+    let leaves = [(); 8].map(|()| world.next_lease());
+    world.answer_after(Span(300), leaves[0], LeaseEvent::Claimed);
+    world.answer_after(Span(300), leaves[1], LeaseEvent::Claimed);
+    assert!(world.scheduler.next_offer(|_| true).is_none());
 }

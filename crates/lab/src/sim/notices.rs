@@ -26,7 +26,7 @@ impl World<'_> {
         self.notices.given.get(&offer.job).filter(|_| offer.attempt == 0).map(|it| it.0)
     }
 
-    /// A valid proof is at the gateway of `line` after `delay`, and goes on to the next merge's gateway.
+    /// A valid proof takes `delay` to reach the gateway of `line` and to be checked. It goes on to the next merge's gateway.
     pub(super) fn spread(&mut self, lease: LeaseId, line: Line, mut delay: Duration) {
         if self.market.is_tight(lease.job.batch) {
             let merger = self.market.noticed_above(lease.job).map(|it| self.prover_numbers[&it]);
@@ -34,7 +34,7 @@ impl World<'_> {
             if merger.is_none_or(|it| it.gateway != line.gateway) {
                 delay += self.delays.transfer(self.proof_bytes());
             }
-            self.after(delay + self.scenario.work.check, Happening::Checked(lease));
+            self.after(delay, Happening::Checked(lease));
         }
     }
 

@@ -54,6 +54,7 @@ impl World<'_> {
 
     /// Sends the coordinators a proof that takes `storing` to reach their disks.
     pub(super) fn vet(&mut self, lease: LeaseId, storing: Duration, is_valid: bool) -> Docket {
+        let bytes = if self.market.is_tight(lease.job.batch) { self.proof_bytes() } else { 0 };
         *self.dockets.entry(lease).or_insert_with(|| {
             let received_at = Some(self.market.lease_time() + Span::from(storing));
             let held = self
@@ -62,7 +63,7 @@ impl World<'_> {
                 .filter(|it| it.expires_at.is_none() || received_at < it.expires_at);
             let (kind, digest) = (RequestKind::Delivery, Digest::ZERO);
             let request = |account| LeaseRequest { lease, kind, digest, account, signer: account };
-            let checking = self.delays.check(self.now, self.cluster.quorum_workers());
+            let checking = self.delays.check(self.now, self.cluster.quorum_workers(), bytes);
             Docket {
                 received: self.now + storing,
                 checked: self.now + storing + checking,

@@ -101,7 +101,8 @@ pub(crate) fn must_leave(
 }
 
 /// Whether a merge that is not ready yet will probably be a trial. Those are a batch's first few.
-/// A fleet's first batch is slow enough without them.
+/// A fleet's first batch is slow enough without them. A trial that is a left child would cost the
+/// merge above it a notice too, so right children are taken.
 pub(crate) fn is_kept_for_trial(
     forecast: Forecast<'_>,
     shares: &Shares,
@@ -112,7 +113,8 @@ pub(crate) fn is_kept_for_trial(
     let place = batch.place(position, Need::Machine);
     position.level == 1
         && forecast.fleet.usual_pace.get().is_some()
-        && u64::from(position.index) < batch.trials_left
+        && (position.index % 2 == 1 || batch.leaves() < 4)
+        && u64::from(position.index / 2) < batch.trials_left
         && Candidate::new(forecast, shares, reserve, (id, batch), place, &untouched)
             .trial()
             .is_some()
