@@ -5,6 +5,7 @@ use coppice_proof::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::batch::PagedManifest;
 use crate::batch::timed_work;
 use crate::commands::{profile_of_batch, seal_time};
 use crate::rollup::Rollup;
@@ -129,7 +130,7 @@ pub(crate) struct RecentBatches {
 const COST_MEMORY: u64 = 8;
 
 impl RecentBatches {
-    pub(crate) fn add(&mut self, manifest: &Manifest, fee: Amount, refund: Amount) {
+    pub(crate) fn add(&mut self, manifest: &PagedManifest, fee: Amount, refund: Amount) {
         let leaves = manifest.leaves.iter().map(|leaf| leaf.work.0);
         let mean_leaf = leaves.fold(0, u64::saturating_add) / manifest.leaves.len() as u64;
         self.work = Some((Work(mean_leaf), manifest.merge_work));
@@ -165,10 +166,11 @@ impl Market {
 
         let time = self.now();
         let batch = rollup.next_batch();
-        let deadline =
-            seal_time(query.sealed_at.unwrap_or(time), time) + rollup.registration.window;
+        let terms = rollup.registration.for_scheduler(&rollup.next_terms());
+        let deadline = seal_time(query.sealed_at.unwrap_or(time), time) + terms.window;
         let needs = Capabilities::UNEVEN_TREES.only_if(tree.is_uneven());
-        let duration = self.scheduler.quote(batch, timed_work(rules, tree, needs, work), deadline);
+        let duration =
+            self.scheduler.quote(batch, terms, timed_work(rules, tree, needs, work), deadline);
         Ok(Quote {
             batch,
             time,

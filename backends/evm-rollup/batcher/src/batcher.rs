@@ -208,7 +208,7 @@ impl Batcher {
         let waited = self.waiting_since.get_or_insert_with(Instant::now).elapsed();
         let is_due = once || waited >= max_wait || waiting.get() >= shape.blocks();
         let open = rollup.next_sequence.0 - rollup.next_final.0;
-        if is_due && open < rollup.registration.backlog_limit.into() {
+        if is_due && open < rollup.next_terms().backlog_limit.into() {
             self.submit(rollup, anchor, waiting).await?;
         }
         Ok(false)
@@ -363,7 +363,7 @@ async fn register(options: &Options, node: &Node, signer: &Signer) -> Result<()>
             let profile = rollup.next_profile();
             ensure!(
                 (profile.system, profile.settings) == (guest.system, settings),
-                "{name} has another program; change that with `coppice rollup set-program`"
+                "{name} has another program; change that with `coppice rollup set-terms`"
             );
         }
         Err(error) if error.is(RefusalCode::UnknownRollup) => {
