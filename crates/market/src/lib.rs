@@ -82,7 +82,7 @@ mod view;
 
 pub use amount::Amount;
 pub use backpressure::{Space, Workload};
-pub use clock::{JournalLoss, MAX_CLOCK_SKEW, MonotonicClock};
+pub use clock::{JournalLoss, MAX_CLOCK_SKEW, MonotonicClock, Stagger};
 pub use command::*;
 pub use coppice_proof::{Blob, InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, Span, Timestamp};
 pub use coppice_scheduler::{Params, Policy, Ratio};

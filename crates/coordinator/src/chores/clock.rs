@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_consensus::Haste;
-use coppice_market::{MonotonicClock, Reading, Space, Span, Timestamp, Workload};
+use coppice_market::{MonotonicClock, Reading, Space, Span, Stagger, Timestamp, Workload};
 use coppice_protocol::log::Record;
 use tokio::time::{self, Instant, MissedTickBehavior};
 
@@ -59,7 +59,7 @@ impl Timekeeper {
     /// Commits readings for ever.
     pub(crate) async fn run(self) {
         let (mut clock, mut patience) = (MonotonicClock::default(), Patience::default());
-        let booted = Instant::now();
+        let (booted, mut stagger) = (Instant::now(), Stagger::default());
         let mut ticks = time::interval(self.reading_interval.into());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -81,6 +81,11 @@ impl Timekeeper {
             let has_time = self.replica.market().now() > Timestamp::default();
             if has_time {
                 self.replica.set_in_service(true);
+            }
+            let (round, own) = (started.elapsed().into(), self.replica.own);
+            let pause = stagger.pause(round, own, &self.replica.market());
+            if pause > Span::ZERO {
+                ticks.reset_after(pause.into());
             }
         }
     }

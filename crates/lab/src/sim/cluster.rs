@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::MonotonicClock;
+use coppice_market::{MonotonicClock, Stagger};
 use coppice_proof::Address;
 
 use super::address;
@@ -17,6 +17,7 @@ pub(super) struct Node {
     pub(super) boot: u64,
     /// It starts again with each boot.
     pub(super) monotonic: MonotonicClock,
+    pub(super) stagger: Stagger,
     pub(super) booted_at: Duration,
     /// Counts the times that it stopped serving, which ends its chain of readings.
     pub(super) spell: u32,
@@ -61,6 +62,7 @@ impl Cluster {
             address: address(seed, "coordinator", number as u64),
             boot: 0,
             monotonic: MonotonicClock::default(),
+            stagger: Stagger::default(),
             booted_at: Duration::ZERO,
             spell: 0,
             life: Life::Up,

@@ -148,7 +148,9 @@ impl World<'_> {
             self.apply_reading(reading);
             let applied = self.now + self.relay(node);
             let interval: Duration = self.market.rules().reading_interval.into();
-            self.sign_reading(node, applied.max(signed + interval));
+            let host = &mut self.cluster.nodes[node];
+            let pause = host.stagger.pause((applied - signed).into(), host.address, &self.market);
+            self.sign_reading(node, applied.max(signed + interval) + Duration::from(pause));
         }
     }
 
