@@ -22,6 +22,7 @@ use rustls::pki_types::ServerName;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tonic::Status;
@@ -42,6 +43,9 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const UNSENT_BYTES: u32 = 4 << 20;
 
 /// Connections to the other coordinators, made on first use and again after every loss.
+///
+/// The control lane is always in use. Each time it connects it opens the other lanes, so that the first
+/// proof after a start waits for no handshakes.
 pub(in crate::server) struct Dialler {
     certificate: Certificate,
     /// The places that the config gives, which count for more than the membership's.
@@ -84,7 +88,12 @@ impl Dialler {
     fn channel(&self, peer: Address, lane: Lane) -> Option<Channel> {
         let mut routes = self.routes.lock();
         let Route { place, lanes } = routes.get_mut(&peer)?;
-        Some(lanes.entry(lane).or_insert_with(|| self.connect(peer, place.clone(), lane)).clone())
+        if lanes.is_empty() {
+            let connect = |lane, opens| self.connect(peer, place.clone(), lane, opens);
+            lanes.extend([Lane::Log, Lane::Proofs, Lane::Bulk].map(|it| (it, connect(it, vec![]))));
+            lanes.insert(Lane::Control, connect(Lane::Control, lanes.values().cloned().collect()));
+        }
+        lanes.get(&lane).cloned()
     }
 
     fn tls_to(&self, peer: Address) -> TlsConnector {
@@ -94,7 +103,7 @@ impl Dialler {
 
     /// After a partition TCP may wait for minutes before it tries again, so a connection that stops
     /// answering pings is replaced. A ping queues behind the data, so busy lanes are given longer.
-    fn connect(&self, peer: Address, place: String, lane: Lane) -> Channel {
+    fn connect(&self, peer: Address, place: String, lane: Lane, opens: Vec<Channel>) -> Channel {
         let patience = match lane {
             Lane::Control | Lane::Log => Duration::from_secs(2),
             Lane::Proofs => Duration::from_secs(3),
@@ -108,7 +117,14 @@ impl Dialler {
         let _inside = runtime.enter();
         let tls = self.tls_to(peer);
         let connector = tower::service_fn(move |_| {
-            shake_hands(tls.clone(), place.clone(), name).map_ok(TokioIo::new)
+            let opens = opens.clone();
+            shake_hands(tls.clone(), place.clone(), name).map_ok(|stream| {
+                // A channel connects only for a call. The peer refuses an empty message.
+                for channel in opens {
+                    tokio::spawn(timeout(CONNECT_TIMEOUT, channel.oneshot(request(Bytes::new()))));
+                }
+                TokioIo::new(stream)
+            })
         });
         Endpoint::from_static("http://peer")
             .connect_timeout(CONNECT_TIMEOUT)
@@ -120,6 +136,11 @@ impl Dialler {
             .max_frame_size(FRAME_BYTES)
             .connect_with_connector_lazy(connector)
     }
+}
+
+fn request(message: Bytes) -> Request<Body> {
+    let head = Request::post("/").header(CONTENT_LENGTH, message.len());
+    head.body(Body::new(Full::new(message))).expect("a well-formed call")
 }
 
 async fn shake_hands(
@@ -136,9 +157,7 @@ impl Network for Dialler {
     async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
         let unknown = || Unreachable(format!("no address is known for {peer}"));
         let channel = self.channel(peer, lane).ok_or_else(unknown)?;
-        let call = Request::post("/").header(CONTENT_LENGTH, message.len());
-        let call = call.body(Body::new(Full::new(message))).expect("a well-formed call");
-        let reply = channel.oneshot(call).await;
+        let reply = channel.oneshot(request(message)).await;
         let reply = reply
             .map_err(|error| Unreachable(Status::from_error(error.into()).message().into()))?;
         let is_answer = reply.status().is_success();
@@ -175,6 +194,37 @@ impl Network for Dialler {
         let mut routes = self.routes.lock();
         if routes.get(&peer).is_none_or(|route| route.place != place) {
             routes.insert(peer, Route { place: place.into(), lanes: BTreeMap::new() });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_protocol::Key;
+    use rustls::sign::SingleCertAndKey;
+    use tokio::net::TcpListener;
+    use tokio_rustls::TlsAcceptor;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_on_the_control_lane_connects_every_lane() {
+        let [own, peer] = [b"oak", b"ash"].map(|seed| Key::from_seed(seed));
+        let key = Arc::new(SingleCertAndKey::from(Certificate::new(&peer).key()));
+        let acceptor = TlsAcceptor::from(Arc::new(tls::server(Verifier::for_anybody(), key)));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (certificate, peer) = (Certificate::new(&own), peer.address());
+        let dialler =
+            Dialler::new(own.address(), certificate, BTreeMap::new(), Handle::current()).unwrap();
+        dialler.locate(peer, &listener.local_addr().unwrap().to_string());
+
+        tokio::spawn(async move { dialler.call(peer, Lane::Control, Bytes::new()).await });
+
+        let mut streams = Vec::new();
+        for _ in 0..4 {
+            let accepted = timeout(Duration::from_mins(1), listener.accept()).await;
+            let (socket, _) = accepted.expect("a lane is still closed").unwrap();
+            streams.push(acceptor.accept(socket).await);
         }
     }
 }
