@@ -62,7 +62,7 @@ impl Pushes {
         hello: SignedRequest,
         has_worker: bool,
     ) {
-        let ([least, longest], _pin) = (PAUSES, transport.pin_uploads());
+        let ([least, longest], _pin) = (PAUSES, transport.pin_calls());
         let mut pause = Duration::ZERO;
         loop {
             let (began, had_road) = (Instant::now(), transport.has_road(index));

@@ -125,15 +125,15 @@ async fn a_witness_costs_one_more_way_through_the_log_and_nothing_else() {
     assert_round_trips(sealed, offered, 10.0);
 }
 
-/// Races and verdicts go by these clocks. A reading takes two round trips.
+/// Verdicts and reads wait while the time is stale. A reading takes two round trips.
 #[tokio::test(start_paused = true)]
-async fn the_clocks_move_in_steps_of_under_a_round_trip() {
+async fn the_time_moves_in_steps_of_under_a_round_trip() {
     let (stage, ..) = distant_operator(0).await;
     sleep(PAUSE).await;
     let reads = &stage.nodes[0].reads;
     let read = |turn| async move {
         sleep(ROUND_TRIP * turn / 10).await;
-        reads.market().await.unwrap().lease_time
+        reads.market().await.unwrap().time
     };
     let times = futures::future::join_all((0..200).map(read)).await;
     let longest = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();

@@ -28,11 +28,11 @@ async fn a_busy_client_goes_on_being_answered_when_its_coordinator_freezes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn pinned_uploads_never_start_at_the_spare() {
+async fn pinned_calls_never_start_at_the_spare() {
     let transport = transport(0);
-    let (pin, _crowd) = (transport.pin_uploads(), [(); 3].map(|()| transport.ticket(0)));
+    let (pin, _crowd) = (transport.pin_calls(), [(); 3].map(|()| transport.ticket(0)));
     assert_eq!(transport.ticket(750_000).index, 0);
-    assert_ne!(transport.ticket(0).index, 0);
+    assert_eq!(transport.ticket(0).index, 0);
     drop(pin);
     assert_ne!(transport.ticket(750_000).index, 0);
 }
