@@ -26,31 +26,35 @@ impl Forecast<'_> {
             && batch.window <= TIGHT_LEVEL.scaled(u64::from(batch.depth()) + 1, 1)
     }
 
-    /// Until when a *brief* job counts on an attempt. Such a job is in a tight batch, and takes no longer
-    /// than a claim. Its time is mostly round trips, which can be counted, and a needless copy is cheap.
-    pub(crate) fn brief_job_due_at(
+    /// Until when a job of a tight batch counts on an attempt, by the round trips that the attempt needs.
+    ///
+    /// A *brief* job takes no longer than a claim, so a needless copy is cheap. Any other gets twice its
+    /// proving time. Long proofs may need more round trips, so the racing budget stretches every wait.
+    pub(crate) fn tight_job_due_at(
         &self,
         batch: &Batch,
         position: Position,
         attempt: &Attempt,
     ) -> Option<LeaseTime> {
-        (self.is_tight(batch) && attempt.capabilities.contains(Capabilities::NOTICES))
-            .then_some(())?;
+        let takes_shortcuts = attempt.capabilities.contains(Capabilities::NOTICES);
+        (self.is_tight(batch) && takes_shortcuts && !attempt.is_renewed).then_some(())?;
         let claim = self.known_claim_delay()?;
         // Tight batches have less than the usual overhead, which makes their machines seem too fast.
         let pace = self.fleet.get(attempt.machine).record.pace.get()?.max(Ratio::ONE);
         let proving = self.work(batch, position) * pace;
-        (proving <= claim && !attempt.is_renewed).then_some(())?;
         // A claim takes 3.5 round trips. A proof takes 4.5 and its proving. After a notice it
         // takes 1.5 and its proving, and at least 3.
-        let wait = if batch.had_notice(position, attempt) {
+        let wait = if proving > claim {
+            claim.scaled(9, 7) + proving.scaled(2, 1)
+        } else if batch.had_notice(position, attempt) {
             claim.max(claim.scaled(3, 7) + proving)
         } else if attempt.is_claimed {
             claim.scaled(9, 7) + proving
         } else {
             claim
         };
-        Some(attempt.offered_at + wait + self.network_margin())
+        let stretch = Ratio::ONE + self.timing.ease(self.params);
+        Some(attempt.offered_at + wait * stretch + self.network_margin())
     }
 }
 
