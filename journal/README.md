@@ -17,6 +17,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Any number of leaves, and machines that say what they can do](any-number-of-leaves.md)
 - [Racing a first batch, and an offer that has no answer](early-races.md)
 - [A level in three round trips: pushed inputs, deliveries that claim, and notices](notices.md)
+- [What drills of real time showed: cold connections, late races, and a coarse clock](real-time-drills.md)
 - [What short windows change in racing](short-windows.md)
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
 - [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222`

@@ -1,0 +1,54 @@
+# What drills of real time showed: cold connections, late races, and a coarse clock
+
+**The problem.** With [notices](notices.md), `one-block.toml` took 6.3 s at the median and up to 7.5 s at p99. Counting its round trips gives 4.9 s.
+A stalled job of 200 ms waited 1.0 to 1.3 s for its copy. Each cause below was found by listing the steps of single leases from a drill's history.
+
+## Cold connections
+
+| cause | cost | cure |
+|---|---|---|
+| A machine's fourth call started at a [spare coordinator](failover.md), over a new connection | 2 round trips or more, for a leaf in most batches | No call starts at the spare while inputs are pushed |
+| An off-duty gateway left to others the check that its own notice waited for | that merge's head start | It checks those proofs |
+| The coordinators' lanes for proofs were dialled on first use | 3 round trips, for the first batch | The control lane opens the others |
+
+The first cure at first covered only calls with bytes. But a short proof rides on the work stream, which counts it as a call without bytes. So in `brief-stalls.toml` honest leaves were 0.3 s late, and were raced.
+
+## Races by round trips
+
+The usual due time has a margin in proportion to the whole expected time, of which round trips are most. But round trips hardly vary.
+So [a tight batch counts them](../docs/real-time.md#races). At first only brief jobs did. A stalled leaf of 0.7 s in `real-time.toml` then still waited 3.0 s, while honest ones were accepted within 1.8 s.
+
+The count assumes that a proof crosses in half a round trip, and [over real TCP](real-tcp.md) a long one may not. Every merge would then be raced. So the racing budget stretches these waits. That has not been tried over real TCP.
+
+Two wrong guesses, both about a new network:
+
+- Its first claim is its quickest, and made every other offer seem unanswered. The claim delay now counts as known after 48 claims.
+- A claim counted for at most a tick above the mean, which starts at zero. The round trips were therefore learnt as proving time. The first 24 claims now count for up to a second.
+
+With the simulator's [long links](simulator.md#long-links), an attacker who withheld merges until a rescuer was about to win passed its test's limit. A merge is now held back at 1.7 times its time to due, and a leaf at 2.
+
+## The clock
+
+A member has one reading in flight, and readings that share a commit set out together again. At 150 ms the ledger's dates moved in steps of 310 ms.
+The time was then up to 0.63 s old by a model, and verdicts wait from 0.7 s on.
+
+| option | |
+|---|---|
+| Several readings in flight | Not built. A leader could then save readings up, and the steps of the time rely on their order |
+| A fixed turn for each member | Not built. A reading that misses its turn loses a whole round |
+| **A member that follows another too closely falls back** | Chosen. It needs no agreement, and costs about 11 ms a round |
+
+| in a model of five members at 150 ms, the least gap is | mean step | age of the time before a step, median and p99 |
+|---|--:|--:|
+| nothing | 281 ms | 630, 630 ms |
+| a sixth of a round | 136 ms | 420, 591 ms |
+| a fifth | 104 ms | 450, 570 ms |
+| **a quarter** | 85 ms | 474, 540 ms |
+| a quarter, with two members down | 218 ms | 630, 705 ms |
+
+In a drill the dates then moved in multiples of about 80 ms. The lease clock gains less where the members' monotonic clocks are far apart, since the same member's is then always the median.
+No gain in a batch's time has been measured for this change alone.
+
+## Left as it is
+
+An operator that seals every 2 s at this distance outruns [its own questions](asking-ahead.md). Its batches were acknowledged in 1.5 to 1.8 s in runs, and otherwise in 1.1 s.
