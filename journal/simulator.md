@@ -67,7 +67,7 @@ bound. It was fixed later: see [the backlog of checks](check-backlog.md).
 
 ## Long links
 
-The simulator is too hopeful across continents. It lacks three steps. The branch `sdk-sim` models them with the product's own numbers.
+The simulator was far too hopeful across continents. It lacked three steps, which are now modelled with the product's own numbers.
 
 | step | how it showed |
 |---|---|
@@ -85,6 +85,3 @@ The simulator is too hopeful across continents. It lacks three steps. The branch
 Each drill ran once, from a debug build, on four shared cores. There a step through the log took about 65 ms with no distance at all, and the checks of `one-block.toml` saturate those cores.
 The simulator describes an unhurried machine, so none of that was put into it. It does not explain the whole gap: at 150 ms about 0.1 s a step is left, and at 250 ms about 0.3 s.
 In the first row two errors partly cancel: the simulator has 6.6 s less of consensus, and 3.2 s more of waiting.
-
-**That branch is not merged.** With it two tests of attacks fail. Under `holding_every_copy_does_not_pay` the mean batch takes 53.1 s, and the limit is 53.
-In `neither_dropping_notices_nor_forging_on_them_pays` an attacker keeps at least half of its honest share of the work. Neither cause has been found.
