@@ -68,3 +68,8 @@ decides whether speed pays.
 Many names for one rollup: sharing by operator fails because accounts are free, and weighting by
 past fees rewards the flood. Neither was built. [Standing](bugs/flood-under-many-names.md) came later. The 2% that declining races gains in a fleet with no
 stalls would need pay for lost races, and work that was never delivered cannot be checked.
+
+## Measured again for 0.2.0
+
+The tables of `docs/economics.md` were played again at `79ee08fe`, and they differ little from those of `90e40f5`. No attack pays, or makes another rollup late.
+The longest batch under `hoarding` rose from 62.5 s to 67.0 s. `scale.toml` was not played again: at `90e40f5` its honest groups made 625 and 1,908, and a newcomer was paid after 6 s.
