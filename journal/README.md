@@ -17,6 +17,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Any number of leaves, and machines that say what they can do](any-number-of-leaves.md)
 - [Racing a first batch, and an offer that has no answer](early-races.md)
 - [A level in three round trips: pushed inputs, deliveries that claim, and notices](notices.md)
+- [What drills of real time showed: cold connections, late races, and a coarse clock](real-time-drills.md)
 - [What short windows change in racing](short-windows.md)
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
 - [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222`
@@ -27,6 +28,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [What a command costs the market](market-cost.md) · `f86bbd8`
 - [The market in checksummed pages](pages.md)
 - [A backlog must not lower capacity](backlog-cost.md)
+- [A burst wore the governor's rate down](governor.md)
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
 - [A majority's copies, and why long proofs collapsed](majority-copies.md)
@@ -59,6 +61,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [The prover daemon](prover-daemon.md) · `73cf853`
 - [The command line, and the dev network](command-line.md) · `c5313cb`
 - [The first ten minutes, from the README alone](first-ten-minutes.md) · `ccd4498`
+- [Timing each new feature as a user meets it](features-timed.md)
 - [The daemon passes on offers, and then rests](prudence.md) · `bc98a61`
 - [When the daemon gives a job back](giving-back-in-the-daemon.md) · `d5db04a`
 - [Farms: a name for each daemon, and who has it](farms.md)
@@ -77,6 +80,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Vetting: groups that size themselves, and whom to wait for](vetting.md) · `03b53eb`
 - [Blobs go in append-only segments, and nothing on disk records a deletion](blob-store.md) · `a29c981`
 - [History is one chapter for each log entry](history-and-repair.md) · `a29c981`
+- [Old history moves to an object store, under a catalog that the node signs](history-store.md)
 - [Unpaid bytes stopped coordinators: check first, reserve, and then store](disk-space.md)
 - [A number for the data directory's layout, and a test that keeps it true](layout.md) · `2690fc4`
 - [Changing the coordinators](membership.md) · `e112ae0`

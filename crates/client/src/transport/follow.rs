@@ -97,11 +97,14 @@ impl<F: Feed> Follower<F> {
     async fn next_items(&mut self) -> Result<Vec<F::Item>, Error> {
         let (transport, feed, refusals) = (&self.transport, &self.feed, &self.refusals);
         let home = transport.home();
-        let back_home = transport.preferred() == home;
-        let stays = |(anchor, _): &(Anchor, _)| anchor.index == home || !back_home;
+        let preferred = transport.preferred();
+        // Away from home, a stream that has a road follows the calls, so that they can take the road.
+        let stays = |&(Anchor { index, .. }, _): &(Anchor, _)| {
+            index == home || index == preferred || preferred != home && !transport.has_road(index)
+        };
         let (anchor, messages, message) = match self.open.take().filter(stays) {
             Some((anchor, messages)) => transport.listen(feed, refusals, anchor, messages).await?,
-            None => transport.open(feed, refusals).await?,
+            None => Box::pin(transport.open(feed, refusals)).await?,
         };
 
         let items = message.and_then(|message| self.feed.read(message));
@@ -165,7 +168,7 @@ impl Transport {
         self.leave(index);
         let elsewhere = async {
             sleep(self.jitter(RECONNECT_PAUSE)).await;
-            self.open(feed, refusals).await
+            Box::pin(self.open(feed, refusals)).await
         };
         let message = tokio::select! {
             biased;
