@@ -48,6 +48,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A rollup's program is untrusted, so the checker does the binding](zkvm-binding.md)
 - [An independent reading of the zkVM guests and checkers](zkvm-review.md)
 - [A zkVM's budget counts all that a prover does, and its final proof needs no plan](zkvm-port.md)
+- [Real proofs among cheaters](zkvm-cheaters.md)
 - [The EVM rollup's state is a block hash](evm-state.md)
 - [The EVM batcher has no database](evm-batcher.md)
 - [What a client signs, and how errors travel](signed-requests.md) · `cce2f08`

@@ -28,6 +28,9 @@ rises from 0.21 to 0.56.
 **What remains.** With no proof at all, a job's time can only be its declared work. Four or more provers that hold every leaf, and all stall, get
 the old factor. With a spread in proving times, single seeds reached 1.8 job times, before and after.
 
+**Measured again** at `72f8babc`, with `coppice sim` on the scenarios of `crates/lab/src/sim/tests/first_batch.rs`, one seed each. Two stallers among eight honest provers cost 1.26 job times.
+One or two provers that hold all of 2, 4, 8 or 64 leaves cost 1.24. Eight provers that each stall one of eight leaves cost 3.50, which misses the aim.
+
 ## Short jobs, and machines that have vanished
 
 A stalled job of 200 ms was already raced when it fell due. That costs about 0.45 s at round trips of 30 ms, 0.6 s at 60 ms, and 1.0 to 1.3 s at

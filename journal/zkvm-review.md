@@ -76,3 +76,12 @@ take the lease past that time, and the prover would lose its bond once the opera
 termination, the decoder's bounds, and the EVM's preimages and tries.
 
 **Not read:** OpenVM's verifier and circuits, and revm.
+
+## A third reading
+
+A model that wrote none of it read the guest library, the merge program, the adapter's checker and pool, OpenVM's host code, and the EVM guest with its transition and trie.
+It found no way to have a false claim accepted. This too is no audit, and it left out the same parts as the second.
+
+- **Cuts cannot split a transaction.** A final proof brings its own cuts, but each leaf must decode as a whole list, and the first starts at byte 0.
+- **A right child from a lower level** is accepted anywhere in a tree. A tree of another shape has another commitment to its transactions, which the checker computes itself.
+- **A killed runner loses its keys.** So a memory-hungry program costs more than one execution. [That was measured](zkvm-cheaters.md#false-batches), and is a known issue.
