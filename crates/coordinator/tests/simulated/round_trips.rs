@@ -130,14 +130,14 @@ async fn a_witness_costs_one_more_way_through_the_log_and_nothing_else() {
 async fn the_time_moves_in_steps_of_under_a_round_trip() {
     let (stage, ..) = distant_operator(0).await;
     sleep(PAUSE).await;
-    let reads = &stage.nodes[0].reads;
-    let read = |turn| async move {
-        sleep(ROUND_TRIP * turn / 10).await;
-        reads.market().await.unwrap().time
-    };
-    let times = futures::future::join_all((0..200).map(read)).await;
-    let longest = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
-    assert!((1..ROUND_TRIP.as_millis()).contains(&longest.0.into()), "{longest:?}");
+    let mut times = Vec::new();
+    for _ in 0..200 {
+        sleep(ROUND_TRIP / 10).await;
+        times.push(stage.nodes[0].inspect(|market, _| market.now().0));
+    }
+    times.dedup();
+    let steps = Vec::from_iter(times.windows(2).map(|it| Duration::from_millis(it[1] - it[0])));
+    assert!(steps.iter().max().is_some_and(|&longest| longest < ROUND_TRIP), "{steps:?}");
 }
 
 /// Has the first batch proved, and says when a distant reader saw it final.
