@@ -1,6 +1,5 @@
 //! The client, and how one is set up.
 
-use std::sync::atomic::AtomicU64;
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 use coppice_market::LeaseTime;
@@ -9,6 +8,7 @@ use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 use tokio::{sync::OnceCell, time::Instant};
 
+use crate::upload_line::UploadLine;
 use crate::{
     Dial, Error, Roots,
     electorate::Chains,
@@ -24,8 +24,7 @@ pub struct Client {
     known: Arc<Known>,
     /// The last lease time on which a majority agreed, and when that was.
     pub(crate) lease_clock: Arc<Mutex<Option<(LeaseTime, Instant)>>>,
-    /// The bytes that uploads of programs and witnesses may have on their way at once.
-    pub(crate) upload_window: Arc<AtomicU64>,
+    pub(crate) upload_line: Arc<UploadLine>,
     pub(crate) order_ids: Arc<Mutex<SmallRng>>,
 }
 
@@ -201,7 +200,7 @@ impl Builder {
         *transport.chains.lock() = chains;
         Ok(Client {
             lease_clock: Arc::default(),
-            upload_window: Arc::default(),
+            upload_line: Arc::default(),
             order_ids: Arc::new(Mutex::new(order_ids)),
             transport,
             known: Arc::new(Known {

@@ -63,6 +63,7 @@ mod start;
 mod terms;
 mod transport;
 mod trusted_profiles;
+mod upload_line;
 mod uploads;
 mod watch;
 mod work;

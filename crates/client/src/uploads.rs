@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::finality::in_background;
+use crate::upload_line::{Place, UploadLine};
 use crate::{Error, Signer};
 
 /// How many uploads run side by side, and how many bytes they may have together. The second is what
@@ -171,12 +172,22 @@ impl Signer {
         let largest = sizes().fold(1, u64::max);
         let widest = (BYTES_IN_FLIGHT / largest).clamp(1, MOST_IN_FLIGHT) as usize;
         let mut left = UploadProgress { witnesses_left: uploads.len(), bytes_left: sizes().sum() };
-        let window = &self.client().upload_window;
-        let mut width = ((window.load(Ordering::Relaxed) / largest) as usize).clamp(1, widest);
+        let line @ UploadLine { window, .. } = &*self.client().upload_line;
+        let width = || ((window.load(Ordering::Relaxed) / largest) as usize).clamp(1, widest);
+        let mut place = uploads.first().and_then(|upload| match upload.target {
+            UploadTarget::Witness(batch) => Some(line.join(batch)),
+            UploadTarget::Program(_) => None,
+        });
         let (mut unsent, mut running) = (uploads.into_iter(), FuturesUnordered::new());
         loop {
             progress(left);
-            while running.len() < width
+            if let Some(place) = &place
+                && running.is_empty()
+            {
+                place.wait_for_turn().await;
+            }
+            while running.len() < width()
+                && (running.is_empty() || place.as_ref().is_none_or(Place::has_turn))
                 && let Some(upload) = unsent.next()
             {
                 let bytes = bytes_of(upload.blob);
@@ -185,6 +196,7 @@ impl Signer {
                 }
                 running.push(self.upload_one(upload, bytes, is_alone));
             }
+            place.take_if(|_| unsent.len() == 0);
             let (blob, took) = match running.next().await {
                 Some(Ok(sent)) => sent,
                 ended => {
@@ -193,7 +205,7 @@ impl Signer {
                     return Ok(ended.map(drop));
                 }
             };
-            width = if took < QUICK { width + 1 } else { width - 1 }.clamp(1, widest);
+            let width = if took < QUICK { width() + 1 } else { width() - 1 }.clamp(1, widest);
             window.store(width as u64 * largest, Ordering::Relaxed);
             left.witnesses_left -= 1;
             left.bytes_left -= blob.size;

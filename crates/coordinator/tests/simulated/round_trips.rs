@@ -13,6 +13,7 @@ use coppice_proof::{Address, Digest, Plan, Sequence, State, Transactions};
 use coppice_protocol::{ErrorCode, Notice};
 use coppice_testbed::{Lie, Road};
 use futures::TryStreamExt;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -123,6 +124,28 @@ async fn a_witness_costs_one_more_way_through_the_log_and_nothing_else() {
     let batch = transactions().with_plan(Plan::even(1, [Some(Blob::of(&witness))])).unwrap();
     let (sealed, offered) = seal_to_offer(batch, witness, PAUSE).await;
     assert_round_trips(sealed, offered, 10.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_sends_its_witnesses_before_the_next_batch_sends_any() {
+    let (stage, mut operator, _) = distant_operator(6).await;
+    let (sent, mut uploads) = (Arc::<Mutex<Vec<u8>>>::default(), Vec::new());
+    for number in 0..3 {
+        let witness = move |leaf: u16| Bytes::from(format!("{number} {leaf}"));
+        let plan = Plan::even(1, (0..64).map(|leaf| Some(Blob::of(&witness(leaf)))));
+        let (batch, sent) = (transactions().with_plan(plan).unwrap(), sent.clone());
+        let send = move |leaf| {
+            sent.lock().push(number);
+            witness(leaf)
+        };
+        let sealed = stage.clocks[0].true_time();
+        let submitted = operator.submit_sealed(sealed, Default::default(), &batch, send).await;
+        uploads.push(submitted.unwrap().1);
+    }
+    for upload in uploads {
+        upload.stored().await.unwrap();
+    }
+    assert_eq!(*sent.lock(), [[0; 64], [1; 64], [2; 64]].concat());
 }
 
 /// Has the first batch proved, and says when a distant reader saw it final.
