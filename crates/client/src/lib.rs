@@ -39,6 +39,7 @@
 //! ```
 
 mod agreed_ledger;
+mod attendance;
 mod client;
 mod electorate;
 mod errands;

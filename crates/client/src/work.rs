@@ -2,14 +2,14 @@
 
 use std::{
     sync::{Arc, OnceLock},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
-use coppice_market::{LeaseId, RefusalCode, Span};
-use coppice_proof::{Address, JobId};
+use coppice_market::{LeaseId, RefusalCode};
+use coppice_proof::JobId;
 use coppice_protocol::{
-    ApiError, Enclosure, Heartbeat, Hello, JobInputs, MAX_SLOWDOWN, NetworkId, Notice,
-    SignedRequest, Wire, WorkReport, WorkUpdate, WorkerPlace, proto,
+    ApiError, Enclosure, Heartbeat, JobInputs, MAX_SLOWDOWN, NetworkId, Notice, Wire, WorkReport,
+    WorkUpdate, WorkerPlace, proto,
 };
 use futures::{
     Stream, StreamExt, TryStreamExt,
@@ -19,12 +19,13 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{oneshot, watch},
     task::JoinSet,
-    time::{Instant, sleep},
+    time::sleep,
 };
 use tonic::Status;
 
 use crate::{
     Error, Pushes, Signer,
+    attendance::{Fallback, Gateway},
     errands::{Errands, Shortcut},
     transport::{Feed, Haste, Index, Messages, Stub, decode},
 };
@@ -32,9 +33,6 @@ use crate::{
 /// A fleet tends to start all at once, and its handshakes take a while. A prover that is starting
 /// has had no answer to judge that by, and is in no hurry.
 const FIRST_LEISURE: Duration = Duration::from_secs(4);
-
-/// The least and the longest pause before a worker that has failed is attended again.
-const WORKER_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 
 /// A prover's notices, on a stream that reconnects and sends heartbeats by itself.
 ///
@@ -76,10 +74,11 @@ impl WorkStream {
                     Err(error) => yield Err(error),
                 }
             };
+            let fallback = Arc::new(Fallback::new(signer.clone(), network));
             loop {
                 let (beat, shortcut) = (Arc::clone(&shared), Arc::clone(&shortcut));
-                let pushes = Arc::clone(&wanted);
-                let line = Line { signer: signer.clone(), network, beat, shortcut, pushes };
+                let (pushes, fallback) = (Arc::clone(&wanted), Arc::clone(&fallback));
+                let line = Line { signer: signer.clone(), network, beat, shortcut, pushes, fallback };
                 for await notice in signer.client().transport.follow(line) {
                     yield notice;
                 }
@@ -137,6 +136,7 @@ struct Line {
     beat: Arc<watch::Sender<Beat>>,
     shortcut: Arc<Shortcut>,
     pushes: Arc<OnceLock<Arc<Pushes>>>,
+    fallback: Arc<Fallback>,
 }
 
 impl Feed for Line {
@@ -167,7 +167,11 @@ impl Feed for Line {
         let errands = Arc::new(Mutex::new(errands));
         let (mut attendance, mut following) = (JoinSet::new(), JoinSet::new());
         let (pushes, mut has_worker) = (self.pushes.get().cloned(), false);
+        let fallback = Arc::clone(&self.fallback);
         let hear = move |mut update: proto::WorkUpdate| {
+            if has_worker && gateway.signer.client().transport.has_road(index) {
+                fallback.cover_the_round();
+            }
             let mut is_to_follow = update.has_short_window && following.is_empty();
             if let Some(Ok::<WorkerPlace, _>(place)) = update.worker.take().map(decode) {
                 has_worker = place.name.is_some();
@@ -220,40 +224,6 @@ impl Feed for Line {
             Haste::Leisurely(FIRST_LEISURE)
         } else {
             Haste::Usual
-        }
-    }
-}
-
-/// The coordinator of one stream.
-#[derive(Clone)]
-struct Gateway {
-    signer: Signer,
-    network: NetworkId,
-    index: Index,
-    coordinator: Address,
-}
-
-impl Gateway {
-    /// Each coordinator gets a hello of its own, which outranks those that others have seen.
-    async fn hello(&self) -> SignedRequest {
-        let Span(serial) = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().into();
-        let (machine, instance) = (self.signer.machine().machine, self.signer.instance());
-        let hello = Hello { serial, machine, instance, coordinator: Some(self.coordinator) };
-        self.signer.sign_for(self.network, hello, self.signer.client().reckoned_expiry().await)
-    }
-
-    /// Keeps one connection to the worker at `place`.
-    async fn attend(self, WorkerPlace { name, address }: WorkerPlace) {
-        let (transport, [least, longest]) = (&self.signer.client().transport, WORKER_PAUSES);
-        let Some(worker) = name.map(|name| (self.coordinator, name)) else { return };
-        let mut pause = least;
-        loop {
-            let began = Instant::now();
-            let Err(error) =
-                transport.attend(self.index, worker, &address, self.hello().await).await;
-            tracing::debug!(address, %error, "using the coordinator in place of its worker");
-            pause = if began.elapsed() > longest { least } else { longest.min(2 * pause) };
-            sleep(transport.jitter(pause)).await;
         }
     }
 }

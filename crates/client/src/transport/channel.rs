@@ -82,8 +82,8 @@ impl Channel {
             *request.uri_mut() = Uri::from_static("/coppice.v1.Worker/UploadBlob");
             return road.call(request).map(Ok).boxed();
         }
-        let road = || self.roads.lock().get(&self.index)?.upgrade();
-        match Road::translate(request.uri()).and_then(|uri| Some((uri, road()?))) {
+        match Road::translate(request.uri()).and_then(|uri| Some((uri, self.roads.to(self.index)?)))
+        {
             Some((uri, road)) => {
                 *request.uri_mut() = uri;
                 road.call(request).map(Ok).boxed()

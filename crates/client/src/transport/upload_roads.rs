@@ -7,19 +7,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_proof::{Address, MachineName};
+use coppice_proof::Address;
 use coppice_protocol::MAX_RESPONSE_BYTES;
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout_at};
 use tonic::body::Body;
 use tonic::codegen::http::Request;
 use tower::ServiceExt;
 
-use super::worker::Road;
+use super::worker::{Place, Road};
 use super::{Index, STATUS_TIMEOUT, Stub, Transport, waits};
 
 /// How often a coordinator is asked for its workers, while uploads go there.
@@ -31,9 +30,6 @@ const MOST_ROADS: usize = 10;
 
 /// The roads to each coordinator's workers.
 pub(super) type UploadRoads = Mutex<BTreeMap<Index, Junction>>;
-
-/// A worker's name and its public port.
-type Place = (MachineName, String);
 
 /// The roads to one coordinator's workers.
 #[derive(Default)]
@@ -72,17 +68,13 @@ impl Transport {
 
     /// Closes the roads to workers that have gone, and opens roads to others.
     async fn survey(self: Arc<Self>, index: Index) {
-        if let Ok(status) = self.status(index).await {
-            let sound = status.workers.into_iter().filter(|worker| worker.trouble.is_none());
-            let mut places = Vec::from_iter(sound.map(|worker| (worker.name, worker.address)));
-            places.shuffle(&mut self.state.lock().random);
+        if let Ok((coordinator, mut places)) = self.workers_of(index).await {
             self.with_junction(index, |Junction { roads, .. }| {
                 roads.retain(|(place, _)| places.contains(place));
                 places.retain(|place| roads.iter().all(|(known, _)| known != place));
                 places.truncate(MOST_ROADS.saturating_sub(roads.len()));
             });
-            join_all(places.into_iter().map(|it| self.open_road(index, status.coordinator, it)))
-                .await;
+            join_all(places.into_iter().map(|it| self.open_road(index, coordinator, it))).await;
         }
         self.with_junction(index, |junction| _ = junction.is_known.set(()));
     }

@@ -22,6 +22,8 @@ const SHORTEST_ATTEMPT: Duration = Duration::from_secs(10);
 /// Far more than the largest answer needs on the thinnest link.
 const LONGEST_DOWNLOAD: Duration = Duration::from_hours(1);
 
+/// A copy of a longer call costs a network more in bytes than in CPU time.
+const LONG_CALL_BYTES: usize = 64 << 10;
 /// The rate at which a well network gets bytes to a majority's disks, at the least.
 const USUAL_BYTES_PER_SECOND: f64 = 4e6;
 /// The rate of the thinnest link that still has to work.
@@ -66,6 +68,8 @@ impl Haste {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Latency {
     usual: Duration,
+    /// The same for calls of more than [`LONG_CALL_BYTES`], which wait for other queues.
+    usual_when_long: Duration,
     /// Whether a stream's coordinator last said that it is overloaded.
     is_overloaded: bool,
 }
@@ -75,6 +79,9 @@ impl Latency {
     pub(super) fn note(&mut self, took: Duration, size: usize) {
         let took = took.saturating_sub(time_for(size, USUAL_BYTES_PER_SECOND));
         self.usual = (self.usual * 7 + took) / 8;
+        if size > LONG_CALL_BYTES {
+            self.usual_when_long = (self.usual_when_long * 3 + took.min(SLOWEST_HEDGE)) / 4;
+        }
     }
 
     /// Learns from an answer that was slow although others were asked too. Those copies were a
@@ -133,7 +140,10 @@ impl Latency {
             && (!self.is_overloaded || running > 1);
         let slowest =
             if is_urgent && reluctance == 1 { SLOWEST_URGENT_HEDGE } else { SLOWEST_HEDGE };
-        let wait = self.slow_answer().min(slowest)
+        // If lines are full, a copy of every long call would keep them full for ever.
+        let is_dear = size > LONG_CALL_BYTES && running <= 1;
+        let quickest = (self.usual_when_long * 3).min(SLOWEST_HEDGE) * u32::from(is_dear);
+        let wait = self.slow_answer().min(slowest).max(quickest)
             + haste.leisure()
             + time_for(size, USUAL_BYTES_PER_SECOND);
         wait * running.max(1) as u32 * reluctance

@@ -2,6 +2,9 @@
 //!
 //! Deliveries and reads of inputs take the road while the worker's `Attend` stream speaks. So hedges
 //! and polls count a worker as its coordinator, and a worker that cannot be reached delays no call.
+//!
+//! A coordinator's line is far too thin for the bytes of all its workers, and a full line slows every
+//! answer. So a prover keeps a fallback road at each coordinator, for hedges and for failover.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -10,8 +13,9 @@ use std::time::Duration;
 
 use coppice_proof::{Address, MachineName};
 use coppice_protocol::proto::worker_client::WorkerClient;
-use coppice_protocol::{ApiError, RpcUrl, Security, SignedRequest, Wire, era_header};
+use coppice_protocol::{ApiError, ErrorCode, RpcUrl, Security, SignedRequest, Wire, era_header};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tokio::sync::Notify;
 use tonic::codegen::http::{Request, Response, Uri};
 use tonic::{Status, body::Body, transport};
@@ -27,8 +31,36 @@ const RACE_COST: u32 = 4;
 /// Enough for one stall that strikes all eight slots of a machine.
 const MOST_CREDIT: u32 = 8 * RACE_COST;
 
-/// The open road to each coordinator's worker.
-pub(super) type Roads = Arc<Mutex<BTreeMap<Index, Weak<Road>>>>;
+/// A worker's name and its public port.
+pub(crate) type Place = (MachineName, String);
+
+/// Why a prover attends a worker.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Duty {
+    /// The work stream has named the worker, which therefore has the prover's inputs ready.
+    Assigned,
+    /// The prover has drawn the worker, for calls to a coordinator where no assigned road is open.
+    Fallback,
+}
+
+/// A prover's open roads.
+#[derive(Clone, Default)]
+pub(super) struct Roads(Arc<Mutex<RoadMap>>);
+
+type RoadMap = BTreeMap<(Index, Duty), Weak<Road>>;
+
+impl Roads {
+    /// The `road` stays open until it is dropped.
+    pub(super) fn open(&self, index: Index, duty: Duty, road: &Arc<Road>) {
+        self.0.lock().insert((index, duty), Arc::downgrade(road));
+    }
+
+    /// The best road to a worker of the coordinator at `index`.
+    pub(super) fn to(&self, index: Index) -> Option<Arc<Road>> {
+        let road = |duty| self.0.lock().get(&(index, duty))?.upgrade();
+        road(Duty::Assigned).or_else(|| road(Duty::Fallback))
+    }
+}
 
 pub(super) struct Road {
     pub(super) channel: transport::Channel,
@@ -52,7 +84,8 @@ impl Road {
         }
     }
 
-    /// Only the coordinator's answers name an era. Any other outcome closes the road for a while.
+    /// Only the coordinator's answers name an era. Any other outcome closes the road for a while,
+    /// unless the worker is only busy.
     pub(super) fn call(
         self: Arc<Self>,
         request: Request<Body>,
@@ -64,7 +97,8 @@ impl Road {
                 Ok(answer) => Status::from_header_map(answer.headers()),
                 Err(error) => Some(Status::from_error(error.into())),
             };
-            road.upgrade().inspect(|road| road.failed.notify_one());
+            let is_busy = failure.clone().is_some_and(|it| ApiError::from(it).is(ErrorCode::Busy));
+            road.upgrade().filter(|_| !is_busy).inspect(|road| road.failed.notify_one());
             let reason = failure.as_ref().map_or("no answer", Status::message);
             Status::from(ApiError::unavailable(format!("its worker failed: {reason}"))).into_http()
         }
@@ -75,7 +109,7 @@ impl Transport {
     /// Keeps a road open to one `worker` of the coordinator at `index`, until that worker fails.
     pub(crate) async fn attend(
         &self,
-        index: Index,
+        (index, duty): (Index, Duty),
         worker: (Address, MachineName),
         address: &str,
         hello: SignedRequest,
@@ -91,7 +125,7 @@ impl Transport {
                 pulse = waits::within(SILENCE, pulses.message()) => pulse.transpose()?.flatten(),
             };
             pulse.ok_or_else(|| ApiError::unavailable("the worker is silent, or has failed"))?;
-            self.roads.lock().insert(index, Arc::downgrade(&road));
+            self.roads.open(index, duty, &road);
         }
     }
 
@@ -113,24 +147,32 @@ impl Transport {
 
     /// Whether calls to the coordinator at `index` can take a road to its worker.
     pub(crate) fn has_road(&self, index: Index) -> bool {
-        self.road(index).is_some()
+        self.roads.to(index).is_some()
     }
 
-    fn road(&self, index: Index) -> Option<Arc<Road>> {
-        self.roads.lock().get(&index)?.upgrade()
+    /// The address of the coordinator at `index`, and its sound workers in a random order.
+    pub(crate) async fn workers_of(&self, index: Index) -> Result<(Address, Vec<Place>), ApiError> {
+        let status = self.status(index).await?;
+        if !status.ready {
+            return Err(ApiError::unavailable("its workers may have yet to link"));
+        }
+        let sound = status.workers.into_iter().filter(|worker| worker.trouble.is_none());
+        let mut places = Vec::from_iter(sound.map(|worker| (worker.name, worker.address)));
+        places.shuffle(&mut self.state.lock().random);
+        Ok((status.coordinator, places))
     }
 
     /// Notes that the coordinator at `index` has moved some bytes before any other did.
     pub(super) fn credit_road(&self, index: Index) {
-        let Some(road) = self.road(index) else { return };
+        let Some(road) = self.roads.to(index) else { return };
         let mut credit = road.credit.lock();
         *credit = MOST_CREDIT.min(*credit + 1);
     }
 
     /// Whether the coordinator at `index` stays preferred although another has answered sooner.
-    /// A prover has only one road, so at any other coordinator all its bytes would miss the workers.
+    /// The assigned worker pulls a prover's inputs ahead, and any other worker would pull them again.
     pub(super) fn forgives_lost_race(&self, index: Index) -> bool {
-        let Some(road) = self.road(index) else { return false };
+        let Some(road) = self.roads.to(index) else { return false };
         let mut credit = road.credit.lock();
         credit.checked_sub(RACE_COST).inspect(|&left| *credit = left).is_some()
     }

@@ -1,6 +1,7 @@
 //! Workers as processes: they come, go and fail while batches are proved.
 
 use std::fs;
+use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{Blob, Delivery, Instruction, LeaseId};
@@ -108,6 +109,41 @@ async fn provers_that_cannot_reach_a_worker_use_its_coordinator() {
 }
 
 #[tokio::test]
+async fn a_prover_reaches_a_worker_at_a_coordinator_that_lacks_its_work_stream() {
+    let mut cluster = Cluster::start(3).await;
+    for node in 0..3 {
+        cluster.add_worker(node).await;
+    }
+    let mut world = World::new(&cluster, 0).await;
+    let batch = world.operator.submit(&Transactions::new(["one"]).unwrap()).await.unwrap().batch;
+    let (prover, stake) = (cluster.signer().await, cluster.genesis().rules.minimum_stake);
+    prover.order(Instruction::Stake(stake)).await.unwrap();
+    let mut work = prover.work();
+    // The stream is then left unread, so it cannot follow the calls.
+    let probe = async || {
+        _ = tokio::time::timeout(Duration::from_secs(2), work.next()).await;
+        let before = input_reads(&mut cluster).await;
+        for _ in 0..3 {
+            prover.client().move_on();
+            prover.client().inputs(JobId { batch, position: Position::leaf(0) }).await.unwrap();
+        }
+        let after = input_reads(&mut cluster).await;
+        before.iter().zip(after).all(|(before, after)| *before != after).then_some(())
+    };
+    eventually("one read at each worker", probe).await;
+}
+
+async fn input_reads(cluster: &mut Cluster) -> Vec<Option<String>> {
+    let mut lines = Vec::new();
+    for worker in 0..3 {
+        let metrics = page(cluster, worker, "/metrics").await;
+        let is_count = |line: &&str| line.starts_with("coppice_worker_input_reads_total ");
+        lines.push(metrics.lines().find(is_count).map(String::from));
+    }
+    lines
+}
+
+#[tokio::test]
 async fn witnesses_go_to_a_worker_and_to_its_coordinator_once_it_is_gone() {
     let mut cluster = Cluster::start(1).await;
     let worker = cluster.add_worker(0).await;
@@ -124,7 +160,7 @@ async fn witnesses_go_to_a_worker_and_to_its_coordinator_once_it_is_gone() {
     // On a slow machine the first witnesses do not wait for the worker's connection.
     while page(&mut cluster, worker, "/metrics").await.contains("coppice_worker_uploads_total 0") {
         submit().await;
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
     assert!(page(&mut cluster, worker, "/metrics").await.contains("coppice_worker_uploads_total "));
 

@@ -221,3 +221,17 @@ async fn a_prover_leaves_its_worker_at_once_if_the_coordinator_fails() {
     hedge_with(Haste::Download, &transport, &[Fail, AnswerAfter(10)]).await;
     assert_ne!(transport.preferred(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn long_calls_are_not_all_copied_when_all_are_slow() {
+    let (transport, attempts) = (transport(0), std::cell::Cell::new(0));
+    let attempt = |_, _, _| async {
+        attempts.set(attempts.get() + 1);
+        sleep(Duration::from_secs(3)).await;
+        Ok(())
+    };
+    for _ in 0..20 {
+        transport.hedge_with(Haste::Urgent, 750_000, attempt).await.unwrap();
+    }
+    assert_eq!(attempts.get(), 22, "only the first two are copied");
+}

@@ -24,7 +24,7 @@ fn transport(seed: u64) -> Arc<Transport> {
 fn open_road(transport: &Transport, index: Index) -> Arc<worker::Road> {
     let url = transport.state.lock().urls[index].clone();
     let road = worker::Road::new(dial::channel(&url, None, &transport.connector));
-    transport.roads.lock().insert(index, Arc::downgrade(&road));
+    transport.roads.open(index, Duty::Assigned, &road);
     road
 }
 
