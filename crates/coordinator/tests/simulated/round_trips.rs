@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::{Client, Connection, Dial, Error, Operator, Signer};
-use coppice_market::{Amount, BatchChange, Blob, Instruction, RefusalCode};
+use coppice_market::{Amount, BatchChange, BatchTerms, Blob, Instruction, RefusalCode};
 use coppice_proof::{Address, Digest, Plan, Sequence, State, Transactions};
 use coppice_protocol::{ErrorCode, Notice};
 use coppice_testbed::{Lie, Road};
@@ -129,6 +129,8 @@ async fn a_witness_costs_one_more_way_through_the_log_and_nothing_else() {
 #[tokio::test(start_paused = true)]
 async fn a_batch_sends_its_witnesses_before_the_next_batch_sends_any() {
     let (stage, mut operator, _) = distant_operator(6).await;
+    let terms = BatchTerms { backlog_limit: 3, ..operator.registration().terms() };
+    operator.set_terms(Sequence(0), terms).await.unwrap();
     let (sent, mut uploads) = (Arc::<Mutex<Vec<u8>>>::default(), Vec::new());
     for number in 0..3 {
         let witness = move |leaf: u16| Bytes::from(format!("{number} {leaf}"));

@@ -233,5 +233,5 @@ async fn long_calls_are_not_all_copied_when_all_are_slow() {
     for _ in 0..20 {
         transport.hedge_with(Haste::Urgent, 750_000, attempt).await.unwrap();
     }
-    assert_eq!(attempts.get(), 22, "only the first two are copied");
+    assert_eq!(attempts.get(), 23, "the first has two copies, the second one, and the rest none");
 }
