@@ -150,6 +150,21 @@ async fn a_batch_sends_its_witnesses_before_the_next_batch_sends_any() {
     assert_eq!(*sent.lock(), [[0; 64], [1; 64], [2; 64]].concat());
 }
 
+/// Verdicts and reads wait while the time is stale. A reading takes two round trips.
+#[tokio::test(start_paused = true)]
+async fn the_time_moves_in_steps_of_under_a_round_trip() {
+    let (stage, ..) = distant_operator(0).await;
+    sleep(PAUSE).await;
+    let reads = &stage.nodes[0].reads;
+    let read = |turn| async move {
+        sleep(ROUND_TRIP * turn / 10).await;
+        reads.market().await.unwrap().time
+    };
+    let times = futures::future::join_all((0..200).map(read)).await;
+    let longest = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    assert!((1..ROUND_TRIP.as_millis()).contains(&longest.0.into()), "{longest:?}");
+}
+
 /// Has the first batch proved, and says when a distant reader saw it final.
 async fn prove_and_read(stage: &Stage, jobs: usize) -> Instant {
     let (prover, mut leases) = stage.lease_leaves("prover").await;
