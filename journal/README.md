@@ -108,6 +108,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Failover under load, and two things that made it slow](failover.md) · `977a0f6`
 - [A failover that follows the round trip](election-timeout.md)
 - [One block over real TCP](real-tcp.md)
+- [`gigagas.toml` on separate machines](gigagas.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
