@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use coppice_coordinator::storage::{Content, Stopped, Unavailable};
 use coppice_market::{Blob, LeaseTime};
-use coppice_testbed::MemoryDisk;
-use coppice_worker::blobs::Blobs;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 
 use crate::{
     story::noise,
@@ -202,17 +200,4 @@ async fn an_older_blob_that_is_needed_keeps_no_pruned_one_in_memory() {
 
     wait(200).await;
     assert_eq!(world.node(0).read_own(pruned).await, None);
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_a_fast_disk_syncs_more_than_four_mebibytes_at_a_time() {
-    for (sync_ms, syncs) in [(5, 3), (100, 9)] {
-        let disk = MemoryDisk::default();
-        disk.with(|disk| disk.sync_delay = Duration::from_millis(sync_ms));
-        let (blobs, [_, long_writer]) = Blobs::open(disk.open().segments).await.unwrap();
-        tokio::spawn(long_writer.run());
-        let put = |byte| blobs.put(Content::new(vec![byte; 1_300_000].into()), LeaseTime(0));
-        try_join_all((0..27).map(put)).await.unwrap();
-        assert_eq!(disk.with(|disk| disk.segment_syncs), syncs);
-    }
 }

@@ -45,8 +45,6 @@ pub(super) struct Meter {
     busy: Option<(Instant, Duration)>,
     /// The speeds of the latest full groups in a row, in bytes a second.
     speeds: Vec<u64>,
-    /// The speed of the last group if it was full, until the next group has been tried.
-    last_speed: u64,
     /// The capacity, and when it was measured.
     saturation: Option<(u64, Instant)>,
 }
@@ -64,18 +62,12 @@ impl Meter {
         if !is_full {
             return self.speeds.clear();
         }
-        self.last_speed = (bytes as f64 / took.as_secs_f64()) as u64;
-        self.speeds.push(self.last_speed);
+        self.speeds.push((bytes as f64 / took.as_secs_f64()) as u64);
         if self.speeds.len() == GROUPS_TO_SATURATE {
             let median = *self.speeds.clone().select_nth_unstable(GROUPS_TO_SATURATE / 2).1;
             self.saturation = Some((median, Instant::now()));
             self.speeds.remove(0);
         }
-    }
-
-    /// In bytes a second. It is zero for a second try, since the first has found no room.
-    pub(super) fn take_last_speed(&mut self) -> u64 {
-        std::mem::take(&mut self.last_speed)
     }
 
     /// How long the write that is under way has taken.

@@ -40,7 +40,7 @@ use crate::{Gauge, Watermark};
 /// Longer blobs have a writer of their own, so that no proof waits for a batch to reach the disk.
 const LONGEST_SHORT_BYTES: usize = 1 << 20;
 const SHORT_QUEUE: usize = 1024;
-const LONG_QUEUE: usize = 16;
+const LONG_QUEUE: usize = 8;
 const BLOBS_MOVED_AT_ONCE: usize = 64;
 
 /// What the market needs, read from one and the same state.

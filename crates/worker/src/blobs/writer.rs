@@ -20,11 +20,9 @@ use crate::disk::{DiskFailure, SPARE_PAYLOAD_BYTES, SegmentId, Segments};
 /// Space comes back a segment at a time, so a segment is sealed when it is this long or this old.
 const SEGMENT_BYTES: u64 = 64 << 20;
 const SEGMENT_AGE: Duration = Duration::from_secs(30);
-/// The log's syncs queue behind a group on the same disk, so a group is what the disk writes in this time.
-const GROUP_TIME: Duration = Duration::from_millis(40);
-/// The bounds on that size. Even a full disk has room for the lower one in a new segment.
-const LEAST_GROUP_BYTES: u64 = SPARE_PAYLOAD_BYTES;
-const MOST_GROUP_BYTES: u64 = 16 << 20;
+/// The log's syncs queue behind a group on the same disk, so a group is short. Even a full disk has
+/// room for this much in a new segment.
+const GROUP_BYTES: u64 = SPARE_PAYLOAD_BYTES;
 const ROOM_PAUSE: Duration = Duration::from_millis(200);
 
 pub(super) struct Append {
@@ -42,11 +40,6 @@ impl Append {
         // The caller may have stopped waiting.
         let _ = self.saved.send(());
     }
-}
-
-/// The most that a group may have, on a disk of this `speed` in bytes a second.
-fn group_bytes(speed: u64) -> u64 {
-    ((speed as f64 * GROUP_TIME.as_secs_f64()) as u64).clamp(LEAST_GROUP_BYTES, MOST_GROUP_BYTES)
 }
 
 /// Fills one segment after another from one queue.
@@ -111,10 +104,10 @@ impl Writer {
     /// Saves a group at the segment's `end`, and says whether that had room.
     async fn commit(&mut self, segment: SegmentId, end: &mut u64) -> Result<bool, DiskFailure> {
         self.meter.lock().begin(self.waiting[0].queued_at);
-        let (mut bytes, most_bytes) = (0, group_bytes(self.meter.lock().take_last_speed()));
+        let mut bytes = 0;
         let fits = |it: &&Append| {
             bytes += stored_length(it.content.header.length);
-            bytes <= most_bytes
+            bytes <= GROUP_BYTES
         };
         let count = self.waiting.iter().take_while(fits).count().max(1);
         let mut seen = HashSet::new();
