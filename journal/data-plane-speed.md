@@ -76,6 +76,30 @@ The table is from before that commit. Next to give out is the shared disk, at ab
 
 In simulated time, a disk that stores 8 proofs a second gives 7.5 with just enough provers. With three times as many it gives 7.1, with the same median wait, and every delivery wins.
 
+## With the new governor
+
+[The governor was rewritten](governor.md), and `strain/turnover.rs` is gone. At `27cb6e8c`, one run at 250 kB won 1,794 jobs a second against 654 for release 0.1.0. That is 2.7 times, with a p99 of 1.02 s.
+One run at 1.3 MB won 297. Two of the suspects above were then tried, on 32 quiet cores at `0dc0747e`, in turn and without the plain writers:
+
+| | 1.3 MB: jobs/s | p99 ms | 250 kB: jobs/s | p99 ms |
+|---|---|---|---|---|
+| A sync covers 4 MiB | 300, 307 | 1,703, 2,082 | 1,451 | 811 |
+| A sync covers what the disk writes in 40 ms, up to 16 MiB (`a0525cf2`) | 307, 299 | 2,286, 3,174 | 1,772 | 1,188 |
+| That, and a cache of 1,500 MiB, so that no merge reads the disk | 317 | 1,960 | | |
+
+Neither was kept. Larger groups lengthened the tail in every run, and their one gain is within the range that 4 MiB gave on other machines. The cache would cost each node 1.3 GB for about 4%.
+**The floor of 320 at 1.3 MB is still missed.** Within each run the writes swing between 1.1 and 1.7 GB/s, so the suspect that is left is that the open batches end together.
+
+`zkvm-bytes.toml` ran twice as a drill, at its full load, on 24 cores. Every batch was on time.
+
+| provers in a process | commit, and length | stretch, against 1.8 | on the critical path: transfer, consensus, waiting |
+|---|---|---|---|
+| all 75 | `27cb6e8c`, 5 minutes | **2.25** | 11.6, 8.0 and 23.7 s |
+| 3 | `0dc0747e` with the larger groups, 140 s, with both faults earlier | 1.38, at 5.2% extra work | 1.4, 3.6 and 14.6 s |
+
+A process of provers has one thread, which in the first run had to move every proof and witness. That is the likely cause of the miss. In the second run no sampled queue delay reached 0.1 s, so the governor had no cause to slow offers.
+`real-bytes.toml` has not run at its full size since workers came. A threefold overload with long proofs has been shown only in simulated time.
+
 ## Witnesses
 
 An operator finds workers in its coordinator's status, and not on a stream as a prover does, since it has none that outlasts a batch.

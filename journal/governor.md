@@ -15,6 +15,25 @@ The goal is 70 s, with no steady batch late. [The costs that grew with the state
 At half the size, on four cores, the four changes together raised throughput under the backlog from 380 to 750 jobs a second. No figures were kept for each change alone.
 The first change has tests in the governor's model: with one slow second in every 5, 10 or 20, a node stays over 90% busy.
 
+## Results
+
+Each row is one drill on 8 cores of a machine of 32, with 200 provers in each process. Other drills ran on the other cores. No batch was late, and no promise was broken.
+
+| drill | commit | result |
+|---|---|---|
+| The burst: 12 steady rollups, 17 that burst, 1,000 provers, 5.5 minutes | `27cb6e8c` | a median of **78.5 s**, and a p99 of 94 s |
+| The same, on another machine | `0dc0747e` | **46.1 s** and 82 s. It won about 1,630 jobs a second, and had caught up after two minutes |
+| The leader is paused for 10 s, at about 2,000 jobs a second with full backlogs | `0dc0747e` | in service 9 s after it woke, and whole after 16 s. Release 0.1.0 took 22 and 41 s |
+| A follower, likewise | `0dc0747e` | about 10 and 17 s |
+
+**One of the two medians misses the goal.** The second commit takes less CPU time for each job, but the two were not run in turn, and the machines may differ.
+The backlog drains at the capacity less the steady load, so a small change in capacity moves the median far.
+
+`scenarios/drills/burst.toml` met its `[expect]` in one run on four cores of a very busy host, with a median of 86 s. Its slowest batch had 3 s to spare.
+On 32 cores at `27cb6e8c`, `coppice bench --backlog 500` won 4,622 jobs a second, and `--backlog 20` won 4,945, once each. That is 0.93.
+At `0dc0747e`, `coppice bench snapshots --seconds 30` on 8 cores had 10 snapshots, and a longest acknowledgement of 53 ms.
+In `coppice sim` at `27cb6e8c`, `scale.toml` had 2,003 of 2,003 batches on time, with a stretch of 1.38 at 2.7% extra work.
+
 ## What failed
 
 - The first rule for scarce offers spared every new lease. But a new fleet's due times are guesses, so a staller could have gone unraced for long. Since `bbbfe6c6` only a first lease on a measured machine is spared.

@@ -81,4 +81,13 @@ The variants ran side by side on a busy host, and ended with the same digest of 
 A job touches about ten trees, and no caller had more than 7% of the time. The next step is one page for a prover's stake, machines and scores, found by the prover's number.
 That changes the stored layout, and was not built.
 
+On a quiet AMD EPYC at `0dc0747e`, `coppice bench market` gave these figures. **Both aims for a command are still missed:** the ratio is 3.6. The stall meets its floor of 70 ms.
+
+| provers / rollups | 600 / 3 | 20,000 / 100 | 100,000 / 1,000 |
+|---|---|---|---|
+| A command, µs | 16.7, 16.9 | 32.1, 30.1 | 59.9 |
+| The longest stall, ms | 4.6, 4.6 | 7.1, 6.1 | 43.7 |
+
+Earlier runs, not in turn with these, gave 17 and 34 µs for the first two sizes. So the gain of the two changes is not confirmed on a quiet machine.
+
 A lower bound on the offers of one command would shorten the longest stall. But the last leaves of a large batch would then wait for a later command, so the bound stays at 512.
