@@ -1,12 +1,13 @@
 //! `cargo xtask mutants`: proof that the tests can fail.
 //!
-//! Each file in `testing/mutants/` is a bug. It is planted in a scratch copy of the tree, never in the tree
-//! itself, and every instrument that it names must then fail, and pass without it.
+//! Each file in `testing/mutants/` is a bug. All are planted in one scratch copy of the tree, never in the
+//! tree itself, each behind a switch, so that one build serves them all. With a bug switched on, every
+//! instrument that it names must fail. With none on, those instruments must pass.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -14,8 +15,9 @@ use serde::Deserialize;
 use crate::check::{OTHER_SEEDS, SEEDS_PER_CHECK};
 use crate::{cargo_command, files, target_directory};
 
-/// One build serves the tests and the simulation, and is quick to redo.
-const PROFILE: &str = "--locked --workspace";
+/// The environment variable that names the bug that is switched on.
+const SWITCH: &str = "COPPICE_MUTANT";
+const SIMULATION: &str = "coppice-cluster-simulation";
 
 /// A patch that names text instead of lines, so that it outlives changes around it.
 #[derive(Deserialize)]
@@ -23,18 +25,12 @@ const PROFILE: &str = "--locked --workspace";
 struct Mutant {
     bug: String,
     /// `simulation`, `simulation from N` for the check's seeds from N, or the name of an integration test.
+    /// A second word after that name picks the tests whose names contain the word.
     caught_by: Vec<String>,
     file: PathBuf,
+    /// An expression or some statements, which the file has once.
     find: String,
     replace: String,
-}
-
-impl Mutant {
-    fn plant(&self, source: &str) -> Result<String> {
-        let (places, file) = (source.matches(&self.find).count(), self.file.display());
-        ensure!(places == 1, "{file} has {places} places for \"{}\"; update the mutant", self.bug);
-        Ok(source.replace(&self.find, &self.replace))
-    }
 }
 
 fn load(root: &Path) -> Result<Vec<(String, Mutant)>> {
@@ -46,33 +42,57 @@ fn load(root: &Path) -> Result<Vec<(String, Mutant)>> {
     files(&root.join("testing/mutants"))?.into_iter().map(read).collect()
 }
 
+/// The new text of each file that has `mutants`.
+fn plant(root: &Path, mutants: &[(String, Mutant)]) -> Result<BTreeMap<PathBuf, String>> {
+    let mut sites = BTreeMap::<_, String>::new();
+    for (name, Mutant { file, find, replace, .. }) in mutants {
+        *sites.entry((file, find)).or_default() += &format!("{name:?} => {{ {replace} }} ");
+    }
+    let switch = format!(
+        "{{ static ON: std::sync::OnceLock<String> = std::sync::OnceLock::new(); \
+         ON.get_or_init(|| std::env::var({SWITCH:?}).unwrap_or_default()).as_str() }}"
+    );
+    let mut planted = BTreeMap::new();
+    for ((file, find), arms) in sites {
+        let path = root.join(file);
+        let source = planted.remove(&path).map_or_else(|| fs::read_to_string(&path), Ok);
+        let source = source.with_context(|| file.display().to_string())?;
+        let (places, file) = (source.matches(find).count(), file.display());
+        ensure!(places == 1, "{file} has {places} places for `{find}`; update the mutant");
+        let end = if find.ends_with(';') { ";" } else { "" };
+        let choice = format!("(match {switch} {{ {arms}_ => {{ {find} }} }})");
+        syn::parse_str::<syn::Expr>(&choice).with_context(|| {
+            format!("`{find}` and its replacement must be expressions or statements")
+        })?;
+        planted.insert(path, source.replace(find, &(choice + end)));
+    }
+    Ok(planted)
+}
+
 /// Tries the `named` mutants, or else all, and prints a line for each instrument.
 pub(crate) fn hunt(root: &Path, named: &[&str]) -> Result<()> {
     let mut mutants = load(root)?;
+    let planted = plant(root, &mutants)?;
     mutants.retain(|(name, _)| named.is_empty() || named.contains(&name.as_str()));
     ensure!(
         mutants.len() >= named.len(),
         "name each mutant as its file in testing/mutants/ is named"
     );
 
-    let scratch = Scratch::copy(root)?;
+    let scratch = Scratch::copy(root, planted)?;
     let (mut controls, mut misses) = (BTreeSet::new(), 0);
     for (name, mutant) in &mutants {
         eprintln!("==> {}", mutant.bug);
-        let file = scratch.tree.join(&mutant.file);
-        let source = fs::read_to_string(&file)?;
-        fs::write(&file, mutant.plant(&source)?)?;
         for instrument in &mutant.caught_by {
-            let alarm = scratch.alarm(&Trial::named(instrument))?;
-            println!("{name:<22} {instrument:<10} {}", alarm.as_deref().unwrap_or("MISSED"));
+            let alarm = scratch.alarm(&Trial::named(instrument), name)?;
+            println!("{name:<28} {instrument:<24} {}", alarm.as_deref().unwrap_or("MISSED"));
             misses += usize::from(alarm.is_none());
             controls.extend(alarm.map(|alarm| Trial::named(instrument).narrowed_to(&alarm)));
         }
-        fs::write(&file, source)?;
     }
     for control in controls {
-        eprintln!("==> {control:?}, with no bug planted");
-        let alarm = scratch.alarm(&control)?;
+        eprintln!("==> {control:?}, with no bug switched on");
+        let alarm = scratch.alarm(&control, "")?;
         ensure!(alarm.is_none(), "it fails anyway: {}", alarm.unwrap_or_default());
     }
     ensure!(misses == 0, "{misses} times a bug went unnoticed; strengthen the instrument");
@@ -97,11 +117,16 @@ impl Trial {
         }
     }
 
-    /// A seed replays exactly, so only the one that raised the `alarm` need be run again.
+    /// Only the seed or the test that raised the `alarm` need be run again.
     fn narrowed_to(self, alarm: &str) -> Trial {
         let seed =
             alarm.strip_prefix("seed ").and_then(|rest| rest.split(' ').next()?.parse().ok());
-        seed.map_or(self, |first| Trial::Simulation { first, seeds: 1 })
+        match (self, seed) {
+            (Trial::Test(test), _) => {
+                Trial::Test(format!("{} {alarm}", test.split(' ').next().unwrap_or(&test)))
+            }
+            (all, seed) => seed.map_or(all, |first| Trial::Simulation { first, seeds: 1 }),
+        }
     }
 }
 
@@ -113,11 +138,14 @@ struct Scratch {
 
 impl Scratch {
     /// Writes only what differs from the last copy, so that only that is built again.
-    fn copy(root: &Path) -> Result<Scratch> {
+    fn copy(root: &Path, mut planted: BTreeMap<PathBuf, String>) -> Result<Scratch> {
         let home = target_directory(root).join("mutants");
         let tree = home.join("tree");
         for original in files(root)?.into_iter().chain([root.join(".cargo/config.toml")]) {
-            let (copy, contents) = (tree.join(original.strip_prefix(root)?), fs::read(&original)?);
+            let copy = tree.join(original.strip_prefix(root)?);
+            let contents = planted
+                .remove(&original)
+                .map_or_else(|| fs::read(&original), |it| Ok(it.into()))?;
             if fs::read(&copy).ok().as_ref() != Some(&contents) {
                 fs::create_dir_all(copy.parent().expect("it is in the tree"))?;
                 fs::write(copy, contents)?;
@@ -131,20 +159,23 @@ impl Scratch {
         Ok(Scratch { tree, build: home.join("build") })
     }
 
-    /// What the instrument has to complain of. Failing to compile or being killed does not count.
-    fn alarm(&self, trial: &Trial) -> Result<Option<String>> {
-        let ran = match trial {
+    /// What the instrument has to complain of, with this `bug` switched on. Failing to compile or being
+    /// killed does not count.
+    fn alarm(&self, trial: &Trial, bug: &str) -> Result<Option<String>> {
+        let mut command = match trial {
             Trial::Test(test) => {
-                self.build(&format!("test {PROFILE} --test {test} --no-run"))?;
-                self.cargo(&format!("test {PROFILE} --test {test}"))?
+                self.build(&format!("test --test {test} --no-run"))?;
+                self.cargo(&format!("test --test {test}"))
             }
             Trial::Simulation { first, seeds } => {
-                self.build(&format!("build {PROFILE} --bin coppice-cluster-simulation"))?;
-                let options = format!("--fail-fast --first {first} --seeds {seeds}");
-                let program = self.build.join("debug/coppice-cluster-simulation");
-                Command::new(program).args(options.split(' ')).output()?
+                // With a test among the targets, the crates get the same features as for the other tests.
+                self.build(&format!("build --bin {SIMULATION} --test replay"))?;
+                let mut command = Command::new(self.build.join("debug").join(SIMULATION));
+                command.args(format!("--fail-fast --first {first} --seeds {seeds}").split(' '));
+                command
             }
         };
+        let ran = command.env(SWITCH, bug).output()?;
         let said = String::from_utf8_lossy(&ran.stdout);
         let complaint = said.lines().find_map(|line| match line.strip_prefix("test ") {
             Some(result) => result.strip_suffix(" ... FAILED"),
@@ -155,13 +186,15 @@ impl Scratch {
     }
 
     fn build(&self, arguments: &str) -> Result<()> {
-        let built = self.cargo(arguments)?;
+        let built = self.cargo(arguments).output()?;
         ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
         Ok(())
     }
 
-    fn cargo(&self, arguments: &str) -> Result<Output> {
-        Ok(cargo_command(&self.tree, arguments).env("CARGO_TARGET_DIR", &self.build).output()?)
+    fn cargo(&self, arguments: &str) -> Command {
+        let mut command = cargo_command(&self.tree, &format!("{arguments} --locked --workspace"));
+        command.env("CARGO_TARGET_DIR", &self.build);
+        command
     }
 }
 
@@ -171,11 +204,11 @@ mod tests {
 
     #[test]
     fn every_mutant_still_fits_the_code() {
-        let root = crate::root();
-        for (name, mutant) in load(root).unwrap() {
+        let mutants = load(crate::root()).unwrap();
+        for (name, mutant) in &mutants {
             assert!(!mutant.caught_by.is_empty(), "nothing is said to catch {name}");
-            let source = fs::read_to_string(root.join(&mutant.file)).expect(&name);
-            assert_ne!(mutant.plant(&source).expect(&name), source);
+            assert_ne!(mutant.find, mutant.replace, "{name} changes nothing");
         }
+        plant(crate::root(), &mutants).unwrap();
     }
 }

@@ -36,6 +36,8 @@ const RESTORE_SEEDS: Range<u64> = 30_000_000..40_000_000;
 const FAILING_DISK_SEEDS: Range<u64> = 40_000_000..50_000_000;
 /// These give each coordinator remote workers, which fail too, and check who loses stake.
 const WORKER_SEEDS: Range<u64> = 50_000_000..60_000_000;
+/// These cut gateways off as they pass placed proofs on, and check the last call and who loses stake.
+const STRANDING_SEEDS: Range<u64> = 60_000_000..70_000_000;
 /// In these runs each batch draws its number of leaves.
 const UNEVEN_SEEDS: Range<u64> = 80_000_000..90_000_000;
 /// These add witnesses, and a rollup that changes its program.
@@ -107,6 +109,9 @@ impl Plot {
             // The short merges are proved before their offers come, and the long ones after.
             scenario.work.merge = Duration::from_millis(pick(extra, [2, 10, 40, 300]));
         }
+        if STRANDING_SEEDS.contains(&seed.0) {
+            scenario.work.proof_bytes = PLACED_BYTES;
+        }
         if has_workers(seed) {
             scenario.work.proof_bytes = PLACED_BYTES;
             scenario.work.witness_bytes = pick(extra, [0, 0, PLACED_BYTES]);
@@ -167,6 +172,10 @@ impl Plot {
         checks_stakes(self.seed)
     }
 
+    pub(crate) fn strands_proofs(&self) -> bool {
+        STRANDING_SEEDS.contains(&self.seed.0)
+    }
+
     pub(crate) fn has_programs(&self) -> bool {
         PROGRAM_SEEDS.contains(&self.seed.0)
     }
@@ -215,7 +224,9 @@ fn has_workers(Seed(seed): Seed) -> bool {
 }
 
 fn checks_stakes(Seed(seed): Seed) -> bool {
-    [HOSTILE_SEEDS, WORKER_SEEDS, TIGHT_SEEDS].iter().any(|seeds| seeds.contains(&seed))
+    [HOSTILE_SEEDS, WORKER_SEEDS, STRANDING_SEEDS, TIGHT_SEEDS]
+        .iter()
+        .any(|seeds| seeds.contains(&seed))
 }
 
 pub(crate) fn pick<T: Copy, const N: usize>(draws: &mut Draws, choices: [T; N]) -> T {

@@ -4,9 +4,11 @@
 //! right crashes happened to follow.
 
 mod agreement;
+mod confirmation;
 mod durability;
 mod forks;
 mod gate;
+mod last_call;
 mod liveness;
 mod receipts;
 mod recovery;
@@ -19,8 +21,10 @@ use coppice_lab::history::Observation;
 use coppice_lab::report::Violation;
 
 use self::agreement::Agreement;
+use self::confirmation::Confirmations;
 use self::forks::Forks;
 use self::gate::Gates;
+use self::last_call::LastCalls;
 use self::liveness::Liveness;
 use self::receipts::Receipts;
 pub(crate) use self::recovery::Recovery;
@@ -33,8 +37,10 @@ use crate::world::World;
 #[derive(Default)]
 pub(crate) struct Inspector {
     agreement: Agreement,
+    confirmations: Confirmations,
     forks: Forks,
     gates: Gates,
+    last_calls: LastCalls,
     liveness: Liveness,
     receipts: Receipts,
     redundancy: Redundancy,
@@ -57,7 +63,9 @@ impl Inspector {
                 .map_err(broke("gaps_are_told"))?;
             let watermark = self.receipts.inspect_watermark(&world.host(number), &node);
             watermark.map_err(broke("watermarks_are_true"))?;
+            space::inspect_reservation(world, &node).map_err(broke("space_is_reserved"))?;
             node.inspect(|market, applied| {
+                self.confirmations.inspect(world, node.address(), market);
                 self.agreement.inspect(number, market, applied).map_err(broke("replicas_agree"))?;
                 self.short_disks.inspect(world, market).map_err(broke("space_is_not_withheld"))?;
                 self.redundancy.inspect(world, market, applied).map_err(broke("on_a_majority"))
@@ -65,11 +73,13 @@ impl Inspector {
         }
         self.service.inspect(world).map_err(broke("says_that_it_is_alone"))?;
         self.stakes.inspect(world);
+        self.last_calls.inspect(world).map_err(broke("last_call_is_made"))?;
         self.liveness.inspect(world).map_err(broke("a_majority_suffices"))
     }
 
     /// Holds what the clients saw in a whole run against what was seen here.
     pub(crate) fn judge(&self, world: &World, history: &[Observation]) -> Result<(), Violation> {
+        self.confirmations.judge(history).map_err(broke("answers_are_confirmed"))?;
         self.service.judge(history).map_err(broke("clients_are_served"))?;
         self.stakes
             .judge_the_honest(world, history)

@@ -1,9 +1,12 @@
 //! Clients wait out `out_of_space`, so it is checked here that a short disk is its only cause.
+//! Each node must also set space aside for all the open work, and not only for its usual share.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use coppice_coordinator::Node;
 use coppice_market::{Market, Space};
+use coppice_worker::Worker;
 
 use crate::world::World;
 
@@ -24,4 +27,19 @@ impl ShortDisks {
         ensure!(market.space() == Space::Ample || !self.0.is_empty(), "no disk has been short");
         Ok(())
     }
+}
+
+/// Once a second: what `node` offers to new work, and all that the market has promised, fit in its free space.
+pub(super) fn inspect_reservation(world: &World, node: &Node) -> Result<()> {
+    // The disks of remote workers are never short.
+    if world.now().subsec_millis() == 0 && !world.plot.has_workers() {
+        let (spare, free) =
+            (node.status().spare_bytes, node.workers().built_in.status().spare_bytes);
+        let reserved = node.inspect(|market, _| market.space_reserved());
+        ensure!(
+            spare <= free.saturating_sub(reserved),
+            "a node offers {spare} of its {free} free bytes, though {reserved} are reserved"
+        );
+    }
+    Ok(())
 }

@@ -33,6 +33,7 @@ mod rot;
 mod short_disk;
 mod skew;
 mod slow_disk;
+mod stranded_proof;
 mod strike;
 pub(crate) mod theft;
 mod wipe;
@@ -76,6 +77,9 @@ const HOSTILE_FAULTS: [(&str, Fault); 2] = faults![censor, censor];
 /// Those that a seed with restores adds, beside the one restore that it always has.
 const RESTORE_FAULTS: [(&str, Fault); 2] = faults![machine_restore, machine_restore];
 
+/// The one that a seed with stranded proofs adds.
+const STRANDING_FAULTS: [(&str, Fault); 1] = faults![stranded_proof];
+
 /// The faults of one run that have yet to end.
 pub(crate) struct Faults<'a>(Vec<LocalBoxFuture<'a, ()>>);
 
@@ -101,6 +105,9 @@ impl<'a> Faults<'a> {
         }
         if world.plot.has_restores() {
             kinds.extend(&RESTORE_FAULTS);
+        }
+        if world.plot.strands_proofs() {
+            kinds.extend(&STRANDING_FAULTS);
         }
         let mut edges = [FIRST_STRIKE; 2];
         let faults = (0..draws.random_range(4..=24)).map(|number| {
