@@ -13,21 +13,14 @@ const SOURCES: [&str; 4] = ["rs", "proto", "js", "css"];
 /// Attributes that switch a test or a warning off, where it should have been fixed.
 const SWITCHES: [&str; 3] = ["ignore", "allow(dead_code", "allow(unused"];
 
-/// The crates whose files still import each other in circles. Take one out to see its circles, and add none.
-const WITH_CIRCLES: [&str; 13] = [
-    "backends/evm-rollup/batcher",
-    "backends/plonky2",
-    "backends/zkvm/adapter",
-    "crates/admission",
-    "crates/backend",
-    "crates/client",
-    "crates/coordinator",
-    "crates/lab",
-    "crates/market",
-    "crates/proof",
-    "crates/protocol",
-    "crates/scheduler",
-    "testing/fuzz",
+/// Where files still import each other in circles: a crate, and how the name of each module in such a
+/// circle begins. Take an entry out to see its circles, and add none.
+const WITH_CIRCLES: [(&str, &str); 5] = [
+    ("crates/client", ""),
+    ("crates/coordinator", "storage::"),
+    ("crates/lab", ""),
+    ("crates/market", ""),
+    ("crates/scheduler", ""),
 ];
 
 pub(crate) fn check(root: &Path) -> Result<()> {
@@ -40,8 +33,14 @@ pub(crate) fn check(root: &Path) -> Result<()> {
         let source = fs::read_to_string(&path)?;
         report.extend(complaints(&source).iter().map(|complaint| format!("{name}: {complaint}")));
         let is_root = path.ends_with("src/lib.rs") || path.ends_with("src/main.rs");
-        if is_root && !WITH_CIRCLES.iter().any(|it| path.starts_with(root.join(it))) {
-            for circle in crate::imports::circles(&path)? {
+        if is_root {
+            let is_new = |circle: &String| {
+                !WITH_CIRCLES.iter().any(|(folder, start)| {
+                    path.starts_with(root.join(folder))
+                        && circle.split(", ").all(|it| it.starts_with(start))
+                })
+            };
+            for circle in crate::imports::circles(&path)?.into_iter().filter(is_new) {
                 report
                     .push(format!("{name}: these modules import each other in a circle: {circle}"));
             }

@@ -49,15 +49,14 @@ use self::charges::Purses;
 pub use self::charges::{CALL, CALL_MEMORY, Class};
 pub use self::limits::Limits;
 use self::lobby::Lobby;
-pub use self::lobby::Role;
 pub use self::metered::Metered;
 pub use self::read_ahead::ReadAhead;
 use self::room::Room;
-pub use self::room::Share;
+pub use self::room::share::{Share, Turn};
 pub use self::sockets::{arrivals, listen, move_socket};
 pub use self::threads::{Threads, cores};
 pub use self::trim_memory::trim_when_quiet;
-pub use self::visitor::{Debt, Hold, Turn, Visitor};
+pub use self::visitor::{Debt, Hold, Role, Visitor};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// The bursts let all the provers of a coordinator that has died come at once, from one address.

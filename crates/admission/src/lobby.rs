@@ -10,8 +10,8 @@ use coppice_market::FarmSize;
 use coppice_proof::Address;
 use tokio::time::Instant;
 
-use crate::Limits;
-use crate::{Allowance, Class, Door, Visitor};
+use crate::visitor::Number;
+use crate::{Allowance, Class, Door, Limits, Role, Visitor};
 
 /// One stake buys only so much. The oldest gives way, as it may well be dead.
 const REGULARS_PER_STAKE: usize = 8;
@@ -20,28 +20,11 @@ const REGULARS_PER_BOND: usize = 2;
 /// The least time between two warnings that the seats are taken.
 const WARNING_INTERVAL: Duration = Duration::from_mins(1);
 
-/// What a regular does for its account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// It takes jobs, or delivers their proofs.
-    Prover,
-    /// It submits batches.
-    Operator,
-    /// It is a coordinator.
-    Peer,
-    /// It is a worker of some coordinator.
-    Worker,
-}
-
 /// How many regulars one account may have. A farm gets what its stake would buy if it were divided,
 /// or else enough for every machine that the market has given work to.
 fn most_regulars(FarmSize { staked_machines, bonded_machines }: FarmSize) -> usize {
     (REGULARS_PER_STAKE * staked_machines.max(1)).max(REGULARS_PER_BOND * bonded_machines)
 }
-
-/// Counts connections in the order of their coming.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Number(u64);
 
 pub(crate) struct Lobby {
     limits: Limits,

@@ -8,14 +8,13 @@ use std::time::Duration;
 use coppice_market::FarmSize;
 use coppice_proof::Address;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::charges::Tab;
-use crate::lobby::Number;
-use crate::room::{Backlog, Room, Share};
-use crate::{Allowance, Class, Door, Role};
+use crate::room::{Backlog, Room};
+use crate::{Allowance, Class, Door};
 
 /// How long a connection may take over its handshakes and the start of its first call.
 const FIRST_CALL_PATIENCE: Duration = Duration::from_secs(10);
@@ -23,13 +22,11 @@ const IDLE_PATIENCE: Duration = Duration::from_secs(120);
 /// How often a busy regular's key is looked up.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_LONG_READS: usize = 64;
-/// What one long read by a stranger counts as, of those.
-const STRANGER_READ_WEIGHT: u32 = 16;
 
 /// One admitted connection: its class, its debt and the memory that it holds.
 pub struct Visitor {
     number: Number,
-    door: Arc<Door>,
+    pub(crate) door: Arc<Door>,
     source: Arc<Allowance>,
     pub(crate) dismissal: CancellationToken,
     tab: Mutex<Tab>,
@@ -37,8 +34,25 @@ pub struct Visitor {
     /// The account and the key that made it a regular, and when to look at them again.
     voucher: Mutex<Option<(Address, Address, Instant)>>,
     pub(crate) backlog: Mutex<Backlog>,
-    long_reads: Arc<Semaphore>,
+    pub(crate) long_reads: Arc<Semaphore>,
 }
+
+/// What a regular does for its account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It takes jobs, or delivers their proofs.
+    Prover,
+    /// It submits batches.
+    Operator,
+    /// It is a coordinator.
+    Peer,
+    /// It is a worker of some coordinator.
+    Worker,
+}
+
+/// Counts connections in the order of their coming.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Number(pub(crate) u64);
 
 struct Footprint {
     held: u64,
@@ -168,35 +182,6 @@ impl Visitor {
         let held = held + self.backlog.lock().made();
         let buffered = if self.class() == Class::Stranger { heard } else { 0 };
         (held > 0 || now < idle_at).then_some(held + buffered)
-    }
-
-    /// Waits until it may do a read whose answer takes so many `bytes`. Such a read can only be
-    /// charged afterwards, so few run at once.
-    pub async fn turn_to_read(self: &Arc<Self>, bytes: u64) -> Turn {
-        let is_stranger = self.class() == Class::Stranger;
-        let weight = if is_stranger { STRANGER_READ_WEIGHT } else { 1 };
-        let own = self.long_reads.clone().acquire_many_owned(weight).await.ok();
-        self.charge(0).await;
-        let share = Share::take(self, bytes).await;
-        let common = match is_stranger {
-            true => self.door.long_reads.clone().acquire_owned().await.ok(),
-            false => None,
-        };
-        Turn { share, _permits: [own, common] }
-    }
-}
-
-/// The right to do one long read.
-pub struct Turn {
-    share: Share,
-    _permits: [Option<OwnedSemaphorePermit>; 2],
-}
-
-impl Turn {
-    /// Lets the next read begin, and keeps the room for an answer of so many `bytes`.
-    pub fn end(mut self, bytes: u64) -> Share {
-        self.share.fill(bytes);
-        self.share
     }
 }
 

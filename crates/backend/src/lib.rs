@@ -23,6 +23,7 @@ mod pin;
 mod pool;
 mod process;
 mod program;
+mod proof_system;
 mod rehearsal;
 mod remote;
 mod serve;

@@ -7,7 +7,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::{Epoch, JobId, Position, RollupName, Sequence};
+use crate::{Epoch, RollupName, Sequence};
 
 /// One batch of one rollup. It reads `kestrel/12`, or `kestrel/12@1` in epoch 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,11 +42,6 @@ impl BatchId {
     /// A batch of a rollup that has abandoned nothing.
     pub const fn new(rollup: RollupName, sequence: Sequence) -> Self {
         Self { rollup, sequence, epoch: Epoch::FIRST }
-    }
-
-    /// The job at `position` in this batch's tree.
-    pub const fn job(self, position: Position) -> JobId {
-        JobId { batch: self, position }
     }
 }
 

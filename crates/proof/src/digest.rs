@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use derive_more::{Display, FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Checksum, encode_onto, text};
+use crate::{Checksum, text};
 
 /// Text that does not spell a digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -128,12 +128,6 @@ impl Digest {
     /// Hashes raw bytes.
     pub fn of(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())
-    }
-
-    /// Hashes a value's canonical encoding. The `domain` keeps values of different meaning apart,
-    /// even when they encode alike.
-    pub fn of_value(domain: &str, value: &impl Serialize) -> Self {
-        Self::of(&encode_onto(Vec::with_capacity(512), &(domain, value)))
     }
 }
 

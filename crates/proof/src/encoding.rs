@@ -40,6 +40,12 @@ impl Flavor for Append {
 }
 
 impl Digest {
+    /// Hashes a value's canonical encoding. The `domain` keeps values of different meaning apart,
+    /// even when they encode alike.
+    pub fn of_value(domain: &str, value: &impl Serialize) -> Self {
+        Self::of(&encode_onto(Vec::with_capacity(512), &(domain, value)))
+    }
+
     /// The digest of the canonical encoding of `value`, which is never in memory all at once.
     pub fn of_encoding(value: &impl Serialize) -> Digest {
         let stream = Stream { piece: Append(Vec::new()), hasher: blake3::Hasher::new() };

@@ -1,9 +1,7 @@
-//! How batches and jobs are named, and how their work is measured.
+//! How batches are numbered, and how their work is measured.
 
 use derive_more::{Add, AddAssign, Display, FromStr, Sum};
 use serde::{Deserialize, Serialize};
-
-use crate::{BatchId, Position};
 
 /// A batch's number within its rollup. The first is 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Display, FromStr)]
@@ -32,16 +30,6 @@ impl Epoch {
     pub fn is_first(&self) -> bool {
         *self == Self::FIRST
     }
-}
-
-/// One leaf or merge of one batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
-#[display("{batch}/{position}")]
-pub struct JobId {
-    /// The batch that it helps to prove.
-    pub batch: BatchId,
-    /// Its place in that batch's tree.
-    pub position: Position,
 }
 
 /// An amount of proving: milliseconds on the reference prover.

@@ -4,7 +4,7 @@
 //! states it. Coordinators still hash the transactions and chain the states, and so a false
 //! statement can never be proved.
 
-use crate::{Blob, Digest, InvalidTransactions, MAX_WITNESS_BYTES, State, Tree};
+use crate::{Blob, Digest, MAX_WITNESS_BYTES, State, Tree};
 
 /// The most leaves of any tree.
 const MOST_LEAVES: usize = Tree::MAX.leaves() as usize;
@@ -59,22 +59,22 @@ impl Plan {
     }
 
     /// Reads the plan of a batch of so many `transactions`. A plan has only one encoding.
-    pub(crate) fn decode(encoded: &[u8], transactions: u32) -> Result<Plan, InvalidTransactions> {
-        let invalid = |requirement| Err(InvalidTransactions::Plan(requirement));
+    /// The error is the requirement that the plan does not meet.
+    pub(crate) fn decode(encoded: &[u8], transactions: u32) -> Result<Plan, &'static str> {
         if !(1..=MOST_LEAVES * RECORD_BYTES).contains(&encoded.len()) {
-            return invalid("have 1 to 1,024 leaves");
+            return Err("have 1 to 1,024 leaves");
         }
         let plan = Plan { leaves: encoded.chunks(RECORD_BYTES).map_while(decode_leaf).collect() };
         if plan.encode() != encoded {
-            return invalid("be encoded canonically");
+            return Err("be encoded canonically");
         }
         let planned: u64 = plan.leaves.iter().map(|leaf| u64::from(leaf.transactions)).sum();
         if planned != u64::from(transactions) {
-            return invalid("share out exactly the batch's transactions");
+            return Err("share out exactly the batch's transactions");
         }
         let mut witnesses = plan.leaves.iter().filter_map(|leaf| leaf.witness);
         if witnesses.any(|witness| witness.size > MAX_WITNESS_BYTES.into()) {
-            return invalid("have no witness of more than 64 MiB");
+            return Err("have no witness of more than 64 MiB");
         }
         Ok(plan)
     }
@@ -102,6 +102,7 @@ pub(crate) fn even_shares(transactions: u32, leaves: usize) -> impl Iterator<Ite
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::InvalidTransactions;
     use crate::{Manifest, Transactions, Work};
 
     fn leaf(transactions: u32, after: u8, witness: &[u8]) -> PlannedLeaf {

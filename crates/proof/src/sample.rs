@@ -2,10 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{
-    Address, BatchId, CheckError, Depth, Digest, GuestProgram, LeafInput, Manifest, Position,
-    Profile, ProofSystem, Sequence, Settings, State, Task, Transactions, Work,
-};
+use crate::{Digest, GuestProgram, LeafInput, Manifest, Settings, State, Transactions};
 
 /// A batch that a proof system can prove, with everything that its rollup would supply.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,21 +24,6 @@ impl Sample {
     pub fn plain(settings: Settings, transactions: Transactions) -> Self {
         let start = State(Digest::ZERO);
         Self { settings, program: None, start, transactions, witnesses: Vec::new() }
-    }
-
-    /// The task, the input and the work of this batch as a tree of one leaf.
-    pub fn only_leaf(
-        &self,
-        system: &dyn ProofSystem,
-    ) -> Result<(Task, LeafInput, Work), CheckError> {
-        let depth = Depth::new(0).expect("a tree may be one leaf");
-        let profile = Profile { system: system.name(), depth, settings: self.settings.clone() };
-        let manifest =
-            system.describe(&profile, profile.depth.tree(), self.start, &self.transactions)?;
-        let batch = BatchId::new("sample".parse().expect("that is a name"), Sequence(0));
-        let statement = manifest.leaf_statement(batch, 0);
-        let task = Task { profile, statement, children: None, prover: Address::ZERO };
-        Ok((task, self.leaf_input(&manifest, 0), manifest.work(Position::leaf(0))))
     }
 
     /// The input of leaf `index`, given this batch's `manifest`. Panics if there is no such leaf.

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Declaration, Digest, GuestProgram, Manifest, Position, Profile, ProofId, RollupName,
-    Sample, State, SystemName, Task, Transactions, Tree,
+    Address, BatchId, Cancelled, CheckError, Declaration, Depth, Digest, GuestProgram, LeafInput,
+    Manifest, Position, Profile, ProofId, ProveError, RollupName, Sample, Sequence, State,
+    SystemName, Task, Transactions, Tree, Work,
 };
 
 /// A way to prove statements and to check the proofs.
@@ -182,35 +183,20 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
     fn wait_until_started(&self) {}
 }
 
-/// Asked now and then during proving. Once it says yes, the proving stops.
-pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
-
-/// What a leaf is proved from, besides its task. Cheap to clone.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct LeafInput {
-    /// The leaf's [range](Manifest::input_range) of the batch.
-    pub transactions: Bytes,
-    /// The witness that the plan names. Empty if there is none.
-    pub witness: Bytes,
-    /// The budget that the plan states. Zero if there is no plan.
-    pub budget: u64,
-    /// The program that the task's settings name.
-    pub program: Option<GuestProgram>,
-}
-
-impl LeafInput {
-    /// Commits to a planned leaf's inputs, given the digests of its transactions and its witness. The
-    /// hash is keyed, so no bytes can be passed off as a leaf without a plan that has this digest.
-    pub fn planned_digest(transactions: Digest, witness: Digest, budget: u64) -> Digest {
-        let rest = [&witness.0[..], &budget.to_be_bytes()].concat();
-        Digest(blake3::keyed_hash(&transactions.0, &rest).into())
-    }
-}
-
-/// The input of a leaf that has only transactions.
-impl From<Bytes> for LeafInput {
-    fn from(transactions: Bytes) -> Self {
-        Self { transactions, ..Self::default() }
+impl Sample {
+    /// The task, the input and the work of this batch as a tree of one leaf.
+    pub fn only_leaf(
+        &self,
+        system: &dyn ProofSystem,
+    ) -> Result<(Task, LeafInput, Work), CheckError> {
+        let depth = Depth::new(0).expect("a tree may be one leaf");
+        let profile = Profile { system: system.name(), depth, settings: self.settings.clone() };
+        let manifest =
+            system.describe(&profile, profile.depth.tree(), self.start, &self.transactions)?;
+        let batch = BatchId::new("sample".parse().expect("that is a name"), Sequence(0));
+        let statement = manifest.leaf_statement(batch, 0);
+        let task = Task { profile, statement, children: None, prover: Address::ZERO };
+        Ok((task, self.leaf_input(&manifest, 0), manifest.work(Position::leaf(0))))
     }
 }
 
@@ -230,48 +216,6 @@ pub struct Part {
     pub position: Position,
     /// How many of its first bytes are needed, at most.
     pub prefix: usize,
-}
-
-/// Why a check did not pass.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CheckError {
-    /// The input is bad, and every checker will say so.
-    #[error("{0}")]
-    Rejected(String),
-    /// This checker cannot tell just now. That is never grounds for a slash.
-    #[error("the proof system is unavailable: {0}")]
-    Unavailable(String),
-}
-
-impl CheckError {
-    /// A rejection for `reason`.
-    pub fn rejected(reason: impl ToString) -> Self {
-        Self::Rejected(reason.to_string())
-    }
-
-    /// The rejection of a batch with a plan, by a system that knows nothing of plans.
-    pub fn takes_no_plans() -> Self {
-        Self::rejected("this proof system takes no plan and no witnesses")
-    }
-
-    /// The rejection of a guest program, by a system that is no zkVM.
-    pub fn takes_no_programs() -> Self {
-        Self::rejected("this proof system takes no program")
-    }
-}
-
-/// Why no proof was made.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ProveError {
-    /// The caller no longer wanted it.
-    #[error("the proving was cancelled")]
-    Cancelled,
-    /// The proof system tried this job and failed, for lack of memory, say. It is still running.
-    #[error("the proof system failed the job: {0}")]
-    Unable(String),
-    /// The inputs do not fit the task, or the proof system is unavailable.
-    #[error(transparent)]
-    Failed(#[from] CheckError),
 }
 
 /// The proof systems of one network, by name. Cheap to clone.

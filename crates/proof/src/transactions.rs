@@ -59,7 +59,9 @@ impl Transactions {
         narrow(encoded.len())?;
         let (count, end) = spans(&encoded).fold((0, 0), |(count, _), span| (count + 1, span.end));
         let plan = match encoded[end..].strip_prefix(&PLAN_MARKER) {
-            Some(plan) => Some((Arc::new(Plan::decode(plan, count)?), end)),
+            Some(plan) => {
+                Some((Arc::new(Plan::decode(plan, count).map_err(InvalidTransactions::Plan)?), end))
+            }
             None if end == encoded.len() => None,
             None => return Err(InvalidTransactions::Truncated),
         };

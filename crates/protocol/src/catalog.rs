@@ -31,6 +31,21 @@ impl GenesisFile {
         let stand_in = StandInConfig { max_padding_bytes, ..self.stand_in };
         Catalog { stand_in, backends: self.backends.clone() }
     }
+
+    /// The proof systems that the network began with, of which only the stand-in can prove or check.
+    pub fn systems(&self) -> Systems {
+        self.catalog().systems()
+    }
+
+    /// The same, with `programs` started in the background for theirs. A client's
+    /// [`Catalog`] also has those that were added later.
+    pub fn start_systems(
+        &self,
+        programs: &Programs,
+        purpose: Purpose,
+    ) -> Result<Systems, UnlistedBackend> {
+        self.catalog().start_systems(programs, purpose)
+    }
 }
 
 impl Catalog {

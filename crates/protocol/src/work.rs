@@ -16,23 +16,6 @@ pub const MAX_PUSHED_BYTES: u64 = 8 << 20;
 /// The most that a [`Notice::Slowdown`] may ask for.
 pub const MAX_SLOWDOWN: u32 = 8;
 
-/// Opens the work stream of one machine of the request's account.
-///
-/// It names the coordinator that it is for, which therefore cannot use it at another. Its expiry
-/// limits when a stream may be opened, and ends none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Hello {
-    /// Greater for each new stream. When a machine has too many, that with the lowest gives way.
-    pub serial: u64,
-    /// The stream tells only of this machine's offers and leases.
-    pub machine: Option<MachineName>,
-    /// As in the machine's announcements. Unless it is zero, the stream ends when another process
-    /// takes the name.
-    pub instance: u64,
-    /// The only coordinator that takes it. If it names none, any does.
-    pub coordinator: Option<Address>,
-}
-
 impl Hello {
     /// Whether `coordinator` takes it.
     pub fn is_for(&self, coordinator: Address) -> bool {
@@ -50,7 +33,7 @@ pub struct Heartbeat {
 /// What a prover says on its work stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WorkReport {
-    /// The first message: a signed [`Hello`].
+    /// The first message: a signed [`Hello`](crate::Hello).
     Hello(SignedRequest),
     /// What it is working on.
     Heartbeat(Heartbeat),

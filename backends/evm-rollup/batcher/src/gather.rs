@@ -10,17 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use coppice_evm::{Block, Chain, Entry, Error, Hint, Preimages, State, Witness};
 use rayon::prelude::*;
 
-use crate::{MinedBlock, sibling};
-
-/// A node that answers for the state after any recent block, which is named by its hash.
-pub trait Archive: Sync {
-    /// The block's header, in RLP.
-    fn encoded_header(&self, block: B256) -> Result<Bytes>;
-    /// As `eth_getCode`.
-    fn code(&self, block: B256, address: Address) -> Result<Bytes>;
-    /// As `eth_getProof`: the trie nodes on the path to the entry, whether it exists or not.
-    fn proof(&self, block: B256, entry: Entry) -> Result<Vec<Bytes>>;
-}
+use crate::{Archive, MinedBlock, sibling};
 
 /// All that [`coppice_evm::run`] takes and gives for one leaf.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -20,9 +20,9 @@ mod wallet;
 
 pub use batch::{Shape, gather_leaves, write_leaves};
 pub use batcher::{Batcher, Options};
-pub use gather::{Archive, Leaf, gather};
+pub use gather::{Leaf, gather};
 pub use guest::Guest;
-pub use node::{MinedBlock, Node};
+pub use node::{Archive, MinedBlock, Node};
 pub use report::Report;
 pub use traffic::{Mined, Traffic};
 pub use wallet::Wallet;

@@ -10,12 +10,20 @@ use coppice_evm::{Block, Entry};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use crate::Archive;
-
 /// For one call. anvil rebuilds its whole trie for each proof.
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// In bytes. A block of 2^32 gas could be larger, but no prover could prove that.
 const MAX_RESPONSE: u64 = 256 << 20;
+
+/// A node that answers for the state after any recent block, which is named by its hash.
+pub trait Archive: Sync {
+    /// The block's header, in RLP.
+    fn encoded_header(&self, block: B256) -> Result<Bytes>;
+    /// As `eth_getCode`.
+    fn code(&self, block: B256, address: Address) -> Result<Bytes>;
+    /// As `eth_getProof`: the trie nodes on the path to the entry, whether it exists or not.
+    fn proof(&self, block: B256, entry: Entry) -> Result<Vec<Bytes>>;
+}
 
 /// A connection to a node over plain HTTP. Cheap to clone.
 #[derive(Clone, Debug)]

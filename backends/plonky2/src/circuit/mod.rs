@@ -4,32 +4,26 @@
 //! of the level below built in, so a key stands for a level, and for every key beneath it.
 
 mod claim;
+mod field;
 mod hash;
 pub(crate) mod leaf;
 pub(crate) mod merge;
 
 use anyhow::Result;
-use plonky2::field::goldilocks_field::GoldilocksField;
 use plonky2::hash::merkle_tree::MerkleCap;
 use plonky2::iop::witness::PartialWitness;
 use plonky2::plonk::circuit_builder::CircuitBuilder;
 use plonky2::plonk::circuit_data::{
     CircuitConfig, CircuitData, VerifierCircuitData, VerifierOnlyCircuitData,
 };
-use plonky2::plonk::config::PoseidonGoldilocksConfig;
 use plonky2::util::serialization::Write;
 
 pub(crate) use claim::Claim;
 pub(crate) use hash::{Domain, Hash, compress, from_digest, to_digest};
 
+pub(crate) use self::field::{Config, DEGREE, Element};
 use crate::interrupt::Interruptible;
 
-/// The integers modulo 2⁶⁴ − 2³² + 1.
-pub(crate) type Element = GoldilocksField;
-/// The degree of the extension field from which challenges are drawn.
-pub(crate) const DEGREE: usize = 2;
-
-pub(crate) type Config = PoseidonGoldilocksConfig;
 pub(crate) type Key = VerifierCircuitData<Element, Config, DEGREE>;
 pub(crate) type Snark = plonky2::plonk::proof::ProofWithPublicInputs<Element, Config, DEGREE>;
 type Builder = CircuitBuilder<Element, DEGREE>;

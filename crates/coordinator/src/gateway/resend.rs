@@ -19,7 +19,7 @@ use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
 use tokio::time::{Instant, sleep};
 
-use super::Writes;
+use super::writes::{Original, Writes};
 use crate::vetting::{receipt_holders, time_to_last_call};
 
 /// The bond is safe meanwhile. The wait ends because the original's gateway may have died.
@@ -28,13 +28,6 @@ const WITH_A_MAJORITY: Duration = Duration::from_secs(3);
 const WITH_A_MINORITY: Duration = Duration::from_millis(500);
 /// The original's own gateway mostly answers sooner, and so keeps its prover.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-
-/// What has become of the delivery that a resend repeats.
-pub(super) enum Original {
-    Answered(Receipt),
-    /// It is still undecided. These are its bytes.
-    Stalled(Bytes),
-}
 
 impl Writes {
     /// Fails with `digest_mismatch` if the prover has to send the bytes of `proof`.

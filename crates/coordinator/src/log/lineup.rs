@@ -2,18 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use coppice_consensus::{Lineup, MembershipCheck, NodeId};
+use coppice_consensus::{Lineup, NodeId};
 use coppice_market::{Agreement, Membership};
 use coppice_protocol::Anchor;
 
-use super::SnapshotCheck;
 use crate::peers::contacts;
-
-impl MembershipCheck for SnapshotCheck {
-    fn allows(&self, lineup: &Lineup) -> bool {
-        is_agreed(&(self.trusted)(), &self.replica.membership(), lineup)
-    }
-}
 
 /// Whether the voters are those of an era or of a promoted change, and every member is at a place
 /// that was agreed. What is agreed stays so, since a market may be ahead of the entry that it judges.

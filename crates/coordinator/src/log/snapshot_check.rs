@@ -43,3 +43,9 @@ impl consensus::SnapshotCheck for SnapshotCheck {
         self.pool.run(check).await
     }
 }
+
+impl consensus::MembershipCheck for SnapshotCheck {
+    fn allows(&self, lineup: &Lineup) -> bool {
+        is_agreed(&(self.trusted)(), &self.replica.membership(), lineup)
+    }
+}

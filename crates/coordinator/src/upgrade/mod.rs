@@ -15,7 +15,9 @@
 
 pub(crate) mod handover_file;
 mod migration;
+mod previous;
 mod releases;
 
 pub use self::handover_file::{trial_handover, try_migration};
-pub use self::releases::{PREVIOUS, Release, Releases, inherited_key};
+pub use self::previous::{PREVIOUS, Release};
+pub use self::releases::{Releases, inherited_key};

@@ -12,19 +12,8 @@ use std::process::Command;
 use coppice_market::VERSION;
 use coppice_protocol::Key;
 
+use super::PREVIOUS;
 use crate::NodeError;
-use crate::layout::LAYOUT;
-
-/// A published program.
-pub struct Release {
-    /// Its version. The program is installed as `coppice-NAME` once a later one is `coppice`.
-    pub name: &'static str,
-    pub(crate) layout: u32,
-}
-
-/// The release that has the rules before this program's.
-pub const PREVIOUS: Release = Release { name: "0.1.1", layout: 26 };
-const _: () = assert!(PREVIOUS.layout < LAYOUT, "only its layout tells whose a snapshot is");
 
 /// The later programs that wait for their turn, nearest first, written like `PATH`.
 const SUCCESSORS: &str = "COPPICE_SUCCESSORS";

@@ -11,27 +11,12 @@ use futures::FutureExt;
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
 use super::Examiner;
+use super::duty_rota::Role;
 use crate::replica::{Docket, Opinion};
 use crate::storage::Body;
 
 /// Behind such a queue, a spare check would add to the load and seldom come first.
 const LONG_BACKLOG: Duration = Duration::from_millis(100);
-
-/// This node's part in the checks of one group.
-#[derive(Clone, Copy)]
-pub(super) struct Role {
-    /// Whether to leave the checks to those on duty, unless they fail.
-    pub(super) stands_by: bool,
-    /// Whether this node is off duty, so that it also stands by where a worker process has a backlog.
-    pub(super) is_off_duty: bool,
-    /// The part of all such groups that is sent to this node.
-    pub(super) share: f64,
-}
-
-impl Role {
-    /// For a check that nobody else does.
-    pub(super) const SOLE: Role = Role { stands_by: false, is_off_duty: false, share: 1.0 };
-}
 
 impl Examiner {
     /// The check is seen through even if its caller gives up, so that a resend finds it done. But

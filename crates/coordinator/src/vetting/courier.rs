@@ -17,15 +17,13 @@ use futures::future::join_all;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use super::gather::PATIENCE;
 use super::group::Group;
 use super::{Case, Gatherer, Report, has_majority_copies};
 use crate::machine::Lane;
 use crate::peers::Topic;
 use crate::storage::is_long;
 
-/// How long a coordinator is given to report on a group. One that is merely backlogged will, and to
-/// give up sooner would waste its work. A client does not wait for this, but tries elsewhere.
-pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// The most that may be on its way to one peer from one queue, or wait there for its report.
 const CAPACITY_BYTES: u64 = 128 << 20;
 /// What the smallest group counts as, which bounds the number of calls as well.

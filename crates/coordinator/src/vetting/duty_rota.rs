@@ -116,6 +116,22 @@ pub(super) fn on_duty(parts: &BTreeMap<Address, Part>) -> Vec<Address> {
     parts.iter().filter(|(_, part)| part.is_duty()).map(|(address, _)| *address).collect()
 }
 
+/// This node's part in the checks of one group.
+#[derive(Clone, Copy)]
+pub(super) struct Role {
+    /// Whether to leave the checks to those on duty, unless they fail.
+    pub(super) stands_by: bool,
+    /// Whether this node is off duty, so that it also stands by where a worker process has a backlog.
+    pub(super) is_off_duty: bool,
+    /// The part of all such groups that is sent to this node.
+    pub(super) share: f64,
+}
+
+impl Role {
+    /// For a check that nobody else does.
+    pub(super) const SOLE: Role = Role { stands_by: false, is_off_duty: false, share: 1.0 };
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use super::Examiner;
-use super::check::Role;
+use super::duty_rota::Role;
 use crate::receipts::unchecked_proofs;
 use crate::storage::{Body, Content};
 

@@ -29,6 +29,7 @@ mod duty_rota;
 mod examine;
 mod gather;
 mod group;
+mod last_call;
 mod leftovers;
 mod queues;
 mod room;

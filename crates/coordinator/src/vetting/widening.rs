@@ -21,14 +21,12 @@ use coppice_market::{Market, Span};
 use coppice_proof::Digest;
 use coppice_protocol::SignedRequest;
 use coppice_protocol::log::Request;
-use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::{Case, Queues};
+use super::Case;
 use crate::replica::Docket;
-use crate::storage::{Body, Content};
 
 /// A proof that is undecided this close to its lease's expiry is offered to every member.
 const LAST_CALL: Span = Span::seconds(5);
@@ -40,8 +38,7 @@ const FIRST_USUAL: Duration = Duration::from_millis(120);
 /// What a healthy link carries at the least: 20 MB a second.
 const BYTES_PER_MILLISECOND: u64 = 20_000;
 /// How often a holder looks for proofs to offer. A proof's own gateway has at least this long.
-const INTERVAL: Duration = Duration::from_millis(250);
-const READ_AT_ONCE: usize = 8;
+pub(super) const INTERVAL: Duration = Duration::from_millis(250);
 
 /// How long `request` may still wait before every member must be offered it.
 pub(crate) fn time_to_last_call(request: &Request, market: &Market) -> Duration {
@@ -116,7 +113,7 @@ impl Undecided {
         });
     }
 
-    fn take_due(&self, market: &Market) -> Vec<(SignedRequest, Request)> {
+    pub(super) fn take_due(&self, market: &Market) -> Vec<(SignedRequest, Request)> {
         let mut due = Vec::new();
         self.0.lock().retain(|_, held| {
             let docket = held.docket.upgrade().filter(|docket| !docket.accepted.is_cancelled());
@@ -127,25 +124,5 @@ impl Undecided {
             true
         });
         due
-    }
-}
-
-impl Queues {
-    /// Offers each proof that this node holds to every member, once, if its last call comes.
-    pub(crate) async fn make_last_calls(&self) {
-        let examiner = &*self.examiner;
-        let offer = |(sealed, request): (_, Request)| async move {
-            let bytes = examiner.storage.read_own(request.blob()?).await?;
-            let body = Body::Here(examiner.quick_pool.run(|| Content::new(bytes)).await);
-            (Some(body.blob()) == request.blob()).then_some(())?;
-            self.enqueue(Arc::new(Case { sealed, request, body }), 0, None).await.ok().map(drop)
-        };
-        loop {
-            sleep(INTERVAL).await;
-            if !examiner.undecided.0.lock().is_empty() {
-                let due = examiner.replica.look(|market| examiner.undecided.take_due(market)).await;
-                stream::iter(due).map(offer).buffer_unordered(READ_AT_ONCE).count().await;
-            }
-        }
     }
 }

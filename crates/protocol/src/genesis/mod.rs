@@ -8,13 +8,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use coppice_backend::{Pin, Programs, Purpose};
+use coppice_backend::Pin;
 use coppice_market::{Amount, FIRST_VERSION, Genesis, Member, Proposal, Rules, VERSION};
-use coppice_proof::{Address, Digest, ProofSystem, StandIn, StandInConfig, SystemName, Systems};
+use coppice_proof::{Address, Digest, ProofSystem, StandIn, StandInConfig, SystemName};
 use serde::{Deserialize, Serialize};
 
 use self::v1::GenesisV1;
-use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId, RpcUrl, UnlistedBackend};
+use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId, RpcUrl};
 
 /// The format that this program writes. All formats have the same keys. They differ only in the
 /// rules under which the log begins: version 5 for format 1, version 6 for format 2, and so on.
@@ -170,21 +170,6 @@ impl GenesisFile {
     /// Where clients reach the founders, each with its address so that no authority is needed.
     pub fn urls(&self) -> Vec<String> {
         self.coordinators.iter().map(|member| RpcUrl::of(member).to_string()).collect()
-    }
-
-    /// The proof systems that the network began with, of which only the stand-in can prove or check.
-    pub fn systems(&self) -> Systems {
-        self.catalog().systems()
-    }
-
-    /// The same, with `programs` started in the background for theirs. A client's
-    /// [`Catalog`](crate::Catalog) also has those that were added later.
-    pub fn start_systems(
-        &self,
-        programs: &Programs,
-        purpose: Purpose,
-    ) -> Result<Systems, UnlistedBackend> {
-        self.catalog().start_systems(programs, purpose)
     }
 }
 

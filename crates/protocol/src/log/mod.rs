@@ -11,6 +11,9 @@ mod sealed;
 
 pub use self::endorsement::endorse;
 pub use self::evidence::{Accusation, accusers};
-pub use self::record::{MAX_GROUP, Record};
+pub use self::record::Record;
 pub use self::request::{Request, Terms};
 pub use self::sealed::{Attestation, Finding, Sealed, Testimony};
+
+/// The most requests that are vetted together, and the most receipts in one record.
+pub const MAX_GROUP: usize = 128;

@@ -85,11 +85,6 @@ fn change(rulebook: &Rulebook, dice: &mut Dice) -> Change {
     Change::Set(RuleValue { name, value: dice.or_edge(usual, 4) })
 }
 
-pub(super) fn is_suspended(market: &Market, system: SystemName) -> bool {
-    !market.amendments().is_empty()
-        && market.rulebook().systems.iter().any(|it| it.name == system && it.is_suspended)
-}
-
 /// The rules are the genesis's with the amendments, and none came into force before it was due.
 pub(super) fn check(first: &Rules, market: &Market) {
     assert_eq!(first.clone().amended_by(market.amendments()), *market.rules());

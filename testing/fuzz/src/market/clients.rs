@@ -10,7 +10,7 @@ use coppice_proof::{
 };
 
 use super::genesis::{ACCOUNTS, RESCUER, account};
-use super::referee::Referee;
+use super::referee::{Referee, data_of};
 
 pub(super) struct Clients {
     pub(super) referee: Referee,
@@ -26,11 +26,6 @@ pub(super) fn signed<T: Debug>(account: Address, request: T) -> Signed<T> {
         envelope,
         request,
     }
-}
-
-/// The digest of the data of the batch that has this number now.
-pub(super) fn data_of(market: &Market, rollup: RollupName, number: Sequence) -> Option<Digest> {
-    Some(market.batch(market.batch_id(rollup, number)?)?.record.data.digest)
 }
 
 impl Clients {

@@ -6,9 +6,10 @@ use coppice_proof::{
     Work,
 };
 
-use super::clients::{Clients, data_of, signed};
+use super::clients::{Clients, signed};
 use super::genesis::{ACCOUNTS, account};
 use super::programs::plans;
+use super::referee::data_of;
 use crate::dice::Dice;
 
 /// A move that is listed twice is twice as likely.
@@ -430,6 +431,17 @@ impl Clients {
             let batch = ReceiptBatch { coordinator, signed_at, receipts: vec![receipt] };
             self.referee.apply(Command::Receipts(batch));
         }
+    }
+
+    fn set_conditions(&mut self, dice: &mut Dice) {
+        let (prover, price) = (anyone(dice), self.market().rules().price);
+        let names = self.market().rollups().map(|rollup| rollup.registration.name);
+        let conditions = Conditions {
+            min_price: price.scaled(dice.pick(&[0, 1, 2, 4]), 2),
+            refused_rollups: names.filter(|_| dice.one_in(3)).collect(),
+        };
+        let said = Announcement { conditions, ..self.announcement(prover, 2) };
+        self.referee.apply(Command::Announce(signed(prover, said)));
     }
 }
 

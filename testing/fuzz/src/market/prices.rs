@@ -5,10 +5,6 @@ use std::collections::BTreeMap;
 use coppice_market::*;
 use coppice_proof::{Address, BatchId, MachineName};
 
-use super::clients::{Clients, signed};
-use super::moves::anyone;
-use crate::dice::Dice;
-
 #[derive(Default)]
 pub(super) struct Prices {
     /// The rules under which each open batch was accepted.
@@ -47,18 +43,5 @@ impl Prices {
         assert!(conditions.allow(batch.rollup, rules.price), "{offer:?} is against {conditions:?}");
         let (reward, premium) = (rules.reward(offer.work), rules.premium(offer.work));
         assert!([reward, reward + premium].contains(&offer.reward), "{batch} has lost its price");
-    }
-}
-
-impl Clients {
-    pub(super) fn set_conditions(&mut self, dice: &mut Dice) {
-        let (prover, price) = (anyone(dice), self.market().rules().price);
-        let names = self.market().rollups().map(|rollup| rollup.registration.name);
-        let conditions = Conditions {
-            min_price: price.scaled(dice.pick(&[0, 1, 2, 4]), 2),
-            refused_rollups: names.filter(|_| dice.one_in(3)).collect(),
-        };
-        let said = Announcement { conditions, ..self.announcement(prover, 2) };
-        self.referee.apply(Command::Announce(signed(prover, said)));
     }
 }

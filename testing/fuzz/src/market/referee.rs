@@ -3,10 +3,9 @@
 use std::cmp::Ordering;
 
 use coppice_market::*;
-use coppice_proof::{Address, Digest};
+use coppice_proof::{Address, Digest, RollupName, Sequence};
 
 use super::books::Books;
-use super::clients::data_of;
 use super::prices::Prices;
 use super::stories::Stories;
 use super::terms::Terms;
@@ -280,4 +279,9 @@ fn is_majority(market: &Market, agrees: impl Fn(Address) -> bool) -> bool {
     incoming.into_iter().chain([membership.present()]).all(|Proposal { members, .. }| {
         2 * members.iter().filter(|member| agrees(member.address)).count() > members.len()
     })
+}
+
+/// The digest of the data of the batch that has this number now.
+pub(super) fn data_of(market: &Market, rollup: RollupName, number: Sequence) -> Option<Digest> {
+    Some(market.batch(market.batch_id(rollup, number)?)?.record.data.digest)
 }

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_market::*;
-use coppice_proof::{Address, BatchId, Epoch, JobId, RollupName, Sequence};
-
-use super::amendments::is_suspended;
+use coppice_proof::{Address, BatchId, Epoch, JobId, RollupName, Sequence, SystemName};
 
 const KINDS: [RequestKind; 3] =
     [RequestKind::Delivery, RequestKind::GiveBack, RequestKind::OutOfTime];
@@ -446,4 +444,9 @@ fn is_cleared_by(
     let membership = market.membership();
     let former = Quorum::of(membership.eras.iter().map(|era| era.agreement.proposal.addresses()));
     [former, membership.quorum()].iter().all(|all| all.is_met(|it| counts(it) && has_cleared(it)))
+}
+
+fn is_suspended(market: &Market, system: SystemName) -> bool {
+    !market.amendments().is_empty()
+        && market.rulebook().systems.iter().any(|it| it.name == system && it.is_suspended)
 }

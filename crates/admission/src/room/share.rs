@@ -1,97 +1,15 @@
-//! The memory for answers, which is taken before the read and kept until the answer has left.
-//!
-//! Each class has one [`Room`]. Whoever asks for least goes first, and nobody takes more than half of
-//! what is free, so long answers leave space for short ones. While anybody waits, the sweep dismisses
-//! the connections that do not take their answers away.
+//! How a connection waits for a part of a room, and gives that part back.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
+use super::{PATIENCE, Ticket};
 use crate::{Class, Visitor};
 
-/// How long a connection may fall behind with its answers, while others wait for their room.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// It keeps up if it would take them all in this time: a MiB a second, for the largest leaf.
-const TIME_TO_TAKE: Duration = Duration::from_secs(64);
-
-/// A place in the queue: all that the connection asks for, and the order of coming.
-type Ticket = (u64, u64);
-
-pub(crate) struct Room {
-    size: u64,
-    state: Mutex<State>,
-}
-
-#[derive(Default)]
-struct State {
-    taken: u64,
-    /// What those in the queue ask for.
-    wanted: u64,
-    tickets: u64,
-    queue: BTreeMap<Ticket, Arc<Notify>>,
-}
-
-impl State {
-    fn wake_first(&self) {
-        self.queue.values().take(1).for_each(|waiter| waiter.notify_one());
-    }
-}
-
-impl Room {
-    /// Half of a class's `memory`. The rest is for its calls and uploads.
-    pub(crate) fn within(memory: u64) -> Room {
-        Room { size: memory / 2, state: Mutex::default() }
-    }
-
-    /// What an answer of so many `bytes` counts as. One that is too long for the room thus leaves
-    /// space for short ones, and none for another of its kind.
-    fn weight(&self, bytes: u64) -> u64 {
-        bytes.min(self.size / 5 * 2)
-    }
-
-    /// How much would have to be given back for the whole queue to be served.
-    pub(crate) fn shortage(&self) -> u64 {
-        let State { taken, wanted, .. } = *self.state.lock();
-        (taken + 2 * wanted).saturating_sub(self.size).min(2 * wanted)
-    }
-}
-
-/// What one connection has in the rooms, and how well it keeps up.
-pub(crate) struct Backlog {
-    /// What it has or waits for.
-    asked: u64,
-    /// The part of that whose answers have been made, in each room: a connection may change class.
-    made: [u64; 2],
-    due_at: Instant,
-}
-
-impl Backlog {
-    pub(crate) fn new() -> Backlog {
-        Backlog { asked: 0, made: [0; 2], due_at: Instant::now() }
-    }
-
-    pub(crate) fn made(&self) -> u64 {
-        self.made.iter().sum()
-    }
-
-    /// What it has in the room of `class`, if it has anything there and has fallen behind.
-    pub(crate) fn overdue(&self, class: Class, now: Instant) -> Option<u64> {
-        Some(self.made[class as usize]).filter(|made| *made > 0 && self.due_at < now)
-    }
-
-    pub(crate) fn note_sent(&mut self, bytes: u64) {
-        if self.made() > 0 {
-            let earned = TIME_TO_TAKE.mul_f64(bytes as f64 / self.made() as f64);
-            let now = Instant::now();
-            self.due_at = (self.due_at.max(now) + earned).min(now + PATIENCE);
-        }
-    }
-}
+/// What one long read by a stranger counts as, of those.
+const STRANGER_READ_WEIGHT: u32 = 16;
 
 /// One answer's part of a room, until this is dropped.
 pub struct Share {
@@ -110,7 +28,7 @@ enum Stage {
 
 impl Share {
     /// Waits for so many `bytes`.
-    pub(crate) async fn take(visitor: &Arc<Visitor>, bytes: u64) -> Share {
+    async fn take(visitor: &Arc<Visitor>, bytes: u64) -> Share {
         let (class, call) = (visitor.class(), Arc::new(Notify::new()));
         let room = visitor.room(class);
         let ticket = {
@@ -183,14 +101,44 @@ impl Drop for Share {
     }
 }
 
+impl Visitor {
+    /// Waits until it may do a read whose answer takes so many `bytes`. Such a read can only be
+    /// charged afterwards, so few run at once.
+    pub async fn turn_to_read(self: &Arc<Self>, bytes: u64) -> Turn {
+        let is_stranger = self.class() == Class::Stranger;
+        let weight = if is_stranger { STRANGER_READ_WEIGHT } else { 1 };
+        let own = self.long_reads.clone().acquire_many_owned(weight).await.ok();
+        self.charge(0).await;
+        let share = Share::take(self, bytes).await;
+        let common = match is_stranger {
+            true => self.door.long_reads.clone().acquire_owned().await.ok(),
+            false => None,
+        };
+        Turn { share, _permits: [own, common] }
+    }
+}
+
+/// The right to do one long read.
+pub struct Turn {
+    share: Share,
+    _permits: [Option<OwnedSemaphorePermit>; 2],
+}
+
+impl Turn {
+    /// Lets the next read begin, and keeps the room for an answer of so many `bytes`.
+    pub fn end(mut self, bytes: u64) -> Share {
+        self.share.fill(bytes);
+        self.share
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use futures::{FutureExt, poll};
     use tokio::time::advance;
 
-    use super::super::Door;
     use super::*;
-    use crate::Limits;
+    use crate::{Door, Limits};
 
     /// A door whose strangers have a room of 1,000 bytes.
     fn strangers<const COUNT: usize>() -> (Arc<Door>, [Arc<Visitor>; COUNT]) {
