@@ -31,3 +31,19 @@ fn script(root: &Path, script: &str, arguments: &[&str]) -> Result<()> {
     python.current_dir(root).env("COPPICE", program).arg(script).args(arguments);
     run(&mut python).with_context(|| format!("`python3 {script}` failed"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_altered_coordinator_s_patch_still_fits_the_code() {
+        let mut git = Command::new("git");
+        git.current_dir(crate::root()).args([
+            "apply",
+            "--check",
+            "testing/outside/cases/rogue.patch",
+        ]);
+        run(&mut git).unwrap();
+    }
+}

@@ -82,6 +82,10 @@ class Lab(Cluster):
         self.start(n, *flags)
         self.extra, self.binary = {}, STOCK
 
+    def assert_misdeed(self, n):
+        """A case shows nothing if the patch no longer recognizes the records that it is to alter."""
+        assert "ROGUE: " in (self.folder / f"n{n}.log").read_text(errors="replace"), "the altered node did nothing wrong"
+
     def create_task(self, c):
         self.tasks.append(t := asyncio.create_task(c))
         return t
