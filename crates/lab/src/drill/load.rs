@@ -93,7 +93,7 @@ impl Load {
         let played = tokio::select! {
             played = play => played,
             Err(error) = auditor.follow() => Err(error),
-            Err(error) = watchdog::watch_progress(self, history, progress) => Err(error),
+            Err(error) = watchdog::watch_progress(&self.stage, &self.fleet, history, progress) => Err(error),
         };
         let limit = closing_timeout(&played);
         let closing = async {

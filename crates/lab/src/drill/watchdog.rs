@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::{sleep, timeout};
 
-use super::{Drill, History, Load, Progress};
+use super::{Drill, History, Progress};
 use crate::live::Stage;
+use crate::live::fleet::Fleet;
 
 pub(super) const ROUND: Duration = Duration::from_millis(250);
 const CALLING_INTERVAL: Duration = Duration::from_secs(5);
@@ -30,11 +31,11 @@ pub(super) async fn watch_cluster(drill: &Drill) -> Result<Infallible> {
 
 /// Gathers the history and tells of progress, until a prover has crashed or nothing moves.
 pub(super) async fn watch_progress(
-    load: &Load,
+    stage: &Stage,
+    fleet: &Fleet,
     history: &mut History,
     mut tell: impl FnMut(&Progress),
 ) -> Result<Infallible> {
-    let Load { stage, fleet, .. } = load;
     loop {
         let progress = history.gather();
         tell(progress);

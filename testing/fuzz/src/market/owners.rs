@@ -3,7 +3,7 @@
 use coppice_market::{Command, Instruction};
 
 use super::clients::Clients;
-use super::moves::anyone;
+use super::mischief::anyone;
 use crate::dice::Dice;
 
 impl Clients {

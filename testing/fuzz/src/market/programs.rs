@@ -6,7 +6,7 @@ use coppice_market::*;
 use coppice_proof::{Digest, Sequence, Settings};
 
 use super::clients::{Clients, signed};
-use super::moves::{anyone, tamper};
+use super::mischief::{anyone, tamper};
 use crate::dice::Dice;
 
 /// One of a few, so that an upload often names what is awaited.

@@ -9,18 +9,22 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_backend::Purpose;
 use coppice_market::{Assignment, FailureCause, LeaseId};
-use coppice_proof::{Address, Capabilities, Digest, ProofSystem, StandIn, SystemName, Systems};
+use coppice_proof::{
+    Address, Capabilities, Digest, JobId, ProofSystem, StandIn, SystemName, Systems,
+};
 use coppice_prover::{Executor, GaveUp, HonestExecutor, Job, Observer};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use super::channel::Troupe;
-use super::life::Understatement;
 use crate::adversary::{Character, Conduct, Forgery, Opportunity, Plan};
 use crate::cast::{Prover, is_poisoned};
 use crate::history::{Fact, Step};
 use crate::live::Recorder;
 use crate::scenario::ProvingCosts;
+
+/// How many times longer each job takes than its operator has declared.
+pub type Understatement = Arc<dyn Fn(JobId) -> f64 + Send + Sync>;
 
 /// A prover's pace and vices.
 pub(super) struct Actor {

@@ -7,13 +7,12 @@ use std::time::Duration;
 use anyhow::Result;
 use coppice_client::{Client, Dial, Signer};
 use coppice_market::{Amount, Instruction};
-use coppice_proof::JobId;
 use coppice_protocol::GenesisFile;
 use coppice_prover::{Config, Daemon};
 use rand::Rng;
 use tokio_util::sync::CancellationToken;
 
-use super::actor::Actor;
+use super::actor::{Actor, Understatement};
 use super::channel::Troupe;
 use crate::cast::{Prover, Visit};
 use crate::history::Fact;
@@ -22,9 +21,6 @@ use crate::live::{Recorder, Stage, prover_key};
 
 /// How often one that has left asks again for what is still bonded or unbonding.
 const ASKING_INTERVAL: Duration = Duration::from_secs(15);
-
-/// How many times longer each job takes than its operator has declared.
-pub type Understatement = Arc<dyn Fn(JobId) -> f64 + Send + Sync>;
 
 pub(super) struct Life {
     pub(super) prover: Prover,

@@ -20,9 +20,10 @@ use futures::future::try_join_all;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
+pub use actor::Understatement;
 use channel::{Cue, Receiver, Sender, Troupe};
 pub use host::host;
-pub use life::{Understatement, life_of};
+pub use life::life_of;
 
 use crate::history::Observation;
 use crate::live::process::{self, Process};
