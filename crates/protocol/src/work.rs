@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppice_market::{Assignment, LeaseId, LeaseRecord, LeaseTime, ProverView, Receipt, Span};
-use coppice_proof::{Address, Digest, GuestProgram, JobId, LeafInput, MachineName, Proof, Task};
+use coppice_proof::{Digest, GuestProgram, JobId, LeafInput, MachineName, Proof, Task};
 
 use crate::{ApiError, ProofUpload, SignedRequest};
 
@@ -15,13 +15,6 @@ pub const MAX_ENCLOSED_BYTES: u64 = 32 << 10;
 pub const MAX_PUSHED_BYTES: u64 = 8 << 20;
 /// The most that a [`Notice::Slowdown`] may ask for.
 pub const MAX_SLOWDOWN: u32 = 8;
-
-impl Hello {
-    /// Whether `coordinator` takes it.
-    pub fn is_for(&self, coordinator: Address) -> bool {
-        self.coordinator.is_none_or(|meant| meant == coordinator)
-    }
-}
 
 /// The leases that a prover is working on.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

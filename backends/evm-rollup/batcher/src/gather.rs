@@ -4,10 +4,10 @@
 //! own block hash. So a reorg in the middle gives an error, and never a wrong leaf.
 
 use alloy_consensus::Header;
-use alloy_primitives::{Address, B256, Bytes};
+use alloy_primitives::{B256, Bytes};
 use alloy_trie::EMPTY_ROOT_HASH;
 use anyhow::{Context, Result, bail, ensure};
-use coppice_evm::{Block, Chain, Entry, Error, Hint, Preimages, State, Witness};
+use coppice_evm::{Block, Chain, Error, Hint, Preimages, State, Witness};
 use rayon::prelude::*;
 
 use crate::{Archive, MinedBlock, sibling};

@@ -134,6 +134,8 @@ impl Turn {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::{FutureExt, poll};
     use tokio::time::advance;
 

@@ -13,8 +13,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use coppice_market::{Blob, Market, Receipt};
+use coppice_market::{Blob, Market};
 use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
 use tokio::time::{Instant, sleep};

@@ -24,7 +24,7 @@ impl Queues {
         };
         loop {
             sleep(INTERVAL).await;
-            if !examiner.undecided.0.lock().is_empty() {
+            if !examiner.undecided.is_empty() {
                 let due = examiner.replica.look(|market| examiner.undecided.take_due(market)).await;
                 stream::iter(due).map(offer).buffer_unordered(READ_AT_ONCE).count().await;
             }

@@ -113,6 +113,10 @@ impl Undecided {
         });
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     pub(super) fn take_due(&self, market: &Market) -> Vec<(SignedRequest, Request)> {
         let mut due = Vec::new();
         self.0.lock().retain(|_, held| {

@@ -7,6 +7,7 @@ use coppice_market::{
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
 
+use super::MAX_GROUP;
 use crate::frequent_signers::FrequentSigners;
 use crate::{Key, NetworkId, Opener, Purpose, Signature, SignedRequest, codec};
 

@@ -5,8 +5,7 @@ use std::fmt::Debug;
 use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::{
-    Address, BatchId, Capabilities, Digest, Leaf, Manifest, ProofId, RollupName, Sequence, State,
-    Work,
+    Address, BatchId, Capabilities, Digest, Leaf, Manifest, ProofId, Sequence, State, Work,
 };
 
 use super::genesis::{ACCOUNTS, RESCUER, account};

@@ -32,4 +32,3 @@ pub(super) fn tamper<T, F>(mut vetted: Vetted<T, F>, dice: &mut Dice) -> Vetted<
     }
     Vetted { signed: impersonate(vetted.signed, dice), ..vetted }
 }
-

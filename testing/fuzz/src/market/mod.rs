@@ -10,6 +10,7 @@ mod books;
 mod clients;
 mod genesis;
 mod membership;
+mod mischief;
 mod moves;
 mod owners;
 mod prices;
