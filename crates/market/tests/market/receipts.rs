@@ -84,6 +84,21 @@ fn a_coordinator_that_has_rebooted_does_not_deny_what_others_had() {
 }
 
 #[test]
+fn a_gap_saves_a_lease_only_until_a_majority_can_deny_without_that_coordinator() {
+    let (mut world, ada, ben) = two_leases();
+    receive_delivery(&mut world, 1, &ada);
+    reboot(&mut world, COORDINATORS[2], JournalLoss::Certain);
+    world.wait(Span::seconds(2));
+    hold_watermarks(&mut world, &COORDINATORS[4..]);
+    wait_for_the_slash(&mut world, &ben);
+    assert!(is_slashed(&world, &ben) && world.ended(&ada).is_none());
+
+    world.workloads.clear();
+    world.wait(Span::seconds(2));
+    assert!(is_slashed(&world, &ada));
+}
+
+#[test]
 fn only_a_known_loss_keeps_a_coordinator_from_denying_what_others_got_later() {
     for loss in [JournalLoss::Possible, JournalLoss::Certain] {
         let (mut world, ada, _) = two_leases();
