@@ -23,7 +23,7 @@ struct Account {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Accounts {
     all: PagedMap<Address, Account>,
-    /// The hot keys that may have signed for a lease that is still open, and when each was replaced.
+    /// The hot keys that may have signed for an open lease or an undecided delivery, and when each was replaced.
     former_keys: PagedMap<Address, Vec<(Address, LeaseTime)>>,
 }
 
@@ -69,7 +69,7 @@ impl Accounts {
             || former.any(|&(key, until)| key == signer && until >= time)
     }
 
-    /// When `signer` last lost the right to work for `account`, if it lacks that right and had it under an open lease.
+    /// When `signer` last lost the right to work for `account`, if it lacks that right and is still remembered.
     pub(crate) fn revoked_at(&self, account: Address, signer: Address) -> Option<LeaseTime> {
         self.may_work(account, signer).err()?;
         let former = self.former_keys.get(&account)?;
@@ -86,12 +86,12 @@ impl Accounts {
     }
 
     /// Names all the hot keys. They live on the proving machines, and cannot take money off those.
-    /// The account's `oldest_offer` that still locks a bond says which former keys matter.
+    /// A prover's former keys are kept if they were revoked at `remembered_since` or later.
     pub(crate) fn authorize(
         &mut self,
         account: Address,
         hot_keys: &[Address],
-        oldest_offer: Option<LeaseTime>,
+        remembered_since: Option<LeaseTime>,
         now: LeaseTime,
     ) {
         let state = self.all.entry(account).or_default();
@@ -104,7 +104,7 @@ impl Accounts {
             }
         }
         state.hot_keys.shrink_to_fit();
-        former.retain(|&(_, until)| oldest_offer.is_some_and(|offered_at| until >= offered_at));
+        former.retain(|&(_, until)| remembered_since.is_some_and(|since| until >= since));
         if !former.is_empty() {
             self.former_keys.insert(account, former);
         }

@@ -134,6 +134,19 @@ fn a_forger_whose_check_is_slow_is_slashed_though_it_revokes_its_key() {
     }
 }
 
+/// A delivery that comes just before its offer lapses gets its receipts too late to keep the offer.
+#[test]
+fn a_forger_is_slashed_though_it_revokes_its_key_once_its_offer_has_lapsed() {
+    let (mut world, offer, forgery) = forged_by_a_hot_key();
+    world.wait(Span::seconds(5));
+    for key in [None, Some(BEN), None] {
+        world.order(ADA, Instruction::Authorize(key)).unwrap();
+        world.wait(Span::seconds(1));
+    }
+    let forged = LeaseOutcome::Forged { slashed: offer.bond };
+    assert_eq!(world.apply(Command::Deliver(forgery)), Ok(Receipt::Delivered(forged)));
+}
+
 #[test]
 fn a_forgery_that_no_majority_had_before_the_revocation_costs_the_owner_nothing() {
     let (mut world, offer, mut forgery) = forged_by_a_hot_key();

@@ -2,7 +2,7 @@
 
 use coppice_proof::Address;
 
-use crate::{Instruction, MAX_HOT_KEYS, Market, Refusal};
+use crate::{Instruction, MAX_HOT_KEYS, Market, Refusal, RequestReceipt};
 
 impl Market {
     /// The hot keys that the account would have after this `instruction`.
@@ -31,7 +31,13 @@ impl Market {
         let keys =
             self.hot_keys_after(account, instruction).expect("the order has passed its check");
         self.stop_machines_of_other_keys(account, &keys);
-        let oldest_offer = self.provers.find(account).and_then(|it| it.oldest_offer(&self.rollups));
-        self.accounts.authorize(account, &keys, oldest_offer, self.clock.lease_time());
+        let now = self.clock.lease_time();
+        // An offer that has lapsed locks no bond, but a forgery for it may still be under a check.
+        let lately = now.before(RequestReceipt::LIFETIME);
+        let remembered_since = self
+            .provers
+            .find(account)
+            .map(|it| it.oldest_offer(&self.rollups).unwrap_or(now).min(lately));
+        self.accounts.authorize(account, &keys, remembered_since, now);
     }
 }
