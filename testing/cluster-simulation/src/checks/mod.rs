@@ -16,6 +16,7 @@ mod redundancy;
 mod service;
 mod space;
 mod stakes;
+mod verdicts;
 
 use coppice_lab::history::Observation;
 use coppice_lab::report::Violation;
@@ -32,6 +33,7 @@ use self::redundancy::Redundancy;
 use self::service::Service;
 use self::space::ShortDisks;
 use self::stakes::Stakes;
+use self::verdicts::Verdicts;
 use crate::world::World;
 
 #[derive(Default)]
@@ -47,6 +49,7 @@ pub(crate) struct Inspector {
     service: Service,
     short_disks: ShortDisks,
     stakes: Stakes,
+    verdicts: Verdicts,
 }
 
 impl Inspector {
@@ -63,6 +66,7 @@ impl Inspector {
                 .map_err(broke("gaps_are_told"))?;
             let watermark = self.receipts.inspect_watermark(&world.host(number), &node);
             watermark.map_err(broke("watermarks_are_true"))?;
+            self.verdicts.inspect(number, &node);
             space::inspect_reservation(world, &node).map_err(broke("space_is_reserved"))?;
             node.inspect(|market, applied| {
                 self.confirmations.inspect(world, node.address(), market);
@@ -80,6 +84,7 @@ impl Inspector {
     /// Holds what the clients saw in a whole run against what was seen here.
     pub(crate) fn judge(&self, world: &World, history: &[Observation]) -> Result<(), Violation> {
         self.confirmations.judge(history).map_err(broke("answers_are_confirmed"))?;
+        self.verdicts.judge(history).map_err(broke("verdicts_are_true"))?;
         self.service.judge(history).map_err(broke("clients_are_served"))?;
         self.stakes
             .judge_the_honest(world, history)
