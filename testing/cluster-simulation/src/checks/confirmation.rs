@@ -21,15 +21,14 @@ pub(super) struct Confirmations {
 }
 
 impl Confirmations {
+    /// A change of members can make a majority too, so this counts anew on each tick.
     pub(super) fn inspect(&mut self, world: &World, node: Address, market: &Market) {
-        let length = market.supply().next_serial;
-        if self.lengths.get(&node) < Some(&length) {
-            self.lengths.insert(node, length);
-            let reached = market.membership().quorum().reached(|it| self.lengths.get(&it).copied());
-            // The node applied the entry during the tick that has just ended.
-            let at = world.now().saturating_sub(world.plot.tick);
-            self.reached_at.entry(reached.unwrap_or(0)).or_insert(at);
-        }
+        let length = self.lengths.entry(node).or_default();
+        *length = market.supply().next_serial.max(*length);
+        let reached = market.membership().quorum().reached(|it| self.lengths.get(&it).copied());
+        // The node applied its entries during the tick that has just ended.
+        let at = world.now().saturating_sub(world.plot.tick);
+        self.reached_at.entry(reached.unwrap_or(0)).or_insert(at);
     }
 
     pub(super) fn judge(&self, history: &[Observation]) -> Result<()> {
