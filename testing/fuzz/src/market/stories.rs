@@ -446,7 +446,7 @@ fn is_cleared_by(
     [former, membership.quorum()].iter().all(|all| all.is_met(|it| counts(it) && has_cleared(it)))
 }
 
-fn is_suspended(market: &Market, system: SystemName) -> bool {
+pub(super) fn is_suspended(market: &Market, system: SystemName) -> bool {
     !market.amendments().is_empty()
         && market.rulebook().systems.iter().any(|it| it.name == system && it.is_suspended)
 }
