@@ -61,6 +61,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [The prover daemon](prover-daemon.md) · `73cf853`
 - [The command line, and the dev network](command-line.md) · `c5313cb`
 - [The first ten minutes, from the README alone](first-ten-minutes.md) · `ccd4498`
+- [Timing each new feature as a user meets it](features-timed.md)
 - [The daemon passes on offers, and then rests](prudence.md) · `bc98a61`
 - [When the daemon gives a job back](giving-back-in-the-daemon.md) · `d5db04a`
 - [Farms: a name for each daemon, and who has it](farms.md)
@@ -108,6 +109,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Failover under load, and two things that made it slow](failover.md) · `977a0f6`
 - [A failover that follows the round trip](election-timeout.md)
 - [One block over real TCP](real-tcp.md)
+- [`gigagas.toml` on separate machines](gigagas.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
