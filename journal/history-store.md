@@ -43,6 +43,16 @@ None of these lost data or gave a wrong answer. The first two were shown by test
 Two suspicions were wrong, and have tests now. A power cut between any two calls to the store loses nothing. And nodes that share a bucket which is
 empty for a while cannot all give up the same group: each shows its own damage before it asks whether a peer is whole.
 
+## Real processes
+
+`testing/history-store-drill.sh`, with a release build from just after `453205c1`, on four cores that the benchmark shared. Three coordinators had one SeaweedFS 4.09 bucket,
+a bound of 1 GB and 613 jobs a second for 16 minutes. One node was killed. The store was frozen for 45 s, and then dead for 45 s. Then a node was wiped.
+
+- All 1,152 batches were final inside their 60 s, the slowest in 28.2 s. The cores were overloaded at times, also before the faults.
+- The wiped node was whole after 7.6 s. It ended with 90 MB on its disk, and 390 MB in its store.
+- `coppice audit --full` passed when pointed at each node, over 688,771 entries.
+- During the audits SeaweedFS answered some reads with 500, and logged a closed connection of its own. The nodes took that for outages of a second or two. The cause was not traced.
+
 ## Wrong guesses
 
 - **Eviction first took the lock that replacing a damaged table takes.** That lock is fair, and a client that stops reading a stream can leave a search holding it. One such client
@@ -54,3 +64,5 @@ empty for a while cannot all give up the same group: each shows its own damage b
 - **The first benchmark showed 850 MB of memory,** and as much without a store. It ran on tokio's default pool, with 133 threads and a heap for each. A node's pool is smaller.
 - **fjall has no way to compact one range.** A strategy of our own cannot be written, since it needs a private type. So small tables are compacted whole, and large ones in steps by fjall's own strategy with tiny levels.
 - **SeaweedFS 4.18 takes no writes for its first 15 s,** which doubled the time of the test. CI installs 4.09.
+- **The first long run's disk grew from 1.05 to 1.38 GB between 2 and 8 GB of history, which looked like a leak.** The benchmark paced its load by 310 kB a batch, and a batch takes 335.
+  So 7% of history piled up unsealed. We stopped that run and corrected the number. It did show a cost: one task both seals and compacts, so a node with a backlog compacts more often, and seals more slowly.

@@ -3,7 +3,7 @@
 #
 #   testing/history-store-drill.sh COPPICE NEW_FOLDER [FIRST_PORT]
 #
-# It needs `weed`, curl and jq, 20 ports on loopback, 5 GB of disk and ten minutes.
+# It needs `weed`, curl and jq, 20 ports on loopback, 5 GB of disk and 20 minutes.
 set -euo pipefail
 coppice=$(realpath "$1") scenario=$(realpath "$(dirname "$0")/../scenarios/drills/history-store.toml")
 port=${3:-7400} s3=$((${3:-7400} + 10))
@@ -21,13 +21,13 @@ start_store() {
     -s3 -s3.config=identities.json -s3.port.iceberg=0 -s3.localSocket=s3.sock "${flags[@]}" &>> store.log &
   store=$!
 }
-start() { "$coppice" node --config "plan/node-$1/node.toml" --watermark-dir "$PWD" &>> "node-$1.log" & nodes[$1]=$!; }
+start() { "$coppice" node --config "plan/node-$1/node.toml" &>> "node-$1.log" & nodes[$1]=$!; }
 crash() { kill -KILL "$1" && wait "$1" 2> /dev/null || true; }
 url() { echo "http://127.0.0.1:$((port + 2 * $1))"; }
 status() { curl --silent --max-time 2 "$(url "$1")/v1/node"; }
 await() {
-  local give_up_at=$((SECONDS + 600))
-  until [[ $(status "$1" | jq "$2") == true ]]; do ((SECONDS < give_up_at)); sleep 0.1; done
+  local give_up_at=$((SECONDS + 1200))
+  until [[ $(status "$1" | jq "$2") == true ]]; do ((SECONDS < give_up_at)); sleep 0.5; done
 }
 note() {
   echo "$SECONDS s: $1"

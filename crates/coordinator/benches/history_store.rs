@@ -40,10 +40,10 @@ const ROLLUPS: u64 = 100;
 const PROVERS: u64 = 1_000;
 const JOBS: u64 = 511;
 const JOBS_PER_ENTRY: usize = 20;
-/// Slightly less than a batch takes in the store.
-const BATCH_BYTES: u64 = 310_000;
+/// What a batch takes in the store, as measured. It paces the load, so a lower value builds up a backlog.
+const BATCH_BYTES: u64 = 335_000;
 /// The peer has the last so many batches, which is more than are ever in no volume.
-const PEER_BATCHES: u64 = 200;
+const PEER_BATCHES: u64 = 320;
 const POLL: Duration = Duration::from_millis(10);
 
 fn main() -> Result<()> {

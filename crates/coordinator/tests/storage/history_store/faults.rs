@@ -275,7 +275,9 @@ async fn a_shared_bucket_that_is_empty_for_a_while_loses_nothing() {
         }
         for node in (0..3).filter(|_| restarts) {
             scene.world.node(node).flush().await.unwrap();
-            scene.world.restart(node).await;
+            scene.world.cut_power(node).await;
+            scene.world.start(node).await;
+            scene.world.install_snapshot(node);
         }
         scene.grow(10).await;
         wait(700).await;
