@@ -98,7 +98,8 @@ Neither was kept. Larger groups lengthened the tail in every run, and their one 
 | 3 | `0dc0747e` with the larger groups, 140 s, with both faults earlier | 1.38, at 5.2% extra work | 1.4, 3.6 and 14.6 s |
 
 A process of provers has one thread, which in the first run had to move every proof and witness. That is the likely cause of the miss. In the second run no sampled queue delay reached 0.1 s, so the governor had no cause to slow offers.
-`real-bytes.toml` has not run at its full size since workers came. A threefold overload with long proofs has been shown only in simulated time.
+`real-bytes.toml` has not run at its full size since workers came. One run at a sixteenth, for 70 s on a very busy host, had all six batches on time, but **a stretch of 2.03 against 2**.
+Its queues were short. At that scale two batches were sealed together, and their 512 leaves waited for 375 slots. A threefold overload with long proofs has been shown only in simulated time.
 
 ## Witnesses
 
