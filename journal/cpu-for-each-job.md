@@ -47,3 +47,60 @@ It costs 53 kB for each such key, and 54 MB at most. Windows of 4 bits would tak
 - *We guessed that the market's lock was the limit,* since the profile had it held 70% of the time or more. But in every row, the rate times the CPU time is 18 or 19 cores. Only the CPU time counts.
 - *We guessed that two waits in series left cores idle.* With one wait, the median acknowledgement went from 95 ms to 163, and no more jobs were done.
 - **Thin LTO with one codegen unit** took a build from 190 s to 553 s on 32 cores. That is the first command that a new user runs, so it was not kept.
+
+## A second pass: 13% more jobs, and the goal is still not met
+
+On 32 idle cores, `425c1b18` did 6,517 and 6,393 jobs/s, against 7,404, 7,027 and 6,889 for `5f755797`. That is 0.91 times.
+Here are the shares of all CPU time, from one profile each with slowed clocks. The second build has other changes too.
+
+| change | `425c1b18` | `910d8b20` | by itself, best of many |
+|---|---|---|---|
+| Frequent signers' points are added in variable time (`protocol/src/frequent_signers/`) | 17.4%, of which about 5 for making tables | 9.5% | a check takes 15.5 µs, against 27, and 40 for a recovery. A table takes 1.1 ms on average, against 3.7 |
+| A stand-in seal's 64 hashes are checked in vector lanes (`proof/src/stand_in/lanes.rs`) | 2.0% | 1.2% | 0.9 µs with AVX-512, against 4.6 |
+| An encoding starts with room for 128 bytes | 0.5% in `realloc` | 0.3% | |
+| Rare waits are boxed, and a gateway opens a delivery once | 4.6% in `memmove` | 4.6% | no gain that shows |
+
+**The sums.** libsecp256k1 offers only a constant-time addition, and inverts after each call. We wrote the field's multiplication and one addition formula.
+The curve's endomorphism halves a table, so windows of 6 bits take 45 kB, and a sum has 66 terms. The code sees no secret, and a sum that does not match leads to an ordinary recovery.
+Tests compare it with long division and with libsecp256k1. Compiling it with `mulx` gained nothing.
+
+**The lanes** help only the stand-in, and proving is as slow as it was. With SSE2 alone they gained nothing, so `fearless_simd` chooses the width at run time.
+`multiversion` was as fast, but would have changed the features of `syn` for the whole build.
+
+**Both builds at once,** on the same four cores, with clocks slowed twelve times. One run of `coppice bench --seconds 12`, with frame pointers:
+
+| | jobs/s | coordinators' µs a job | the load's | CPU of the whole run for each batch |
+|---|---|---|---|---|
+| `425c1b18` | 7,047 | 2,615 | 789 | 1.90 s |
+| `910d8b20` | 7,993 | 2,189 | 735 | 1.67 s |
+
+*Runs of 3 s did not show that gain.* In turn on a busy host, the new build did 7,162, 5,440 and 5,387. A plain release build of `425c1b18` did 6,998, 5,925 and 6,491, and `5f755797` did 7,032, 5,975 and 6,890.
+At once, the new, the old and `5f755797` did 7,340, 7,604 and 6,832. We think that so short a run is too noisy: the 64 batches start together, and take over 4 s to finish.
+
+### Not kept
+
+Commit `9eea5dd4` has a switch for each row. These are runs of 8 s on 32 cores, from which the host took 30 to 40% of the CPU time, and less as time went on.
+So the rates show little, and the CPU times compare only at like rates.
+
+| | jobs/s | coordinators' µs a job |
+|---|---|---|
+| `5f755797` | 3,713, 4,022, 4,435 | 3,421, 3,362, 3,153 |
+| **all that was kept** | 3,689, 4,252, 4,853 | 3,159, 2,931, 2,777 |
+| groups 35 ms apart, confirmations 15 | 3,585, 4,898 | 3,051, 2,701 |
+| groups and bundles 25 ms apart, confirmations 10 | 4,342, 4,924 | 2,838, 2,653 |
+| groups 50 ms apart, bundles 25, confirmations 20 | 5,066 | 2,455 |
+| only confirmations 15 ms apart; only bundles 25 | 3,982; 3,380 | 3,003; 3,162 |
+| pools take shares of 32 items | 4,245 | 2,859 |
+| and two threads each for clients and vetting | 3,958, 5,645 | 2,984, 2,487 |
+| shares of 3, and eight threads for clients | 4,843 | 2,854 |
+| huge pages, with 30% more memory | 4,685, 4,789 | 2,671, 2,741 |
+| and groups 35 ms apart, confirmations 15 | 5,676 | 2,458 |
+| the allocator never gives memory back | 4,707 | 2,787 |
+
+The longest gaps saved about a tenth in one run. They would cost every level of a tree that much latency, unless they followed the load. That needs a quiet machine to judge.
+
+### What is in the way
+
+Applying entries is 16% of the CPU time. That is about 100 µs a job on one thread of each node, so at 9,100 jobs/s that thread would be 90% busy.
+The load is 25%. Of those, 6 points are signing, about half of it the fresh blinding that guards provers' keys. The kernel has 12%, and the allocator 8%, spread over many callers.
+Adding the points of many signatures in affine form, with shared inversions, should save 3% more by our count of multiplications. It was not built.
