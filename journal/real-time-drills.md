@@ -46,8 +46,36 @@ The time was then up to 0.63 s old by a model, and verdicts wait from 0.7 s on.
 | **a quarter** | 85 ms | 474, 540 ms |
 | a quarter, with two members down | 218 ms | 630, 705 ms |
 
-In a drill the dates then moved in multiples of about 80 ms. The lease clock gains less where the members' monotonic clocks are far apart, since the same member's is then always the median.
+In a drill the dates then moved in multiples of about 80 ms. The lease clock should gain less where the members' monotonic clocks are far apart, since the same member's is then always the median.
+The model was too hopeful. In `the_time_moves_in_steps_of_under_a_round_trip`, at 100 ms, the turns never settle, and steps reach 152 ms of a round's 204.
+The likely cause is that followers also give way to the leader's readings, which come twice as often. That test is kept as a known issue.
 No gain in a batch's time has been measured for this change alone.
+
+## Measured
+
+Release builds on one machine of 32 cores, with `coppice drill FILE --provers-per-process 8` (50 for `wan.toml`). Provers slept.
+The earlier build had the first two cures of cold connections, and races of brief jobs. The later one is `261e0505`.
+
+| drill | earlier build | later build | `sim`'s median |
+|---|---|---|--:|
+| `one-block.toml`, median | 5.02, 5.33 s | 5.30, 5.18, 5.20 s | 5.07 s |
+| its p99 | 5.60, 5.87 s | 5.48, 5.33, 5.53 s | |
+| its p99 to a checked proof | 5.61, 5.96 s | 5.53, 5.33, 5.61 s | |
+| `real-time.toml`, late batches | 1 of 218 | **3, 11 and 10 of 343** | |
+| its worst rollup's share on time, where 97% is expected | 97.8% | **93.9, 89.8, 91.8%** | |
+| its median | 3.82 s | 4.41, 4.45, 4.44 s | 3.78, 3.70, 3.63 s |
+| The usual load at 200 ms and 1% loss (`wan.toml`), median | | 69.7 s | 69.4 s |
+| `failover.toml`, the longest of 40 pauses | | 0.53 s | |
+| `brief-stalls.toml`, from a stalled job's offer to its next (20 jobs) | | median 1.10 s, worst 1.27 s | |
+
+The second earlier run of `one-block.toml` kept its data in memory. The later ones had 26 cores, beside `failover.toml` on four and `brief-stalls.toml` on two.
+
+**`real-time.toml` missed its expectation in the later runs.** The earlier run had the machine to itself, for 195 s. To save time, the later seeds (42, 1 and 2) and `wan.toml` all ran at once,
+on one disk, with 17.5 cores busy on average. The worst batches of two seeds came at the same moments, which points to the shared machine. But the build changed too, so the later build still needs runs by itself.
+
+A stalled leaf misses the second. An honest one takes 0.9 s at this distance, so little is left to gain. Of 23 honest merges that were raced needlessly, the median waited 0.76 s.
+
+In `sim`, over five seeds, `stragglers.toml` went from 48.85 to 48.70 s, and from 5.05% to 5.11% of extra work. The simulator's model changed in the same step.
 
 ## Left as it is
 
