@@ -39,6 +39,7 @@
 //! ```
 
 mod agreed_ledger;
+mod attendance;
 mod client;
 mod electorate;
 mod errands;
@@ -63,6 +64,7 @@ mod start;
 mod terms;
 mod transport;
 mod trusted_profiles;
+mod upload_line;
 mod uploads;
 mod watch;
 mod work;
