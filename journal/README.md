@@ -89,6 +89,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [An operator caps its fee, and a prover sets conditions](naming-a-price.md)
 - [Several hot keys, withdrawals at work, and a rollup's change of operator](keys-and-owners.md)
 - [A rollup changes its terms](changing-terms.md)
+- [Audits resume, and read in bulk](resuming-audits.md)
 - [Noticing that a replica has gone wrong](divergence.md) · `3392796`
 - [What one lying coordinator could still do](lying-coordinators.md) · `8c79b25`
 - [Clock errors that added up](clocks.md)
@@ -110,6 +111,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Failover under load, and two things that made it slow](failover.md) · `977a0f6`
 - [A failover that follows the round trip](election-timeout.md)
 - [One block over real TCP](real-tcp.md)
+- [`gigagas.toml` on separate machines](gigagas.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
