@@ -58,3 +58,45 @@ mutant was changed.
   and nothing noticed a stream that had stopped. Now a run ends only when the stream has reached the end of the ledger.
 - **It caught `watermark-not-compared` only at seed 143,** because a gate that opens too early does harm only if the right election
   follows. Any change deals the seeds anew, so that was luck. The check `gate_holds` now sees such a gate as it opens.
+
+## Forty bugs in one build
+
+**The problem.** A whole run was estimated at 5 to 7 CPU-hours, with a build for each bug. And only staged tests caught a bug for five of the ten invariants of the data plane.
+
+**One build.** Each site is now a `match` on an environment variable. The price is that a mutant must be a whole expression of the same type, or whole statements.
+
+| invariant | planted bug | seed | check |
+|---|---|---|---|
+| 1 | `verdict-counts-twice` (new) | 50000000 | `on_a_majority` |
+| 2 | `verdict-before-worker-syncs` | 50000000 | `on_a_majority` |
+| 2 | `worker-failure-is-forgery` (new) | 50000008 | `verdicts_are_true` (new) |
+| 3 | `watermark-passes-receipt` | 0 | `watermarks_are_true` |
+| 4 | `no-gap-after-reboot` | 1 | `gaps_are_told` |
+| 5 | `no-last-call` | 60000003 | `last_call_is_made` (new, with the fault `stranded_proof`) |
+| 6 | `sweep-omits-placed`, `drain-ends-early` | 50000000, 50000001 | `on_a_majority` |
+| 7 | `lost-worker-not-repaired` | 50000000 | `on_a_majority` |
+| 8 | `space-for-a-share` | 0 | `space_is_reserved` (new) |
+| 9 | `worker-told-unconfirmed` | 50000002 | `answers_are_confirmed` (new) |
+| 10 | `remote-worker-passes-forgery` (new) | 50000000 | `coverage` |
+| restores | `later-era-ignored`, `restored-memory-votes` | 30000020, 30000002 | `gate_holds` |
+| failed syncs | `blob-not-rewritten`, `history-not-rewritten` | 40000007, 40000019 | `whole_is_durable` |
+| failing reads | `failed-read-is-damage` | 40000013 | `progress` |
+
+In all, 39 of the 40 bugs were caught, in 57 of the 59 runs. Each seed or test that caught one passes without it. The runs used two builds of neighbouring commits,
+and most called the built programs directly. With no bug on, 161 seeds of all eleven kinds pass the new checks. `restored-memory-votes` was not tried on `cluster`.
+
+**Not shown: `watermark-not-compared`.** In its new form it kept, by mistake, the comparison of incarnations, and dropped only that of the log and the vote.
+That narrower bug survived about 20 CPU-minutes of the seeds from 0, which is under half of them. The file has its old meaning again, and has not been run so.
+The narrower bug may show a blind spot of the simulation.
+
+**What went wrong.**
+
+- `worker-failure-is-forgery` first survived all 20 seeds, since the market outvotes one false verdict. The simulation now looks at each node's own findings.
+- `answers_are_confirmed` first failed seed 30000009 with no bug. It counted majorities only when a ledger grew, but the end of a change of members can make one too.
+- `space_is_reserved` compares a node's own figures. No seed fills a disk with proofs that it has promised to hold.
+
+## Tests that are gone since 5f755797
+
+Of 1,641 tests then, 46 names were gone at `27cb6e8c`. Most were renamed. The others went with the inquiry, or demanded what a new rule replaces, and have successors.
+One promise had no story of its own any more, and now has `a_gap_saves_a_lease_only_until_a_majority_can_deny_without_that_coordinator`.
+One is weaker by design: a frozen minority once delayed no proof, and may now delay a long one by 250 ms.

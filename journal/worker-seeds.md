@@ -33,6 +33,7 @@ Seven bugs were planted in one build, and switched on one at a time.
 
 The last three were stopped after about two minutes of CPU time each, which is a third of the 20 seeds. They are not in `testing/mutants`.
 No seed makes a worker's disk short, and no check watches the last call. So the other invariants have planted bugs that staged tests catch. The seeds were not tried on them.
+[Later checks](planted-bugs.md#forty-bugs-in-one-build) let the seeds catch a bug for each invariant.
 
 | invariant | planted bug | caught by |
 |---|---|---|
