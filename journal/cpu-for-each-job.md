@@ -48,7 +48,7 @@ It costs 53 kB for each such key, and 54 MB at most. Windows of 4 bits would tak
 - *We guessed that two waits in series left cores idle.* With one wait, the median acknowledgement went from 95 ms to 163, and no more jobs were done.
 - **Thin LTO with one codegen unit** took a build from 190 s to 553 s on 32 cores. That is the first command that a new user runs, so it was not kept.
 
-## A second pass: 13% more jobs, and the goal is still not met
+## A second pass, whose largest gain was not kept
 
 On 32 idle cores, `425c1b18` did 6,517 and 6,393 jobs/s, against 7,404, 7,027 and 6,889 for `5f755797`. That is 0.91 times.
 Here are the shares of all CPU time, from one profile each with slowed clocks. The second build has other changes too.
@@ -63,6 +63,8 @@ Here are the shares of all CPU time, from one profile each with slowed clocks. T
 **The sums.** libsecp256k1 offers only a constant-time addition, and inverts after each call. We wrote the field's multiplication and one addition formula.
 The curve's endomorphism halves a table, so windows of 6 bits take 45 kB, and a sum has 66 terms. The code sees no secret, and a sum that does not match leads to an ordinary recovery.
 Tests compare it with long division and with libsecp256k1. Compiling it with `mulx` gained nothing.
+**They were then taken out again,** and commit `e1d22fc9` keeps them. These sums decide whether a signature is genuine, a stranger chooses their inputs, and random tests rarely find a lost carry.
+They gave most of this pass's gain, but the goal is missed with them too. The figures below include them.
 
 **The lanes** help only the stand-in, and proving is as slow as it was. With SSE2 alone they gained nothing, so `fearless_simd` chooses the width at run time.
 `multiversion` was as fast, but would have changed the features of `syn` for the whole build.
