@@ -120,7 +120,7 @@ impl ThreadPool {
         items: Vec<Item>,
         work: impl Fn(Item) -> T + Send + Sync + 'static,
     ) -> Vec<T> {
-        let size = items.len().div_ceil(self.threads()).max(LEAST_SHARE);
+        let size = items.len().div_ceil(self.threads()).max(switch("XS", LEAST_SHARE as u64) as usize);
         let (work, mut items, mut shares) = (Arc::new(work), items.into_iter(), Vec::new());
         while items.len() > 0 {
             let (work, share) = (work.clone(), Vec::from_iter(items.by_ref().take(size)));
@@ -165,4 +165,8 @@ mod tests {
             }
         }
     }
+}
+
+fn switch(name: &str, usual: u64) -> u64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(usual)
 }

@@ -190,7 +190,7 @@ impl Confirmer {
                     self.send(member, Message::Push(index, digest));
                 }
             }
-            sleep_until(began + PUSH_SPACING.max(self.strain.batching_delay() / 2)).await;
+            sleep_until(began + PUSH_SPACING.max(Duration::from_millis(switch("XP", 0))).max(self.strain.batching_delay() / 2)).await;
         }
     }
 
@@ -250,4 +250,8 @@ impl Confirmer {
             drop(place);
         });
     }
+}
+
+fn switch(name: &str, usual: u64) -> u64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(usual)
 }

@@ -80,6 +80,10 @@ impl Gatherer {
             if size < GROUP_BYTES && left_over.is_none() {
                 let (began, batching) = (Instant::now(), self.strain.batching_delay());
                 let _ = timeout(SPACING, has_quorum).await;
+                let least = switch("XV", 0);
+                if has_room && least > 0 {
+                    sleep_until(began + Duration::from_millis(least)).await;
+                }
                 if has_room && batching > SPACING {
                     sleep_until(began + batching).await;
                 }
@@ -232,4 +236,8 @@ impl Dispatch {
 fn goes_with(one: &Waiting, other: &Waiting) -> bool {
     has_majority_copies(&one.case.request) == has_majority_copies(&other.case.request)
         && one.holders == other.holders
+}
+
+fn switch(name: &str, usual: u64) -> u64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(usual)
 }
