@@ -3,6 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// Most keys and records of history fit in this, so their buffer never grows.
+const FIRST_CAPACITY_BYTES: usize = 128;
+
 /// Encodes `value`.
 pub fn encode(value: &impl Serialize) -> Bytes {
     encode_after(&[], value)
@@ -10,7 +13,9 @@ pub fn encode(value: &impl Serialize) -> Bytes {
 
 /// Encodes `value` after a `prefix` that says what it is.
 pub fn encode_after(prefix: &[u8], value: &impl Serialize) -> Bytes {
-    coppice_proof::encode_onto(prefix.to_vec(), value).into()
+    let mut bytes = Vec::with_capacity(FIRST_CAPACITY_BYTES);
+    bytes.extend_from_slice(prefix);
+    coppice_proof::encode_onto(bytes, value).into()
 }
 
 /// The inverse of [`encode`]. Damage or trailing bytes give nothing.
