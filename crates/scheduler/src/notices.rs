@@ -7,12 +7,12 @@
 //!
 //! The merge waits for its turn like any job, and goes elsewhere if the slot has been taken by then.
 
-use coppice_proof::{BatchId, Capabilities, JobId, LeaseId, Position, Span};
+use coppice_proof::{BatchId, Capabilities, JobId, LeaseId, LeaseTime, Position, Span};
 
-use crate::batch::Batch;
+use crate::batch::{Attempt, Batch};
 use crate::forecast::Forecast;
 use crate::pool::Pool;
-use crate::{MachineId, Offer, Purpose, placement};
+use crate::{MachineId, Offer, Purpose, Ratio, placement};
 
 /// A batch is tight if its window has at most this long for each level of its tree. Across continents
 /// a level takes about half of that, beyond its proving, if its prover fetches and claims.
@@ -25,9 +25,44 @@ impl Forecast<'_> {
         self.rollup.terms.hurry
             && batch.window <= TIGHT_LEVEL.scaled(u64::from(batch.depth()) + 1, 1)
     }
+
+    /// Until when a job of a tight batch counts on an attempt, by the round trips that the attempt needs.
+    ///
+    /// A *brief* job takes no longer than a claim, so a needless copy is cheap. Any other gets twice its
+    /// proving time. Long proofs may need more round trips, so the racing budget stretches every wait.
+    pub(crate) fn tight_job_due_at(
+        &self,
+        batch: &Batch,
+        position: Position,
+        attempt: &Attempt,
+    ) -> Option<LeaseTime> {
+        let takes_shortcuts = attempt.capabilities.contains(Capabilities::NOTICES);
+        (self.is_tight(batch) && takes_shortcuts && !attempt.is_renewed).then_some(())?;
+        let claim = self.known_claim_delay()?;
+        // Tight batches have less than the usual overhead, which makes their machines seem too fast.
+        let pace = self.fleet.get(attempt.machine).record.pace.get()?.max(Ratio::ONE);
+        let proving = self.work(batch, position) * pace;
+        // A claim takes 3.5 round trips. A proof takes 4.5 and its proving. After a notice it
+        // takes 1.5 and its proving, and at least 3.
+        let wait = if proving > claim {
+            claim.scaled(9, 7) + proving.scaled(2, 1)
+        } else if batch.had_notice(position, attempt) {
+            claim.max(claim.scaled(3, 7) + proving)
+        } else if attempt.is_claimed {
+            claim.scaled(9, 7) + proving
+        } else {
+            claim
+        };
+        let stretch = Ratio::ONE + self.timing.ease(self.params);
+        Some(attempt.offered_at + wait * stretch + self.network_margin())
+    }
 }
 
 impl Batch {
+    pub(crate) fn had_notice(&self, merge: Position, attempt: &Attempt) -> bool {
+        attempt.number == 0 && self.notices.get(&merge) == Some(&attempt.machine)
+    }
+
     /// The merge whose left child is at `position`.
     fn merge_led_by(&self, position: Position) -> Option<Position> {
         let tree = self.tree();
