@@ -32,7 +32,7 @@ pub(super) struct Cache {
 
 impl Cache {
     pub(super) fn new() -> Self {
-        let budgets = [SHORT_BUDGET_BYTES, LONG_BUDGET_BYTES, HEAD_BUDGET_BYTES];
+        let budgets = [SHORT_BUDGET_BYTES, std::env::var("X_CACHE").map_or(LONG_BUDGET_BYTES, |it| it.parse::<usize>().unwrap() << 20), HEAD_BUDGET_BYTES];
         let [short, long, heads] =
             budgets.map(|budget| Lru { blobs: LruCache::unbounded(), used: 0, budget });
         Self { short, long, heads }
