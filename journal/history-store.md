@@ -43,6 +43,23 @@ None of these lost data or gave a wrong answer. The first two were shown by test
 Two suspicions were wrong, and have tests now. A power cut between any two calls to the store loses nothing. And nodes that share a bucket which is
 empty for a while cannot all give up the same group: each shows its own damage before it asks whether a peer is whole.
 
+## 20 GB under a bound of 2 GB
+
+The benchmark `history_store` with the arguments `20 2` and `2 2`: the code of `453205c1` with the corrected pace, in the test profile, one run of each.
+It is one node's storage alone, with made-up batches and SeaweedFS 4.09, on tmpfs and four shared cores.
+
+| history | 2 GB | 20 GB |
+|---|---|---|
+| peak on disk | 841 MB | 854 MB |
+| peak memory, whole run | 285 MB | 418 MB |
+| peak memory, last tenth that was printed | 274 MB | 332 MB |
+| a wiped node is whole, five times | 0.52 s three times, 2.0 s twice | the same |
+| a final proof and 500 entries, from anywhere | 18 ms | 27 ms |
+
+The long run's peaks of memory for each 2 GB were 299, 288, 283, 298, 300, 332, 418, 341 and 332 MB. The benchmark does not print the last tenth's.
+**So memory within 20% is not shown.** Seven of the eight later peaks are within 14% of the first, and one is 40% above it. Its cause was not traced.
+No bound above 2 GB was run, so compaction in steps, which tables over 1 GB take, is untested.
+
 ## Real processes
 
 `testing/history-store-drill.sh`, with a release build from just after `453205c1`, on four cores that the benchmark shared. Three coordinators had one SeaweedFS 4.09 bucket,
