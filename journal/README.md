@@ -48,6 +48,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A rollup's program is untrusted, so the checker does the binding](zkvm-binding.md)
 - [An independent reading of the zkVM guests and checkers](zkvm-review.md)
 - [A zkVM's budget counts all that a prover does, and its final proof needs no plan](zkvm-port.md)
+- [Real proofs among cheaters](zkvm-cheaters.md)
 - [The EVM rollup's state is a block hash](evm-state.md)
 - [The EVM batcher has no database](evm-batcher.md)
 - [What a client signs, and how errors travel](signed-requests.md) · `cce2f08`
@@ -88,6 +89,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [An operator caps its fee, and a prover sets conditions](naming-a-price.md)
 - [Several hot keys, withdrawals at work, and a rollup's change of operator](keys-and-owners.md)
 - [A rollup changes its terms](changing-terms.md)
+- [Audits resume, and read in bulk](resuming-audits.md)
 - [Noticing that a replica has gone wrong](divergence.md) · `3392796`
 - [What one lying coordinator could still do](lying-coordinators.md) · `8c79b25`
 - [Clock errors that added up](clocks.md)
@@ -110,6 +112,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A failover that follows the round trip](election-timeout.md)
 - [One block over real TCP](real-tcp.md)
 - [`gigagas.toml` on separate machines](gigagas.md)
+- [The figures of release 0.1.0, and what a hundred times the load would need](figures-of-0.1.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
