@@ -80,6 +80,8 @@ a bound of 1 GB and 613 jobs a second for 16 minutes. One node was killed. The s
   one searched for its record, which takes two peers. The record is in the page that is being sealed.
 - **The first benchmark showed 850 MB of memory,** and as much without a store. It ran on tokio's default pool, with 133 threads and a heap for each. A node's pool is smaller.
 - **fjall has no way to compact one range.** A strategy of our own cannot be written, since it needs a private type. So small tables are compacted whole, and large ones in steps by fjall's own strategy with tiny levels.
+- **Those steps at first freed nothing,** and no run had tables large enough to reach them. A level of 64 MB holds the deletions of gigabytes. In a model with 514 MB of live rows, the tables grew
+  to 6.2 GB. With levels that have no room at all, they stayed between 514 and 645 MB.
 - **SeaweedFS 4.18 takes no writes for its first 15 s,** which doubled the time of the test. CI installs 4.09.
 - **The first long run's disk grew from 1.05 to 1.38 GB between 2 and 8 GB of history, which looked like a leak.** The benchmark paced its load by 310 kB a batch, and a batch takes 335.
   So 7% of history piled up unsealed. We stopped that run and corrected the number. It did show a cost: one task both seals and compacts, so a node with a backlog compacts more often, and seals more slowly.

@@ -32,8 +32,13 @@ pub(super) fn step(database: &Database, rows: &Keyspace, ballast: &Ballast) -> f
     if !ballast.is_spared_by(COMPACTION_BYTES) {
         return Err(io::Error::from(io::ErrorKind::StorageFull).into());
     }
-    // fjall's own strategy, with levels so small that nearly everything sinks to the last.
-    let eager = Leveled::default().with_l0_threshold(1).with_level_ratio_policy(vec![1.0]);
+    compact_a_part(database, rows)
+}
+
+/// Uses fjall's own strategy, with no room in any level but the last. Deletions are so small that
+/// they would stay in any level that has room.
+fn compact_a_part(database: &Database, rows: &Keyspace) -> fjall::Result<Step> {
+    let eager = Leveled::default().with_l0_threshold(0);
     let before = rows.tree.current_version().id();
     let unread = database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
     rows.tree.compact(Arc::new(eager), unread)?;
@@ -43,4 +48,37 @@ pub(super) fn step(database: &Database, rows: &Keyspace, ballast: &Ballast) -> f
 /// The long values are in files of their own, which a compaction only deletes.
 fn table_bytes(rows: &Keyspace) -> u64 {
     rows.tree.current_version().iter_tables().map(|table| table.metadata.file_size).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngCore, SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    #[test]
+    fn compaction_in_parts_frees_deleted_rows_and_keeps_the_others() {
+        const ROWS: u64 = 8000;
+        const ROW_BYTES: u64 = 1000;
+        let value = |number| {
+            let mut value = vec![0; ROW_BYTES as usize];
+            SmallRng::seed_from_u64(number).fill_bytes(&mut value);
+            value
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let database = Database::builder(&directory).open().unwrap();
+        let rows = database.keyspace("rows", Default::default).unwrap();
+        (0..ROWS).for_each(|it| rows.insert(it.to_be_bytes(), value(it)).unwrap());
+        rows.rotate_memtable_and_wait().unwrap();
+        rows.major_compact().unwrap();
+        (0..ROWS).filter(|it| it % 10 != 0).for_each(|it| rows.remove(it.to_be_bytes()).unwrap());
+        rows.rotate_memtable_and_wait().unwrap();
+
+        while compact_a_part(&database, &rows).unwrap() == Step::Part {}
+        assert!(table_bytes(&rows) < ROWS * ROW_BYTES / 5, "{} bytes", table_bytes(&rows));
+        for number in 0..ROWS {
+            let found = rows.get(number.to_be_bytes()).unwrap().map(|it| it.to_vec());
+            assert!(found == (number % 10 == 0).then(|| value(number)), "row {number}");
+        }
+    }
 }
