@@ -20,6 +20,8 @@ enum Effect {
     Order,
     /// An order that leaves nothing for its twin to do.
     SoleOrder,
+    /// The same, but the twin succeeds when it finds its work done.
+    Registration,
     Batch,
     Abandon,
     Consent,
@@ -39,7 +41,7 @@ const COMMANDS: [(&str, &str, Effect); 16] = [
     ),
     ("true", "coppice wallet authorize $PAYEE", Effect::Order),
     ("coppice stake deposit 50", "coppice wallet faucet", Effect::SoleOrder),
-    ("true", "coppice rollup register $NAME", Effect::SoleOrder),
+    ("true", "coppice rollup register $NAME", Effect::Registration),
     ("coppice rollup register $NAME --depth 0", "coppice batch submit batch.txt", Effect::Batch),
     (
         "coppice rollup register $NAME --depth 0 && coppice batch submit batch.txt",
@@ -94,7 +96,7 @@ impl Row {
         let client = self.person.signer.client();
         let rollup = async || client.rollup(self.rollup.parse().unwrap()).await.unwrap();
         let count = match self.effect {
-            Effect::Order | Effect::SoleOrder => self.person.nonce().await,
+            Effect::Order | Effect::SoleOrder | Effect::Registration => self.person.nonce().await,
             Effect::Batch => rollup().await.next_sequence.0,
             Effect::Abandon => rollup().await.epoch.0.into(),
             Effect::Consent => {

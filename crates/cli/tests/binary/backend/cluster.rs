@@ -220,7 +220,7 @@ fn bytes_that_a_checker_rejects_are_a_forgery_that_an_auditor_can_check() {
     let unchecked =
         |backend: &str| operator.json(&format!("coppice audit{backend}"))["unchecked"].take();
     assert_eq!(unchecked(&backend_flag("flaw")), json!([]));
-    assert_eq!(unchecked("")[0], "real/0/0.0/0");
+    assert_eq!(unchecked(" --full")[0], "real/0/0.0/0");
 }
 
 #[test]
