@@ -22,7 +22,7 @@ fn run(builder: &mut Builder, command: impl Future<Output = Outcome>) -> Outcome
     let runtime = builder.enable_all().build().context("cannot start the runtime")?;
     let outcome = runtime.block_on(command);
     // Work that nobody waits for any more, such as a cancelled proof, must not delay the exit.
-    runtime.shutdown_background();
+    coppice_worker::stop_in_background(runtime);
     outcome
 }
 

@@ -31,5 +31,5 @@ pub use self::local::{LocalWorker, Parts};
 pub use self::port::Port;
 pub use self::process::Process;
 pub use self::staging::Staged;
-pub use self::thread_pool::ThreadPool;
+pub use self::thread_pool::{ThreadPool, stop_in_background};
 pub use self::transfers::until_sent;

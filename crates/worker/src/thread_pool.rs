@@ -51,8 +51,15 @@ struct Pool(Option<Runtime>);
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        self.0.take().expect("it is taken only here").shutdown_background();
+        stop_in_background(self.0.take().expect("it is taken only here"));
     }
+}
+
+/// Stops `runtime` without waiting for its work, and without detaching any thread.
+///
+/// `Runtime::shutdown_background` detaches threads as they end, which can crash glibc (its bug 19951).
+pub fn stop_in_background(runtime: Runtime) {
+    std::mem::forget(std::thread::spawn(|| drop(runtime)));
 }
 
 impl ThreadPool {

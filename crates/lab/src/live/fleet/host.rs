@@ -23,7 +23,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 pub fn host() -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(serve());
-    runtime.shutdown_background();
+    coppice_worker::stop_in_background(runtime);
     outcome
 }
 
