@@ -36,6 +36,8 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
 pub(crate) use self::history::missing_from_history;
+#[cfg(test)]
+pub(crate) use self::peers::Alone;
 pub(crate) use self::workers::Body;
 pub(crate) use self::workers::Referral;
 use self::{

@@ -232,3 +232,19 @@ impl Neighbours {
         }
     }
 }
+
+/// The peers of a node that has none.
+#[cfg(test)]
+pub(crate) struct Alone;
+
+#[cfg(test)]
+#[async_trait]
+impl Peers for Alone {
+    fn others(&self) -> Vec<Address> {
+        Vec::new()
+    }
+
+    async fn ask(&self, _: Address, _: Bytes) -> Option<Bytes> {
+        None
+    }
+}
