@@ -30,3 +30,25 @@ The old auditor took 12.3 s on the new network, in one run. So reading pages by 
 We took the wait for round trips. With those hidden, the audit is bound by the coordinators' CPU time: about 8 s for one audit, since at least three of them
 read and check every page. Their profile is flat. More cores should help, but that was not measured. The next step would be to take each page from one coordinator, and only a digest from the others.
 That saves their work only if the market keeps a running digest of the ledger.
+
+## A second profile
+
+This is `perf` on a release build of bf43e125: `coppice dev` with its provers and operators paused, 12,198 entries, and four cores of a very busy machine.
+One `audit --full` took 0.52 s, as the mean of six. That includes the reads of accounts, batches and slashes.
+
+| side | CPU time for one audit | largest costs |
+|---|--:|---|
+| Five coordinators, less their idle use | 0.89 s, and 34,000 context switches | On the threads that serve clients: the kernel 37%, mostly to switch threads, and allocation 14% |
+| The auditor | 0.19 s | The kernel 30%, and `memmove` 6%. No function of ours has over 2%. These shares are from 7,000 entries, before the pause |
+
+By the code, there is also a limit that more cores do not lift. An entry costs a sixteenth of a call, and one source may make 4,000 calls a second.
+So a coordinator gives an auditor 64,000 entries at once, and then 64,000 a second.
+
+**Tried: fewer reads of the table.** Each read is a hand-over to another thread. A search for 32 pages takes seven, since its last two pages are read one by one.
+A second short scan makes that four. **No gain in time was shown.** The figures are microseconds of CPU time for each entry, from `read the ledger` in the `storage` benchmark.
+The runs alternated, in the test profile, at a load average of over 90. The noise is larger than any gain, so the comparison needs a quiet machine.
+
+| jobs in a log entry | seven reads | four reads |
+|--:|---|---|
+| 1 | 63, 42, 83, 54, 67 | 54, 62, 40, 104, 65 |
+| 20 | 53, 16, 31, 8, 20 | 33, 17, 28, 31, 34 |
