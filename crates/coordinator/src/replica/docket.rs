@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
-use coppice_market::{Amount, LeaseTime};
+use coppice_market::{Amount, BatchTask, LeaseTime};
 use coppice_protocol::log::Finding;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,8 @@ pub(crate) struct Docket {
     /// Clients resend when answers are slow. If that cost another check, a network that was short
     /// of CPU would spend it all on repeats.
     opinion: Mutex<Option<Opinion>>,
+    /// What a batch's `opinion` was formed against. A proof's task never changes.
+    batch_task: Mutex<Option<Box<BatchTask>>>,
     /// Held while its check is queued or running. A resend that queued for itself would wait out
     /// the whole backlog again, only to find the work done.
     pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
@@ -123,6 +125,14 @@ impl Docket {
     /// The opinion, if it has been formed. This never blocks.
     pub(crate) fn opinion(&self) -> Option<Opinion> {
         self.opinion.try_lock()?.clone()
+    }
+
+    /// Forgets an opinion that was formed against another task, as before a change of the rollup's terms.
+    /// The caller holds the `turn`.
+    pub(crate) fn set_batch_task(&self, task: &BatchTask) {
+        if self.batch_task.lock().replace(Box::new(task.clone())).is_some_and(|old| *old != *task) {
+            *self.opinion.lock() = None;
+        }
     }
 
     /// Whether it is a valid proof, once that is known.

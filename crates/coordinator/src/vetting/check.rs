@@ -29,6 +29,9 @@ impl Examiner {
         role: Role,
     ) -> Option<Opinion> {
         let turn = docket.turn.clone().lock_owned().await;
+        if let Terms::Batch(task) = &terms {
+            docket.set_batch_task(task);
+        }
         if let Some(opinion) = docket.opinion() {
             return Some(opinion);
         }

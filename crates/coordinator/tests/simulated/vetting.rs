@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
-use coppice_market::{Amount, Blob, Claim, LeaseOutcome, Receipt, RefusalCode, Rules, Span};
-use coppice_proof::{Address, BatchId, Sequence};
+use coppice_market::{
+    Amount, BatchTerms, Blob, Claim, Instruction, LeaseOutcome, Order, Receipt, RefusalCode, Rules,
+    Span, TermsChange,
+};
+use coppice_proof::{Address, BatchId, Depth, Profile, Sequence, StandInSettings};
 use coppice_protocol::{ApiError, ErrorCode, Key, ProofUpload};
 use coppice_testbed::eventually;
 use futures::future::join_all;
@@ -15,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::copies::holders;
 use crate::network::{Manner, Tamper};
-use crate::stage::{PROOF_BYTES, SHORT_PROOF_BYTES, Stage, batch_of, first_batch, proof_for};
+use crate::stage::{PROOF_BYTES, SHORT_PROOF_BYTES, Stage, WORK, batch_of, first_batch, proof_for};
 
 pub(crate) fn has_won(answer: &Result<Receipt, ApiError>) -> bool {
     matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Won { .. })))
@@ -291,4 +294,28 @@ async fn a_resent_proof_travels_again_only_to_those_who_lack_it() {
     let (_, pushed) = stage.network.traffic()[&Lane::Proofs];
     let copies = pushed / PROOF_BYTES as usize + stage.network.pulled_proofs();
     assert_eq!(2 + copies, holders(&stage, &proof_for(&leases[0])).len(), "two had it already");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_was_checked_before_a_change_of_terms_is_checked_again() {
+    let (stage, data) = (Stage::new(3, 0, |_| {}).await, batch_of(100, 1));
+    let request = stage.sign(&stage.operator, stage.submission(first_batch(), &data));
+    let submit = |node: usize| {
+        let chunks = futures::stream::iter([Ok(data.clone())]);
+        stage.nodes[node].writes.submit_batch(request.clone(), chunks)
+    };
+    (0..3).for_each(|node| stage.behave(node, Manner::MissesBatches));
+    assert!(join_all((0..3).map(submit)).await.iter().all(Result::is_err));
+    (0..3).for_each(|node| stage.behave(node, Manner::Sound));
+
+    let other =
+        StandInSettings { proof_bytes: 2 * PROOF_BYTES, ..StandInSettings::new(WORK, WORK) };
+    let Profile { system, settings, .. } = other.profile(Depth::new(0).unwrap());
+    let terms = BatchTerms { system, settings, window: Span::seconds(36_000), backlog_limit: 1 };
+    let change = TermsChange { rollup: first_batch().rollup, from: Sequence(0), terms };
+    let order = Order { nonce: 2, id: None, instruction: Instruction::SetTerms(change) };
+    stage.nodes[0].writes.send(stage.sign(&stage.operator, order)).await.unwrap();
+
+    let answer = submit(0).await;
+    assert!(matches!(answer, Ok(Receipt::Admitted(_))), "{answer:?}");
 }
