@@ -106,3 +106,14 @@ The longest gaps saved about a tenth in one run. They would cost every level of 
 Applying entries is 16% of the CPU time. That is about 100 µs a job on one thread of each node, so at 9,100 jobs/s that thread would be 90% busy.
 The load is 25%. Of those, 6 points are signing, about half of it the fresh blinding that guards provers' keys. The kernel has 12%, and the allocator 8%, spread over many callers.
 Adding the points of many signatures in affine form, with shared inversions, should save 3% more by our count of multiplications. It was not built.
+
+## At the release
+
+`coppice bench --seconds 20` on 32 cores, in turn, without our own sums. The host was busy. The last column is the time that the cores waited for the host, over the CPU time that they got, in a whole round of benchmarks.
+
+| | jobs/s | p99 ms | coordinators' µs a job | the load's | waiting |
+|---|---|---|---|---|---|
+| `5f755797` | 3,777, 4,261, 5,923 | 314, 279, 212 | 3,537, 3,395, 3,016 | 921, 884, 743 | 61, 40, 13% |
+| `fb6fc130` | 3,634, 4,482, 6,016 | 368, 289, 223 | 3,638, 3,184, 2,890 | 1,025, 877, 770 | 33, 19, 6% |
+
+The pairs give 0.96, 1.05 and 1.02 times. **No gain is shown.**

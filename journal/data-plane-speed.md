@@ -98,7 +98,7 @@ Neither was kept. Larger groups lengthened the tail in every run, and their one 
 | 3 | `0dc0747e` with the larger groups, 140 s, with both faults earlier | 1.38, at 5.2% extra work | 1.4, 3.6 and 14.6 s |
 
 A process of provers has one thread, which in the first run had to move every proof and witness. That is the likely cause of the miss. In the second run no sampled queue delay reached 0.1 s, so the governor had no cause to slow offers.
-`real-bytes.toml` has not run at its full size since workers came. One run at a sixteenth, for 70 s on a very busy host, had all six batches on time, but **a stretch of 2.03 against 2**.
+`real-bytes.toml` ran at its full size only [later](#at-the-release). One run at a sixteenth, for 70 s on a very busy host, had all six batches on time, but **a stretch of 2.03 against 2**.
 Its queues were short. At that scale two batches were sealed together, and their 512 leaves waited for 375 slots. A threefold overload with long proofs has been shown only in simulated time.
 
 ## Witnesses
@@ -110,6 +110,34 @@ It uses several, because one TCP connection carries only 66 MB/s over 60 ms.
 - `gigagas.toml` missed in `coppice sim` because the model sent a batch's witnesses as one message. With real uploads side by side, every batch is on time, and the largest rollup's p99 is 19 s of 90.
 - The same scenario at about a fiftieth of its size, with two workers each, passed as a drill in two shares. Each coordinator's own blobs were under 1 MB.
 - On four cores, `zkvm-bytes.toml` at an eighth of its size for 100 s had a stretch of 1.77 against 1.8. `real-bytes.toml` at a sixteenth for 70 s had 1.53 against 2. Each ran once.
+
+## At the release
+
+`fb6fc130` in turn with `5f755797`, on 32 cores of [a busy host](cpu-for-each-job.md#at-the-release). Runs took 10 s at 250 kB, and 8 s at 1.3 MB. Every final proof was valid.
+
+| | jobs/s | p99 ms | coordinators' ms a job | written, MB/s | the disk alone, MB/s | share of the disk |
+|---|---|---|---|---|---|---|
+| 250 kB, `5f755797` | 685, 947, 881 | 1,866, 1,199, 1,684 | 19.4, 14.4, 14.5 | 911, 1,227, 1,131 | 1,677, 1,465, 1,485 | 51, 81, 74%, for five copies |
+| 250 kB, `fb6fc130` | 659, 1,193, 1,242 | 1,485, 998, 1,082 | 15.8, 11.8, 12.0 | 511, 909, 955 | 1,492, 1,412, 1,382 | 33, 63, 67% |
+| 1.3 MB, `5f755797`, second round | 27 | 10,121 | 577 | 714 | 1,410 | 12%, for five copies |
+| 1.3 MB, `fb6fc130` | 232, 235, 228 | 5,540, 1,454, 1,165 | 48.1, 44.3, 46.0 | 944, 952, 916 | 1,451, 1,321, 1,452 | 62, 69, 61% |
+
+**Both floors are missed:** the medians give 1.35 and 8.6 times. The disk was slower than in the earlier runs, and the share of it is alike but for the first round.
+But the old build did better at 250 kB than it had on faster disks, which we cannot explain. No run compared `fb6fc130` with `27cb6e8c` in turn, so a loss between them is not ruled out.
+
+| `--seconds 20 --proof-bytes 250000 --check 20ms --worker-cores 1`, one in each round | `--workers 1` | 2 | 4 |
+|---|--:|--:|--:|
+| jobs/s | 57 | 135 | 258 |
+| workers' ms a job | 84.0 | 72.5 | 75.9 |
+| coordinators' ms a job | 98.9 | 49.8 | 21.4 |
+| the load's ms a job | 15.4 | 7.2 | 6.2 |
+| acknowledgement: median and p99, s | 16.6, 24.0 | 5.8, 11.8 | 2.8, 7.2 |
+
+The coordinators used 5.5 to 6.7 cores at every rate. That was not traced.
+
+`real-bytes.toml` ran once at its full size, at `fd64100e`, on 32 quiet cores with 200 provers in each process. All 480 batches were on time, and no promise was broken.
+**It missed its stretch: 2.057 against 2,** at 5.8% extra work. The median was 67.2 s, and the worst 93.6 s.
+The mean critical path had 36.3 s of proving, 2.8 of transfer, 8.3 of consensus and 19.4 of waiting. On average 27 cores were busy, so CPU is the first suspect.
 
 ## Not built
 

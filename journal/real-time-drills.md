@@ -71,11 +71,24 @@ The earlier build had the first two cures of cold connections, and races of brie
 The second earlier run of `one-block.toml` kept its data in memory. The later ones had 26 cores, beside `failover.toml` on four and `brief-stalls.toml` on two.
 
 **`real-time.toml` missed its expectation in the later runs.** The earlier run had the machine to itself, for 195 s. To save time, the later seeds (42, 1 and 2) and `wan.toml` all ran at once,
-on one disk, with 17.5 cores busy on average. The worst batches of two seeds came at the same moments, which points to the shared machine. But the build changed too, so the later build still needs runs by itself.
+on one disk, with 17.5 cores busy on average. The worst batches of two seeds came at the same moments, which points to the shared machine. But the build changed too, so it was then [run by itself](#alone-on-the-machine).
 
 A stalled leaf misses the second. An honest one takes 0.9 s at this distance, so little is left to gain. Of 23 honest merges that were raced needlessly, the median waited 0.76 s.
 
 In `sim`, over five seeds, `stragglers.toml` went from 48.85 to 48.70 s, and from 5.05% to 5.11% of extra work. The simulator's model changed in the same step.
+
+## Alone on the machine
+
+`coppice drill real-time.toml --provers-per-process 8`, on 32 cores with no other drill. Each seed ran once, and met `[expect]`. Seed 44 was shortened to save time, and still had the leader's death at 156 s.
+
+| seed | commit | length | on time | `block`: median, worst, of 10 s | the worst `small`, of 8 s | writes paused | extra work |
+|--:|---|--:|---|---|--:|--:|--:|
+| 42 | `fb6fc130` | 300 s | 343 of 343 | 6.0, 9.1 s | 7.4 s | 1.10 s | 1.47% |
+| 43 | `fd64100e` | 300 s | 343 of 343 | 6.0, 8.9 s | 7.1 s | 1.12 s | 1.30% |
+| 44 | `fd64100e` | 187 s | 209 of 209 | 6.6, 9.2 s | 7.4 s | 1.24 s | 2.83% |
+
+So the shared machine is the likely cause of the misses above. The median of all batches was 4.0 s in each run.
+The quotes were poor: the reports gave 60%, 60% and 0% as within 1.2 times the quote. That was not traced.
 
 ## Left as it is
 
