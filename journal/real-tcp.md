@@ -21,3 +21,6 @@ No promise was broken in the first run, and none was reported in the others. Eve
 So `deploy/sysctl/` has the second row.
 
 **Not tried.** The two buffers one at a time, and packets of 1,500 bytes.
+
+**At the release.** One more run of the second row, at `b326ff67`, with warm connections and races by round trips: a median of 6.5 s, a p99 of 8.7 s, and 2.6% extra work.
+No promise was broken, and the 7.5 s is still missed.
