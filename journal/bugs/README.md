@@ -89,6 +89,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [One outrun call took a prover from its worker](lost-hedge-leaves-the-worker.md)
 - [A command could crash as it exited](crash-at-exit.md)
 - [A batch that raced a change of terms was never accepted](opinion-outlived-its-terms.md)
+- [A restored node passed its gate with an old log (open)](restored-node-passes-its-gate.md)
 - [Behind a proxy, the errors did not say what to do](behind-a-proxy.md)
 - [A call that the network lacked was retried, and reported as unreachable](unimplemented-call-retried.md)
 - [The right password did not open some keystores of ethers and geth](foreign-keystores.md)
