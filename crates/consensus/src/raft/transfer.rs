@@ -6,6 +6,8 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt};
 use openraft::raft::SnapshotResponse;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::{LogId, SnapshotMeta, Types, Vote};
 use crate::Member;
@@ -17,7 +19,10 @@ use crate::peers::wire::{Peers, Request};
 const PIECE_BYTES: usize = 1 << 20;
 const MAX_PIECES: u32 = 4096;
 const PIECES_IN_FLIGHT: usize = 4;
+/// How long a piece has at first. It has longer on a link that proves slow, and is not silent.
 const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
+/// With the pieces in flight, this is a link of 3.5 kB a second.
+const LONGEST_PIECE_TIMEOUT: Duration = Duration::from_mins(20);
 /// A lost piece is sent again, or a large snapshot would never cross a lossy link.
 const PIECE_ATTEMPTS: usize = 3;
 
@@ -28,12 +33,14 @@ pub(super) async fn send(
     SavedSnapshot { meta, lineage, state }: SavedSnapshot,
 ) -> Answer<SnapshotResponse<Types>> {
     let pieces = state.len().div_ceil(PIECE_BYTES).max(1);
+    let timeout = Mutex::new(PIECE_TIMEOUT);
     let sent = futures::stream::iter(0..pieces).map(|number| {
         let bytes = state.slice(number * PIECE_BYTES..state.len().min((number + 1) * PIECE_BYTES));
         send_piece(
             peers,
             to,
             Piece { vote, snapshot: meta.last_log_id, number: number as u32, bytes },
+            &timeout,
         )
     });
     sent.buffered(PIECES_IN_FLIGHT).try_collect::<()>().await?;
@@ -48,12 +55,29 @@ pub(super) async fn send(
         .await
 }
 
-async fn send_piece(peers: &Peers, to: &Member, piece: Piece) -> Answer<()> {
-    let request = Request::SnapshotPiece(piece);
-    for _ in 0..PIECE_ATTEMPTS {
-        match peers.ask(to, &request, PIECE_TIMEOUT).await {
-            Err(Refusal::Unreachable) => {}
-            answer => return answer,
+/// The `timeout` is shared by all pieces, so that only the first few have to find it out.
+async fn send_piece(
+    peers: &Peers,
+    to: &Member,
+    piece: Piece,
+    timeout: &Mutex<Duration>,
+) -> Answer<()> {
+    let (request, ping) = (Request::SnapshotPiece(piece), Request::Ping { ballast: None });
+    let mut attempts = 0;
+    while attempts < PIECE_ATTEMPTS {
+        let (patience, began) = (*timeout.lock(), Instant::now());
+        let answer = peers.ask(to, &request, patience).await;
+        let took = began.elapsed();
+        let adapt = || *timeout.lock() = (took * 3).clamp(PIECE_TIMEOUT, LONGEST_PIECE_TIMEOUT);
+        if !matches!(answer, Err(Refusal::Unreachable)) {
+            adapt();
+            return answer;
+        }
+        let may_be_slow = (patience..LONGEST_PIECE_TIMEOUT).contains(&took);
+        if may_be_slow && peers.ask::<()>(to, &ping, PIECE_TIMEOUT).await.is_ok() {
+            adapt();
+        } else {
+            attempts += 1;
         }
     }
     Err(Refusal::Unreachable)

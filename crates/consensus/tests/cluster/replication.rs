@@ -132,6 +132,28 @@ fn a_light_log_behind_a_large_state_gets_a_snapshot_within_half_a_minute() {
 }
 
 #[test]
+fn a_large_snapshot_crosses_a_slow_link_in_under_twice_the_time_that_its_bytes_take() {
+    const STATE_BYTES: u32 = 9 << 20;
+    for rate in [400_000, 50_000, 20_000] {
+        simulate(async {
+            let mut cluster = Cluster::new(3, WAN, 0);
+            (cluster.ballast, cluster.config.snapshot_after_bytes) = (STATE_BYTES as usize, 1);
+            let mut cluster = cluster.launch().await;
+            let (leader, absent) = (cluster.leader().await, cluster.followers().await[0]);
+            cluster.wipe(absent);
+            for _ in 0..24 {
+                cluster.replica(leader).propose(vec![0; MAX_COMMAND_BYTES].into()).await.unwrap();
+            }
+            cluster.network.lock().snapshot_bytes_per_second = Some(rate);
+            cluster.start(absent).await;
+            sleep(2 * SECOND * STATE_BYTES / rate).await;
+            assert!(cluster.is_open(absent), "at {rate} bytes a second: {:#?}", cluster.statuses());
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
 fn a_node_that_fell_behind_the_compacted_log_gets_a_large_snapshot_in_pieces() {
     simulate(async {
         let mut cluster = Cluster::new(3, WAN, 0);

@@ -25,7 +25,9 @@ pub(crate) struct Network {
     pub(crate) log_queue: Duration,
     /// What each node can take in through the log's lane in a second. Calls share that equally.
     pub(crate) bytes_per_second: Option<u32>,
-    /// The one node to which that applies, if not to all.
+    /// The same for the lane of snapshots.
+    pub(crate) snapshot_bytes_per_second: Option<u32>,
+    /// The one node to which those apply, if not to all.
     pub(crate) narrow_node: Option<NodeId>,
     inlets: BTreeMap<NodeId, Arc<tokio::sync::Mutex<()>>>,
     pub(crate) censor: Option<Censor>,
@@ -46,6 +48,7 @@ impl Network {
             firewalled: BTreeSet::new(),
             log_queue: Duration::ZERO,
             bytes_per_second: None,
+            snapshot_bytes_per_second: None,
             narrow_node: None,
             inlets: BTreeMap::new(),
             censor: None,
@@ -83,8 +86,13 @@ impl Socket {
     }
 
     /// Takes turns with the other calls to that node, a packet at a time.
-    async fn squeeze(&self, to: NodeId, request: &Bytes) {
-        let Some(rate) = self.network.lock().bytes_per_second else { return };
+    async fn squeeze(&self, to: NodeId, lane: Lane, request: &Bytes) {
+        let rate = match lane {
+            Lane::Control => None,
+            Lane::Log => self.network.lock().bytes_per_second,
+            Lane::Snapshot => self.network.lock().snapshot_bytes_per_second,
+        };
+        let Some(rate) = rate else { return };
         if self.network.lock().narrow_node.is_some_and(|it| it != to) {
             return;
         }
@@ -129,9 +137,7 @@ impl Transport for Socket {
         if lane == Lane::Log && !queue.is_zero() {
             tokio::time::sleep(queue).await;
         }
-        if lane == Lane::Log {
-            self.squeeze(to.id, &request).await;
-        }
+        self.squeeze(to.id, lane, &request).await;
         let is_firewalled = self.network.lock().firewalled.contains(&(self.owner, to.id, lane));
         // A request already on its way arrives even if its sender has given up or died.
         if self.is_plugged_in()
