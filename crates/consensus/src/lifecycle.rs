@@ -94,6 +94,7 @@ fn publish(node: &Node, figures: &RaftMetrics<Types>) -> Result<(), Fatal> {
     if leader.is_some() {
         *node.leader_seen.lock() = Instant::now();
     }
+    figures.last_applied.inspect(|applied| node.truce.note_applied(applied.leader_id.term));
     let membership = figures.membership_config.membership();
     let (voters, learners): (Members, Members) = membership
         .nodes()

@@ -77,7 +77,8 @@ pub(super) async fn raise_vote(node: &Node, to: LeaderId) -> Result<Option<Leade
         }
     }
     let vote = node.saved_vote();
-    node.log.write_and_sync([]).await?;
+    // A slow disk may outlast the first call, so a repeat must not wait for another sync.
+    node.log.sync_vote(vote).await?;
     Ok(vote)
 }
 

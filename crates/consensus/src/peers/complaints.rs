@@ -29,7 +29,7 @@ use super::complaint_ledger::is_recent;
 use super::failover::ping;
 use super::refusal::{Answer, Refusal};
 use crate::node::Node;
-use crate::peers::failover::{self, RoundTrip};
+use crate::peers::failover;
 use crate::peers::wire::Request;
 use crate::raft::LeaderId;
 use crate::{Lane, Member, NodeId, Status};
@@ -96,9 +96,8 @@ pub(crate) async fn watch_leaders(node: &Node) -> Infallible {
 }
 
 async fn watch(node: &Node, leader: LeaderId, contact: &Member) -> Infallible {
-    let round_trip = RoundTrip::default();
-    let pings = PING_TIMEOUT.map(|lane| keep_pinging(node, leader, contact, lane, &round_trip));
-    let failover = failover::watch(node, leader, contact, &round_trip);
+    let pings = PING_TIMEOUT.map(|lane| keep_pinging(node, leader, contact, lane));
+    let failover = failover::watch(node, leader, contact);
     join3(join_all(pings), keep_polling(node, leader), failover).await.1
 }
 
@@ -107,11 +106,9 @@ async fn keep_pinging(
     leader: LeaderId,
     contact: &Member,
     (lane, patience): (Lane, Duration),
-    round_trip: &RoundTrip,
 ) -> Infallible {
     let mut missed = 0;
     loop {
-        let sent_at = Instant::now();
         // A call that is refused at once is tried again, so that it takes as long to count.
         let answered = timeout(patience, async {
             while ping(node, contact, lane, patience).await.is_err() {
@@ -119,9 +116,6 @@ async fn keep_pinging(
             }
         });
         if answered.await.is_ok() {
-            if lane == Lane::Control {
-                round_trip.note(sent_at.elapsed());
-            }
             missed = 0;
             node.complaints.0.lock().deaf.remove(&lane);
             sleep(PING_INTERVAL).await;

@@ -1,11 +1,10 @@
-//! Replaces a dead or frozen leader as soon as the measured round trip allows.
+//! Replaces a leader whose process has ended, without waiting for Raft's timer.
 //!
-//! Raft's own timer is fixed, and long enough for the slowest network. It still handles every other
-//! fault, and every election that fails. Before that timer runs out:
+//! That timer handles every other fault, and every election that fails. A leader that is merely silent
+//! may only have stalled, and to depose it could cost slow disks many seconds. Before the timer runs out:
 //!
-//! 1. A follower whose heartbeat is overdue pings the leader. A ping waits for neither Raft nor the
-//!    disk, so a leader that is only busy answers.
-//! 2. If the ping fails or times out, the follower has *lost* the leader, until its next append.
+//! 1. A follower whose heartbeat is overdue pings the leader.
+//! 2. If the call is refused, the follower has *lost* the leader, until its next append.
 //! 3. That follower asks for pre-votes, and campaigns once a majority has lost the leader too.
 //!    Each of those voters waives the leader's lease.
 //!
@@ -22,7 +21,6 @@ use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{VoteRequest, VoteResponse};
 use openraft::type_config::alias::InstantOf;
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::refusal::Answer;
@@ -31,29 +29,8 @@ use crate::node::Node;
 use crate::raft::{LeaderId, Types, Vote};
 use crate::{Lane, Member};
 
-/// Linux sends a lost segment again this long after its round trip, at the earliest.
-const RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
-/// The longest round trip loses one part in this many at each ping, so it halves in about 6 s.
-const DECAY_PINGS: u32 = 32;
-/// A ping's timeout is counted in this many ticks, so a stall of this process costs only one of them.
-const TIMEOUT_TICKS: u32 = 8;
 /// A voter that refuses a pre-vote may be about to lose the leader too.
 const PRE_VOTE_PAUSE: Duration = Duration::from_millis(10);
-
-/// The longest recent round trip of a ping to one leader.
-#[derive(Default)]
-pub(super) struct RoundTrip(Mutex<Option<Duration>>);
-
-impl RoundTrip {
-    pub(super) fn note(&self, sample: Duration) {
-        let mut longest = self.0.lock();
-        *longest = longest.map(|it| it - it / DECAY_PINGS).max(Some(sample));
-    }
-
-    fn ping_timeout(&self) -> Option<Duration> {
-        self.0.lock().map(|longest| longest + longest.max(RETRANSMISSION_DELAY))
-    }
-}
 
 /// The vote of the leader that this node has lost, unless some leader has been heard since.
 pub(crate) fn lost_leader(node: &Node) -> Option<Vote> {
@@ -65,42 +42,24 @@ fn last_heard(node: &Node) -> Option<InstantOf<Types>> {
     node.raft.get()?.metrics().borrow_watched().last_leader_contact.map(|heard_at| *heard_at)
 }
 
-pub(super) async fn watch(
-    node: &Node,
-    leader: LeaderId,
-    contact: &Member,
-    round_trip: &RoundTrip,
-) -> Infallible {
+pub(super) async fn watch(node: &Node, leader: LeaderId, contact: &Member) -> Infallible {
     let overdue = node.config.heartbeat_interval() * 4 / 3;
     loop {
         let heard_at = last_heard(node);
         let until_overdue = heard_at.and_then(|heard_at| overdue.checked_sub(heard_at.elapsed()));
         sleep(until_overdue.filter(|wait| !wait.is_zero()).unwrap_or(overdue)).await;
-        if let Some((heard_at, ping_timeout)) = heard_at.zip(round_trip.ping_timeout())
-            && last_heard(node) == Some(heard_at)
-            && heard_at.elapsed() < node.config.leader_silence()
-            && !answers_ping(node, contact, ping_timeout).await
+        if let Some(heard_at) = heard_at.filter(|it| last_heard(node) == Some(*it))
+            && let Some(until_raft_s_timer) =
+                node.config.leader_silence().checked_sub(heard_at.elapsed())
         {
-            *node.lost_leader.0.lock() = Some((leader, heard_at));
-            let until_raft_s_timer =
-                node.config.leader_silence().saturating_sub(heard_at.elapsed());
-            _ = timeout(until_raft_s_timer, campaign(node, leader)).await;
+            let replace = async {
+                ping(node, contact, Lane::Control, Duration::MAX).await.err()?;
+                *node.lost_leader.0.lock() = Some((leader, heard_at));
+                campaign(node, leader).await
+            };
+            _ = timeout(until_raft_s_timer, replace).await;
         }
     }
-}
-
-/// An answer is due within half of the timeout. From then on the ping is sent again at each tick.
-async fn answers_ping(node: &Node, leader: &Member, ping_timeout: Duration) -> bool {
-    let mut pings = FuturesUnordered::new();
-    for tick in 0..TIMEOUT_TICKS {
-        if tick == 0 || tick > TIMEOUT_TICKS / 2 {
-            pings.push(ping(node, leader, Lane::Control, Duration::MAX));
-        }
-        if let Ok(Some(answer)) = timeout(ping_timeout / TIMEOUT_TICKS, pings.next()).await {
-            return answer.is_ok();
-        }
-    }
-    false
 }
 
 /// Starts an election once a majority grants pre-votes. During a change of members, starts none.
@@ -132,7 +91,7 @@ async fn campaign(node: &Node, leader: LeaderId) -> Option<()> {
 fn may_campaign(node: &Node, leader: LeaderId) -> bool {
     lost_leader(node).is_some()
         && node.saved_vote() == Some(leader)
-        && node.truce.check().is_ok()
+        && node.truce.check_standing().is_ok()
         && node.may_lead()
 }
 

@@ -23,7 +23,7 @@ pub(crate) async fn vote(
         let own = node.report().await?;
         may_vote(own.vote, own.last, seen).then_some(()).ok_or(Refusal::Electing)?;
     }
-    node.truce.begin(node.config.election_timeout);
+    node.truce.begin();
     // Raft waives a leader's lease for the successor whom that leader has chosen.
     ballot.leadership_transfer_from =
         ballot.leadership_transfer_from.or(failover::lost_leader(node));
@@ -37,7 +37,13 @@ pub(crate) async fn pre_vote(
 ) -> Answer<VoteResponse<Types>> {
     check_floor(node, &ballot)?;
     complaints::check_candidate(node, ballot.vote.leader_id.node_id).await?;
-    node.truce.check()?;
+    node.truce.check_granting()?;
+    let response = judge_pre_vote(node, raft, ballot).await?;
+    // Raft may have been asked for a real vote first, and have waited for the disk since.
+    node.truce.check_granting().map(|()| response)
+}
+
+async fn judge_pre_vote(node: &Node, raft: &Raft, ballot: Ballot) -> Answer<VoteResponse<Types>> {
     if let Some(vote) = failover::lost_leader(node) {
         // Raft would grant no pre-vote until that leader's lease had run out.
         let own = node.report().await?;

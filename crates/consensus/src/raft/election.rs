@@ -3,32 +3,114 @@
 use openraft::type_config::alias::InstantOf;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
-use crate::NodeId;
 use crate::peers::refusal::{Answer, Refusal};
 use crate::raft::{LeaderId, Types};
+use crate::{Config, NodeId};
+
+/// The truce doubles at most this often. It then lasts 2.4 s, with the usual timeout.
+const MOST_DOUBLINGS: u32 = 3;
+/// Candidates that have collided set out within this many syncs of each other, so that one of them
+/// is likely to be alone for the sync that it needs before anybody hears of it.
+const SPREAD_SYNCS: u32 = 4;
+/// A sync that took longer was a stall, and says nothing of the next.
+const SLOWEST_SYNC: Duration = Duration::from_secs(2);
 
 /// Gives a candidate that has asked for real votes the time to win.
 ///
-/// It has passed a pre-vote, so it very likely will. But on slow links a second candidate can set
-/// out in the round trip before the winner is heard from, depose it, and fail to win itself; then
-/// the cluster sits out a second timeout. So for a while no pre-vote succeeds, ours or another's.
+/// It has passed a pre-vote, so it very likely will. But a second candidate could set out before the
+/// winner is heard from, depose it, and fail in the same way, for ever. So no pre-vote succeeds, ours
+/// or another's, while Raft waits for this node's disk, and for a while after any vote.
+///
+/// A candidate that lacks only slow voters is thus never overtaken, however slow they are: every
+/// majority includes one of them. After an election that fails all the same, that while doubles, and
+/// this node waits a random time longer before it stands itself.
 #[derive(Clone, Default)]
-pub(crate) struct Truce {
-    until: Arc<Mutex<Option<Instant>>>,
+pub(crate) struct Truce(Arc<Mutex<TruceState>>);
+
+#[derive(Default)]
+struct TruceState {
+    first_length: Duration,
+    seed: u64,
+    holds: u32,
+    began: Option<Instant>,
+    last_sync: Duration,
+    term: u64,
+    /// The terms in which this node has voted since one had a leader that committed an entry.
+    elections: u32,
 }
 
-impl Truce {
-    pub(super) fn begin(&self, length: Duration) {
-        *self.until.lock() = Some(Instant::now() + length);
+impl TruceState {
+    fn length(&self) -> Duration {
+        self.first_length * (1 << self.elections.saturating_sub(1).min(MOST_DOUBLINGS))
     }
 
-    pub(crate) fn check(&self) -> Answer<()> {
-        let over = self.until.lock().is_none_or(|until| until <= Instant::now());
-        over.then_some(()).ok_or(Refusal::Electing)
+    fn check(&self, length: Duration) -> Answer<()> {
+        let is_over = self.holds == 0 && self.began.is_none_or(|it| it.elapsed() >= length);
+        is_over.then_some(()).ok_or(Refusal::Electing)
+    }
+}
+
+/// Keeps the truce through one wait for the disk, and begins it anew when it is dropped.
+pub(super) struct Hold(Truce, Instant);
+
+impl Truce {
+    pub(crate) fn new(config: &Config) -> Self {
+        let (first_length, seed) = (config.election_timeout, config.seed);
+        Self(Arc::new(Mutex::new(TruceState { first_length, seed, ..TruceState::default() })))
+    }
+
+    pub(super) fn begin(&self) {
+        self.0.lock().began = Some(Instant::now());
+    }
+
+    pub(super) fn hold(&self) -> Hold {
+        self.0.lock().holds += 1;
+        Hold(self.clone(), Instant::now())
+    }
+
+    pub(super) fn note_vote(&self, term: u64) {
+        let mut state = self.0.lock();
+        if state.term < term {
+            (state.term, state.elections) = (term, state.elections.saturating_add(1));
+        }
+    }
+
+    /// Ends the backoff, unless this node has voted in a later term than that of the applied entry.
+    pub(crate) fn note_applied(&self, term: u64) {
+        let mut state = self.0.lock();
+        if state.term <= term {
+            state.elections = 0;
+        }
+    }
+
+    /// Whether this node may grant a pre-vote.
+    pub(super) fn check_granting(&self) -> Answer<()> {
+        let state = self.0.lock();
+        state.check(state.length())
+    }
+
+    /// Whether it may count those of others.
+    pub(crate) fn check_standing(&self) -> Answer<()> {
+        let state = self.0.lock();
+        let spread = match state.elections {
+            0 | 1 => Duration::ZERO,
+            _ => state.length() - state.first_length + state.last_sync * SPREAD_SYNCS,
+        };
+        let draw = BuildHasherDefault::<DefaultHasher>::new().hash_one((state.seed, state.term));
+        state.check(state.length() + spread * (draw % 100) as u32 / 100)
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let mut state = self.0.0.lock();
+        state.holds -= 1;
+        (state.began, state.last_sync) = (Some(Instant::now()), self.1.elapsed().min(SLOWEST_SYNC));
     }
 }
 
@@ -55,6 +137,34 @@ impl SeenVotes {
     }
 }
 
-/// The leader that last failed a ping, and when Raft had last heard that leader.
+/// The leader that last refused a ping, and when Raft had last heard that leader.
 #[derive(Default)]
 pub(crate) struct LostLeader(pub(crate) Mutex<Option<(LeaderId, InstantOf<Types>)>>);
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    async fn length_after_a_vote(truce: &Truce, term: u64) -> u128 {
+        truce.note_vote(term);
+        truce.begin();
+        let start = Instant::now();
+        while truce.check_granting().is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        start.elapsed().as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_truce_doubles_with_each_election_until_one_commits_an_entry() {
+        let truce = Truce::new(&Config::new(NodeId(1), [].into(), 0));
+        for (term, length) in [(1, 300), (2, 600), (2, 600), (3, 1_200), (4, 2_400), (9, 2_400)] {
+            truce.note_applied(0);
+            assert_eq!(length_after_a_vote(&truce, term).await, length);
+        }
+        truce.note_applied(9);
+        assert_eq!(length_after_a_vote(&truce, 10).await, 300);
+    }
+}

@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 
-use super::{Entry, LogId, Types, Vote, weigh};
+use super::election::Truce;
+use super::{Entry, LeaderId, LogId, Types, Vote, weigh};
 use crate::disk::{Change, Entries, LogStore, Summary};
 use crate::error::Alarm;
 use crate::gate::{Incarnation, Incarnations, Watermark};
@@ -32,11 +33,14 @@ pub(crate) struct Log {
     synced: watch::Sender<Option<LogId>>,
     /// The last entry that a start after a power cut would know to be committed.
     synced_commit_point: watch::Sender<Option<LogId>>,
+    synced_vote: Arc<Mutex<Option<LeaderId>>>,
     /// A copy of the store's, which is read for every message.
     incarnations: Arc<Mutex<Incarnations>>,
     watermark: Watermark,
     alarm: Alarm,
     lookout: Option<Arc<dyn Lookout>>,
+    /// Held whenever Raft waits for a sync, since it does nothing else meanwhile.
+    truce: Truce,
 }
 
 impl Log {
@@ -49,9 +53,11 @@ impl Log {
             written: Default::default(),
             synced: Default::default(),
             synced_commit_point: Default::default(),
+            synced_vote: Default::default(),
             watermark: Watermark::default(),
             alarm,
             lookout: None,
+            truce: Truce::default(),
         };
         // What a killed process wrote may have reached no further than the page cache.
         match log.write_and_sync([]).await {
@@ -66,6 +72,10 @@ impl Log {
 
     pub(crate) fn with_watermark(self, watermark: Watermark) -> Self {
         Self { watermark, ..self }
+    }
+
+    pub(crate) fn with_truce(self, truce: Truce) -> Self {
+        Self { truce, ..self }
     }
 
     pub(crate) fn watermark(&self) -> &Watermark {
@@ -98,6 +108,12 @@ impl Log {
 
     pub(crate) async fn sync_incarnations(&self) -> io::Result<()> {
         let is_synced = self.summary()?.attested == self.watermark.attested();
+        if is_synced { Ok(()) } else { self.write_and_sync([]).await }
+    }
+
+    /// Returns once `vote`, which has been written, or a later one is on disk.
+    pub(crate) async fn sync_vote(&self, vote: Option<LeaderId>) -> io::Result<()> {
+        let is_synced = *self.synced_vote.lock() >= vote;
         if is_synced { Ok(()) } else { self.write_and_sync([]).await }
     }
 
@@ -172,17 +188,19 @@ impl Log {
     ) -> io::Result<()> {
         let (synced, alarm) = (self.synced.clone(), self.alarm.clone());
         let (watermark, commit_point) = (self.watermark.clone(), self.synced_commit_point.clone());
+        let synced_vote = self.synced_vote.clone();
         self.with_store(|store| {
             // First, so that no power cut leaves a membership without the commit of its agreement.
             if let Some(committed) = self.unsaved_commit_point(store.summary()) {
                 store.write(Change::Commit(committed))?;
             }
             changes.into_iter().try_for_each(|change| store.write(change))?;
-            let summary @ Summary { last, committed, .. } = store.summary();
+            let summary @ Summary { vote, last, committed, .. } = store.summary();
             self.written.send_replace(last);
             store.sync(Box::new(move |outcome| {
                 when_synced(match outcome.and_then(|()| watermark.note_synced(summary)) {
                     Ok(()) => {
+                        *synced_vote.lock() = vote.map(|vote| vote.leader_id);
                         synced.send_replace(last);
                         commit_point.send_replace(committed);
                         Ok(())
@@ -252,7 +270,14 @@ impl RaftLogStorage<Types> for Log {
         self.clone()
     }
 
+    /// That the candidate of a synced vote has won is no promise, and may reach the disk later. To wait
+    /// for it would silence each new leader for one sync, and then its followers for another.
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        if *self.synced_vote.lock() == Some(vote.leader_id) {
+            return self.write([Change::Vote(*vote)], drop);
+        }
+        self.truce.note_vote(vote.leader_id.term);
+        let _hold = self.truce.hold();
         self.write_and_sync([Change::Vote(*vote)]).await
     }
 
@@ -270,6 +295,7 @@ impl RaftLogStorage<Types> for Log {
 
     /// Synced, because a snapshot that contradicts the dropped entries may be saved next.
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let _hold = self.truce.hold();
         // A sync that is still under way would raise the watermark again.
         self.write_and_sync([]).await?;
         self.watermark.lower_to(last).map_err(|error| self.alarm.raise(error))?;

@@ -38,6 +38,9 @@ const APPEND_WINDOW: usize = 40;
 const APPEND_SPACING: Duration = Duration::from_millis(5);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A voter answers once its disk has synced. Nothing waits for this call, and Raft counts a late vote
+/// until its next election, so this only bounds the calls that are open.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A follower campaigns after 900 ms of silence at the earliest. This leaves two round trips.
 const HEARTBEAT_OVERDUE: Duration = Duration::from_millis(600);
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -98,8 +101,8 @@ impl Link {
         sent(answer)
     }
 
-    async fn canvass(&self, request: Request) -> Sent<VoteResponse<Types>> {
-        let response: VoteResponse<Types> = self.ask(request, CONTROL_TIMEOUT).await?;
+    async fn canvass(&self, request: Request, patience: Duration) -> Sent<VoteResponse<Types>> {
+        let response: VoteResponse<Types> = self.ask(request, patience).await?;
         sent(self.network.terms.check(self.to.id, response.vote.leader_id)).map(|()| response)
     }
 
@@ -254,7 +257,7 @@ impl RaftNetworkV2<Types> for Link {
     ) -> Sent<VoteResponse<Types>> {
         let applied = self.network.lineage.lock().clone();
         let seen = self.network.seen_votes.lock().before(ballot.vote.leader_id, self.to.id);
-        self.canvass(Request::Vote { ballot, seen, applied }).await
+        self.canvass(Request::Vote { ballot, seen, applied }, VOTE_TIMEOUT).await
     }
 
     async fn pre_vote(
@@ -263,9 +266,9 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
         let applied = self.network.lineage.lock().clone();
-        let response = self.canvass(Request::PreVote(ballot, applied)).await?;
+        let response = self.canvass(Request::PreVote(ballot, applied), CONTROL_TIMEOUT).await?;
         self.network.seen_votes.lock().note(self.to.id, response.vote.leader_id);
-        sent(self.network.truce.check())?;
+        sent(self.network.truce.check_standing())?;
         Ok(response)
     }
 

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::harness::{Cluster, LAN, SECOND, WAN, simulate};
 
-fn tries() -> u64 {
+pub(crate) fn tries() -> u64 {
     std::env::var("FAILOVER_TRIES").map_or(20, |tries| tries.parse().unwrap())
 }
 
@@ -46,21 +46,27 @@ fn lose(cluster: &mut Cluster, id: u64, attempt: u64) {
     if attempt.is_multiple_of(2) { cluster.kill(id) } else { cluster.isolate(id) }
 }
 
-async fn lose_the_leader(cluster: &mut Cluster, attempt: u64) {
-    let leader = cluster.leader().await;
-    lose(cluster, leader, attempt);
-}
-
-/// The longest that the loss of a leader may stop acknowledgements.
-fn failover_bound(round_trip: Duration) -> Duration {
-    SECOND * 7 / 20 + 7 * round_trip
+#[test]
+fn killing_the_leader_costs_a_third_of_a_second_and_seven_round_trips() {
+    simulate(async {
+        for round_trip in [LAN, Duration::from_millis(30), WAN] {
+            let gap = worst_gap(round_trip, async |cluster, _| {
+                let leader = cluster.leader().await;
+                cluster.kill(leader);
+            });
+            assert!(gap.await < SECOND * 7 / 20 + 7 * round_trip);
+        }
+    });
 }
 
 #[test]
-fn losing_the_leader_costs_a_third_of_a_second_and_seven_round_trips() {
+fn freezing_the_leader_costs_under_two_seconds() {
     simulate(async {
         for round_trip in [LAN, Duration::from_millis(30), WAN] {
-            assert!(worst_gap(round_trip, lose_the_leader).await < failover_bound(round_trip));
+            let gap = worst_gap(round_trip, async |cluster, _| {
+                cluster.isolate(cluster.leader().await);
+            });
+            assert!(gap.await < 2 * SECOND);
         }
     });
 }
@@ -112,7 +118,7 @@ fn stalls_slow_disks_and_returning_nodes_cause_no_election() {
         let mut cluster = busy(LAN, 0).await;
         let (leader, followers) = (cluster.leader().await, cluster.followers().await);
         let term = cluster.status(leader).term;
-        for (stalled, stall) in [(leader, SECOND / 5), (followers[0], 10 * SECOND)] {
+        for (stalled, stall) in [(leader, SECOND * 3 / 4), (followers[0], 10 * SECOND)] {
             cluster.isolate(stalled);
             sleep(stall).await;
             cluster.heal();
@@ -125,22 +131,19 @@ fn stalls_slow_disks_and_returning_nodes_cause_no_election() {
 }
 
 #[test]
-fn a_leader_that_is_isolated_for_three_quarters_of_a_second_costs_one_failover_at_most() {
+fn a_leader_that_is_isolated_for_three_quarters_of_a_second_keeps_the_lead() {
     simulate(async {
         for seed in 0..tries() {
             let cluster = busy(LAN, seed).await;
             let leader = cluster.leader().await;
-            let (term, start) = (cluster.status(leader).term, Instant::now());
+            let term = cluster.status(leader).term;
             cluster.isolate(leader);
             sleep(SECOND * 3 / 4).await;
             cluster.heal();
             sleep(3 * SECOND).await;
 
-            let gap = cluster.record.lock().longest_gap(start);
-            assert!(gap < failover_bound(LAN), "try {seed}: {gap:?}");
-            // A term has one leader at most.
             let terms = Vec::from_iter((1..=5).map(|id| cluster.status(id).term));
-            assert!(terms.iter().all(|it| *it <= term + 1), "try {seed}: {term} became {terms:?}");
+            assert_eq!((cluster.leader().await, terms), (leader, vec![term; 5]), "try {seed}");
             cluster.settle().await;
         }
     });

@@ -14,3 +14,4 @@ mod old_disks;
 mod replication;
 mod restarts;
 mod restored_memory;
+mod slow_disks;

@@ -236,6 +236,11 @@ impl Cluster {
         assert!(written.into_iter().all(|written| written), "{:#?}", self.statuses());
     }
 
+    /// Proposes one new number, and says whether it was acknowledged.
+    pub(crate) async fn try_write(&self, id: u64) -> bool {
+        load::write(self.replica(id), &self.record).await
+    }
+
     /// Waits for every running node to serve, and checks that each holds all that was acknowledged.
     pub(crate) async fn settle(&self) {
         let acknowledged = self.record.lock().acknowledged.clone();
