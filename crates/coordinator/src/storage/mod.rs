@@ -20,6 +20,7 @@ mod corroborate;
 mod history;
 mod keepsake;
 mod key_locks;
+mod lookup;
 mod peers;
 mod repair;
 mod workers;

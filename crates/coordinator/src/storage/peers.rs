@@ -110,7 +110,11 @@ impl Storage {
             Request::Locate(blobs) => encode(&Some(self.answer_locate(&blobs))),
             Request::Prefixes(prefixes) => encode(&Some(self.own_prefixes(&prefixes).await)),
             Request::Keepsake(keepsake) => encode(&self.kept(keepsake).await.ok()?),
-            Request::Holdings(keepsakes) => encode(&self.holdings(&keepsakes).await),
+            Request::Holdings(keepsakes) => {
+                // The answer claims only what is held. It denies nothing.
+                let digests = self.holdings(&keepsakes).await.into_iter();
+                encode(&Some(Vec::from_iter(digests.map(|digest| digest.unwrap_or(None)))))
+            }
             Request::Search(search, range) => {
                 let give_up_at = Instant::now() + CATCH_UP;
                 while self.history.coverage().await.ok()?.next < range.end
@@ -122,9 +126,11 @@ impl Storage {
             }
             Request::Pages(range) => encode(&self.pages_back(&range).await),
             Request::Synced(range) => encode(&self.has_synced(&range).await.ok()?.then_some(())),
-            Request::KeepsakeDigest(keepsake) => encode(&self.holdings(&[keepsake]).await?.pop()?),
+            Request::KeepsakeDigest(keepsake) => {
+                encode(&self.holdings(&[keepsake]).await.pop()?.ok()?)
+            }
             Request::WholeBefore(end) => {
-                let covers = self.coverage().await.ok()?.covers(&(0..end));
+                let covers = self.reaches_all_before(end).await.ok()?;
                 let holds = self.pins.lock().values().all(|pin| pin.is_held || pin.page >= end);
                 encode(&(covers && holds && self.health().is_whole()).then_some(()))
             }

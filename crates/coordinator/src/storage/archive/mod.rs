@@ -71,7 +71,7 @@ impl Storage {
             let view = self.history.view().await?;
             let rows = view.read(|table| table.scan(keys.clone(), KEEPSAKES_PER_POLL)).await;
             drop(view);
-            let Some(rows) = rows else { return Ok(false) };
+            let Ok(rows) = rows else { return Ok(false) };
             let Some((last, _)) = rows.last() else { return Ok(is_empty) };
             keys.start = [last.as_slice(), &[0]].concat();
             let unpinned = rows.iter().filter_map(|(key, _)| match decode(key)? {
@@ -114,10 +114,10 @@ impl Storage {
 
     /// Returns those of the keepsakes that this node holds, or can now. They share one sync.
     async fn hold(&self, keepsakes: Vec<Keepsake>) -> Result<Vec<Keepsake>, Stopped> {
-        let digests = self.holdings(&keepsakes).await.unwrap_or_default();
+        let digests = self.holdings(&keepsakes).await;
         let (mut held, mut lacking) = (Vec::new(), Vec::new());
         for (keepsake, digest) in keepsakes.into_iter().zip(digests) {
-            if digest.is_some() { &mut held } else { &mut lacking }.push(keepsake);
+            if matches!(digest, Ok(Some(_))) { &mut held } else { &mut lacking }.push(keepsake);
         }
         // Without space, it can only vouch for the copies that it has made already.
         let is_full = self.gauge.is_below(Watermark::History);

@@ -17,7 +17,7 @@ impl Storage {
         keepsake: Keepsake,
     ) -> Result<Option<Bytes>, Unavailable> {
         let _turn = self.archiving.lock(keepsake).await;
-        if let Some(bytes) = self.kept(keepsake).await? {
+        if let Ok(Some(bytes)) = self.kept(keepsake).await {
             return Ok(Some(bytes));
         }
         let made = match keepsake {

@@ -1,46 +1,59 @@
 //! This node's own copies of keepsakes.
+//!
+//! **For each keepsake that a page in the table calls for, the table has a copy or a pending row.** A
+//! copy in the history store does not stand in for those. So a node may lose its store or give it up,
+//! and its gaps and pending rows then name all that it lacks.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use coppice_proof::Digest;
 use coppice_protocol::codec::{decode, encode};
-use futures::{
-    StreamExt,
-    future::{ready, try_join_all},
-    stream,
-};
+use futures::future::{join_all, ready};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{KEEPSAKES_PER_POLL, Keepsake, OBTAINED_AT_ONCE};
 use crate::machine::disk::Change;
-use crate::storage::{
-    Stopped, Storage, Watermark,
-    history::{Key, View},
-};
+use crate::storage::history::{Cold, Key, View};
+use crate::storage::lookup::{Lookup, Unknown};
+use crate::storage::{Stopped, Storage, Watermark};
 
 impl Storage {
-    /// A keepsake's bytes, if this node has them intact.
-    pub(in crate::storage) async fn kept(
-        &self,
-        keepsake: Keepsake,
-    ) -> Result<Option<Bytes>, Stopped> {
+    /// A keepsake's bytes, if the table or the store has them intact.
+    pub(in crate::storage) async fn kept(&self, keepsake: Keepsake) -> Lookup<Bytes> {
         let own = self.history.view().await?.kept(keepsake).await;
-        Ok(match (own, &self.cold) {
-            (None, Some(cold)) => cold.kept(keepsake).await,
-            (own, _) => own.map(|(bytes, _)| bytes),
-        })
+        let own = own.map(|own| own.map(|(bytes, _)| bytes));
+        self.or_in_store(own, |cold| cold.kept(keepsake)).await
     }
 
     /// For each keepsake, its digest if this node's copy would survive a power cut.
-    pub(in crate::storage) async fn holdings(
-        &self,
-        keepsakes: &[Keepsake],
-    ) -> Option<Vec<Option<Digest>>> {
-        let mut digests = self.history.view().await.ok()?.holdings(keepsakes).await?;
-        if let Some(cold) = &self.cold {
-            cold.complete_holdings(keepsakes, &mut digests).await;
+    pub(in crate::storage) async fn holdings(&self, keepsakes: &[Keepsake]) -> Vec<Lookup<Digest>> {
+        let keepsakes = &keepsakes[..keepsakes.len().min(KEEPSAKES_PER_POLL)];
+        let own = match self.history.view().await {
+            Ok(view) => join_all(keepsakes.iter().map(|keepsake| view.holding(*keepsake))).await,
+            Err(Stopped) => vec![Err(Unknown); keepsakes.len()],
+        };
+        let complete = |(own, &keepsake)| self.or_in_store(own, move |cold| cold.holding(keepsake));
+        join_all(own.into_iter().zip(keepsakes).map(complete)).await
+    }
+
+    /// Completes the table's `own` answer. The table is read first, since copies leave it for the store.
+    async fn or_in_store<'a, T, F: Future<Output = Lookup<T>>>(
+        &'a self,
+        own: Lookup<T>,
+        look_up: impl FnOnce(&'a Cold) -> F,
+    ) -> Lookup<T> {
+        let stored = match (&own, &self.cold) {
+            (Ok(Some(_)), _) => return own,
+            (_, Some(cold)) => look_up(cold).await?,
+            (_, None) => None,
+        };
+        match stored {
+            Some(_) => Ok(stored),
+            // A row whose key is damaged is not found.
+            None if self.history.is_damaged() => Err(Unknown),
+            None => own,
         }
-        Some(digests)
     }
 
     /// Without space it keeps nothing, and the keepsake stays pending.
@@ -53,7 +66,10 @@ impl Storage {
         let put = Change::Put(Key::Kept(keepsake).encode(), bytes);
         let view = self.history.view().await?;
         // Only the eviction of its page deletes a keepsake, so one without a page would stay for good.
-        if self.cold.is_some() && !view.calls_for(keepsake).await {
+        if self.cold.is_some()
+            && view.get(Key::Pending(keepsake)).await == Ok(None)
+            && view.holding(keepsake).await == Ok(None)
+        {
             return Ok(());
         }
         view.change(vec![digest, put]).await
@@ -62,9 +78,9 @@ impl Storage {
     /// Syncs this node's copies, all at once, and only then tells peers that it holds them. Returns
     /// those of which it had a copy, if the disk had room.
     pub(super) async fn vouch(&self, keepsakes: Vec<Keepsake>) -> Result<Vec<Keepsake>, Stopped> {
-        let view = &self.history.view().await?;
+        let view = &self.history.view_without_evictions().await?;
         let rows = stream::iter(keepsakes).map(|keepsake| async move {
-            let (_, digest) = view.kept(keepsake).await?;
+            let (_, digest) = view.kept(keepsake).await.ok()??;
             let held = Change::Put(Key::Held(keepsake).encode(), encode(&digest));
             Some((keepsake, [held, Change::Delete(Key::Shelved(keepsake).encode())]))
         });
@@ -76,59 +92,66 @@ impl Storage {
         view.change(rows.into_flattened()).await.map(|()| held)
     }
 
-    /// Deletes the keepsakes' pending rows, unless the table has lost the copies meanwhile. Returns
-    /// those that it has not.
+    /// Deletes the pending rows of those keepsakes that the table holds. Returns those, and any that
+    /// have gone to the store with their pages.
     pub(super) async fn settle(&self, keepsakes: Vec<Keepsake>) -> Result<Vec<Keepsake>, Stopped> {
-        let stored = self.only_in_store(&keepsakes).await?;
-        let view = self.history.view().await?;
-        let digests = view.holdings(&keepsakes).await.unwrap_or_default();
-        let held = keepsakes.into_iter().zip(digests);
-        let held = held.filter(|(keepsake, digest)| digest.is_some() || stored.contains(keepsake));
-        let held = Vec::from_iter(held.map(|(keepsake, _)| keepsake));
-        if !held.is_empty() {
-            let delete = |keepsake: &Keepsake| Change::Delete(Key::Pending(*keepsake).encode());
-            view.change(held.iter().map(delete).collect()).await?;
+        let mut settled = self.recall_from_store(&keepsakes).await?;
+        let view = self.history.view_without_evictions().await?;
+        let digests = join_all(keepsakes.iter().map(|keepsake| view.holding(*keepsake))).await;
+        let mut deletions = Vec::new();
+        for (keepsake, digest) in keepsakes.into_iter().zip(digests) {
+            if let Ok(Some(_)) = digest {
+                deletions.push(Change::Delete(Key::Pending(keepsake).encode()));
+                settled.push(keepsake);
+            }
         }
-        Ok(held)
+        if !deletions.is_empty() {
+            view.change(deletions).await?;
+        }
+        Ok(settled)
     }
 
-    /// Those of the keepsakes that the history store has, and the table has not.
-    async fn only_in_store(&self, keepsakes: &[Keepsake]) -> Result<Vec<Keepsake>, Stopped> {
+    /// Copies to the table those of the keepsakes that it has as pending and only the store holds.
+    /// Returns those that the store holds and the table does not call for.
+    async fn recall_from_store(&self, keepsakes: &[Keepsake]) -> Result<Vec<Keepsake>, Stopped> {
         let Some(cold) = &self.cold else { return Ok(Vec::new()) };
-        let own = self.history.view().await?.holdings(keepsakes).await.unwrap_or_default();
-        let mut all = own.clone();
-        cold.complete_holdings(keepsakes, &mut all).await;
-        Ok((0..own.len()).filter(|it| own[*it] != all[*it]).map(|it| keepsakes[it]).collect())
+        let (mut wanted, mut evicted) = (Vec::new(), Vec::new());
+        for &keepsake in keepsakes {
+            let view = self.history.view().await?;
+            if view.holding(keepsake).await == Ok(None) {
+                let pending = view.get(Key::Pending(keepsake)).await;
+                if pending == Ok(None) { &mut evicted } else { &mut wanted }.push(keepsake);
+            }
+        }
+        let recall = |keepsake| async move {
+            let Ok(Some(bytes)) = cold.kept(keepsake).await else { return Ok(()) };
+            self.shelve(keepsake, bytes).await
+        };
+        let recalls = stream::iter(wanted.clone()).map(recall);
+        recalls.buffered(OBTAINED_AT_ONCE).try_collect::<()>().await?;
+        self.vouch(wanted).await?;
+        let stored = join_all(evicted.iter().map(|keepsake| cold.holding(*keepsake))).await;
+        let evicted = evicted.into_iter().zip(stored).filter(|(_, it)| matches!(it, Ok(Some(_))));
+        Ok(evicted.map(|(keepsake, _)| keepsake).collect())
     }
 }
 
 impl View<'_> {
-    /// Whether a page in the table calls for the keepsake, as far as the table can be read.
-    async fn calls_for(&self, keepsake: Keepsake) -> bool {
-        let get = |key: Key| self.read(move |table| table.get(key.encode()));
-        get(Key::Pending(keepsake)).await != Some(None)
-            || get(Key::Held(keepsake)).await != Some(None)
-    }
-
     /// A copy that does not match its digest counts as none, and so is made again.
-    async fn kept(&self, keepsake: Keepsake) -> Option<(Bytes, Digest)> {
-        let get = |key: Key| self.read(move |table| table.get(key.encode()));
-        let bytes = get(Key::Kept(keepsake)).await??;
-        let noted = match get(Key::Shelved(keepsake)).await? {
-            Some(noted) => noted,
-            None => get(Key::Held(keepsake)).await??,
+    pub(in crate::storage) async fn kept(&self, keepsake: Keepsake) -> Lookup<(Bytes, Digest)> {
+        let Some(bytes) = self.get(Key::Kept(keepsake)).await? else { return Ok(None) };
+        let noted = match self.get(Key::Shelved(keepsake)).await? {
+            Some(noted) => decode(&noted),
+            None => self.holding(keepsake).await?,
         };
         let digest = Digest::of(&bytes);
-        if decode(&noted) != Some(digest) {
+        if noted.is_some_and(|noted| noted != digest) {
             tracing::warn!(?keepsake, "an archived proof does not match its digest");
-            return None;
         }
-        Some((bytes, digest))
+        Ok((noted == Some(digest)).then_some((bytes, digest)))
     }
 
-    async fn holdings(&self, keepsakes: &[Keepsake]) -> Option<Vec<Option<Digest>>> {
-        let keys = keepsakes.iter().take(KEEPSAKES_PER_POLL).map(|keepsake| Key::Held(*keepsake));
-        let rows = self.read(|table| try_join_all(keys.map(|key| table.get(key.encode())))).await?;
-        Some(rows.into_iter().map(|row| decode(&row?)).collect())
+    async fn holding(&self, keepsake: Keepsake) -> Lookup<Digest> {
+        Ok(self.get(Key::Held(keepsake)).await?.and_then(|row| decode(&row)))
     }
 }

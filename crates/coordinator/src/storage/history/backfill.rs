@@ -19,14 +19,13 @@ impl Storage {
     pub(in crate::storage) async fn backfill_mirrors(&self) -> Result<(), Stopped> {
         loop {
             let has_space = !self.gauge.is_below(Watermark::NewWork);
-            let turn = self.history.mirroring.lock().await;
-            let view = self.history.view().await?;
+            let view = self.history.view_without_evictions().await?;
             let pause = match view.next_mirrors().await {
                 Some(changes) if changes.is_empty() => return Ok(()),
                 Some(changes) if has_space => view.change(changes).await.map(|()| STEP_PAUSE)?,
                 _ => RETRY_PAUSE,
             };
-            drop((view, turn));
+            drop(view);
             sleep(pause).await;
         }
     }
@@ -36,12 +35,13 @@ impl View<'_> {
     /// The next step's mirrors and its progress. There are no changes once the pass has ended.
     async fn next_mirrors(&self) -> Option<Vec<Change>> {
         let all = Key::all_pointers();
-        let progress = self.read(|table| table.get(Key::Backfilled.encode())).await?;
+        let progress = self.get(Key::Backfilled).await.ok()?;
         let from = progress.map_or(all.start, Vec::from);
         if from >= all.end {
             return Some(Vec::new());
         }
-        let pointers = self.read(|table| table.scan(from..all.end.clone(), ROWS_PER_STEP)).await?;
+        let pointers =
+            self.read(|table| table.scan(from..all.end.clone(), ROWS_PER_STEP)).await.ok()?;
         let next = pointers.get(ROWS_PER_STEP - 1).map_or(all.end, |(key, _)| key.clone());
         let mirrors =
             pointers.iter().map(|(key, _)| Change::Put(Key::mirror_of(key), Bytes::new()));

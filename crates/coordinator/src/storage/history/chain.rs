@@ -96,7 +96,7 @@ impl View<'_> {
         let gap = self.coverage.gaps.iter().find(|whole| whole.end == gap.end)?;
         let run = self.coverage.run_after(gap);
         let keys = Key::Page(run.start).encode()..Key::Page(run.end).encode();
-        match self.read(|table| table.scan(keys, 1)).await?.pop() {
+        match self.read(|table| table.scan(keys, 1)).await.ok()?.pop() {
             Some((_, page)) => Some(decode::<Page>(&page)?.previous),
             None => (self.coverage.gaps.last() == Some(gap)).then_some(self.coverage.head),
         }
@@ -107,7 +107,7 @@ impl View<'_> {
         let (mut pages, mut bytes, mut end) = (Vec::new(), 0, wanted.end);
         while end > wanted.start
             && bytes < EXCERPT_BYTES
-            && let Some(Some(row)) = self.read(|table| table.get(Key::Page(end - 1).encode())).await
+            && let Ok(Some(row)) = self.get(Key::Page(end - 1)).await
             && let Some(page) = decode::<Page>(&row).filter(|page| page.previous.end() < end)
         {
             (bytes, end) = (bytes + row.len(), page.previous.end());

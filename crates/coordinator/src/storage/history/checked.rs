@@ -37,8 +37,8 @@ impl View<'_> {
         let keys =
             |key: fn(Topic, u64) -> Key| key(topic, from).encode()..key(topic, u64::MAX).encode();
         // A pointer and its mirror are one write, so the later scan sees every pointer of the earlier.
-        let mirrors = self.read(|table| table.scan(keys(Key::Mirror), limit)).await?;
-        let pointers = self.read(|table| table.scan(keys(Key::Pointer), limit)).await?;
+        let mirrors = self.read(|table| table.scan(keys(Key::Mirror), limit)).await.ok()?;
+        let pointers = self.read(|table| table.scan(keys(Key::Pointer), limit)).await.ok()?;
         // The two keys differ only in their first byte.
         let is_accounted_for = |(mirror, _): &Row| {
             let place = pointers.binary_search_by(|(key, _)| key[1..].cmp(&mirror[1..]));
@@ -111,7 +111,7 @@ impl View<'_> {
             later = self.history.coverage().await.ok()?;
             &later
         };
-        let row = self.read(|table| table.get(Key::Page(number).encode())).await?;
+        let row = self.get(Key::Page(number)).await.ok()?;
         let Some(row) = row.filter(|_| coverage.has(number)) else {
             return self.damaged("a pointer leads to no page");
         };
@@ -128,14 +128,14 @@ impl View<'_> {
         }
         let run = coverage.run_after(&(link.end()..link.end()));
         let keys = Key::Page(run.start).encode()..Key::Page(run.end).encode();
-        let successor = match self.read(|table| table.scan(keys, 1)).await?.pop() {
+        let successor = match self.read(|table| table.scan(keys, 1)).await.ok()?.pop() {
             Some((_, page)) => page,
-            None => self.read(|table| table.get(Key::Edge(link.end()).encode())).await??,
+            None => self.get(Key::Edge(link.end())).await.ok()??,
         };
         Some(successor.ends_with(&encode(&link)))
     }
 
-    fn damaged<T>(&self, sign: &str) -> Option<T> {
+    pub(super) fn damaged<T>(&self, sign: &str) -> Option<T> {
         // A row that was evicted between two reads looks the same. Real damage is met again.
         if !self.is_overtaken() {
             self.has_met_damage.store(true, Relaxed);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use coppice_market::LeaseId;
+use coppice_market::{Blob, LeaseId};
 use coppice_proof::{Address, BatchId, Epoch, JobId, RollupName, Sequence};
 use coppice_protocol::codec;
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,12 @@ pub(in crate::storage) enum Key {
     Backfilled,
     /// The signed catalog of what is in the history store.
     Catalog,
+    /// Nothing. The page with this number calls for the forgery, as others may.
+    Caller(Blob, #[serde(with = "postcard::fixint::be")] u64),
+    /// The number of the page with which [the stocktaking](super::stocktaking) goes on.
+    Stocktaking,
+    /// Nothing. The history store may lack some of what the catalog names.
+    Doubt,
 }
 
 impl Key {

@@ -29,29 +29,31 @@ mod recall;
 mod recent;
 mod record;
 mod search;
+mod stocktaking;
 mod stored;
 mod writer;
 
 use std::{
     io,
-    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 
 pub(crate) use self::recall::missing_from_history;
-use self::writer::{Step, Writer};
+use self::writer::{Eviction, Step, Writer};
 pub(super) use self::{
     chain::Excerpt, cold::Cold, coverage::Coverage, keys::Key, page::first_page, record::blobs_of,
     search::Search,
 };
 pub use self::{chain::Link, chapter::Chapter, queries::SlashRecord};
 use super::Stopped;
+use super::lookup::{Lookup, Unknown};
 use crate::machine::disk::{Change, Table, is_damage};
 
 /// The apply path waits for the writer once it may be this many chapters ahead.
@@ -71,8 +73,8 @@ pub(super) struct History {
     /// How many evictions have been queued. One waits for no view, since a client's stalled stream may
     /// hold that for long. A view that an eviction [has overtaken](View::is_overtaken) allows for it.
     evictions: Mutex<u64>,
-    /// Held from reading pointers to writing their mirrors, and by an eviction, which deletes both.
-    mirroring: tokio::sync::Mutex<()>,
+    /// An eviction takes this exclusively. See [`History::view_without_evictions`].
+    evicting: RwLock<()>,
     /// About how much the pages and keepsakes of this run take.
     pub(super) written_bytes: AtomicU64,
 }
@@ -86,6 +88,7 @@ pub(super) struct View<'a> {
     /// How many evictions the coverage is sure to show.
     evictions: u64,
     _steady: RwLockReadGuard<'a, ()>,
+    _no_evictions: Option<RwLockReadGuard<'a, ()>>,
 }
 
 impl History {
@@ -93,7 +96,7 @@ impl History {
     pub(super) fn new(table: Arc<dyn Table>) -> (Self, Writer) {
         let (steps, queue) = mpsc::unbounded_channel();
         let (unconfirmed, head, replacement, is_damaged) = Default::default();
-        let (evictions, mirroring, written_bytes) = Default::default();
+        let (evictions, evicting, written_bytes) = Default::default();
         let writer = Writer::new(table.clone(), queue, Arc::clone(&is_damaged));
         (
             Self {
@@ -104,7 +107,7 @@ impl History {
                 replacement,
                 is_damaged,
                 evictions,
-                mirroring,
+                evicting,
                 written_bytes,
             },
             writer,
@@ -147,19 +150,13 @@ impl History {
         self.perform(Step::Fill(excerpt.range, excerpt.pages)).await
     }
 
-    /// Makes a gap of `pages`, with the `deletions` of all their rows. `before` stands for all earlier pages.
-    async fn evict(
-        &self,
-        pages: Range<u64>,
-        before: Link,
-        deletions: Vec<Change>,
-    ) -> Result<(), Stopped> {
-        let _turn = self.mirroring.lock().await;
+    async fn evict(&self, eviction: Eviction) -> Result<(), Stopped> {
+        let _turn = self.evicting.write().await;
         {
             // Under the lock, so that a view which sees the new count also waits for the step.
             let mut evictions = self.evictions.lock();
             *evictions += 1;
-            self.queue(Step::Evict(pages, before, deletions));
+            self.queue(Step::Evict(eviction));
         }
         self.coverage().await.map(drop)
     }
@@ -193,7 +190,21 @@ impl History {
         let _steady = self.replacement.read().await;
         let evictions = *self.evictions.lock();
         let (coverage, has_met_damage) = (self.coverage().await?, AtomicBool::new(false));
-        Ok(View { history: self, coverage, has_met_damage, evictions, _steady })
+        Ok(View {
+            history: self,
+            coverage,
+            has_met_damage,
+            evictions,
+            _steady,
+            _no_evictions: None,
+        })
+    }
+
+    /// A view for writing rows on the strength of others, which an eviction in between would delete.
+    /// Only this node's own chores may take one, and they must not wait for a peer or the store with it.
+    pub(super) async fn view_without_evictions(&self) -> Result<View<'_>, Stopped> {
+        let _no_evictions = Some(self.evicting.read().await);
+        Ok(View { _no_evictions, ..self.view().await? })
     }
 
     async fn perform(&self, step: Step) -> Result<(), Stopped> {
@@ -208,8 +219,11 @@ impl History {
 }
 
 impl View<'_> {
-    /// What `read` found in the table, or nothing if it failed.
-    pub(super) async fn read<'a, T, F>(&'a self, read: impl FnOnce(&'a dyn Table) -> F) -> Option<T>
+    /// What `read` found in the table.
+    pub(super) async fn read<'a, T, F>(
+        &'a self,
+        read: impl FnOnce(&'a dyn Table) -> F,
+    ) -> Result<T, Unknown>
     where
         F: Future<Output = io::Result<T>>,
     {
@@ -220,7 +234,11 @@ impl View<'_> {
                 tracing::warn!(%error, "could not read the history");
             }
         };
-        read(&*self.history.table).await.inspect_err(note_failure).ok()
+        read(&*self.history.table).await.inspect_err(note_failure).or(Err(Unknown))
+    }
+
+    pub(super) async fn get(&self, key: Key) -> Lookup<Bytes> {
+        self.read(|table| table.get(key.encode())).await
     }
 
     /// Whether rows that its coverage claims may have moved to the history store since.

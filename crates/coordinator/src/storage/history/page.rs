@@ -2,7 +2,7 @@
 //!
 //! One log entry can cause thousands of records. A page has a bound, and so has the cost of a read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use coppice_protocol::codec::encode;
@@ -13,7 +13,7 @@ use super::{
     keys::{Key, Topic},
     record::Record,
 };
-use crate::machine::disk::Change;
+use crate::{machine::disk::Change, storage::keepsake::Keepsake};
 
 const MOST_RECORDS: usize = 64;
 /// A longer record has a page to itself.
@@ -71,6 +71,19 @@ impl Chapter {
 }
 
 impl Page {
+    /// What it calls for.
+    pub(super) fn keepsakes(&self) -> BTreeSet<Keepsake> {
+        self.records.iter().filter_map(Record::keepsake).map(|(keepsake, _)| keepsake).collect()
+    }
+
+    /// A [`Key::Caller`] for each of its forgeries. A final proof needs none, since it has one page.
+    pub(super) fn callers(&self, number: u64) -> impl Iterator<Item = Key> + use<> {
+        self.keepsakes().into_iter().filter_map(move |keepsake| match keepsake {
+            Keepsake::Forgery(proof) => Some(Key::Caller(proof, number)),
+            Keepsake::FinalProof(_) => None,
+        })
+    }
+
     /// For each topic, however often it comes up, its last position here and the pointer to this page.
     pub(super) fn pointers(&self, number: u64) -> BTreeMap<Topic, (u64, Pointer)> {
         let mut pointers = BTreeMap::new();
@@ -101,8 +114,9 @@ impl EncodedPage {
             changes.push(Change::Put(Key::Pointer(topic, position).encode(), encode(&pointer)));
             changes.push(Change::Put(Key::Mirror(topic, position).encode(), Bytes::new()));
         }
-        for (keepsake, _) in self.page.records.iter().filter_map(Record::keepsake) {
-            changes.push(Change::Put(Key::Pending(keepsake).encode(), Bytes::new()));
+        let pending = self.page.keepsakes().into_iter().map(Key::Pending);
+        for key in pending.chain(self.page.callers(self.number)) {
+            changes.push(Change::Put(key.encode(), Bytes::new()));
         }
     }
 }

@@ -94,8 +94,9 @@ impl View<'_> {
         // The record at a pointer's own position counts at once, and its others from the next step.
         let (mut position, mut passed, mut beside) = (before, 0, 0);
         while passed < steps {
-            let row = self.read(|table| table.last(key(0)..key(position))).await.flatten();
-            let Some(row) = row else { return 0 };
+            let row = self.read(|table| table.last(key(0)..key(position))).await;
+            // Zero is always far enough back.
+            let Ok(Some(row)) = row else { return 0 };
             let Some(earlier) = self.follow(row).await else { return 0 };
             (position, passed) = (earlier.position, passed + beside + 1);
             beside = earlier.pointer.records - 1;

@@ -169,7 +169,7 @@ impl View<'_> {
         // Positions grow with page numbers, so a pointer at or before `from` bounds the doubt.
         // It is read first: one that repair added later could belong among the hits.
         let keys = search.key(0)..search.key(search.from.saturating_add(1));
-        let start = match self.read(|table| table.last(keys)).await? {
+        let start = match self.read(|table| table.last(keys)).await.ok()? {
             Some(row) => self.follow(row).await?.pointer.page,
             None => 0,
         };

@@ -16,6 +16,7 @@ impl Storage {
             && mends.all(async |mended| mended.is_ok()).await
             && self.restore(&self.workers.lacking(placed).0, &|_| true).await == 0
             && self.hold_all_pinned().await
+            && self.reaches_all().await == Ok(true)
             && self.flush().await == Ok(true)
             && self.health().is_whole()
     }

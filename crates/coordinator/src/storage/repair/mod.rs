@@ -75,7 +75,9 @@ impl Storage {
         let (mut missing_blobs, repair) = (self.workers.lost(), self.repair.lock());
         missing_blobs.extend(&repair.missing_blobs);
         Health {
-            is_reconciling: repair.stage == Stage::Reconciling || repair.absences.is_none(),
+            is_reconciling: repair.stage == Stage::Reconciling
+                || repair.absences.is_none()
+                || self.cold.as_ref().is_some_and(Cold::awaits_inventory),
             is_damaged: self.history.is_damaged()
                 || self.cold.as_ref().is_some_and(Cold::is_damaged),
             is_unreadable: repair.is_unreadable,

@@ -30,7 +30,7 @@ impl Storage {
                     sleep(ROUND).await;
                     continue;
                 }
-                let has_no_backlog = self.work_off_backlog().await?;
+                let has_no_backlog = self.take_stock().await? & self.work_off_backlog().await?;
                 // This node is about to count as a holder of what it copied.
                 let is_synced = self.history.sync().await?;
                 let mut repair = self.repair.lock();

@@ -21,12 +21,12 @@ impl Storage {
                 let view = self.history.view().await?;
                 let read = view.read(|table| table.scrub(from, HISTORY_STEP_BYTES)).await;
                 drop(view);
-                let is_unreadable = read.is_none() && !self.history.is_damaged();
+                let is_unreadable = read.is_err() && !self.history.is_damaged();
                 self.repair.lock().is_unreadable = is_unreadable;
                 if is_unreadable {
                     sleep(RETRY_PAUSE).await;
                 } else {
-                    next = read.flatten();
+                    next = read.unwrap_or(None);
                     sleep(HISTORY_STEP).await;
                 }
             }

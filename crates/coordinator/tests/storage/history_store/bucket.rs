@@ -32,6 +32,8 @@ pub(super) struct Bucket {
     pub(super) mood: Mutex<Mood>,
     /// Every read of these fails until they are written again, as with a server's bad sector.
     pub(super) unreadable: Mutex<BTreeSet<Path>>,
+    /// The same, and a request for their size fails too.
+    pub(super) failing: Mutex<BTreeSet<Path>>,
     /// It begins to hang after so many more calls.
     pub(super) calls_left: Mutex<Option<u32>>,
     pub(super) bytes_read: AtomicU64,
@@ -84,6 +86,7 @@ impl ObjectStore for Bucket {
         match mood {
             Mood::Works => {
                 self.unreadable.lock().remove(path);
+                self.failing.lock().remove(path);
                 self.objects.put(path, bytes.into()).await
             }
             Mood::Fails | Mood::ReadOnly => Err(refusal()),
@@ -98,6 +101,7 @@ impl ObjectStore for Bucket {
         let found = match mood {
             Mood::Fails => return Err(refusal()),
             Mood::Hangs => pending().await,
+            _ if self.failing.lock().contains(path) => return Err(refusal()),
             _ if !options.head && self.unreadable.lock().contains(path) => return Err(refusal()),
             _ => self.objects.get_opts(path, options).await?,
         };

@@ -1,6 +1,7 @@
 //! Old history moves to an object store, which may be out, forgetful or wrong.
 
 mod bucket;
+mod evidence;
 mod faults;
 mod scene;
 

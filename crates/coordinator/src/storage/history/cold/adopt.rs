@@ -4,42 +4,81 @@
 //! volumes, from pages that it had checked. The chain of pages, followed back from the head in the
 //! replicated state, shows that they are the history of this log, and not of one that was rolled back.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
+use bytes::Bytes;
 use tokio::time::sleep;
 
-use super::{Cold, Fault, catalog::Catalog};
+use super::{Cold, Fault, catalog::Catalog, inventory::Inventory};
 use crate::storage::Storage;
 
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
+/// Between two reads that must agree, before a catalog counts as altered.
+const REREAD_PAUSE: Duration = Duration::from_secs(1);
+/// How long a node that lacks nothing goes on trying to read the store's catalog, which is nearly
+/// always the same as its own.
+const SHORT_PATIENCE: Duration = Duration::from_secs(15);
+/// The same for any other node, which would have to store all that it lacks again.
+const LONG_PATIENCE: Duration = Duration::from_secs(300);
 
 impl Storage {
-    /// Leaves the table and the store with the same catalog. Nothing else is written before it succeeds.
+    /// Leaves the table and the store with the same catalog. Nothing else is written before it first succeeds.
     pub(super) async fn adopt(&self, cold: &Cold) -> Result<(), Fault> {
-        let (own, signed) = (cold.catalog().await, cold.objects.get_catalog().await?);
-        let stored = signed.as_ref().map(|signed| cold.verify(signed)).transpose()?;
-        if let Some(None) = stored {
-            let fault = cold.objects.damaged_catalog();
-            tracing::error!(%fault, "the history store's catalog will be replaced");
-        }
-        if let Some((stored, signed)) = stored.flatten().zip(signed) {
-            let objects = |it: &Catalog| Vec::from_iter(it.0.iter().map(|part| part.object));
-            if objects(&stored) == objects(&own) {
-                return Ok(());
+        let own = cold.catalog().await;
+        let signed = match cold.objects.get_catalog().await {
+            Err(Fault::Unreadable(name)) if self.may_replace_unread(cold, &name).await? => {
+                tracing::error!(name, "the history store's unreadable catalog will be replaced");
+                return self.publish(cold, own).await;
             }
-            let mut larger = own;
-            if stored.bytes() > larger.bytes() {
-                let confirmed = self.confirm(cold, stored.clone()).await?;
-                if objects(&confirmed) == objects(&stored) {
-                    return Ok(self.install(cold, stored, signed).await?);
-                }
-                larger = std::cmp::max_by_key(confirmed, larger, Catalog::bytes);
-            }
-            cold.set_aside(signed).await?;
-            return self.publish(cold, larger).await;
+            signed => signed?,
+        };
+        let Some(signed) = signed else {
+            // A node that knows of no volume has nothing to tell the store.
+            return if own.0.is_empty() { Ok(()) } else { self.replace_damaged(cold, None).await };
+        };
+        let Some(stored) = cold.verify(&signed)? else {
+            return self.replace_damaged(cold, Some(signed)).await;
+        };
+        let objects = |it: &Catalog| Vec::from_iter(it.0.iter().map(|part| part.object));
+        if objects(&stored) == objects(&own) {
+            return Ok(());
         }
-        // A node that knows of no volume has nothing to tell the store.
-        if own.0.is_empty() { Ok(()) } else { self.publish(cold, own).await }
+        *cold.inventory.lock() = Inventory::Doubted;
+        let mut larger = own;
+        if stored.bytes() > larger.bytes() {
+            let confirmed = self.confirm(cold, stored.clone()).await?;
+            if objects(&confirmed) == objects(&stored) {
+                return Ok(self.install(cold, stored, signed).await?);
+            }
+            larger = std::cmp::max_by_key(confirmed, larger, Catalog::bytes);
+        }
+        self.publish(cold, larger).await
+    }
+
+    /// Publishes the node's own catalog over what was `found`, if a second read finds the same.
+    async fn replace_damaged(&self, cold: &Cold, found: Option<Bytes>) -> Result<(), Fault> {
+        let fault = cold.objects.damaged_catalog();
+        sleep(REREAD_PAUSE).await;
+        if cold.objects.get_catalog().await? != found {
+            return Err(fault);
+        }
+        tracing::error!(%fault, "the history store's catalog will be replaced");
+        *cold.inventory.lock() = Inventory::Doubted;
+        self.publish(cold, cold.catalog().await).await
+    }
+
+    /// Whether the catalog may be overwritten unread. It may be the only way to history that this
+    /// node's disk has forgotten, so there must be another copy of all that it could name.
+    async fn may_replace_unread(&self, cold: &Cold, name: &str) -> Result<bool, Fault> {
+        if cold.is_adopted.load(Relaxed) {
+            return Ok(true);
+        }
+        let (failed_for, coverage) = (cold.unreadable_for(name), self.coverage().await?);
+        let lacks_nothing = coverage.gaps.is_empty();
+        let is_likely_own = lacks_nothing && !cold.catalog().await.0.is_empty();
+        Ok(failed_for >= if is_likely_own { SHORT_PATIENCE } else { LONG_PATIENCE }
+            && self.has_caught_up()
+            && (lacks_nothing || self.has_whole_peer(coverage.next).await))
     }
 
     /// As much of `catalog` as the replicated state vouches for. A link stands for all before it, so

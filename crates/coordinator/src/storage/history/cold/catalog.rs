@@ -12,11 +12,12 @@ use coppice_protocol::codec::{decode, decode_after, encode, encode_after};
 use coppice_protocol::{Purpose, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::{Cold, Fault, objects::Extent, summary::Summary};
+use super::{Cold, Fault, inventory::Inventory, objects::Extent, summary::Summary};
 use crate::machine::disk::Change;
 use crate::storage::{
     Stopped, Storage,
     history::{Key, Link},
+    lookup::Unknown,
 };
 
 const GROUP: usize = 8;
@@ -234,24 +235,41 @@ impl Cold {
 }
 
 impl Storage {
-    /// Reads the table's copy. Without one, the node is as a wiped one.
-    pub(super) async fn load_catalog(&self, cold: &Cold) -> Result<(), Stopped> {
+    /// Reads the table's copy, and says whether that worked. Without one, the node is as a wiped one.
+    pub(super) async fn load_catalog(&self, cold: &Cold) -> bool {
         let read = async {
             let view = self.history.view().await?;
-            Ok(view.read(|table| table.get(Key::Catalog.encode())).await.flatten())
+            Ok::<_, Unknown>((view.get(Key::Catalog).await?, view.get(Key::Doubt).await?))
         };
-        let row: Result<Option<Bytes>, Stopped> = read.await;
-        let signed = row.iter().flatten().next().cloned().unwrap_or_default();
-        cold.catalog.send_replace(Some(cold.verify(&signed).ok().flatten().unwrap_or_default()));
-        *cold.signed.lock() = signed;
-        row.map(drop)
+        let rows = read.await;
+        let signed = rows.iter().find_map(|(signed, _)| signed.clone()).unwrap_or_default();
+        let catalog = cold.verify(&signed).ok().flatten();
+        if catalog.is_some() {
+            *cold.signed.lock() = signed;
+        }
+        if !matches!(rows, Ok((_, None))) {
+            *cold.inventory.lock() = Inventory::Doubted;
+        }
+        cold.catalog.send_replace(Some(catalog.unwrap_or_default()));
+        // A damaged table will never give its copy.
+        rows.is_ok() || self.history.is_damaged()
     }
 
     /// Makes `catalog` the current one: in the store, and only then in the table and in memory. So the
     /// store's copy names all that the table has ever given up.
+    ///
+    /// Whatever else than the current one is in its place is set aside first. Adoption has settled that
+    /// an unreadable one may go.
     pub(super) async fn publish(&self, cold: &Cold, mut catalog: Catalog) -> Result<(), Fault> {
         cold.form_groups(&mut catalog).await?;
-        let signed = cold.sign(&catalog);
+        let (current, signed) = (cold.signed.lock().clone(), cold.sign(&catalog));
+        match cold.objects.get_catalog().await {
+            Ok(Some(found)) if !found.is_empty() && found != current && found != signed => {
+                cold.set_aside(found).await?;
+            }
+            Ok(_) | Err(Fault::Unreadable(_)) => {}
+            Err(fault) => return Err(fault),
+        }
         cold.objects.put_catalog(&signed).await?;
         Ok(self.install(cold, catalog, signed).await?)
     }
@@ -263,7 +281,9 @@ impl Storage {
         signed: Bytes,
     ) -> Result<(), Stopped> {
         cold.signed.lock().clone_from(&signed);
-        self.history.view().await?.change(vec![Change::Put(Key::Catalog.encode(), signed)]).await?;
+        let rows =
+            [Change::Put(Key::Catalog.encode(), signed), Cold::doubt_row(cold.is_in_doubt())];
+        self.history.view().await?.change(rows.into()).await?;
         cold.catalog.send_replace(Some(catalog));
         Ok(())
     }

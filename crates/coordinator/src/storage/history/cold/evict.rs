@@ -6,16 +6,14 @@
 //! | a quarter | rows that are in no volume yet, and deleted rows that still take space |
 //! | a half | a compaction, which writes before it deletes, and an outage of the store |
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{collections::BTreeSet, mem, sync::atomic::Ordering::Relaxed};
 
-use bytes::Bytes;
 use coppice_protocol::codec::decode;
 
 use super::catalog::{Direction, Part};
-use super::{Cold, Fault, volume::pages_of};
-use crate::machine::disk::Change;
+use super::{Cold, Fault, volume::ReadBack};
 use crate::storage::Storage;
-use crate::storage::history::{Key, page::Page};
+use crate::storage::history::{Key, page::Page, writer::Eviction};
 
 /// One write of this many deletions holds up the log's own writes for a few milliseconds.
 const ROWS_PER_STEP: usize = 2_000;
@@ -34,8 +32,8 @@ impl Storage {
         {
             let Some((volume, bytes)) = self.read_back_or_mend(cold, page).await? else { break };
             let checked = volume.clone();
-            let pages = self.pool.run(move || pages_of(&checked, &bytes)).await;
-            self.evict(&volume, pages.ok_or(Fault::UnknownFormat)?).await?;
+            let found = self.pool.run(move || ReadBack::of(&checked, &bytes)).await;
+            self.evict(&volume, found.ok_or(Fault::UnknownFormat)?).await?;
             (has_evicted, *evicted_bytes) = (true, evicted_bytes.saturating_add(volume.bytes));
         }
         if cold.table_bytes.load(Relaxed) > bound / 2 && *evicted_bytes >= bound / 16 {
@@ -61,31 +59,32 @@ impl Storage {
         Ok(oldest.filter(|page| *page < newest.pages.end))
     }
 
-    /// Deletes the rows of `pages`, which have just been read back from `volume`.
-    async fn evict(&self, volume: &Part, pages: Vec<(u64, Bytes)>) -> Result<(), Fault> {
-        let (mut start, mut before, mut keys) = (volume.pages.start, volume.before, Vec::new());
-        let deletions = |keys: &mut Vec<Key>| keys.drain(..).map(delete).collect();
-        for (number, row) in pages {
+    /// Deletes the rows of what has just been read back from `volume`, and of nothing else.
+    async fn evict(&self, volume: &Part, found: ReadBack) -> Result<(), Fault> {
+        let step_from = |start, before| Eviction {
+            pages: start..volume.pages.end,
+            before,
+            keys: Vec::new(),
+            keepsakes: BTreeSet::new(),
+        };
+        let mut step = step_from(volume.pages.start, volume.before);
+        for (number, row) in found.pages {
             let page: Page = decode(&row).ok_or(Fault::UnknownFormat)?;
-            if keys.len() >= ROWS_PER_STEP {
-                self.history.evict(start..number, before, deletions(&mut keys)).await?;
-                (start, before) = (number, page.previous);
+            if step.keys.len() + 4 * step.keepsakes.len() >= ROWS_PER_STEP {
+                step.pages.end = number;
+                self.history
+                    .evict(mem::replace(&mut step, step_from(number, page.previous)))
+                    .await?;
             }
-            keys.push(Key::Page(number));
+            step.keys.extend(page.callers(number).chain([Key::Page(number)]));
             for (topic, (position, _)) in page.pointers(number) {
-                keys.extend([Key::Pointer(topic, position), Key::Mirror(topic, position)]);
+                step.keys.extend([Key::Pointer(topic, position), Key::Mirror(topic, position)]);
             }
-            for (keepsake, _) in page.records.iter().filter_map(|record| record.keepsake()) {
-                keys.extend([Key::Kept, Key::Held, Key::Shelved].map(|key| key(keepsake)));
-            }
+            step.keepsakes.extend(page.keepsakes().intersection(&found.keepsakes));
         }
         if volume.last != volume.before {
-            keys.push(Key::Edge(volume.last.end()));
+            step.keys.push(Key::Edge(volume.last.end()));
         }
-        Ok(self.history.evict(start..volume.pages.end, before, deletions(&mut keys)).await?)
+        Ok(self.history.evict(step).await?)
     }
-}
-
-fn delete(key: Key) -> Change {
-    Change::Delete(key.encode())
 }

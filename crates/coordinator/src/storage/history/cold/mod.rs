@@ -12,10 +12,11 @@
 //!
 //! One task does all that changes the store, in turn:
 //!
-//! 1. [`adopt`], once after each start: take up the store's catalog, if the disk has forgotten it.
-//! 2. [`mend`]: replace an object that has failed its check.
-//! 3. [`seal`]: write a volume, from the table or from peers, and then a catalog that names it.
-//! 4. [`evict`]: read an old volume back, and delete its rows from the table.
+//! 1. [`adopt`], after each start and then each minute: make the store's catalog and the disk's the same.
+//! 2. [`inventory`], after a start or a doubt: see that the store has all that the catalog names.
+//! 3. [`mend`]: replace an object that has failed its check.
+//! 4. [`seal`]: write a volume, from the table or from peers, and then a catalog that names it.
+//! 5. [`evict`]: read an old volume back, and delete its rows from the table.
 //!
 //! An evicted range is a gap in the table's [coverage](super::Coverage). So whatever goes wrong with the store, a
 //! read asks the peers or fails, and never answers that there is nothing. The log waits for none of this.
@@ -24,6 +25,7 @@ mod adopt;
 mod catalog;
 mod evict;
 mod gaps;
+mod inventory;
 mod mend;
 mod objects;
 mod reads;
@@ -32,16 +34,24 @@ mod summary;
 mod volume;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::{collections::BTreeSet, num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroUsize,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use coppice_proof::Digest;
 use coppice_protocol::HistoryStoreStatus;
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
-use self::{catalog::Catalog, objects::Objects};
+use self::{catalog::Catalog, inventory::Inventory, objects::Objects};
 use crate::machine::disk::HistoryStore;
 use crate::storage::{Stopped, Storage};
 
@@ -49,6 +59,8 @@ use crate::storage::{Stopped, Storage};
 const ROUND: Duration = Duration::from_secs(1);
 /// The wait after a failure, since each attempt may read or make a whole volume.
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
+/// How often the store's catalog is compared with the node's own.
+const ADOPTION_INTERVAL: Duration = Duration::from_secs(60);
 /// Enough for a few paths from the catalog to a volume.
 const CACHED_GROUPS: NonZeroUsize = NonZeroUsize::new(16).expect("it is not zero");
 
@@ -62,8 +74,13 @@ pub(in crate::storage) enum Fault {
     Outage(String),
     #[error("the store takes no writes")]
     Unwritable(String),
-    #[error("the object {0} is missing, unreadable or altered")]
+    #[error("the object {0} is missing or altered")]
     Damaged(String),
+    /// The store works, but not for this object, which may be intact.
+    #[error("the object {0} is unreadable")]
+    Unreadable(String),
+    #[error("the disk fails to read the catalog")]
+    Table,
     #[error("the store has an object in a format that this release does not know")]
     UnknownFormat,
     #[error("neither this node nor any peer can supply some of the history")]
@@ -85,6 +102,11 @@ pub(in crate::storage) struct Cold {
     groups: Mutex<LruCache<Digest, Catalog>>,
     /// Whether the first attempt at adoption has ended. Until then no gap is filled.
     has_looked: AtomicBool,
+    /// Whether any has succeeded. From then on this node knows what the store's catalog should be.
+    is_adopted: AtomicBool,
+    inventory: Mutex<Inventory>,
+    /// When each object was first found unreadable, since all was last well.
+    unreadable_since: Mutex<BTreeMap<String, Instant>>,
     /// The first page of each volume or group that has failed a check, until it is mended.
     damaged: Mutex<BTreeSet<u64>>,
     /// What failed in the latest round.
@@ -103,6 +125,9 @@ impl Cold {
             catalog: watch::Sender::new(None),
             groups: Mutex::new(LruCache::new(CACHED_GROUPS)),
             has_looked: AtomicBool::new(false),
+            is_adopted: AtomicBool::new(false),
+            inventory: Mutex::new(Inventory::Inherited(Instant::now())),
+            unreadable_since: Mutex::default(),
             damaged: Mutex::default(),
             trouble: Mutex::default(),
             filled_bytes: AtomicU64::new(0),
@@ -133,7 +158,6 @@ impl Storage {
     /// Moves history to the store for as long as storage runs, if there is a store.
     pub(in crate::storage) async fn keep_cold_history(&self) -> Result<(), Stopped> {
         let Some(cold) = &self.cold else { return Ok(()) };
-        self.load_catalog(cold).await?;
         tokio::select! {
             biased;
             stopped = self.move_history(cold) => Err(stopped),
@@ -144,24 +168,33 @@ impl Storage {
 
     async fn move_history(&self, cold: &Cold) -> Stopped {
         // An earlier run may have left a volume's worth unsealed, and deletions uncompacted.
-        let (mut is_adopted, mut sealed_at, mut evicted_bytes) = (false, None, u64::MAX);
+        let (mut sealed_at, mut evicted_bytes) = (None, u64::MAX);
+        let (mut adopted_at, mut saved_doubt) = (None::<Instant>, None);
+        while !self.load_catalog(cold).await {
+            cold.has_looked.store(true, Relaxed);
+            *cold.trouble.lock() = Some(Fault::Table);
+            sleep(ROUND).await;
+        }
         loop {
             if let Ok(bytes) = self.history.table.size().await {
                 cold.table_bytes.store(bytes, Relaxed);
             }
             // Each step says whether it may have more to do. One that fails does not hold up the others.
-            let steps = if is_adopted {
-                vec![
-                    self.mend_next(cold).await,
-                    self.seal_next(cold, &mut sealed_at).await,
-                    self.evict_old(cold, &mut evicted_bytes).await,
-                ]
-            } else {
+            let mut steps = Vec::new();
+            if adopted_at.is_none_or(|at| at.elapsed() >= ADOPTION_INTERVAL) {
                 let adopted = self.adopt(cold).await;
+                adopted_at = adopted.is_ok().then(Instant::now);
+                cold.is_adopted.fetch_or(adopted.is_ok(), Relaxed);
                 cold.has_looked.store(true, Relaxed);
-                is_adopted = adopted.is_ok();
-                vec![adopted.map(|()| true)]
-            };
+                steps.push(adopted.map(|()| false));
+            }
+            steps.push(cold.take_inventory().await);
+            steps.push(self.save_doubt(cold, &mut saved_doubt).await.map_err(Fault::from));
+            if cold.is_adopted.load(Relaxed) {
+                steps.push(self.mend_next(cold).await);
+                steps.push(self.seal_next(cold, &mut sealed_at).await);
+                steps.push(self.evict_old(cold, &mut evicted_bytes).await);
+            }
             let is_busy = steps.iter().any(|step| matches!(step, Ok(true)));
             let fault = steps.into_iter().find_map(Result::err);
             let pause =

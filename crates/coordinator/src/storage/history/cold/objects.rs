@@ -7,7 +7,7 @@ use bytes::Bytes;
 use coppice_market::Blob;
 use coppice_proof::Digest;
 use lru::LruCache;
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -20,7 +20,7 @@ use crate::storage::key_locks::KeyLocks;
 const CATALOG: &str = "catalog";
 /// A few bytes that are written and read back, to tell one unreadable object from an outage.
 const CANARY: &str = "canary";
-/// An object counts as missing after this many failed reads, each followed by a sound canary.
+/// An object counts as unreadable after this many failed reads, each followed by a sound canary.
 const READ_ATTEMPTS: usize = 2;
 /// Enough for a million accounts in each level of groups.
 const MOST_CATALOG_BYTES: u64 = 256 << 20;
@@ -69,9 +69,12 @@ impl Objects {
 
     /// Finds the end of an outage, and its start if every reader gives up before a call's time limit.
     pub(super) async fn probe(&self) -> Infallible {
+        let mut names = [CANARY, CATALOG];
         loop {
             sleep(PROBE_PAUSE).await;
-            let answer = attempt(0, self.store.head(&self.path(CATALOG))).await;
+            let answer = attempt(0, self.store.head(&self.path(names[0]))).await;
+            // One object that fails says nothing of the others.
+            names.rotate_left(answer.is_err().into());
             *self.outage.lock() = answer.err().map(Fault::Outage);
         }
     }
@@ -90,8 +93,28 @@ impl Objects {
     /// Part of an object, in the same way.
     pub(super) async fn fetch(&self, object: Blob, extent: &Extent) -> Result<Bytes, Fault> {
         let path = self.path_of(object);
-        let bytes = self.read_range(&path, extent.range.clone()).await?;
-        bytes.filter(|bytes| Digest::of(bytes) == extent.digest).ok_or_else(|| self.damaged(&path))
+        match self.read_range(&path, extent.range.clone()).await {
+            Ok(Some(bytes)) if Digest::of(&bytes) == extent.digest => Ok(bytes),
+            Ok(_) => Err(self.damaged(&path)),
+            Err(fault) => Err(fault),
+        }
+    }
+
+    /// Sees that an object is there, at its full length. It reads the last byte, since a server may
+    /// give the length from its records alone.
+    pub(super) async fn find(&self, object: Blob) -> Result<(), Fault> {
+        let (path, last) = (
+            self.path_of(object),
+            GetOptions::new().with_range(Some(object.size - 1..object.size)),
+        );
+        let length = || async {
+            match self.store.get_opts(&path, last.clone()).await {
+                Ok(found) => Ok((found.meta.size, found.bytes().await?).0),
+                Err(error) => self.length_if_short(&path, object.size, error).await,
+            }
+        };
+        let is_there = self.read(&path, 0, length).await? == Some(object.size);
+        is_there.then_some(()).ok_or_else(|| self.damaged(&path))
     }
 
     /// Part of an object, which a crowd of readers fetches once.
@@ -127,13 +150,19 @@ impl Objects {
         is_there.then_some(()).ok_or_else(|| self.damaged_catalog())
     }
 
-    /// What the store has in the catalog's place. The caller checks it.
+    /// What the store has in the catalog's place, which the caller checks. It gives nothing only if
+    /// the store says that there is no such object.
     pub(super) async fn get_catalog(&self) -> Result<Option<Bytes>, Fault> {
         let path = self.path(CATALOG);
-        match self.read(0, || self.store.head(&path)).await?.map(|meta| meta.size) {
-            None => Ok(None),
-            Some(size @ 1..MOST_CATALOG_BYTES) => self.read_range(&path, 0..size).await,
-            Some(_) => Ok(Some(Bytes::new())),
+        let Some(found) = self.read(&path, 0, || self.store.get(&path)).await? else {
+            return Ok(None);
+        };
+        if found.meta.size > MOST_CATALOG_BYTES {
+            return Ok(Some(Bytes::new()));
+        }
+        match attempt(found.meta.size, found.bytes()).await {
+            Ok(Some(bytes)) => Ok(Some(bytes)),
+            Ok(None) | Err(_) => Err(self.unreadable(&path)),
         }
     }
 
@@ -146,20 +175,39 @@ impl Objects {
         Fault::Damaged(path.to_string())
     }
 
-    /// Nothing, if the object is missing, unreadable or too short.
+    fn unreadable(&self, path: &Path) -> Fault {
+        self.failed_checks.fetch_add(1, Relaxed);
+        Fault::Unreadable(path.to_string())
+    }
+
+    /// Nothing, if the store says that the object is missing or too short.
     async fn read_range(&self, path: &Path, range: Range<u64>) -> Result<Option<Bytes>, Fault> {
         let read = || async {
             match self.store.get_range(path, range.clone()).await {
-                // A store refuses a range beyond an object's end with an error like any other.
-                Err(_) if self.store.head(path).await?.size < range.end => Ok(None),
-                read => read.map(Some),
+                Ok(bytes) => Ok(Some(bytes)),
+                Err(error) => self.length_if_short(path, range.end, error).await.map(|_| None),
             }
         };
-        Ok(self.read(range.end - range.start, read).await?.flatten())
+        Ok(self.read(path, range.end - range.start, read).await?.flatten())
+    }
+
+    /// A store refuses a range beyond an object's `end` with an `error` like any other.
+    async fn length_if_short(
+        &self,
+        path: &Path,
+        end: u64,
+        error: object_store::Error,
+    ) -> object_store::Result<u64> {
+        Some(self.store.head(path).await?.size).filter(|length| *length < end).ok_or(error)
     }
 
     /// A server answers for an object on a bad sector with the same errors as in an outage.
-    async fn read<T, F>(&self, bytes: u64, call: impl Fn() -> F) -> Result<Option<T>, Fault>
+    async fn read<T, F>(
+        &self,
+        path: &Path,
+        bytes: u64,
+        call: impl Fn() -> F,
+    ) -> Result<Option<T>, Fault>
     where
         F: Future<Output = object_store::Result<T>>,
     {
@@ -177,7 +225,7 @@ impl Objects {
             }
             *self.outage.lock() = None;
         }
-        Ok(None)
+        Err(self.unreadable(path))
     }
 
     async fn returns_canary(&self) -> bool {

@@ -1,12 +1,12 @@
 //! What the volumes answer. No read holds a view of the table while it waits for the store.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use coppice_proof::Digest;
 use coppice_protocol::codec::decode;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 
 use super::catalog::{Catalog, Direction, Part};
 use super::{Cold, Fault, summary::Places};
@@ -14,6 +14,7 @@ use crate::storage::history::keys::{Key, Topic};
 use crate::storage::history::page::{Page, Pointer};
 use crate::storage::history::search::{Hits, Search};
 use crate::storage::keepsake::Keepsake;
+use crate::storage::lookup::{Lookup, Unknown};
 
 impl Cold {
     /// The hits of a `search` in the volumes that overlap `gap`, and the stretches of it that are in none.
@@ -62,35 +63,31 @@ impl Cold {
     }
 
     /// A keepsake's bytes, if a volume has them intact.
-    pub(in crate::storage) async fn kept(&self, keepsake: Keepsake) -> Option<Bytes> {
+    pub(in crate::storage) async fn kept(&self, keepsake: Keepsake) -> Lookup<Bytes> {
         self.keepsake_row(keepsake, Key::Kept).await
     }
 
-    /// Fills in the missing `digests` of those `keepsakes` that a volume has.
-    pub(in crate::storage) async fn complete_holdings(
-        &self,
-        keepsakes: &[Keepsake],
-        digests: &mut [Option<Digest>],
-    ) {
-        let mut reads = Vec::new();
-        for (keepsake, digest) in keepsakes.iter().zip(digests).filter(|(_, it)| it.is_none()) {
-            reads.push(async move {
-                *digest = self.keepsake_row(*keepsake, Key::Held).await.and_then(|it| decode(&it));
-            });
-        }
-        join_all(reads).await;
+    /// A keepsake's digest, if a volume has the keepsake.
+    pub(in crate::storage) async fn holding(&self, keepsake: Keepsake) -> Lookup<Digest> {
+        let row = self.keepsake_row(keepsake, Key::Held).await?;
+        row.map(|row| decode(&row).ok_or(Unknown)).transpose()
     }
 
-    async fn keepsake_row(&self, keepsake: Keepsake, key: fn(Keepsake) -> Key) -> Option<Bytes> {
+    async fn keepsake_row(&self, keepsake: Keepsake, key: fn(Keepsake) -> Key) -> Lookup<Bytes> {
+        // Until then the store may have volumes that this node's catalog does not name.
+        let mut lack = if self.is_adopted.load(Relaxed) { Ok(None) } else { Err(Unknown) };
         let places = Places::of_keepsake(keepsake);
         let is_wanted = move |part: &Part| part.summary.may_have(places);
         let mut volumes = self.walk(self.catalog().await, Direction::Forwards, is_wanted);
-        loop {
-            let volume = volumes.next().await.ok()??;
-            if let Some(row) = self.row(&volume, key(keepsake)).await.ok()? {
-                return Some(row);
+        // Several volumes may have a forgery, so one that fails does not end the search.
+        while let Some(volume) = volumes.next().await.transpose() {
+            match async { self.row(&*volume?, key(keepsake)).await }.await {
+                Ok(Some(row)) => return Ok(Some(row)),
+                Ok(None) => {}
+                Err(_) => lack = Err(Unknown),
             }
         }
+        lack
     }
 
     /// The first `limit` pointers in this `direction`, each with its volume and its position.

@@ -114,7 +114,7 @@ impl Storage {
         let (proved, is_pinned) = (record.proved(), self.pins.lock().contains_key(&keepsake));
         let mut bytes = match proved.is_none() || is_pinned {
             true => self.obtain(keepsake).await.ok().flatten(),
-            false => self.kept(keepsake).await?,
+            false => self.kept(keepsake).await.unwrap_or(None),
         };
         // Obtaining a final proof searches for its record, which takes two peers. Here one will do.
         if let (None, Some(proved)) = (&bytes, proved) {

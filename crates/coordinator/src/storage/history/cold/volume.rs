@@ -8,7 +8,7 @@
 //!
 //! It has pages, pointers, and keepsakes with their digests. The digests make mirrors needless.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use coppice_market::Blob;
@@ -88,23 +88,38 @@ fn lay_out(mut rows: Vec<Row>) -> (Bytes, Extent) {
     (bytes.into(), index)
 }
 
-/// The number and row of each page in the whole `bytes` of `volume`, oldest first. It gives them only
-/// if every block passes the check that a reader will make.
-pub(super) fn pages_of(volume: &Part, bytes: &Bytes) -> Option<Vec<(u64, Bytes)>> {
-    let cut = |Extent { range, digest }: &Extent| {
-        bytes.get(range.start as usize..range.end as usize).filter(|it| Digest::of(it) == *digest)
-    };
-    let (mut pages, mut link) = (Vec::new(), volume.before);
-    for (_, _, extent) in decode::<Index>(cut(&volume.index)?)? {
-        for (key, row) in decode::<Block>(cut(&extent)?)? {
-            if let Key::Page(number) = decode(key)? {
-                row.ends_with(&encode(&link)).then_some(())?;
-                link = Link::to(number, row);
-                pages.push((number, bytes.slice_ref(row)));
+/// What a volume was seen to have.
+#[derive(Default)]
+pub(super) struct ReadBack {
+    /// Each page's number and row, oldest first.
+    pub(super) pages: Vec<(u64, Bytes)>,
+    pub(super) keepsakes: BTreeSet<Keepsake>,
+}
+
+impl ReadBack {
+    /// What is in the whole `bytes` of `volume`, if every block passes the check that a reader will make.
+    pub(super) fn of(volume: &Part, bytes: &Bytes) -> Option<Self> {
+        let cut = |Extent { range, digest }: &Extent| {
+            bytes
+                .get(range.start as usize..range.end as usize)
+                .filter(|it| Digest::of(it) == *digest)
+        };
+        let (mut found, mut link) = (Self::default(), volume.before);
+        for (_, _, extent) in decode::<Index>(cut(&volume.index)?)? {
+            for (key, row) in decode::<Block>(cut(&extent)?)? {
+                match decode(key)? {
+                    Key::Page(number) => {
+                        row.ends_with(&encode(&link)).then_some(())?;
+                        link = Link::to(number, row);
+                        found.pages.push((number, bytes.slice_ref(row)));
+                    }
+                    Key::Kept(keepsake) => drop(found.keepsakes.insert(keepsake)),
+                    _ => {}
+                }
             }
         }
+        (link == volume.last).then_some(found)
     }
-    (link == volume.last).then_some(pages)
 }
 
 impl Cold {
