@@ -33,6 +33,7 @@ impl Market {
         }
         let needed = self.rollups.batches().map(|it| u128::from(it.space_needed(&self.rules)));
         assert_eq!(self.backpressure.space_reserved, needed.sum::<u128>());
+        assert_eq!(self.highest_price, self.find_highest_price());
         self.rollups.assert_consistent();
         self.ledger.assert_consistent();
         self.scheduler.assert_consistent();

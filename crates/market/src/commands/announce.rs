@@ -71,7 +71,7 @@ impl Market {
         }
         let voice =
             if signed.signer == prover { Voice::Owner } else { Voice::HotKey(signed.signer) };
-        let highest_price = self.highest_price();
+        let highest_price = self.highest_price;
         self.update_prover(signed.account, |prover, scheduler| {
             let machine = prover.announce(signed.request, signed.digest, voice, scheduler);
             prover.apply_conditions(machine, highest_price, scheduler);

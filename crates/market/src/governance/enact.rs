@@ -6,7 +6,7 @@ use coppice_proof::{Address, BatchId, SystemName};
 use coppice_scheduler::{Ending, LeaseEvent};
 
 use crate::lease::Phase;
-use crate::{AmendmentStatus, Change, Event, LeaseId, LeaseOutcome, Market};
+use crate::{AmendmentStatus, Amount, Change, Event, LeaseId, LeaseOutcome, Market};
 
 impl Market {
     /// Enacts each amendment whose notice period has ended.
@@ -17,39 +17,31 @@ impl Market {
         }
     }
 
+    /// A suspension or a resumption ends leases and closes batches. So those come last, when all that
+    /// follows from the new rules is up to date.
     pub(super) fn enact(&mut self, serial: u64) {
         let (since, first_entry) = (self.now(), self.supply().next_serial);
-        let (working_stake, proof_bytes) = (self.rules.working_stake(), self.rules.max_proof_bytes);
-        let price = self.rules.price;
+        let working_stake = self.rules.working_stake();
         let agreed = &mut self.governance.amendments[serial as usize - 1];
         agreed.status = AmendmentStatus::InForce { since, first_entry };
-        for change in agreed.amendment.changes.clone() {
-            self.make_change(change);
-        }
-        self.scheduler.set_params(self.rules.scheduler, self.rules.for_scheduler());
-        if self.rules.working_stake() != working_stake {
-            let provers = self.provers.starting_at(Address::ZERO).map(|(address, _)| address);
-            Vec::from_iter(provers).into_iter().for_each(|prover| self.stake_changed(prover));
-        }
-        if self.rules.max_proof_bytes != proof_bytes {
-            self.recount_all_space();
-        }
-        if self.rules.price != price {
-            self.price_changed();
-        }
+        let changes = agreed.amendment.changes.clone();
+        changes.iter().for_each(|change| self.record_change(change));
+        self.follow_rules(working_stake);
+        changes.iter().for_each(|change| self.carry_out(change));
         self.events.push(Event::Amended(serial));
     }
 
-    fn make_change(&mut self, change: Change) {
-        match change {
-            Change::Set(rule) => _ = self.rules.set(&rule).expect("the amendment was checked"),
-            Change::AddSystem(system) => {
+    /// Writes the change down, and touches no lease or batch.
+    fn record_change(&mut self, change: &Change) {
+        match *change {
+            Change::Set(ref rule) => _ = self.rules.set(rule).expect("the amendment was checked"),
+            Change::AddSystem(ref system) => {
                 self.systems.insert(system.name);
                 self.scheduler.add_system(system.name);
             }
             Change::RetireSystem(system) => _ = self.governance.retired.insert(system),
-            Change::SuspendSystem(system) => self.suspend(system),
-            Change::ResumeSystem(system) => self.resume(system),
+            Change::SuspendSystem(system) => _ = self.governance.suspended.insert(system),
+            Change::ResumeSystem(system) => _ = self.governance.suspended.remove(&system),
             Change::CancelPending => {
                 let statuses = self.governance.amendments.iter_mut().map(|it| &mut it.status);
                 let pending = statuses.filter(|status| **status == AmendmentStatus::Pending);
@@ -58,10 +50,36 @@ impl Market {
         }
     }
 
+    /// Works out afresh all that is derived from the rules. They had this `working_stake`.
+    fn follow_rules(&mut self, working_stake: Amount) {
+        self.scheduler.set_params(self.rules.scheduler, self.rules.for_scheduler());
+        if self.rules.working_stake() != working_stake {
+            let provers = self.provers.starting_at(Address::ZERO).map(|(address, _)| address);
+            Vec::from_iter(provers).into_iter().for_each(|prover| self.stake_changed(prover));
+        }
+        self.rederive();
+    }
+
+    /// Counts the open batches' space and prices again, under new rules or a new release.
+    pub fn rederive(&mut self) {
+        self.recount_all_space();
+        self.review_floors();
+    }
+
+    fn carry_out(&mut self, change: &Change) {
+        match *change {
+            Change::SuspendSystem(system) => self.suspend(system),
+            Change::ResumeSystem(system) => self.resume(system),
+            Change::Set(_)
+            | Change::AddSystem(_)
+            | Change::RetireSystem(_)
+            | Change::CancelPending => {}
+        }
+    }
+
     /// A suspended system has no lease and no panel. So none of its proofs is paid for or slashed, and
     /// none of its batches becomes final.
     fn suspend(&mut self, system: SystemName) {
-        self.governance.suspended.insert(system);
         let batches = self.rollups.batches().filter(|batch| batch.profile.system == system);
         for batch in Vec::from_iter(batches.map(|batch| batch.id())) {
             self.panels.close(batch);
@@ -71,7 +89,6 @@ impl Market {
 
     /// A batch that was proved before the suspension may have become its rollup's oldest meanwhile.
     fn resume(&mut self, system: SystemName) {
-        self.governance.suspended.remove(&system);
         let batches = self.rollups.batches().filter(|batch| batch.profile.system == system);
         for rollup in BTreeSet::from_iter(batches.map(|batch| batch.id().rollup)) {
             self.finalize(rollup);

@@ -29,13 +29,6 @@ impl Conditions {
     }
 }
 
-/// The open batches that pay more than the price in force, since an amendment has lowered it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DearerBatches {
-    count: u64,
-    highest_price: Amount,
-}
-
 impl Prover {
     /// Tells the scheduler of a machine's conditions, given the highest price that any job can have.
     pub(crate) fn apply_conditions(&mut self, index: u16, highest: Amount, to: &mut Scheduler) {
@@ -52,35 +45,18 @@ impl Prover {
 }
 
 impl Market {
-    /// No job of an open batch, or of a new one, has a higher price.
-    pub(crate) fn highest_price(&self) -> Amount {
-        self.dearer_batches.map_or(self.rules.price, |it| it.highest_price)
+    /// The highest price that a job of an open batch, or of a new one, has.
+    pub(crate) fn find_highest_price(&self) -> Amount {
+        self.rollups.batches().map(|batch| batch.tariff.price).fold(self.rules.price, Amount::max)
     }
 
-    pub(crate) fn price_changed(&mut self) {
-        let prices = self.rollups.batches().map(|batch| batch.tariff.price);
-        let dearer = Vec::from_iter(prices.filter(|&price| price > self.rules.price));
-        let count = dearer.len() as u64;
-        self.dearer_batches =
-            dearer.into_iter().max().map(|highest_price| DearerBatches { count, highest_price });
-        self.review_floors();
-    }
-
-    /// Notes that a batch with this `price` has closed.
-    pub(crate) fn note_closed_batch(&mut self, price: Amount) {
-        if price > self.rules.price {
-            let dearer = self.dearer_batches.as_mut().expect("the amendment has counted the batch");
-            dearer.count -= 1;
-            if dearer.count == 0 {
-                self.dearer_batches = None;
-                self.review_floors();
-            }
+    /// Call it when the price has changed, or a batch that paid more has closed. It reads every
+    /// machine, but only if the highest price is another.
+    pub(crate) fn review_floors(&mut self) {
+        let highest = self.find_highest_price();
+        if std::mem::replace(&mut self.highest_price, highest) == highest {
+            return;
         }
-    }
-
-    /// It reads every machine, which happens at most twice for each change of the price.
-    fn review_floors(&mut self) {
-        let highest = self.highest_price();
         let crossed = self.provers.starting_at(Address::ZERO).flat_map(|(address, prover)| {
             let has_crossed = move |&index: &u16| {
                 let machine = prover.machine(index);

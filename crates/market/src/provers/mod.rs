@@ -20,7 +20,6 @@ use coppice_scheduler::{Scheduler, Slots};
 use serde::{Deserialize, Serialize};
 
 pub use self::conditions::Conditions;
-pub(crate) use self::conditions::DearerBatches;
 pub(crate) use self::names::Voice;
 pub use self::outlook::Outlook;
 pub use self::prover::MAX_MACHINES;
