@@ -4,7 +4,7 @@
 //! stands until time passes, a better machine is idle, or they get another job. So it is remembered,
 //! and a command asks about as many rollups as it makes offers.
 
-use coppice_proof::{Capabilities, RollupName};
+use coppice_proof::{Capabilities, JobId, RollupName};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::{self, Decision};
@@ -46,14 +46,17 @@ impl Pool {
                 Decision::Offer(job, machine, purpose) => {
                     return Some(self.terms(job, machine, purpose));
                 }
-                Decision::Defer(job) => {
-                    let (until, deferred) = (self.now.lease + self.network.tick, self.job_mut(job));
-                    (deferred.not_before, deferred.was_deferred) = (until, true);
-                    self.review(job);
-                }
+                Decision::Defer(job) => self.defer(job),
             }
         }
         None
+    }
+
+    /// Takes a waiting job out of its queue for a tick, so that it holds up none behind it.
+    pub(crate) fn defer(&mut self, job: JobId) {
+        let (until, deferred) = (self.now.lease + self.network.tick, self.job_mut(job));
+        (deferred.not_before, deferred.was_deferred) = (until, true);
+        self.review(job);
     }
 
     fn search(&mut self) -> Option<Decision> {

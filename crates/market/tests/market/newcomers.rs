@@ -1,6 +1,7 @@
 //! In a fleet with idle machines a new prover gets its first job only as a trial.
 
 use coppice_market::*;
+use coppice_proof::Work;
 
 use crate::fleet::Fleet;
 use crate::world::*;
@@ -49,4 +50,38 @@ fn a_newcomer_that_never_saw_its_first_offer_is_still_owed_a_trial() {
     fleet.hire(BEN);
     prove_batches(&mut fleet, 6);
     assert!(has_won(&fleet));
+}
+
+/// It was fast before its misses, so it is first in line for a trial whenever only slow machines are idle.
+#[test]
+fn a_fast_machine_that_refuses_the_rollup_and_has_missed_offers_stops_no_offer() {
+    let mut fleet = Fleet::without_rollups(0, Span::ZERO);
+    let (leaf, merge) = (Work(4_000), Work(2_000));
+    fleet.register("heron", Span::seconds(600), false);
+    fleet.register("tern", Span::seconds(120), false);
+    fleet.world.join_on(ADA, 0, &["tern".parse().unwrap()]).unwrap();
+    fleet.honest.insert(ADA);
+    fleet.speeds.insert(ADA, 2_000);
+    fleet.prove("heron", 3, leaf, merge);
+    (10..12).for_each(|number| fleet.hire(address(number)));
+    fleet.prove("tern", 2, leaf, merge);
+
+    fleet.honest.remove(&ADA);
+    for _ in 0..2 {
+        fleet.prove("heron", 0, leaf, merge);
+        fleet.wait(Span::seconds(10));
+        let serial = fleet.world.market.prover(ADA).unwrap().announcement_serial + 1;
+        let conditions =
+            Conditions { refused_rollups: vec!["tern".parse().unwrap()], ..Conditions::default() };
+        let said = Announcement { conditions, ..Announcement::new(serial, 1, vec![system()]) };
+        fleet.apply(Command::Announce(signed(ADA, said))).unwrap();
+    }
+    fleet.honest.insert(ADA);
+    fleet.wait(Span::seconds(15));
+
+    let offers = fleet.world.market.offers_made();
+    fleet.submit("tern", 3, leaf, merge);
+    assert_eq!(fleet.world.market.offers_made(), offers + 2);
+    fleet.wait(Span::seconds(120));
+    assert_eq!(fleet.late("tern"), 0);
 }

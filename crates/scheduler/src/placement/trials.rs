@@ -41,7 +41,8 @@ impl Candidate<'_> {
             return None;
         }
         let mut were_fast = self.idle.distrusted(params).take_while(|it| !forecast.is_slow(it.0));
-        let back = were_fast.find(|it| fleet.get(it.1).trial_at <= now.lease).map(|it| it.1);
+        let is_owed = |machine| fleet.get(machine).trial_at <= now.lease && self.is_free(machine);
+        let back = were_fast.find(|it| is_owed(it.1)).map(|it| it.1);
         // Its wait and its own time are longer than the trial and its own time.
         let (needs, pace) = (self.batch.needs(), forecast.trial_pace().times(2));
         let waits = || !calendar.is_sooner(forecast, self.work, needs, pace, rank);
