@@ -195,7 +195,7 @@ impl Builder {
         let mut chains = Chains::kept_in(self.anchors);
         if let Some(network) = self.network {
             chains.recall_once(network);
-            transport.enlist(&chains.confirmed_urls());
+            transport.enlist(&chains.noted_urls());
         }
         *transport.chains.lock() = chains;
         Ok(Client {

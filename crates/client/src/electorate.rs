@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use coppice_market::{FIRST_VERSION, Membership, Proposal};
 use coppice_proof::Digest;
-use coppice_protocol::{ApiError, GenesisFile, NetworkId, Promotion, RpcUrl, era_header};
+use coppice_protocol::{Anchor, ApiError, GenesisFile, NetworkId, Promotion, RpcUrl, era_header};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -45,6 +45,8 @@ pub(crate) struct Chains {
     shown: BTreeMap<Index, Membership>,
     /// Those that a majority has confirmed, in this process or an earlier one.
     confirmed: Vec<Membership>,
+    /// The founders, if a process has noted them. They say whom to dial, and demand nothing.
+    founders: Option<Proposal>,
     surveyed_at: Option<Instant>,
     /// Where confirmed chains are kept, a file for each.
     folder: Option<PathBuf>,
@@ -89,7 +91,9 @@ impl Chains {
     }
 
     fn confirm(&mut self, chain: Membership) {
-        if !self.covers(&chain) {
+        if chain.eras.len() == 1 {
+            self.founders = Some(chain.present().clone());
+        } else if !self.covers(&chain) {
             self.confirmed.retain(|known| !continues(&chain, known));
             self.confirmed.push(chain);
         }
@@ -119,10 +123,10 @@ impl Chains {
         self.confirmed.iter().any(|it| it.present().version > FIRST_VERSION)
     }
 
-    /// Where the latest confirmed members are. All that the user named may have left since.
-    pub(crate) fn confirmed_urls(&self) -> Vec<RpcUrl> {
+    /// Where the latest noted members are. All that the user named may be down, or have left since.
+    pub(crate) fn noted_urls(&self) -> Vec<RpcUrl> {
         let latest = self.confirmed.iter().map(Membership::present).max_by_key(|it| it.serial);
-        latest.map(urls_of).unwrap_or_default()
+        latest.or(self.founders.as_ref()).map(urls_of).unwrap_or_default()
     }
 
     /// The header by which a request demands the confirmed era, if there is one.
@@ -279,6 +283,8 @@ impl Client {
             };
             let agreed = self.poll_the_known(genesis, (Haste::Usual, 0), |index, _| ask(index));
             self.remember(genesis, agreed.await?.0);
+        } else {
+            self.remember(genesis, Anchor::of_founders(genesis).membership());
         }
         self.transport.chains.lock().surveyed_at = Some(Instant::now());
         Ok(())
@@ -341,10 +347,10 @@ impl Client {
         Ok(())
     }
 
-    /// Takes note of a chain on which a majority has agreed.
+    /// Takes note of a chain on which a majority has agreed, or of the founders if none is known.
     pub(crate) fn remember(&self, genesis: &GenesisFile, chain: Membership) {
         let chains = &mut *self.transport.chains.lock();
-        if chains.is_news(&chain) {
+        if chains.is_news(&chain) || chains.confirmed.is_empty() && chains.founders.is_none() {
             if let Some(folder) = &chains.folder
                 && let Err(error) = notes::write(folder, genesis, &chain)
             {

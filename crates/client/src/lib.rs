@@ -61,6 +61,7 @@ mod rules;
 mod settle;
 mod signer;
 mod start;
+mod superseding;
 mod terms;
 mod transport;
 mod trusted_profiles;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coppice_market::{Blob, LeaseTime, RefusalCode, Submission};
+use coppice_market::{Blob, RefusalCode, Submission};
 use coppice_proof::{BatchId, Digest, State, Tree};
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::finality::in_background;
+use crate::settle::Seen;
 use crate::{Error, Signer};
 
 /// Each look costs a majority two short reads.
@@ -38,11 +39,11 @@ pub(crate) struct Lookahead {
     _task: Arc<RemoteHandle<Infallible>>,
 }
 
-/// A majority would have accepted this `draft`, at this `lease_time`.
+/// A majority would have accepted this `draft`.
 #[derive(Debug)]
 struct Clearance {
     draft: Submission,
-    lease_time: LeaseTime,
+    seen: Seen,
     asked_at: Instant,
     /// [`Signer::spending`] at that moment.
     spending: u64,
@@ -86,14 +87,14 @@ impl Lookahead {
         self.expected.send_if_modified(|_| self.clearance.lock().is_none());
     }
 
-    /// The lease time of a fresh clearance that covers `submission`. Each is used once.
-    pub(crate) fn take(&self, submission: &Submission, signer: &Signer) -> Option<LeaseTime> {
+    /// What was seen at a fresh clearance that covers `submission`. Each is used once.
+    pub(crate) fn take(&self, submission: &Submission, signer: &Signer) -> Option<Seen> {
         let is_good = |it: &mut Clearance| {
             it.asked_at.elapsed() < LIFETIME
                 && it.spending == signer.spending.load(Ordering::Relaxed)
                 && covers(&it.draft, submission)
         };
-        self.clearance.lock().take_if(is_good).map(|it| it.lease_time)
+        self.clearance.lock().take_if(is_good).map(|it| it.seen)
     }
 }
 
@@ -105,8 +106,8 @@ fn unknown_data(size: u64) -> Blob {
 async fn clear(signer: &Signer, expected: Submission) -> Result<Clearance, Error> {
     let look = |draft: Submission| async move {
         let (asked_at, spending) = (Instant::now(), signer.spending.load(Ordering::Relaxed));
-        let lease_time = signer.look_and_read_clock(&draft.into()).await?;
-        Ok(Clearance { draft, lease_time, asked_at, spending })
+        let seen = signer.look_and_read_clock(&draft.into()).await?;
+        Ok(Clearance { draft, seen, asked_at, spending })
     };
     let data = unknown_data(signer.client().genesis().await?.rules.max_batch_bytes);
     match look(Submission { data, tree: Some(Tree::MAX), ..expected }).await {

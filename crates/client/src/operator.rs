@@ -239,9 +239,8 @@ impl Operator {
         let Self { signer, lookahead, next: batch, .. } = self;
         let (submission, data) = signer.draw_up(options, *batch, transactions, sealed_at).await?;
         let (upload, stage) = WitnessUpload::start(signer, *batch, transactions, witness);
-        let head_start = lookahead
-            .take(&submission, signer)
-            .map(|lease_time| HeadStart { lease_time, stage: &stage });
+        let head_start =
+            lookahead.take(&submission, signer).map(|seen| HeadStart { seen, stage: &stage });
         let admission = signer.settle_batch(submission, &data, head_start).await?;
         stage.send_replace(Acceptance::Agreed);
         lookahead.expect_successor(submission, admission.end);

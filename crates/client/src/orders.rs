@@ -10,6 +10,7 @@ use coppice_protocol::Action;
 use rand::Rng;
 use tokio::time::sleep;
 
+use crate::superseding::{is_setting, refusal_if_in_force};
 use crate::{Error, Signer};
 
 /// How often an order takes the next nonce because another process with the same key took it first.
@@ -22,26 +23,56 @@ impl Signer {
     ///
     /// If a call is cancelled, or ends in [`Error::Unreachable`] or [`Error::Unsettled`], the order
     /// may be [in doubt](Signer::order_in_doubt). The next call with the same instruction, on this
-    /// signer or a clone, then repeats it, and it still applies only once.
+    /// signer or a clone, then repeats it, and it still applies only once. That ends when this signer
+    /// gives an order that undoes it. A setting, such as an offer or a hot key, is also given anew if
+    /// any process has given any order since.
     pub async fn order(&self, instruction: Instruction) -> Result<(), Error> {
         let _turn = self.turn.lock().await;
         let mut clashes = 0;
         loop {
-            let order = match self.order_in_doubt(&instruction) {
-                Some(order) => order,
-                None => {
-                    let nonce = self.client().agreed_nonce(self.account()).await?;
-                    self.new_order(nonce, instruction.clone())
+            let nonce = self.client().agreed_nonce(self.account()).await?;
+            let answer = match self.order_in_doubt(&instruction) {
+                Some(old) if is_setting(&instruction) && nonce > old.nonce.saturating_add(1) => {
+                    self.set_again(old, nonce).await
                 }
+                Some(order) => self.settle_order(order).await,
+                None => self.settle_order(self.new_order(nonce, instruction.clone())).await,
             };
-            match self.settle_order(order).await {
-                Err(error) if error.is(RefusalCode::NonceConflict) && clashes < MOST_CLASHES => {
-                    clashes += 1;
-                    sleep(self.client().transport.jitter(PAUSE_PER_CLASH * clashes)).await;
-                }
-                answer => return answer,
+            if !self.pause_after_clash(&answer, &mut clashes).await {
+                return answer;
             }
         }
+    }
+
+    /// Gives a setting under a new `nonce`, since later orders may have undone the `old` one.
+    async fn set_again(&self, old: Order, nonce: u64) -> Result<(), Error> {
+        let answer = self.settle_order(self.new_order(nonce, old.instruction.clone())).await;
+        let is_in_force = match (&answer, &old.instruction) {
+            (Err(Error::Api(_)), &Instruction::AcceptRollup(name)) => {
+                self.client().agreed_rollup(name).await?.operator == self.account()
+            }
+            (Err(Error::Api(it)), setting) => {
+                refusal_if_in_force(setting).is_some_and(|c| it.is(c))
+            }
+            _ => return answer,
+        };
+        self.doubts.lock().remove(&old.into());
+        if is_in_force { Ok(()) } else { answer }
+    }
+
+    /// Says whether to try again, because another process has taken the nonce.
+    pub(crate) async fn pause_after_clash(
+        &self,
+        answer: &Result<(), Error>,
+        clashes: &mut u32,
+    ) -> bool {
+        let is_clash = answer.as_ref().is_err_and(|error| error.is(RefusalCode::NonceConflict));
+        if !is_clash || *clashes == MOST_CLASHES {
+            return false;
+        }
+        *clashes += 1;
+        sleep(self.client().transport.jitter(PAUSE_PER_CLASH * *clashes)).await;
+        true
     }
 
     /// Gives an order only if it is the account's next, so an order that was decided from one read
@@ -65,7 +96,7 @@ impl Signer {
         self.find_order(|order| order.instruction == *instruction)
     }
 
-    fn find_order(&self, is_wanted: impl Fn(&Order) -> bool) -> Option<Order> {
+    pub(crate) fn find_order(&self, is_wanted: impl Fn(&Order) -> bool) -> Option<Order> {
         self.doubts.lock().0.iter().find_map(|(action, _)| match action {
             Action::Order(order) if is_wanted(order) => Some(order.clone()),
             _ => None,
@@ -77,22 +108,6 @@ impl Signer {
     }
 
     async fn settle_order(&self, order: Order) -> Result<(), Error> {
-        // Once an order has been undone, to give it again is a new order, whatever became of the first.
-        let is_undone = |earlier: &Action| matches!(earlier, Action::Order(it) if undoes(&order.instruction, &it.instruction));
-        self.doubts.lock().0.retain(|(earlier, _)| !is_undone(earlier));
         self.settle(order.into(), None).await.map(drop)
-    }
-}
-
-/// Whether the `later` instruction takes back some of what the `earlier` did to the hot keys.
-fn undoes(later: &Instruction, earlier: &Instruction) -> bool {
-    use Instruction::{AddHotKey, Authorize, RevokeHotKey};
-    match (later, earlier) {
-        (AddHotKey(one), RevokeHotKey(other)) | (RevokeHotKey(one), AddHotKey(other)) => {
-            one == other
-        }
-        (Authorize(_), Authorize(_) | AddHotKey(_) | RevokeHotKey(_))
-        | (AddHotKey(_) | RevokeHotKey(_), Authorize(_)) => later != earlier,
-        _ => false,
     }
 }

@@ -5,7 +5,7 @@ use coppice_proof::{Blob, GuestProgram, RollupName, Sequence, Settings};
 use coppice_protocol::{ApiError, ProgramQuery, Wire};
 
 use crate::transport::{decode, download::Meter};
-use crate::{Client, Error, Operator, Signer};
+use crate::{AgreedRollup, Client, Error, Operator, Signer};
 
 impl Client {
     /// The `program` of a rollup's open or future batches. Its digest is checked here.
@@ -49,8 +49,11 @@ impl Signer {
         key: &[u8],
     ) -> Result<(), Error> {
         let settings = Settings::with_program(program.blob(), key).map_err(Error::malformed)?;
-        let terms = self.client().agreed_rollup(rollup).await?.terms_of_batch(from);
-        self.set_terms(rollup, from, BatchTerms { settings, ..terms }).await?;
+        let change = |agreed: &AgreedRollup| {
+            let terms = BatchTerms { settings: settings.clone(), ..agreed.terms_of_batch(from) };
+            Ok::<_, Error>((from, terms))
+        };
+        self.change_terms(rollup, change).await?;
         self.upload_program(rollup, program).await
     }
 }

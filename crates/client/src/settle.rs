@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AmendmentConsent, Consent, LeaseTime, Receipt, RefusalCode, Submission,
+    Abandon, AccountView, AmendmentConsent, Consent, LeaseTime, Receipt, RefusalCode, Submission,
 };
 use coppice_protocol::{AccountQuery, Action, ApiError, Draft, ErrorCode, SignedRequest, Wire};
 use futures::future::try_join;
@@ -28,6 +28,7 @@ use tokio::time::Instant;
 
 use crate::expiry::expiry;
 use crate::majority::batch_view;
+use crate::superseding::supersedes;
 use crate::transport::{Progress, Stub, decode};
 use crate::uploads::Acceptance;
 use crate::write::upload;
@@ -47,11 +48,19 @@ pub(crate) struct Payload<'a> {
     pub(crate) head_start: Option<HeadStart<'a>>,
 }
 
+/// What a majority has shown at a look. A signature lasts for a minute from then, and a batch's only
+/// while the terms stay as they were.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Seen {
+    lease_time: LeaseTime,
+    /// The account's next nonce.
+    nonce: u64,
+}
+
 /// For a batch whose look was taken ahead of time, and which is therefore no repeat of an accepted one.
 #[derive(Clone, Copy)]
 pub(crate) struct HeadStart<'a> {
-    /// A majority's lease clock at that look.
-    pub(crate) lease_time: LeaseTime,
+    pub(crate) seen: Seen,
     /// Is told as soon as one coordinator says that the batch is admitted.
     pub(crate) stage: &'a watch::Sender<Acceptance>,
 }
@@ -69,13 +78,14 @@ impl Doubts {
     fn add(&mut self, action: &Action, expiry: LeaseTime) {
         let expiry = self.expiry(action).map_or(expiry, |earlier| earlier.max(expiry));
         self.remove(action);
+        self.0.retain(|(earlier, _)| !supersedes(action, earlier));
         if self.0.len() == MOST_DOUBTS {
             self.0.pop_front();
         }
         self.0.push_back((undated(action), expiry));
     }
 
-    fn remove(&mut self, action: &Action) {
+    pub(crate) fn remove(&mut self, action: &Action) {
         let action = undated(action);
         self.0.retain(|(other, _)| *other != action);
     }
@@ -95,24 +105,46 @@ fn undated(action: &Action) -> Action {
     }
 }
 
-/// Whether a refusal shows that no signed copy can ever apply. Any that is not listed may pass.
+/// Whether a refusal shows that no signed copy can ever apply. Only one does that rests on the
+/// request's own bytes, or on what never goes back.
 fn is_final(refusal: &ApiError) -> bool {
-    use ErrorCode::{BadSignature, Malformed, Refused, Unprovable, WrongNetwork};
-    use RefusalCode::*;
+    use ErrorCode::*;
     match refusal.code {
+        Refused(code) => lasts(code),
+        Malformed | WrongNetwork | BadSignature => true,
+        // A batch expires with the terms under which it was signed.
+        Unprovable => true,
+        DigestMismatch | NotFound | NotFinal | Abandoned | Pruned => false,
+        Unavailable | Busy | Unknown | Unsupported => false,
+    }
+}
+
+fn lasts(refusal: RefusalCode) -> bool {
+    use RefusalCode::*;
+    match refusal {
         // The request is wrong in itself.
-        Malformed | WrongNetwork | BadSignature | Unprovable => true,
-        Refused(OutOfRange | EmptyBatch | TooLarge | UnknownSystem | BadMembers | OwnerOnly) => {
-            true
-        }
+        EmptyBatch | BadMembers | OwnerOnly => true,
         // Its chance has gone for good.
-        Refused(NonceConflict | OrderAltered | BatchConflict | WrongEpoch | AlreadyFinal) => true,
-        Refused(RollupExists | NotYourRollup | StaleConsent | StaleAbandon | Retired) => true,
-        Refused(SystemRetired) => true,
+        NonceConflict | OrderAltered | BatchConflict | WrongEpoch | AlreadyFinal => true,
+        RollupExists | StaleConsent | StaleAbandon | Retired => true,
         // The reason has always held, so no look has ever let the request be signed.
-        Refused(NonceGap | SequenceGap | NothingToAbandon | UnknownRollup | BadRewind) => true,
-        Refused(NotCoordinator) => true,
-        _ => false,
+        NonceGap | SequenceGap | NothingToAbandon | UnknownRollup | BadRewind => true,
+        NotCoordinator => true,
+        // An amendment, or a change of terms, can end the reason.
+        OutOfRange | TooLarge | FeeTooHigh | BadAmendment | TooManyVersions | BacklogFull => false,
+        UnknownSystem | SystemRetired | SystemSuspended | ProgramMissing | UnknownWork => false,
+        // So can a change of owner or of keys.
+        NotYourRollup | NotOffered | NotAuthorized | TooManyHotKeys | UnknownHotKey => false,
+        // So can money, other requests, or time.
+        InsufficientFunds | InsufficientStake | StakeBonded | NotUnbonded | StillUnbonding => false,
+        NoFaucet | AlreadyFunded | OutOfSpace | WrongStart | AlreadyAccepted => false,
+        TooFewVerdicts | VerdictMismatch | ChangeUnderWay | Forgotten => false,
+        // Another copy may have a later expiry.
+        Expired => false,
+        // No request that is settled here gets these.
+        StaleAnnouncement | TooManyMachines | StaleReading | NotAwaited | UnknownLease => false,
+        NotYourLease | WrongTerms | NotClaimed | LeaseEnded | LeaseExpired => false,
+        DeliveryConflict | GivenBack => false,
     }
 }
 
@@ -160,12 +192,18 @@ impl Signer {
         payload: Option<Payload<'_>>,
         is_alone: bool,
     ) -> Result<Receipt, Error> {
-        let now = match payload.and_then(|it| it.head_start) {
-            Some(head_start) => head_start.lease_time,
+        let seen = match payload.and_then(|it| it.head_start) {
+            Some(head_start) => head_start.seen,
             None => Box::pin(self.look_and_read_clock(action)).await?,
         };
-        let expiry = expiry(now, payload.map_or(0, |it| it.data.len()));
-        let request = self.sign_until(action.clone(), expiry).await?;
+        let expiry = expiry(seen.lease_time, payload.map_or(0, |it| it.data.len()));
+        let network = self.client().network().await?;
+        let request = match *action {
+            Action::Submit(batch) => {
+                SignedRequest::batch(&self.key, network, self.account(), batch, expiry, seen.nonce)
+            }
+            _ => self.sign_for(network, action.clone(), Some(expiry)),
+        };
         self.doubts.lock().add(action, expiry);
         match (action, payload) {
             (Action::Submit(submission), Some(payload)) => {
@@ -192,24 +230,26 @@ impl Signer {
         !is_over
     }
 
-    /// Fails as a majority says that `action` would, and otherwise gives a majority's lease clock.
-    pub(crate) async fn look_and_read_clock(&self, action: &Action) -> Result<LeaseTime, Error> {
+    /// Fails as a majority says that `action` would.
+    pub(crate) async fn look_and_read_clock(&self, action: &Action) -> Result<Seen, Error> {
         self.client().know_the_members().await?;
         let look = self.look(action, LeaseTime(u64::MAX));
-        Ok(try_join(self.client().agreed_lease_time(), look).await?.0)
+        let (lease_time, nonce) = try_join(self.client().agreed_lease_time(), look).await?;
+        Ok(Seen { lease_time, nonce })
     }
 
-    /// Fails as a majority says that `action` would, if it were signed with this `expiry`.
-    async fn look(&self, action: &Action, expiry: LeaseTime) -> Result<(), Error> {
+    /// Fails as a majority says that `action` would, if it were signed with this `expiry`. Otherwise
+    /// gives the account's next nonce.
+    async fn look(&self, action: &Action, expiry: LeaseTime) -> Result<u64, Error> {
         let draft = Draft::new(self.key.address(), self.account(), action.clone(), expiry);
         let query = AccountQuery { address: self.account(), draft: Some(draft) };
         self.client().agreed(0, |stub, _| ask(stub, query.clone())).await
     }
 }
 
-async fn ask(mut stub: Stub, query: AccountQuery) -> Result<(), ApiError> {
-    stub.get_account(tonic::Request::new(query.to_wire())).await?;
-    Ok(())
+async fn ask(mut stub: Stub, query: AccountQuery) -> Result<u64, ApiError> {
+    let answer = stub.get_account(tonic::Request::new(query.to_wire())).await?;
+    decode(answer.into_inner()).map(|account: AccountView| account.next_nonce)
 }
 
 impl Client {

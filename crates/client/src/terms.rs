@@ -1,6 +1,6 @@
 //! The terms of a rollup's batches: changing them, and learning which a batch has.
 
-use coppice_market::{BatchTerms, Instruction, TermsChange};
+use coppice_market::{BatchTerms, Instruction, Order, TermsChange};
 use coppice_proof::{BatchQuery, GuestProgram, Profile, RollupName, Sequence};
 use coppice_protocol::Wire;
 
@@ -58,11 +58,37 @@ impl Signer {
         from: Sequence,
         terms: BatchTerms,
     ) -> Result<(), Error> {
-        let agreed = self.client().agreed_rollup(rollup).await?;
-        let is_last = agreed.versions.last().is_none_or(|last| last.from <= from);
-        if is_last && agreed.operator == self.account() && agreed.terms_of_batch(from) == terms {
-            return Ok(());
+        self.change_terms(rollup, |_| Ok((from, terms.clone()))).await
+    }
+
+    /// The same for a first batch and terms that you `decide` from the rollup as it stands. If another
+    /// order of the account comes in between, it decides again, so it undoes no change that it has not seen.
+    pub async fn change_terms<E: From<Error>>(
+        &self,
+        rollup: RollupName,
+        mut decide: impl FnMut(&AgreedRollup) -> Result<(Sequence, BatchTerms), E>,
+    ) -> Result<(), E> {
+        let mut clashes = 0;
+        loop {
+            // Whatever changes the terms after this read takes the nonce.
+            let nonce = self.client().agreed_nonce(self.account()).await?;
+            let agreed = self.client().agreed_rollup(rollup).await?;
+            let (from, terms) = decide(&agreed)?;
+            let is_in_force = agreed.versions.last().is_none_or(|last| last.from <= from)
+                && agreed.operator == self.account()
+                && agreed.terms_of_batch(from) == terms;
+            let may_yet_change = |order: &Order| {
+                order.nonce >= nonce
+                    && matches!(&order.instruction, Instruction::SetTerms(it) if it.rollup == rollup)
+            };
+            if is_in_force && self.find_order(may_yet_change).is_none() {
+                return Ok(());
+            }
+            let change = Instruction::SetTerms(TermsChange { rollup, from, terms });
+            let answer = self.order_at(nonce, change).await;
+            if !self.pause_after_clash(&answer, &mut clashes).await {
+                return Ok(answer?);
+            }
         }
-        self.order(Instruction::SetTerms(TermsChange { rollup, from, terms })).await
     }
 }

@@ -70,8 +70,12 @@ fn a_malformed_field_is_named() {
     let mut action: proto::Action = Action::Claim(Claim::from(lease)).to_wire();
     let Some(proto::action::Kind::Claim(claim)) = &mut action.kind else { panic!("not a claim") };
     claim.lease.as_mut().unwrap().job.as_mut().unwrap().position.as_mut().unwrap().level = 256;
-    let request =
-        proto::Request { account: vec![0; 20].into(), action: Some(action), expires_at: None };
+    let request = proto::Request {
+        account: vec![0; 20].into(),
+        action: Some(action),
+        expires_at: None,
+        seen_nonce: None,
+    };
 
     let message = error_of(&signed_payload(request.encode_to_vec())).message;
     assert!(message.starts_with("action.claim.lease.job.position.level: 256 is"), "{message}");

@@ -10,6 +10,7 @@ mod failover;
 mod former_members;
 mod hellos;
 mod http;
+mod late_copies;
 mod liars;
 mod looking_around;
 mod proving;

@@ -10,6 +10,7 @@ mod crowding;
 mod daemon;
 mod damaged_memory;
 mod divergence;
+mod doubts;
 mod endless_job;
 mod execution;
 mod expiry;

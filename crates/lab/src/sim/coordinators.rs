@@ -40,7 +40,15 @@ pub(super) struct Suspicion {
 pub(super) fn signed<T>(account: Address, number: u64, request: T) -> Signed<T> {
     let mut digest = Digest::ZERO;
     digest.0[..8].copy_from_slice(&number.to_le_bytes());
-    Signed { account, signer: account, digest, expires_at: None, envelope: Bytes::new(), request }
+    Signed {
+        account,
+        signer: account,
+        digest,
+        expires_at: None,
+        seen_nonce: None,
+        envelope: Bytes::new(),
+        request,
+    }
 }
 
 impl World<'_> {

@@ -36,8 +36,8 @@ impl Market {
         if epoch < rollup.epoch {
             return Err(Refusal::Forgotten);
         }
-        rollup.check_operator(signed.account)?;
         signed.check_expiry(self.lease_time())?;
+        rollup.check_operator(signed.account)?;
         if epoch > rollup.epoch {
             return Err(Refusal::WrongEpoch(name));
         }

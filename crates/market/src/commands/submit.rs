@@ -31,8 +31,9 @@ impl Market {
             let batch = rollup.find_batch(id).ok_or(Refusal::Forgotten)?;
             return batch.record.answer(&signed.request).map(Preview::Answered);
         }
-        rollup.check_operator(signed.account)?;
         signed.check_expiry(self.lease_time())?;
+        rollup.check_operator(signed.account)?;
+        rollup.check_terms_seen(signed.seen_nonce)?;
         if id.epoch > rollup.epoch {
             return Err(Refusal::WrongEpoch(id.rollup));
         }

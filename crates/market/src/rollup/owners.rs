@@ -18,12 +18,20 @@ pub(crate) struct Succession {
     pub offered_to: Option<Address>,
     /// The latest first. They may repeat their requests, and upload what those have named.
     former: Vec<Address>,
+    /// The operator's next nonce after it last accepted the rollup, or changed its terms.
+    terms_nonce: u64,
 }
 
 impl Rollup {
     pub(crate) fn check_operator(&self, account: Address) -> Result<(), Refusal> {
         let name = self.registration.name;
         if self.operator == account { Ok(()) } else { Err(Refusal::NotYourRollup(name)) }
+    }
+
+    /// Refuses a batch that its operator signed under earlier terms, when it had this `seen_nonce`.
+    pub(crate) fn check_terms_seen(&self, seen_nonce: Option<u64>) -> Result<(), Refusal> {
+        let is_outdated = seen_nonce.is_some_and(|seen| seen < self.succession.terms_nonce);
+        if is_outdated { Err(Refusal::Expired) } else { Ok(()) }
     }
 
     pub(crate) fn was_operated_by(&self, account: Address) -> bool {
@@ -39,6 +47,11 @@ impl Rollup {
 impl Rollups {
     pub(crate) fn offer(&mut self, name: RollupName, to: Option<Address>) {
         self.get_mut(name).succession.offered_to = to;
+    }
+
+    /// Makes the batches expire that were signed before the operator came to its `next_nonce`.
+    pub(crate) fn outdate_signatures(&mut self, name: RollupName, next_nonce: u64) {
+        self.get_mut(name).succession.terms_nonce = next_nonce;
     }
 
     pub(crate) fn hand_over(&mut self, name: RollupName, to: Address) {

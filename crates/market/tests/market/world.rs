@@ -51,6 +51,7 @@ pub(crate) fn signed<T: std::fmt::Debug>(account: Address, request: T) -> Signed
         signer: account,
         digest: Digest::of(&envelope),
         expires_at: None,
+        seen_nonce: None,
         envelope,
         request,
     }

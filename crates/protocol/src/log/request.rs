@@ -75,10 +75,18 @@ impl Request {
 
     /// Refuses an action that never enters the log.
     pub fn new(signed: Signed<Action>) -> Result<Request, ApiError> {
-        let Signed { account, signer, digest, expires_at, envelope, request } = signed;
+        let Signed { account, signer, digest, expires_at, seen_nonce, envelope, request } = signed;
         macro_rules! signed {
             ($request:expr) => {
-                Signed { account, signer, digest, expires_at, envelope, request: $request }
+                Signed {
+                    account,
+                    signer,
+                    digest,
+                    expires_at,
+                    seen_nonce,
+                    envelope,
+                    request: $request,
+                }
             };
         }
         Ok(match request {

@@ -22,6 +22,7 @@ pub(super) fn signed<T: Debug>(account: Address, request: T) -> Signed<T> {
         signer: account,
         digest: Digest::of(&envelope),
         expires_at: None,
+        seen_nonce: None,
         envelope,
         request,
     }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use coppice_client::{AgreedRollup, Signer};
+use coppice_client::{AgreedRollup, Error, Signer};
 use coppice_market::{BatchTerms, RefusalCode, Span};
 use coppice_proof::{GuestProgram, RollupName, Sequence, Settings, StandIn, SystemName};
 
@@ -61,37 +61,88 @@ struct Changes {
     settings: Option<Settings>,
 }
 
-impl Changes {
-    /// The terms from the batch numbered `from` on, and the program to upload.
-    fn apply(
-        self,
+/// Works out the new terms, as often as another order comes in between.
+struct Editor {
+    changes: Changes,
+    cancel_later: bool,
+    backends: BackendOptions,
+    /// The program to upload. It is kept, since a backend may take long to find its key.
+    program: Option<Keyed>,
+}
+
+/// A program, and the settings that name it for a `system` and a given `key`.
+struct Keyed {
+    system: SystemName,
+    key: Option<Settings>,
+    program: GuestProgram,
+    settings: Settings,
+}
+
+/// Why the terms were not changed.
+enum Halt {
+    Input(Failure),
+    Network(Error),
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Halt {
+        Halt::Network(error)
+    }
+}
+
+impl Editor {
+    /// The `first` batch that has the new terms, and those terms.
+    fn edit(
+        &mut self,
         rollup: &AgreedRollup,
-        from: Sequence,
-        backends: &BackendOptions,
-    ) -> Outcome<(BatchTerms, Option<GuestProgram>)> {
-        let before = rollup.terms_of_batch(from.max(rollup.next.sequence));
-        let system = self.system.unwrap_or(before.system);
+        first: Sequence,
+    ) -> Result<(Sequence, BatchTerms), Halt> {
+        let start = first.max(rollup.next.sequence);
+        let terms = self.terms(rollup, start).map_err(Halt::Input)?;
+        let mut later = rollup.versions.iter().filter(|it| it.from > start);
+        if let Some(pending) = later.find(|it| it.terms != terms && !self.cancel_later) {
+            let advice = format!(
+                "{} is to change its terms at batch {}, and this would undo that; add \
+                 --cancel-later, and then make that change again",
+                rollup.registration.name, pending.from
+            );
+            return Err(Halt::Input(Failure::bad_input("change_pending", advice)));
+        }
+        Ok((first, terms))
+    }
+
+    /// The terms of the batch numbered `start`, with the changes.
+    fn terms(&mut self, rollup: &AgreedRollup, start: Sequence) -> Outcome<BatchTerms> {
+        let (before, changes) = (rollup.terms_of_batch(start), &self.changes);
+        let system = changes.system.unwrap_or(before.system);
         let is_stand_in = system.as_str() == StandIn::NAME;
         // The stand-in takes no empty settings, so a rollup that returns to it has those that it registered.
         let registered = Some(rollup.registration.terms()).filter(|_| is_stand_in);
         let mut earlier = [before.clone()].into_iter().chain(registered);
         let kept = earlier.find(|it| it.system == system).map(|it| it.settings).unwrap_or_default();
-        let (program, settings) = match (&self.program, self.settings, kept.program()) {
+        let settings = match (&changes.program, changes.settings.clone(), kept.program()) {
             (Some(path), key, _) => {
                 // The stand-in has no keys, and keeps its own settings.
                 let key = key.or(is_stand_in.then_some(kept));
-                let (program, settings) = read_program(path, system, key.as_ref(), backends)?;
-                (Some(program), settings)
+                let keyed = match self.program.take() {
+                    Some(known) if known.system == system && known.key == key => known,
+                    _ => {
+                        let (program, settings) =
+                            read_program(path, system, key.as_ref(), &self.backends)?;
+                        Keyed { system, key, program, settings }
+                    }
+                };
+                self.program.insert(keyed).settings.clone()
             }
             (None, Some(key), Some(program)) if key.program().is_none() => {
                 let settings = Settings::with_program(program, key.own());
-                (None, settings.map_err(|error| Failure::bad_input("bad_program", error))?)
+                settings.map_err(|error| Failure::bad_input("bad_program", error))?
             }
-            (None, settings, _) => (None, settings.unwrap_or(kept)),
+            (None, settings, _) => settings.unwrap_or(kept),
         };
-        let window = self.window.unwrap_or(before.window);
-        let backlog_limit = self.backlog_limit.unwrap_or(before.backlog_limit);
-        Ok((BatchTerms { system, settings, window, backlog_limit }, program))
+        let window = changes.window.unwrap_or(before.window);
+        let backlog_limit = changes.backlog_limit.unwrap_or(before.backlog_limit);
+        Ok(BatchTerms { system, settings, window, backlog_limit })
     }
 }
 
@@ -103,32 +154,26 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         return Err(Failure::bad_input("usage", advice));
     }
     let signer = signing.connect(false).await?;
-    let rollup = signer.client().agreed_rollup(name).await?;
-    let mut first = from.unwrap_or(rollup.next.sequence);
-    let (terms, program) = changes.apply(&rollup, first, &backends)?;
-    let mut later = rollup.versions.iter().filter(|it| it.from > first.max(rollup.next.sequence));
-    if let Some(pending) = later.find(|it| it.terms != terms && !cancel_later) {
-        let advice = format!(
-            "{name} is to change its terms at batch {}, and this would undo that; add \
-             --cancel-later, and then make that change again",
-            pending.from
-        );
-        return Err(Failure::bad_input("change_pending", advice));
-    }
-
+    let mut editor = Editor { changes, cancel_later, backends, program: None };
+    let mut first = from;
+    let began_at = signer.client().agreed_rollup(name).await?.next.sequence;
     let answer = loop {
-        match signer.set_terms(name, first, terms.clone()).await {
+        let edit = |rollup: &_| editor.edit(rollup, first.unwrap_or(began_at));
+        match signer.change_terms(name, edit).await {
             // The rollup's batcher has been quicker. The next try leaves room for as many batches again.
-            Err(error) if from.is_none() && error.is(RefusalCode::AlreadyAccepted) => {
+            Err(Halt::Network(it)) if from.is_none() && it.is(RefusalCode::AlreadyAccepted) => {
                 let next = signer.client().agreed_rollup(name).await?.next.sequence;
-                first = Sequence(next.0 + next.0.saturating_sub(rollup.next.sequence.0));
+                first = Some(Sequence(next.0 + next.0.saturating_sub(began_at.0)));
             }
             answer => break answer,
         }
     };
-    answer.map_err(|error| Failure::from(error).if_unanswered("It is safe to run this again."))?;
+    answer.map_err(|halt| match halt {
+        Halt::Network(error) => Failure::from(error).if_unanswered("It is safe to run this again."),
+        Halt::Input(failure) => failure,
+    })?;
     let output = output.once_applied();
-    if let Some(program) = &program {
+    if let Some(Keyed { program, .. }) = &editor.program {
         upload(&signer, name, program, output).await?;
     }
     super::show::show(signer.client(), name, output).await.map_err(Failure::once_applied)

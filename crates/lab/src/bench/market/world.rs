@@ -250,6 +250,7 @@ fn signed<T>(account: Address, request: T) -> Signed<T> {
         signer: account,
         digest: Digest::ZERO,
         expires_at: None,
+        seen_nonce: None,
         envelope: Bytes::new(),
         request,
     }

@@ -12,7 +12,7 @@ use coppice_proof::{Address, Declaration};
 
 use crate::{
     AccountView, Amount, DeclarationVote, Event, Instruction, Market, Order, OrderRecord, Pot,
-    Preview, Reason, Receipt, Refusal, Signed,
+    Preview, Reason, Receipt, Refusal, Signed, TermsChange,
 };
 
 /// The money that an order moves.
@@ -110,6 +110,11 @@ impl Market {
         self.pay(Pot::Balance(signed.account), Pot::Burnt, fee, Reason::OrderFee);
         let Signed { account, digest, request: Order { nonce, id, instruction }, .. } = signed;
         self.accounts.use_nonce(account);
+        if let Instruction::SetTerms(TermsChange { rollup, .. })
+        | Instruction::AcceptRollup(rollup) = instruction
+        {
+            self.rollups.outdate_signatures(rollup, nonce + 1);
+        }
         self.follow_up(account, instruction, declaration);
         self.events.push(Event::Order(OrderRecord { account, nonce, id, digest }));
         Ok(Receipt::Applied)

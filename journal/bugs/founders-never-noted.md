@@ -1,0 +1,14 @@
+# A daemon with one URL could not restart while that coordinator was down
+
+**Found by** an independent model, testing the clients.
+
+**How it showed.** `prover init` was given one follower's URL. That node went down, and the daemon worked on. Restarted under a lease, it dialled only the dead URL, and lost its bond.
+
+**Cause.** A client notes each era that it confirms, and dials those members at its next start. The founding era counted as known, so it was never noted.
+
+**Fix.** A client that has no note writes the founders'. It says whom to dial, and demands no era of any answer. Release 0.2.0 reads it and passes over it.
+To save every URL in `prover.toml` would have mended only the daemon, and only new files.
+
+**Cost.** One synced file, at a machine's first use of a network.
+
+**Test.** `a_client_with_one_url_finds_the_founders_again_while_that_one_is_down`.
