@@ -17,7 +17,7 @@ Release 0.1.0 already stopped at that entry, the *switch*, but did not save its 
 ## The state crosses as CBOR
 
 Postcard has no field names, so reading it needs every old type. CBOR names its fields, and a migration is then small steps over a tree.
-A market with open batches of 128 leaves took 193 kB. Release 0.2.0 needs no step, since it changed no type in the state.
+A market with open batches of 128 leaves took 193 kB. Release 0.2.0 needed no step at first, and had 16 in the end.
 
 `Rules` and `Params` have `serde(default)`, and serde ignores unknown fields elsewhere. Either would hide a forgotten step. Banning the
 attribute would not catch the second. So the migrated state is encoded again, and must give the tree that it came from.
@@ -58,6 +58,15 @@ Five nodes of 0.1.0 and two of its provers, under light load, with unoptimised b
 | The same for a wiped node | 7.3 |
 | Until a restored node is whole, after the log has dropped the switch | 3.8 |
 | The same for a wiped node | 3.8 |
+
+## A second switch
+
+Each release migrates only the state of the one before it, so a network of 0.1.0 switches twice, and a node that is far behind goes down the chain of programs and up again.
+One release that held every migration would also need every old market, to apply the entries between.
+
+A trial of 0.3.0 refused a directory of 0.1.x, since it took only its own layout and the previous one. It now takes each released layout, and never raises an earlier label,
+so that 0.1.0 can still come back. `coordinator upgrade` executes the previous release for the first switch, and waits for that switch's own change of members before the second.
+One consent for both switches would need the node to sign for its operator later, and was not built.
 
 ## What remains
 

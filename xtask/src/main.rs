@@ -23,10 +23,10 @@ const USAGE: &str = "\
 usage: cargo xtask check   tidiness, formatting, clippy, every test, some simulation, real proofs
                            and upgrades
        cargo xtask install [FOLDER]
-                           builds coppice, and the earlier release that a node runs until its
-                           network upgrades, and puts both into FOLDER or ~/.cargo/bin
+                           builds coppice, and the earlier releases that a node runs until its
+                           network upgrades, and puts them into FOLDER or ~/.cargo/bin
        cargo xtask upgrade [CASE...] [--benchmark]
-                           upgrades networks of the first release under load (--help says more)
+                           upgrades networks of earlier releases under load (--help says more)
        cargo xtask tidy    tidiness alone
        cargo xtask plonky2 the real proofs alone
        cargo xtask zkvm [STEP...]

@@ -42,6 +42,11 @@ impl Profile {
     }
 }
 
+/// The folder that has one for each release.
+pub(crate) fn homes(root: &Path) -> PathBuf {
+    target_directory(root).join("releases")
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct List {
@@ -69,12 +74,12 @@ impl Release {
     }
 
     /// The folder of the commit's files, once the release has been built.
-    pub(crate) fn source(&self, root: &Path) -> PathBuf {
+    fn source(&self, root: &Path) -> PathBuf {
         self.home(root).join("source")
     }
 
     fn home(&self, root: &Path) -> PathBuf {
-        target_directory(root).join("releases").join(&self.version)
+        homes(root).join(&self.version)
     }
 
     /// Builds the program, and returns its path.

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 
 use crate::install::place;
-use crate::releases::{Profile, Release};
+use crate::releases::{Profile, Release, homes};
 use crate::{cargo, run, target_directory};
 
 const HARNESS: &str = "coppice-upgrade";
@@ -22,15 +22,18 @@ pub(crate) fn check(root: &Path, arguments: &[&str]) -> Result<()> {
         false => (Profile::Test, format!("--bin {HARNESS}")),
     };
     let built = target_directory(root).join(profile.folder());
-    let programs = target_directory(root).join("releases").join(profile.folder());
+    let programs = homes(root).join(profile.folder());
     cargo(root, &format!("{} {harness}", profile.build()))?;
     place(&built.join("coppice"), &programs, "coppice")?;
-    let releases = Release::all(root)?;
-    for release in &releases {
-        place(&release.build(root, profile)?, &programs, &release.program_name())?;
+    for release in Release::all(root)? {
+        let program = release.build(root, profile)?;
+        match release.hands_over {
+            true => place(&program, &programs, &release.program_name())?,
+            false => place(&program, &programs.join(&release.version), "coppice")?,
+        }
     }
 
     let mut command = Command::new(built.join(HARNESS));
-    command.arg("--programs").arg(programs).arg("--first-source").arg(releases[0].source(root));
+    command.arg("--programs").arg(programs).arg("--sources").arg(homes(root));
     run(command.args(arguments)).context("an upgrade failed")
 }

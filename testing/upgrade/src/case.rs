@@ -1,8 +1,27 @@
-//! The names of the cases.
+//! The names of the cases, and the releases that each goes through.
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+/// The release under test.
+pub(crate) const LATEST: &str = env!("CARGO_PKG_VERSION");
+
+/// The releases around one switch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Leg {
+    /// It founds the network, and the users keep it.
+    pub(crate) founder: &'static str,
+    /// It runs the founder's directories, and hands them over.
+    pub(crate) carrier: &'static str,
+    /// It runs after the switch.
+    pub(crate) next: &'static str,
+}
+
+pub(crate) const FIRST_LEG: Leg =
+    Leg { founder: "0.1.0", carrier: "0.1.1", next: LAST_LEG.carrier };
+pub(crate) const LAST_LEG: Leg = Leg { founder: "0.2.0", carrier: "0.2.1", next: LATEST };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum Case {
-    /// The nodes are upgraded in turn, and one goes back. Afterwards some lose their disks
+    /// Every feature is in use. The nodes are upgraded in turn, and one goes back. Afterwards some
+    /// lose their disks
     Rolling,
     /// All are killed, and one stays down until long after the switch
     Killed,
@@ -12,6 +31,24 @@ pub(crate) enum Case {
     Crashed,
     /// One node with no peers and no load crashes at each point of the hand-over
     Lone,
+    /// One node that an entry of its log has stopped for good comes back, and upgrades
+    Stopped,
+    /// As `rolling`, from the first release and through every switch
+    RollingFromFirst,
+    /// As `killed`, from the first release and through every switch
+    KilledFromFirst,
+    /// As `lone`, at the first release's switch
+    LoneFromFirst,
     #[value(skip)]
     Benchmark,
+}
+
+impl Case {
+    /// The one that it begins with.
+    pub(crate) fn leg(self) -> Leg {
+        match self {
+            Self::RollingFromFirst | Self::KilledFromFirst | Self::LoneFromFirst => FIRST_LEG,
+            _ => LAST_LEG,
+        }
+    }
 }

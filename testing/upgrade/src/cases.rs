@@ -1,15 +1,14 @@
-//! The ways in which a network of five gets from the first release to the latest.
+//! The ways in which a network of five gets from an earlier release to the latest.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::time::{sleep, timeout};
 
-use crate::case::Case;
+use crate::case::{Case, LAST_LEG, LATEST, Leg};
 use crate::network::MEMBERS;
 use crate::terminal::wait_for;
 use crate::trial::{Switch, Trial};
-use crate::{CARRIER, FIRST, LATEST};
 
 /// Longer than the 40 s for which the members keep a log entry.
 const LONG_ABSENCE: Duration = Duration::from_secs(45);
@@ -19,15 +18,30 @@ const TAKE_OVER: Duration = Duration::from_secs(60);
 const WARM_UP: Duration = Duration::from_secs(60);
 /// A pause that begins this soon after the switch counts against the benchmark too.
 const AFTERMATH: Duration = Duration::from_secs(30);
+/// What nodes lose after a switch. The backup is from before it.
+const LOSSES: [(usize, &str); 4] = [
+    (0, "rm -r data"),
+    (1, "rm -r data; tar -xf backup.tar data"),
+    (2, "rm -r data; tar -xf backup.tar data anchor.toml"),
+    (4, "rm -r data; tar -xf backup.tar anchor.toml"),
+];
+/// The same with a backup from between two switches.
+const LATER_LOSSES: [(usize, &str); 2] = [
+    (1, "rm -r data; tar -xf later.tar data"),
+    (2, "rm -r data; tar -xf later.tar data anchor.toml"),
+];
 
 impl Case {
     pub(crate) async fn play(self, trial: &mut Trial<'_>) -> Result<Switch> {
         match self {
             Self::Rolling => trial.rolling().await,
-            Self::Killed => trial.killed().await,
+            Self::RollingFromFirst => trial.rolling_twice().await,
+            Self::Killed | Self::KilledFromFirst => trial.killed().await,
             Self::Split => trial.split().await,
             Self::Crashed => trial.crashed().await,
-            Self::Lone => unreachable!("a lone node needs no trial"),
+            Self::Lone | Self::LoneFromFirst | Self::Stopped => {
+                unreachable!("a lone node needs no trial")
+            }
             Self::Benchmark => trial.benchmark().await,
         }
     }
@@ -35,44 +49,68 @@ impl Case {
 
 impl Trial<'_> {
     async fn rolling(&mut self) -> Result<Switch> {
+        for node in [0, 1] {
+            self.add_later_settings(node)?;
+            self.restart(node, self.leg.founder, self.leg.founder, "").await?;
+        }
+        self.install_in_turn().await?;
+        let switch = self.switch(async |trial| trial.agree(&MEMBERS).await).await?;
+        self.lose(&LOSSES).await?;
+        sleep(LONG_ABSENCE).await;
+        self.lose(&LOSSES).await?;
+        Ok(switch)
+    }
+
+    async fn rolling_twice(&mut self) -> Result<Switch> {
+        self.install_in_turn().await?;
+        let first = self.switch(async |trial| trial.agree(&MEMBERS).await).await?;
+        [0, 1, 2].into_iter().try_for_each(|node| self.add_later_settings(node))?;
+        self.lose(&LOSSES).await?;
+        for (node, _) in LATER_LOSSES {
+            self.restart(node, LATEST, self.leg.next, "tar -cSf later.tar data anchor.toml")
+                .await?;
+        }
+        self.switch_again(&MEMBERS).await?;
+        let losses = [&LOSSES[..], &LATER_LOSSES].concat();
+        self.lose(&losses).await?;
+        sleep(LONG_ABSENCE).await;
+        self.lose(&losses).await?;
+        Ok(first)
+    }
+
+    /// Each node is backed up as it gets the new programs.
+    async fn install_in_turn(&mut self) -> Result<()> {
+        let Leg { founder, carrier, .. } = self.leg;
         self.start_without_the_carrier(0).await?;
         for node in MEMBERS {
-            self.restart(node, LATEST, CARRIER, "tar -cSf backup.tar data anchor.toml").await?;
+            self.restart(node, LATEST, carrier, "tar -cSf backup.tar data anchor.toml").await?;
         }
-        self.restart(3, FIRST, FIRST, "").await?;
-        self.restart(3, LATEST, CARRIER, "").await?;
+        self.restart(3, founder, founder, "").await?;
+        self.restart(3, LATEST, carrier, "").await?;
         self.narrator.say("each node has the new programs, and one has gone back meanwhile");
-
-        let switch = self.switch(async |trial| trial.agree(&MEMBERS).await).await?;
-        for (node, loss) in [
-            (0, "rm -r data"),
-            (1, "rm -r data; tar -xf backup.tar data"),
-            (2, "rm -r data; tar -xf backup.tar data anchor.toml"),
-            (4, "rm -r data; tar -xf backup.tar anchor.toml"),
-        ] {
-            self.restart(node, LATEST, LATEST, loss).await?;
-            self.narrator.say(&format!("node {node} is whole after `{loss}`"));
-        }
-        Ok(switch)
+        Ok(())
     }
 
     async fn killed(&mut self) -> Result<Switch> {
         let (returning, absent) = ([0, 1, 2, 4], 3);
-        self.kill_all_and_start(&returning, CARRIER).await?;
+        self.kill_all_and_start(&returning, self.leg.carrier).await?;
         let switch = self.switch(async |trial| trial.agree(&returning).await).await?;
-        self.kill_all_and_start(&returning, LATEST).await?;
+        self.kill_all_and_start(&returning, self.leg.next).await?;
+        if self.leg != LAST_LEG {
+            self.switch_again(&returning).await?;
+        }
         sleep(LONG_ABSENCE).await;
         self.start(absent, LATEST).await?;
         Ok(switch)
     }
 
-    /// The deciding consent needs a third copy. The node that has it still runs the first release,
+    /// The deciding consent needs a third copy. The node that has it still runs the founding release,
     /// which cannot hand over and exits. So the two that switch get a majority only with nodes that
     /// were cut off, and still run the old rules.
     async fn split(&mut self) -> Result<Switch> {
         let (early, unaware, doomed) = ([0, 1], [2, 4], 3);
         for node in [early, unaware].concat() {
-            self.restart(node, LATEST, CARRIER, "").await?;
+            self.restart(node, LATEST, LAST_LEG.carrier, "").await?;
         }
         let mut switched = 0;
         let upgrade = async |trial: &mut Self| {
@@ -90,7 +128,10 @@ impl Trial<'_> {
             for node in unaware {
                 let status =
                     wait_for("a status", async || Ok(trial.network.nodes[node].status().await));
-                ensure!(status.await?.version == CARRIER, "node {node} has switched in a cut");
+                ensure!(
+                    status.await?.version.starts_with(LAST_LEG.carrier),
+                    "node {node} has switched in a cut"
+                );
             }
             trial
                 .narrator
@@ -104,7 +145,7 @@ impl Trial<'_> {
     }
 
     async fn crashed(&mut self) -> Result<Switch> {
-        self.kill_all_and_start(&MEMBERS, CARRIER).await?;
+        self.kill_all_and_start(&MEMBERS, LAST_LEG.carrier).await?;
         let upgrade = async |trial: &mut Self| {
             trial.consent(0).await?;
             trial.consent(1).await?;
@@ -117,7 +158,7 @@ impl Trial<'_> {
 
     async fn benchmark(&mut self) -> Result<Switch> {
         for node in MEMBERS {
-            self.restart(node, LATEST, CARRIER, "").await?;
+            self.restart(node, LATEST, LAST_LEG.carrier, "").await?;
         }
         sleep(WARM_UP).await;
         let upgrade = async |trial: &mut Self| {

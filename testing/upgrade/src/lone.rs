@@ -11,11 +11,12 @@ use coppice_proof::Address;
 use coppice_protocol::Key;
 use tokio::time::{sleep, timeout};
 
+use crate::Options;
+use crate::case::{LATEST, Leg};
 use crate::network::Node;
 use crate::steps::UPGRADE;
 use crate::terminal::{PATIENCE, exit_of, spawn_briefly, wait_for};
 use crate::trial::Narrator;
-use crate::{CARRIER, FIRST, LATEST, Options};
 
 const FAUCET: Amount = Amount(1_000);
 /// The upgrade follows an addition and its cancellation.
@@ -30,6 +31,7 @@ const STAGES: [&str; 4] =
 
 struct Lone<'a> {
     options: &'a Options,
+    leg: Leg,
     node: Node,
     /// The card of a coordinator that is never started.
     absent_card: String,
@@ -43,25 +45,27 @@ pub(crate) async fn play(
     port: u16,
     narrator: Narrator,
 ) -> Result<()> {
-    let node = Node::init(&options.program(FIRST), directory, 0, (port, port + 1)).await?;
-    let absent = Node::init(&options.program(FIRST), directory, 1, (port + 2, port + 3)).await?;
-    let mut lone = Lone { options, node, absent_card: absent.card, funded: Vec::new() };
+    let leg = narrator.0.leg();
+    let node = Node::init(&options.program(leg.founder), directory, 0, (port, port + 1)).await?;
+    let absent =
+        Node::init(&options.program(leg.founder), directory, 1, (port + 2, port + 3)).await?;
+    let mut lone = Lone { options, leg, node, absent_card: absent.card, funded: Vec::new() };
     lone.run_until_the_switch().await?;
     for mishap in MISHAPS {
         lone.go_back_to_the_switch().await?;
-        // The second time, the latest release has applied entries of its own.
+        // The second time, the next release has applied entries of its own.
         for _ in 0..2 {
-            lone.shell(mishap).await?;
+            lone.node.terminal.shell(mishap).await?;
             lone.recover_and_crash().await.with_context(|| format!("after `{mishap}`"))?;
         }
     }
     for stage in STAGES {
         lone.go_back_to_the_switch().await?;
-        lone.shell("rm data/handover-*").await?;
+        lone.node.terminal.shell("rm data/handover-*").await?;
         lone.crash_at(stage).await?;
         lone.recover_and_crash().await.with_context(|| format!("after a crash at `{stage}`"))?;
     }
-    lone.restore_the_first_release().await.context("after a restore of the first release")?;
+    lone.restore_the_founder().await.context("after a restore of the founding release")?;
     narrator.say("passed: no crash in the hand-over lost an acknowledged write");
     Ok(())
 }
@@ -69,15 +73,15 @@ pub(crate) async fn play(
 impl Lone<'_> {
     /// Leaves a backup of the moment at which the carrier has saved its state.
     async fn run_until_the_switch(&mut self) -> Result<()> {
-        let (first, terminal) = (self.options.program(FIRST), &self.node.terminal);
+        let (first, terminal) = (self.options.program(self.leg.founder), &self.node.terminal);
         let new = format!("genesis new --name lone --faucet {} --coordinator", FAUCET.0);
         terminal.run(&first, &format!("{new} {}", self.node.card)).await?;
-        self.shell("sed -i 's/^#ballast = true/ballast = false/' node.toml").await?;
+        self.node.terminal.shell("sed -i 's/^#ballast = true/ballast = false/' node.toml").await?;
         terminal.run(&first, "genesis found --config node.toml").await?;
-        self.shell("tar -cSf founding.tar data anchor.toml").await?;
+        self.node.terminal.shell("tar -cSf founding.tar data anchor.toml").await?;
 
         let mut carrier =
-            terminal.command(&self.options.program(CARRIER), "node --config node.toml")?;
+            terminal.command(&self.options.program(self.leg.carrier), "node --config node.toml")?;
         carrier.env("COPPICE_SUCCESSORS", "true");
         let mut carrier = Process::spawn(carrier).await?;
         self.fund_an_account().await?;
@@ -86,7 +90,7 @@ impl Lone<'_> {
         let _consent =
             spawn_briefly(self.node.terminal.command(&self.options.program(LATEST), UPGRADE)?)?;
         ensure!(exit_of(&mut carrier).await?.success(), "{}", self.node.terminal.end_of_log());
-        self.shell("tar -cSf switch.tar data anchor.toml").await
+        self.node.terminal.shell("tar -cSf switch.tar data anchor.toml").await
     }
 
     /// The newcomer never comes, so the change lasts until it is cancelled.
@@ -102,11 +106,11 @@ impl Lone<'_> {
 
     async fn go_back_to_the_switch(&mut self) -> Result<()> {
         self.funded.truncate(1);
-        self.shell("rm -r data anchor.*; tar -xf switch.tar").await
+        self.node.terminal.shell("rm -r data anchor.*; tar -xf switch.tar").await
     }
 
     /// The whole machine goes back, with its program. A user who saw the upgrade must not believe it.
-    async fn restore_the_first_release(&mut self) -> Result<()> {
+    async fn restore_the_founder(&mut self) -> Result<()> {
         let latest = self.options.program(LATEST);
         let balance = format!("wallet balance {} --timeout 2s", self.funded[0]);
         self.node.start(&latest).await?;
@@ -117,8 +121,8 @@ impl Lone<'_> {
         self.node.terminal.run(&latest, "coordinator list").await?;
         self.node.kill();
 
-        self.shell("rm -r data anchor.*; tar -xf founding.tar").await?;
-        self.node.start(&self.options.program(FIRST)).await?;
+        self.node.terminal.shell("rm -r data anchor.*; tar -xf founding.tar").await?;
+        self.node.start(&self.options.program(self.leg.founder)).await?;
         self.fund_an_account().await?;
         wait_for("the client to refuse the node", async || {
             match self.node.terminal.run(&latest, &balance).await {
@@ -143,11 +147,15 @@ impl Lone<'_> {
         Ok(())
     }
 
-    /// The node must serve on the latest release, have every acknowledged write, and take another.
+    /// The node must serve on the next release, have every acknowledged write, and take another.
     async fn recover_and_crash(&mut self) -> Result<()> {
         self.node.start(&self.options.program(LATEST)).await?;
-        wait_for("the latest release to serve", async || {
-            Ok(self.node.status().await.filter(|it| it.ready && it.version.starts_with(LATEST)))
+        wait_for("the next release to serve", async || {
+            Ok(self
+                .node
+                .status()
+                .await
+                .filter(|it| it.ready && it.version.starts_with(self.leg.next)))
         })
         .await?;
         for &account in &self.funded {
@@ -168,11 +176,5 @@ impl Lone<'_> {
     /// A client that remembers nothing of what came after the backup.
     fn client(&self) -> Result<Client> {
         Ok(Client::builder([&self.node.terminal.urls]).patience(PATIENCE).build()?)
-    }
-
-    async fn shell(&self, line: &str) -> Result<()> {
-        let mut command = self.node.terminal.command(Path::new("sh"), "-ec")?;
-        command.arg(line);
-        self.node.terminal.finish(command).await.map(drop)
     }
 }

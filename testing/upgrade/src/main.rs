@@ -1,16 +1,18 @@
-//! Upgrades networks of the first release under load, with every release's real program.
+//! Upgrades networks of earlier releases under load, with every release's real program.
 //!
-//! A [`trial`] has the first release found a [`network`] and give it a past, starts a drill's load
+//! A [`trial`] has an earlier release found a [`network`] and give it a past, starts a drill's load
 //! on it, and plays one of the [`cases`]. The [`verdict`] rests on what clients saw. Throughout, the
-//! [`old_users`] keep the first release's programs. `cargo xtask upgrade` builds all the programs.
+//! [`old_users`] keep the founder's programs. `cargo xtask upgrade` builds all the programs.
 
 mod case;
 mod cases;
+mod features;
 mod lone;
 mod network;
 mod old_users;
 mod run;
 mod steps;
+mod stopped;
 mod terminal;
 mod trial;
 mod verdict;
@@ -21,16 +23,9 @@ use std::thread;
 
 use clap::{Parser, ValueEnum};
 
-use crate::case::Case;
+use crate::case::{Case, FIRST_LEG, LAST_LEG, LATEST};
 
-/// The release that founds each network.
-const FIRST: &str = "0.1.0";
-/// The release that runs the first one's directories, and hands them over.
-const CARRIER: &str = "0.1.1";
-/// The release under test.
-const LATEST: &str = env!("CARGO_PKG_VERSION");
-
-/// Upgrades networks of the first release under load.
+/// Upgrades networks of earlier releases under load.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask upgrade")]
 struct Options {
@@ -39,23 +34,27 @@ struct Options {
     /// Instead, time the pause in writes at the switch, with 600 provers and optimised programs
     #[arg(long, conflicts_with = "cases")]
     benchmark: bool,
-    /// The first of 12 ports for each case [default: free ones]
+    /// The first of 15 ports for each case [default: free ones]
     #[arg(long, value_name = "PORT")]
     first_port: Option<u16>,
-    /// The folder that holds `coppice`, and `coppice-VERSION` for each earlier release
+    /// The folder that holds `coppice`, and `coppice-VERSION` for each release that hands over. Any
+    /// other release is `VERSION/coppice`, as its users had it
     #[arg(long, hide = true)]
     programs: PathBuf,
-    /// The files of the first release
+    /// The folder that holds each earlier release's files, as `VERSION/source`
     #[arg(long, hide = true)]
-    first_source: PathBuf,
+    sources: PathBuf,
 }
 
 impl Options {
     /// The program of a release.
     fn program(&self, release: &str) -> PathBuf {
-        match release {
-            LATEST => self.programs.join("coppice"),
-            earlier => self.programs.join(format!("coppice-{earlier}")),
+        if release == LATEST {
+            self.programs.join("coppice")
+        } else if [FIRST_LEG.carrier, LAST_LEG.carrier].contains(&release) {
+            self.programs.join(format!("coppice-{release}"))
+        } else {
+            self.programs.join(release).join("coppice")
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Coordinators that the first release founds, each run by its own operator's commands.
+//! Coordinators that an earlier release founds, each run by its own operator's commands.
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -23,8 +23,10 @@ const FOUNDERS: [usize; 5] = [0, 1, 2, 3, LEAVER];
 const NEWCOMER: usize = 4;
 const LEAVER: usize = 5;
 const NODES: u16 = 6;
+/// How many ports the coordinators take. The workers' come after them.
+pub(crate) const NODE_PORTS: u16 = 2 * NODES;
 /// How many ports a network needs.
-pub(crate) const PORTS: u16 = 2 * NODES;
+pub(crate) const PORTS: u16 = NODE_PORTS + 3;
 
 /// A node that is slower than this is asked again.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(20);
@@ -48,10 +50,10 @@ pub(crate) struct Node {
 }
 
 impl Network {
-    /// Holds the coordinator guide's ceremony with the `first` release, and starts the founders.
+    /// Holds the coordinator guide's ceremony with the `first` program, and starts the founders.
     /// The genesis file gets the balances of `funds`, and the given `rules`.
     pub(crate) async fn found(
-        first: &Path,
+        (first, release): (&Path, &str),
         directory: &Path,
         first_port: u16,
         funds: &GenesisFile,
@@ -81,7 +83,7 @@ impl Network {
             })?;
             fs::copy(&path, node.terminal.home.join("genesis.toml"))?;
         }
-        // The first release refuses this unless the latest gives the file the same id.
+        // The founder refuses this unless the latest gives the file the same id.
         let found = format!("genesis found --config node.toml --network {}", genesis.id());
         try_join_all(FOUNDERS.map(|founder| nodes[founder].terminal.run(first, &found))).await?;
 
@@ -90,12 +92,12 @@ impl Network {
         for founder in FOUNDERS {
             network.nodes[founder].start(first).await?;
         }
-        network.wait_until_whole(&FOUNDERS, crate::FIRST).await?;
+        network.wait_until_whole(&FOUNDERS, release).await?;
         Ok(network)
     }
 
-    /// Replaces a founder, with the `first` release.
-    pub(crate) async fn change_members(&mut self, first: &Path) -> Result<()> {
+    /// Replaces a founder, with the `first` program, which is of this `release`.
+    pub(crate) async fn change_members(&mut self, first: &Path, release: &str) -> Result<()> {
         let known = format!("--rpc-url {}", urls(&self.nodes, FOUNDERS));
         let anchor = format!("coordinator anchor --config node.toml {known}");
         self.nodes[NEWCOMER].terminal.run(first, &anchor).await?;
@@ -107,7 +109,7 @@ impl Network {
             node.terminal.run(first, &format!("{replace} {wait}")).await?;
         }
         self.nodes[LEAVER].wait_for_exit().await?;
-        self.wait_until_whole(&MEMBERS, crate::FIRST).await
+        self.wait_until_whole(&MEMBERS, release).await
     }
 
     /// The value of `COPPICE_RPC_URL` that the members publish.
@@ -191,8 +193,8 @@ fn urls(nodes: &[Node], numbers: [usize; 5]) -> String {
     numbers.map(|number| nodes[number].terminal.urls.as_str()).join(",")
 }
 
-/// Edits a TOML file without the latest release's types, which may have keys that the first lacks.
-fn edit(path: &Path, change: impl FnOnce(&mut Table)) -> Result<()> {
+/// Edits a TOML file without the latest release's types, which may have keys that earlier ones lack.
+pub(crate) fn edit(path: &Path, change: impl FnOnce(&mut Table)) -> Result<()> {
     let mut table: Table = fs::read_to_string(path)?.parse()?;
     change(&mut table);
     Ok(fs::write(path, table.to_string())?)

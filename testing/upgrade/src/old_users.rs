@@ -1,4 +1,4 @@
-//! Users who never upgrade: the first release's command line, prover and Python examples.
+//! Users who never upgrade: the founding release's command line, prover and Python examples.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -17,7 +17,7 @@ pub(crate) struct OldUsers {
     operator: Terminal,
     prover: Terminal,
     daemon: Process,
-    /// The final proof of [`EARLY_BATCH`], as the first release served it.
+    /// The final proof of [`EARLY_BATCH`], as the founding release served it.
     pub(crate) early_proof: Vec<u8>,
 }
 
@@ -101,8 +101,8 @@ impl OldUsers {
         Ok(())
     }
 
-    /// Audits the whole history with `program`, which reads the notes that the first release left.
-    pub(crate) async fn audit_with(&self, program: &Path) -> Result<()> {
-        self.operator.run(program, "audit").await.map(drop)
+    /// Audits the whole history with `program`, which reads the notes that the founding release left.
+    pub(crate) async fn audit_with(&self, program: &Path, flags: &str) -> Result<()> {
+        self.operator.run(program, &format!("audit {flags}")).await.map(drop)
     }
 }

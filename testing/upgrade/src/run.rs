@@ -6,14 +6,16 @@ use coppice_lab::live::cluster::PortBlock;
 use coppice_lab::live::{Pace, RunDirectory, Stage};
 use coppice_lab::scenario::{Overrides, Scenario};
 use coppice_market::Rules;
+use coppice_testbed::S3Server;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use crate::case::Case;
+use crate::case::{Case, LATEST};
+use crate::features::Features;
 use crate::network::{self, MEMBERS, Network};
 use crate::old_users::OldUsers;
-use crate::trial::{Narrator, Switch, Trial};
-use crate::{FIRST, LATEST, Options, lone, verdict};
+use crate::trial::{Narrator, Proofs, Switch, Trial};
+use crate::{Options, lone, stopped, verdict};
 
 const PROVERS_PER_PROCESS: usize = 50;
 /// A case that passes without having been staged is played again. One that fails never is.
@@ -29,13 +31,17 @@ pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) 
     };
     for _ in 0..STAGING_ATTEMPTS {
         let directory = RunDirectory::new("upgrade")?;
-        if matches!(case, Case::Lone) {
-            let narrator = Narrator(case, Instant::now());
-            let played = lone::play(options, directory.path(), first_port, narrator).await;
-            return directory.keep_on_error(played).map(drop);
-        }
-        let played = play(case, options, directory.path(), first_port).await;
-        if directory.keep_on_error(played)?.0.is_staged {
+        let (folder, narrator) = (directory.path(), Narrator(case, Instant::now()));
+        let played = match case {
+            Case::Lone | Case::LoneFromFirst => {
+                lone::play(options, folder, first_port, narrator).await.map(|()| true)
+            }
+            Case::Stopped => {
+                stopped::play(options, folder, first_port, narrator).await.map(|()| true)
+            }
+            _ => play(case, options, folder, first_port).await.map(|switch| switch.is_staged),
+        };
+        if directory.keep_on_error(played)?.0 {
             return Ok(());
         }
     }
@@ -45,22 +51,24 @@ pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) 
 }
 
 async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) -> Result<Switch> {
-    let narrator = Narrator(case, Instant::now());
-    let (first, latest) = (options.program(FIRST), options.program(LATEST));
-    let (scenario, rules) = match case {
-        Case::Benchmark => (include_str!("../benchmark.toml"), toml::Table::new()),
-        // In milliseconds. An honest prover on a starved machine must not run out of time.
-        _ => (
-            include_str!("../load.toml"),
-            toml::toml! { lease_allowance = 60_000 offer_lifetime = 10_000 },
-        ),
-    };
-    let stage = Stage::new(Scenario::parse(scenario, Overrides::default())?, Pace::REAL);
+    let (narrator, leg) = (Narrator(case, Instant::now()), case.leg());
+    let (first, latest) = (options.program(leg.founder), options.program(LATEST));
+    let (scenario, rules) = setting(case);
+    let stage = Stage::new(Scenario::parse(&scenario, Overrides::default())?, Pace::REAL);
     let (funds, cheats) = (Load::genesis(&stage, Rules::default()), verdict::cheats(&stage));
 
-    let mut network = Network::found(&first, directory, first_port, &funds, rules).await?;
-    network.change_members(&first).await?;
+    let founder = (first.as_path(), leg.founder);
+    let mut network = Network::found(founder, directory, first_port, &funds, rules).await?;
+    network.change_members(&first, leg.founder).await?;
     let mut old_users = OldUsers::begin(first.clone(), directory, network.urls()).await?;
+    let (mut features, mut store) = (None, None);
+    if case == Case::Rolling {
+        let ports = first_port + network::NODE_PORTS;
+        features = Some(Features::begin(first.clone(), directory, &network, ports).await?);
+    }
+    if matches!(case, Case::Rolling | Case::RollingFromFirst) {
+        store = S3Server::start(directory).await;
+    }
     narrator.say("founded, with a change of members, an abandon and a final proof");
 
     let mut load =
@@ -68,7 +76,8 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
     if !options.benchmark {
         load.probe_every(PROBE_INTERVAL);
     }
-    let (mut trial, mut switch) = (Trial { options, network, clock: load.clock(), narrator }, None);
+    let (clock, old_proofs, mut switch) = (load.clock(), Proofs::new(), None);
+    let mut trial = Trial { options, network, leg, features, store, old_proofs, clock, narrator };
     let work = async {
         trial.wait_for_a_slash().await?;
         switch = Some(case.play(&mut trial).await?);
@@ -80,11 +89,16 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
     verdict::check_report(&played.report)?;
     let (mut network, switch) = (trial.network, switch.context("the case never ended")?);
 
+    if let Some(features) = trial.features {
+        features.carry_on(&network).await?;
+    }
     old_users.carry_on().await?;
-    old_users.run_python_examples(&options.first_source).await?;
-    old_users.audit_with(&first).await?;
-    old_users.audit_with(&latest).await?;
-    let ledger = verdict::read_from_each_member(&network, &old_users.early_proof).await?;
+    old_users.run_python_examples(&options.sources.join(leg.founder).join("source")).await?;
+    old_users.audit_with(&first, "").await?;
+    old_users.audit_with(&latest, "").await?;
+    old_users.audit_with(&latest, "--full").await?;
+    let ledger =
+        verdict::read_from_each_member(&network, &old_users.early_proof, &trial.old_proofs).await?;
     verdict::check_slashes(&ledger, &cheats)?;
     let carried = verdict::leases_won_across(&switch, &ledger, &network).await?;
     network.check_processes()?;
@@ -96,4 +110,20 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
          the switch, where writes paused for {pause:.2?}"
     ));
     Ok(Switch { is_staged: switch.is_staged && carried > 0, ..switch })
+}
+
+/// The load's scenario, and the rules that differ from the defaults.
+fn setting(case: Case) -> (String, toml::Table) {
+    let load = include_str!("../load.toml");
+    // In milliseconds. An honest prover on a starved machine must not run out of time.
+    let mut rules = toml::toml! { lease_allowance = 60_000 offer_lifetime = 10_000 };
+    match case {
+        Case::Benchmark => (include_str!("../benchmark.toml").into(), toml::Table::new()),
+        Case::Rolling => {
+            // So an amendment stays pending throughout. Proofs of this size go to workers.
+            rules.insert("unbonding_delay".into(), 7_200_000.into());
+            (load.replace("[work]\n", "[work]\nproof_bytes = 10_000\n"), rules)
+        }
+        _ => (load.into(), rules),
+    }
 }

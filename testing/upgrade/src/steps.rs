@@ -8,13 +8,16 @@ use anyhow::{Context, Result, ensure};
 use coppice_proof::Digest;
 use tokio::process::Child;
 
-use crate::network::MEMBERS;
+use crate::case::{LAST_LEG, LATEST};
+use crate::network::{MEMBERS, edit};
 use crate::terminal::{spawn_briefly, wait_for};
 use crate::trial::{Switch, Trial};
-use crate::{FIRST, LATEST};
+use crate::verdict::final_proofs;
 
 /// The command with which a node's operator consents to the upgrade.
 pub(crate) const UPGRADE: &str = "coordinator upgrade --config node.toml";
+/// The least that a history store may leave on the disk.
+const LOCAL_BYTES: u64 = 1_000_000_000;
 
 impl Trial<'_> {
     /// Runs `upgrade`, and meanwhile watches for the moment at which the rules change.
@@ -22,6 +25,12 @@ impl Trial<'_> {
         &mut self,
         upgrade: impl AsyncFnOnce(&mut Self) -> Result<()>,
     ) -> Result<Switch> {
+        for (batch, digest) in final_proofs(&self.network.client).await? {
+            self.old_proofs.entry(batch).or_insert(digest);
+        }
+        if let Some(features) = &mut self.features {
+            features.before_the_switch(&self.network).await?;
+        }
         let (client, began) = (self.network.client.clone(), self.clock.now());
         let mut before = client.market().await?.lease_time;
         let old_version = client.membership().await?.latest().version;
@@ -43,7 +52,34 @@ impl Trial<'_> {
         for &node in &running[..MEMBERS.len() / 2 + 1] {
             self.consent(node).await?;
         }
-        self.network.wait_until_whole(running, LATEST).await
+        self.network.wait_until_whole(running, self.leg.next).await
+    }
+
+    /// Takes a network that has passed its first switch through the last.
+    pub(crate) async fn switch_again(&mut self, running: &[usize]) -> Result<Switch> {
+        self.leg = LAST_LEG;
+        self.switch(async |trial| trial.agree(running).await).await
+    }
+
+    /// Gives a node what 0.1.1 rejects, from its next start on: a history store, and a backend that
+    /// the genesis file does not list.
+    pub(crate) fn add_later_settings(&self, node: usize) -> Result<()> {
+        let backend = format!("{} backend example", self.options.program(LATEST).display());
+        let store = self.store.as_ref().map(|it| toml::Value::try_from(it.config(LOCAL_BYTES)));
+        let store = store.transpose()?.map(|store| ("history_store".into(), store));
+        edit(&self.network.nodes[node].terminal.home.join("node.toml"), |config| {
+            config.insert("backends".into(), toml::toml! { example = backend }.into());
+            config.extend(store);
+        })
+    }
+
+    /// Has each node suffer its loss, given as a shell's script, and become whole again.
+    pub(crate) async fn lose(&mut self, losses: &[(usize, &str)]) -> Result<()> {
+        for &(node, loss) in losses {
+            self.restart(node, LATEST, self.leg.next, loss).await?;
+            self.narrator.say(&format!("node {node} is whole after `{loss}`"));
+        }
+        Ok(())
     }
 
     pub(crate) async fn consent(&self, node: usize) -> Result<()> {
@@ -74,10 +110,7 @@ impl Trial<'_> {
         script: &str,
     ) -> Result<()> {
         self.network.nodes[node].stop().await?;
-        let terminal = &self.network.nodes[node].terminal;
-        let mut shell = terminal.command(Path::new("sh"), "-ec")?;
-        shell.arg(script);
-        terminal.finish(shell).await?;
+        self.network.nodes[node].terminal.shell(script).await?;
         self.start(node, start).await?;
         self.network.wait_until_whole(&[node], runs).await
     }
@@ -92,12 +125,15 @@ impl Trial<'_> {
         Ok(())
     }
 
-    /// Restarts a node of the first release until it follows another.
+    /// Restarts a node of the founding release until it follows another.
     pub(crate) async fn move_the_lead_from(&mut self, node: usize) -> Result<()> {
         wait_for("another leader", async || {
             let Some(status) = self.network.nodes[node].status().await else { return Ok(None) };
             if status.leader == Some(status.coordinator) {
-                return self.restart(node, FIRST, FIRST, "").await.map(|()| None);
+                return self
+                    .restart(node, self.leg.founder, self.leg.founder, "")
+                    .await
+                    .map(|()| None);
             }
             Ok(status.leader.map(drop))
         })
@@ -131,8 +167,8 @@ impl Trial<'_> {
         ensure!(!has_succeeded && said.contains("cargo xtask install"), "no advice in:\n{said}");
         ensure!(digests(&data)? == before, "a node without its carrier has changed its data");
         fs::remove_file(alone)?;
-        self.start(number, FIRST).await?;
-        self.network.wait_until_whole(&[number], FIRST).await
+        self.start(number, self.leg.founder).await?;
+        self.network.wait_until_whole(&[number], self.leg.founder).await
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 /// Only a case that has failed waits this long, however starved the machine is.
 pub(crate) const PATIENCE: Duration = Duration::from_mins(10);
+pub(crate) const PASSWORD: &str = "play-money";
 const POLL: Duration = Duration::from_millis(100);
 /// How many of a log's last lines an error quotes.
 const QUOTED_LINES: usize = 8;
@@ -20,18 +21,21 @@ pub(crate) struct Terminal {
     pub(crate) home: PathBuf,
     /// The value of `COPPICE_RPC_URL`.
     pub(crate) urls: String,
+    /// The value of `COPPICE_BACKEND`.
+    pub(crate) backend: Option<String>,
 }
 
 impl Terminal {
     pub(crate) fn new(home: PathBuf, urls: String) -> Result<Self> {
         fs::create_dir_all(&home)?;
-        Ok(Self { home, urls })
+        Ok(Self { home, urls, backend: None })
     }
 
     pub(crate) fn command(&self, program: &Path, arguments: &str) -> Result<Command> {
         let mut command = process::command(program, &self.home.join("log"))?;
         command.args(arguments.split_whitespace()).current_dir(&self.home).env("HOME", &self.home);
-        command.env("COPPICE_RPC_URL", &self.urls).env("COPPICE_PASSWORD", "play-money");
+        command.env("COPPICE_RPC_URL", &self.urls).env("COPPICE_PASSWORD", PASSWORD);
+        command.envs(self.backend.iter().map(|backend| ("COPPICE_BACKEND", backend)));
         command.env("COPPICE_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
         Ok(command)
     }
@@ -43,6 +47,13 @@ impl Terminal {
     /// Runs a program that must succeed, and returns its standard output.
     pub(crate) async fn run(&self, program: &Path, arguments: &str) -> Result<String> {
         self.finish(self.command(program, arguments)?).await
+    }
+
+    /// The same for a shell's `script`.
+    pub(crate) async fn shell(&self, script: &str) -> Result<()> {
+        let mut shell = self.command(Path::new("sh"), "-ec")?;
+        shell.arg(script);
+        self.finish(shell).await.map(drop)
     }
 
     /// The same for a command that has been prepared.

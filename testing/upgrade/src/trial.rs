@@ -1,22 +1,35 @@
 //! What every case works with: a network under load, and the moment of its switch.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use coppice_lab::live::Clock;
 use coppice_market::LeaseTime;
+use coppice_proof::{Digest, RollupName, Sequence};
 use coppice_protocol::RecentQuery;
+use coppice_testbed::S3Server;
 
 use crate::Options;
-use crate::case::Case;
+use crate::case::{Case, Leg};
+use crate::features::Features;
 use crate::network::Network;
 use crate::terminal::wait_for;
+
+/// The digest of each batch's final proof.
+pub(crate) type Proofs = BTreeMap<(RollupName, Sequence), Digest>;
 
 /// A network under load, as a case sees it.
 pub(crate) struct Trial<'a> {
     pub(crate) options: &'a Options,
     pub(crate) network: Network,
+    /// The releases around the next switch, or around the last.
+    pub(crate) leg: Leg,
+    pub(crate) features: Option<Features>,
+    pub(crate) store: Option<S3Server>,
+    /// Those that were final before the latest switch, as the release of that time served them.
+    pub(crate) old_proofs: Proofs,
     /// The clock of the load's observations.
     pub(crate) clock: Clock,
     pub(crate) narrator: Narrator,

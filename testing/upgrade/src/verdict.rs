@@ -5,18 +5,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use coppice_client::Client;
 use coppice_lab::history::{Fact, Observation};
 use coppice_lab::live::Stage;
 use coppice_lab::report::Report;
 use coppice_market::{Entry, Reason};
-use coppice_proof::{Address, BatchId};
+use coppice_proof::{Address, BatchId, BatchQuery, Digest, Sequence};
 use coppice_protocol::{AttemptsQuery, LedgerQuery};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::network::{MEMBERS, Network};
 use crate::old_users::EARLY_BATCH;
-use crate::trial::Switch;
+use crate::trial::{Proofs, Switch};
 
 /// Nothing acknowledged is lost, no job is redone, and every batch is final inside its window.
 pub(crate) fn check_report(report: &Report) -> Result<()> {
@@ -42,16 +43,20 @@ pub(crate) fn check_slashes(ledger: &[Entry], cheats: &BTreeSet<Address>) -> Res
 }
 
 /// Returns the ledger, once each member alone has given all of it, the evidence for its slashes,
-/// and the `early_proof` from before the upgrade.
+/// and the `early_proof` and all other `old_proofs` from before the upgrade.
 pub(crate) async fn read_from_each_member(
     network: &Network,
     early_proof: &[u8],
+    old_proofs: &Proofs,
 ) -> Result<Vec<Entry>> {
     let length = network.client.market().await?.supply.next_serial as usize;
     let read = async |member: usize| {
         let client = &network.nodes[member].client;
         let proof = client.final_proof(EARLY_BATCH.parse::<BatchId>()?).await?;
         ensure!(proof == early_proof, "node {member} has another proof of {EARLY_BATCH}");
+        let proofs = final_proofs(client).await?;
+        let altered = old_proofs.iter().find(|(batch, digest)| proofs.get(batch) != Some(digest));
+        ensure!(altered.is_none(), "node {member} has another proof than {altered:?}");
         let ledger = client.follow_ledger(LedgerQuery::default()).take(length);
         let (ledger, mut evidence) = (ledger.try_collect::<Vec<_>>().await?, Vec::new());
         for entry in &ledger {
@@ -59,11 +64,24 @@ pub(crate) async fn read_from_each_member(
                 evidence.push(client.slash(lease).await?);
             }
         }
-        Ok((ledger, evidence))
+        Ok((ledger, evidence, proofs))
     };
     let mut histories = try_join_all(MEMBERS.map(read)).await?;
     ensure!(histories.iter().all(|it| *it == histories[0]), "the members' histories differ");
     Ok(histories.swap_remove(0).0)
+}
+
+/// Reads every final proof.
+pub(crate) async fn final_proofs(client: &Client) -> Result<Proofs> {
+    let rollups = client.rollups().await?;
+    let batches = rollups.iter().flat_map(|rollup| {
+        (0..rollup.next_final.0).map(|number| (rollup.registration.name, Sequence(number)))
+    });
+    let read = async |(name, sequence)| {
+        let proof = client.final_proof(BatchQuery::latest(name, sequence)).await?;
+        anyhow::Ok(((name, sequence), Digest::of(&proof)))
+    };
+    futures::stream::iter(batches).map(read).buffer_unordered(16).try_collect().await
 }
 
 /// How many leases were claimed under the old rules and won under the new.

@@ -92,8 +92,8 @@ pub enum NodeError {
     #[error("this node has entries to apply under the rules of release {}; run that first", PREVIOUS.name)]
     Premature,
     #[error(
-        "this node needs release {} until the network has been upgraded, and {} is missing; nothing \
-         was changed. Install both programs with `cargo xtask install`", PREVIOUS.name, .0.display()
+        "this node needs {} until the network has been upgraded, and it is missing; nothing was \
+         changed. Install all the programs with `cargo xtask install`", .0.display()
     )]
     NoPreviousRelease(PathBuf),
     #[error(

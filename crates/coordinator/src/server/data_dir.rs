@@ -15,7 +15,7 @@ use coppice_worker::disk::{claim_directory, with_checksum};
 use crate::layout::LAYOUT;
 use crate::machine::Disk;
 use crate::machine::disk::Ballast;
-use crate::upgrade::PREVIOUS;
+use crate::upgrade::{EARLIER, PREVIOUS};
 use crate::{Config, Node, NodeError};
 
 /// Opens the log's part of the directory, which also locks out a second process.
@@ -29,9 +29,10 @@ pub(super) async fn open_log(
     let (data_dir, directory) = (&config.data_dir, config.watermark_dir.clone());
     let place = WatermarkPlace { directory, owner: owner.clone(), is_enabled: config.watermark };
     let claim_as = |layout| claim_directory(data_dir, &format!("{owner}\n{layout}"));
-    let layouts = [LAYOUT, PREVIOUS.layout].map(|number| format!("layout {number}"));
-    // The second claim only mends a damaged note of the previous release.
-    let note = claim_as(&layouts[0]).and_then(|_| claim_as(&layouts[1]));
+    let numbers = [LAYOUT].into_iter().chain(EARLIER.iter().rev().map(|release| release.layout));
+    let layouts = Vec::from_iter(numbers.map(|number| format!("layout {number}")));
+    // The later claims only mend a damaged note of an earlier release.
+    let note = layouts.iter().try_fold(String::new(), |_, layout| claim_as(layout));
     let note = note.map_err(NodeError::DataDirectory)?;
     let mut lines = note.lines();
     match (lines.next().unwrap_or_default(), lines.next().unwrap_or("an unnumbered layout")) {
@@ -52,15 +53,22 @@ fn owner(coordinator: Address, network: NetworkId) -> String {
     format!("coordinator {coordinator} of network {network}")
 }
 
-/// Notes that the directory of a running `node` has this `layout`. Earlier releases go by that note.
-pub(super) fn relabel(data_dir: &Path, node: &Node, layout: u32) -> io::Result<()> {
-    let text = format!("{}\nlayout {layout}", owner(node.address(), node.genesis().id()));
-    let (note, sound) = (data_dir.join("owner"), with_checksum(&text));
-    if fs::read(&note)? == sound.as_bytes() {
-        Ok(())
-    } else {
-        durable::replace(&note, sound.as_bytes())
-    }
+/// Notes that the directory of a running `node` has this release's layout, which shuts earlier ones out.
+pub(super) fn take_over(data_dir: &Path, node: &Node) -> io::Result<()> {
+    let (path, own) = (data_dir.join("owner"), note(node, LAYOUT));
+    if fs::read(&path)? == own { Ok(()) } else { durable::replace(&path, &own) }
+}
+
+/// Lets the previous release in. A note of an earlier layout stays, so that its release can still go back.
+pub(super) fn give_back(data_dir: &Path, node: &Node) -> io::Result<()> {
+    let path = data_dir.join("owner");
+    let is_own = fs::read(&path)? == note(node, LAYOUT);
+    if is_own { durable::replace(&path, &note(node, PREVIOUS.layout)) } else { Ok(()) }
+}
+
+fn note(node: &Node, layout: u32) -> Vec<u8> {
+    let owner = owner(node.address(), node.genesis().id());
+    with_checksum(&format!("{owner}\nlayout {layout}")).into_bytes()
 }
 
 pub(super) async fn open_storage(
@@ -141,6 +149,18 @@ mod tests {
         for end in [0, 1, line - 1, line + 3, line + "\nlayout ".len(), sound.len() - 20] {
             fs::write(&note, &sound[..end]).unwrap();
             open_as(folder.path(), 1).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_directory_of_each_earlier_release_opens_and_keeps_its_note() {
+        let owner = owner(Address::from([1; 20]), NetworkId(Digest::ZERO));
+        for layout in [26, 29] {
+            let folder = tempfile::tempdir().unwrap();
+            claim_directory(folder.path(), &format!("{owner}\nlayout {layout}")).unwrap();
+            let theirs = fs::read(folder.path().join("owner")).unwrap();
+            open_as(folder.path(), 1).await.unwrap();
+            assert_eq!(fs::read(folder.path().join("owner")).unwrap(), theirs);
         }
     }
 

@@ -17,7 +17,7 @@ use super::{data_dir, rewrite_data_dir, saved_anchor};
 use crate::layout::LAYOUT;
 use crate::log::layout_of;
 use crate::replica::Handover;
-use crate::upgrade::{PREVIOUS, Releases, handover_file};
+use crate::upgrade::{Releases, handover_file};
 use crate::{Config, Node, NodeError};
 
 /// How often a node with no state looks whether the previous release should run.
@@ -43,17 +43,16 @@ impl Succession {
     }
 
     fn read_blocking(config: &Config, genesis: &GenesisFile) -> Result<Self, NodeError> {
-        let is_earlier = |anchor: Anchor| genesis.rules_version(anchor.latest()) < VERSION;
-        let began_earlier = is_earlier(Anchor::of_founders(genesis));
+        let version_of = |anchor: Anchor| genesis.rules_version(anchor.latest());
+        let began_earlier = version_of(Anchor::of_founders(genesis)) < VERSION;
         let has_own_snapshot = began_earlier && has_own_snapshot(&config.data_dir);
         let (releases, mut handover, mut seems_earlier) = (Releases::find(), None, false);
         if began_earlier && !has_own_snapshot {
             handover = handover_file::load(&config.data_dir)?;
-            seems_earlier = handover.is_none()
-                && !Releases::follows_previous()
-                && is_earlier(saved_anchor(config)?);
-            if seems_earlier {
-                releases.previous()?;
+            if handover.is_none() && !Releases::follows_previous() {
+                let version = version_of(saved_anchor(config)?);
+                releases.check_installed(version)?;
+                seems_earlier = version < VERSION;
             }
             rewrite_data_dir(&config.data_dir)?;
         }
@@ -72,7 +71,7 @@ impl Succession {
         };
         let left = match failure {
             NodeError::Superseded => hand_over(node, data_dir).await,
-            NodeError::Premature => data_dir::relabel(data_dir, node, PREVIOUS.layout),
+            NodeError::Premature => data_dir::give_back(data_dir, node),
             _ => Ok(()),
         };
         left.map_or_else(NodeError::DataDirectory, |()| failure)
@@ -85,7 +84,7 @@ impl Succession {
             () = node.core.replica.switch.until_taken_over() => {}
             () = self.until_previous_is_needed(node) => return Err(NodeError::Premature),
         }
-        data_dir::relabel(data_dir, node, LAYOUT).map_err(NodeError::DataDirectory)?;
+        data_dir::take_over(data_dir, node).map_err(NodeError::DataDirectory)?;
         if self.has_own_snapshot {
             handover_file::remove(data_dir).map_err(NodeError::DataDirectory)?;
         }

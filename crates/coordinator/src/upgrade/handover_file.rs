@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use coppice_market::VERSION;
+use coppice_market::{FIRST_VERSION, VERSION};
 use coppice_proof::Digest;
 use coppice_protocol::durable;
 
@@ -54,12 +54,12 @@ fn decode(state: &[u8]) -> Result<Handover, NodeError> {
     tree.and_then(migrate).map_err(NodeError::Migration)
 }
 
-/// Deletes what the previous release has left, if anything.
+/// Deletes what the earlier releases have left, if anything.
 pub(crate) fn remove(data_dir: &Path) -> io::Result<()> {
-    match fs::remove_file(path(data_dir, VERSION)) {
+    (FIRST_VERSION + 1..=VERSION).try_for_each(|it| match fs::remove_file(path(data_dir, it)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed,
-    }
+    })
 }
 
 /// Migrates what the previous release's [`trial_handover`] gave, and throws the result away.

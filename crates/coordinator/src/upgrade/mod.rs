@@ -11,6 +11,9 @@
 //! | is offered a later release's snapshot | executes the next release, which takes that snapshot |
 //! | has no state, and is sent earlier entries or an earlier snapshot | executes the previous release |
 //!
+//! Each release knows only the hand-over from the one before it, so a node that is further behind
+//! goes down the chain of programs, and up again.
+//!
 //! The log, the vote and the watermark stay as they are throughout, so consensus sees only a restart.
 
 pub(crate) mod handover_file;
@@ -19,5 +22,6 @@ mod previous;
 mod releases;
 
 pub use self::handover_file::{trial_handover, try_migration};
+pub(crate) use self::previous::{EARLIER, releases_from};
 pub use self::previous::{PREVIOUS, Release};
 pub use self::releases::{Releases, inherited_key};

@@ -12,7 +12,7 @@ use std::process::Command;
 use coppice_market::VERSION;
 use coppice_protocol::Key;
 
-use super::PREVIOUS;
+use super::{PREVIOUS, Release, releases_from};
 use crate::NodeError;
 
 /// The later programs that wait for their turn, nearest first, written like `PATH`.
@@ -41,7 +41,16 @@ impl Releases {
 
     /// The previous release's program, which is beside this one.
     pub fn previous(&self) -> Result<PathBuf, NodeError> {
-        let path = self.own.with_file_name(format!("coppice-{}", PREVIOUS.name));
+        self.program(&PREVIOUS)
+    }
+
+    /// Fails unless a node can get here from this `version` of the rules.
+    pub(crate) fn check_installed(&self, version: u32) -> Result<(), NodeError> {
+        releases_from(version).iter().try_for_each(|release| self.program(release).map(drop))
+    }
+
+    fn program(&self, release: &Release) -> Result<PathBuf, NodeError> {
+        let path = self.own.with_file_name(format!("coppice-{}", release.name));
         if path.is_file() { Ok(path) } else { Err(NodeError::NoPreviousRelease(path)) }
     }
 

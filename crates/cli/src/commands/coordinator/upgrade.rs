@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use coppice_client::{Client, Signer};
-use coppice_coordinator::{Config, PREVIOUS, Releases, saved_anchor, try_migration};
+use coppice_coordinator::{Config, PREVIOUS, Releases, inherited_key, saved_anchor, try_migration};
 use coppice_market::{Membership, Proposal, VERSION};
 use coppice_proof::Address;
-use coppice_protocol::{GenesisFile, RpcUrl};
+use coppice_protocol::{GenesisFile, Key, RpcUrl};
 use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
@@ -20,7 +20,8 @@ const EXAMPLES: &str = "\
 First install the new release on every coordinator, and restart the nodes one at a time. They go on
 under the old rules, and you can still go back. Then each coordinator runs this command on its node's
 machine. It tries the migration on a copy of the node's state, and consents. Once a majority has, all
-nodes switch at the same entry of the log. There is no going back after that.
+nodes switch at the same entry of the log. There is no going back after that. A network that is
+two releases behind switches twice, and a majority runs this for each switch.
 
 Example:
   coppice coordinator upgrade --config north/node.toml --wait";
@@ -45,13 +46,17 @@ pub(crate) async fn run(
     Arguments { wait, node, mut network }: Arguments,
     output: Output,
 ) -> Outcome {
-    let (config, key) = node.load()?;
+    let key = inherited_key().context("cannot take the key from the other release's program")?;
+    let (config, key) = node.load_with(key)?;
     let (genesis, anchor) = (GenesisFile::load(&config.genesis)?, saved_anchor(&config)?);
     let urls = Vec::from_iter(anchor.voters().map(|member| RpcUrl::of(member).to_string()));
     network.fall_back_on(&urls, Some(genesis.id()));
     let client = network.lasting_client()?;
-    let membership = client.agreed_membership().await?;
+    let membership = between_switches(&client, &genesis).await?;
     let mut proposal = membership.latest().clone();
+    if genesis.rules_version(&proposal) + 1 < VERSION {
+        return leave_to_previous(&key);
+    }
     if genesis.rules_version(&proposal) < VERSION {
         check_members(&membership)?;
         check_nodes(&client, &config, key.address()).await?;
@@ -61,6 +66,32 @@ pub(crate) async fn run(
         Signer::new(client.clone(), key).consent(proposal.clone()).await?;
     }
     report(&client, &proposal, wait, output).await
+}
+
+/// The membership, once a switch to an earlier release is over. That needs nobody, and takes seconds.
+async fn between_switches(client: &Client, genesis: &GenesisFile) -> Outcome<Membership> {
+    loop {
+        let membership = client.agreed_membership().await?;
+        let [from, to] = [membership.present(), membership.latest()];
+        let [from, to] = [from, to].map(|era| genesis.rules_version(era));
+        if from == to || to == VERSION {
+            return Ok(membership);
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// Only the release that follows the network's rules can try their migration.
+fn leave_to_previous(key: &Key) -> Outcome {
+    let releases = Releases::find();
+    let previous = releases.previous()?;
+    tracing::warn!(
+        "the network has to pass through release {}, and this consents to that; when it has \
+         switched, a majority runs this command again",
+        PREVIOUS.name
+    );
+    drop(crate::Cleanup);
+    Err(anyhow::Error::from(releases.execute_previous(&previous, key)).into())
 }
 
 fn refusal(code: &str, advice: impl std::fmt::Display) -> Outcome {
