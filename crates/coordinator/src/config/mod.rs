@@ -159,10 +159,14 @@ impl Config {
     pub fn load(path: &Path) -> Result<Config, ConfigError> {
         let text = fs::read_to_string(path)
             .map_err(|error| ConfigError::Unreadable { path: path.into(), error })?;
-        let mut config: Config = toml::from_str(&text)
+        let config: Config = toml::from_str(&text)
             .map_err(|error| ConfigError::Invalid { path: path.into(), error: error.into() })?;
+        Ok(config.relative_to(path.parent().unwrap_or(Path::new(""))))
+    }
 
-        let folder = path.parent().unwrap_or(Path::new(""));
+    /// The same settings, with each relative path begun at `folder`.
+    pub fn relative_to(self, folder: &Path) -> Config {
+        let mut config = self;
         let required = [&mut config.data_dir, &mut config.key, &mut config.genesis];
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         let optional = [&mut config.anchor, &mut config.clock_offset_file].into_iter().flatten();
@@ -172,7 +176,7 @@ impl Config {
         }
         config.watermark_dir = folder.join(&config.watermark_dir);
         config.backends.values_mut().for_each(|program| program.anchor(folder));
-        Ok(config)
+        config
     }
 
     /// The text of a new coordinator's file, in which every setting is explained. It expects the

@@ -3,10 +3,9 @@
 //! Every release reads these two variables and the key, so their form never changes.
 
 use std::env;
-use std::ffi::OsString;
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
 use coppice_market::VERSION;
@@ -51,9 +50,9 @@ impl Releases {
     }
 
     /// Becomes the `previous` release, which will execute this one again. Returns only if that fails.
-    pub fn execute_previous(&self, previous: &Path, key: &Key) -> io::Error {
+    pub fn execute_previous(&self, previous: Command, key: &Key) -> io::Error {
         let successors = [std::slice::from_ref(&self.own), &self.successors].concat();
-        execute(previous, env::args_os().skip(1), &successors, key)
+        execute(previous, &successors, key)
     }
 
     /// Whether a later release waits for its turn.
@@ -68,27 +67,24 @@ impl Releases {
         };
         // The operator vouched for the disk as it was at the first start.
         let arguments = env::args_os().skip(1).filter(|argument| argument != "--trust-disk");
-        execute(next, arguments, later, key)
+        let mut next = Command::new(next);
+        next.args(arguments);
+        execute(next, later, key)
     }
 }
 
 /// The key goes through a pipe, since nobody is there to type a password at the switch.
-fn execute(
-    program: &Path,
-    arguments: impl Iterator<Item = OsString>,
-    successors: &[PathBuf],
-    key: &Key,
-) -> io::Error {
-    let prepare = || {
+fn execute(mut command: Command, successors: &[PathBuf], key: &Key) -> io::Error {
+    let mut prepare = || {
         let (reader, mut writer) = io::pipe()?;
         writer.write_all(key.secret())?;
-        let mut command = Command::new(program);
-        command.args(arguments).stdin(reader).env(EXECUTED_BY, VERSION.to_string());
+        command.stdin(reader).env(EXECUTED_BY, VERSION.to_string());
         command.env(SUCCESSORS, env::join_paths(successors).map_err(io::Error::other)?);
-        io::Result::Ok(command)
+        io::Result::Ok(())
     };
-    let cause = prepare().map_or_else(|cause| cause, |mut command| command.exec());
-    io::Error::new(cause.kind(), format!("cannot execute {}: {cause}", program.display()))
+    let cause = prepare().map_or_else(|cause| cause, |()| command.exec());
+    let program = command.get_program().display();
+    io::Error::new(cause.kind(), format!("cannot execute {program}: {cause}"))
 }
 
 /// The node's key, if another release's program has executed this one. Call it at most once.

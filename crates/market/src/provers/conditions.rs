@@ -66,10 +66,12 @@ impl Market {
         self.review_floors();
     }
 
-    /// Notes that a batch with this `price` has closed.
+    /// Notes that a batch with this `price` has closed. An amendment may close one between its cut of
+    /// the price and its count, which then finds what is left.
     pub(crate) fn note_closed_batch(&mut self, price: Amount) {
-        if price > self.rules.price {
-            let dearer = self.dearer_batches.as_mut().expect("the amendment has counted the batch");
+        if price > self.rules.price
+            && let Some(dearer) = &mut self.dearer_batches
+        {
             dearer.count -= 1;
             if dearer.count == 0 {
                 self.dearer_batches = None;

@@ -3,6 +3,7 @@
 use coppice_market::*;
 use coppice_proof::{Address, BatchId, Digest, Epoch, Sequence, State, SystemName};
 
+use crate::amendments::set;
 use crate::world::*;
 
 fn registered() -> BatchTerms {
@@ -149,4 +150,21 @@ fn a_proved_batch_of_a_suspended_system_is_final_only_after_the_resumption() {
     assert_eq!(next_final(&world), 1);
     world.amend(&[Change::ResumeSystem(other_system())]);
     assert_eq!((next_final(&world), world.market.supply().escrowed), (3, Amount::ZERO));
+}
+
+#[test]
+fn one_amendment_may_cut_the_price_and_make_a_dearer_batch_final() {
+    let mut world = World::new(Policy::Race, 0);
+    world.admit(kestrel(0));
+    world.set_terms(1, moved()).unwrap();
+    world.admit(kestrel(1));
+    world.join_only(BEN, other_system());
+    world.prove_everything(BEN);
+    world.agree_to(&[Change::SuspendSystem(other_system())]);
+    world.join_only(ADA, system());
+    world.prove_everything(ADA);
+
+    world.amend(&[set("price", 900), Change::ResumeSystem(other_system())]);
+    let next_final = world.market.rollup(kestrel(0).rollup).unwrap().next_final.0;
+    assert_eq!((next_final, world.market.supply().escrowed), (2, Amount::ZERO));
 }

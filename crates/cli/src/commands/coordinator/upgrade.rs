@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use coppice_client::{Client, Signer};
-use coppice_coordinator::{Config, PREVIOUS, Releases, saved_anchor, try_migration};
+use coppice_coordinator::{Config, PREVIOUS, Releases, inherited_key, saved_anchor, try_migration};
 use coppice_market::{Membership, Proposal, VERSION};
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFile, RpcUrl};
@@ -45,7 +45,8 @@ pub(crate) async fn run(
     Arguments { wait, node, mut network }: Arguments,
     output: Output,
 ) -> Outcome {
-    let (config, key) = node.load()?;
+    let key = inherited_key().context("cannot take the key from the other release's program")?;
+    let (config, key) = node.load_with(key)?;
     let (genesis, anchor) = (GenesisFile::load(&config.genesis)?, saved_anchor(&config)?);
     let urls = Vec::from_iter(anchor.voters().map(|member| RpcUrl::of(member).to_string()));
     network.fall_back_on(&urls, Some(genesis.id()));

@@ -1,5 +1,7 @@
 //! `coppice node`
 
+mod earlier_settings;
+
 use std::io;
 
 use anyhow::Context;
@@ -43,6 +45,7 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     guard_secrets();
+    earlier_settings::take_back().context("cannot go back to this release's settings")?;
     let key = inherited_key().context("cannot take the key from the other release's program")?;
     let (config, key) = arguments.node.load_with(key)?;
     if arguments.print_config {
@@ -60,14 +63,14 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
             failure = misnamed => outcome = Err(failure),
         }
     };
-    let ended = coppice_coordinator::run(config, key.clone(), stop).await;
+    let ended = coppice_coordinator::run(config.clone(), key.clone(), stop).await;
     match ended {
         Err(NodeError::Superseded) if releases.has_next() => {
             give_way(signals, || releases.execute_next(&key))?;
         }
         Err(NodeError::Premature) => {
-            let previous = releases.previous()?;
-            give_way(signals, || releases.execute_previous(&previous, &key))?;
+            let previous = earlier_settings::command(&releases.previous()?, &config)?;
+            give_way(signals, || releases.execute_previous(previous, &key))?;
         }
         // That is no failure, and a supervisor should not start the node again.
         Err(removed @ NodeError::Removed(_)) => tracing::warn!("{removed}"),
