@@ -84,7 +84,7 @@ mod tests {
 
     use super::*;
 
-    /// The previous release's program wrote this under load, after a slash.
+    /// The previous release's program wrote this under load, after a slash, with every feature in use.
     const PREVIOUS_FILE: &[u8] = include_bytes!("migration/previous.handover");
 
     fn load_from(file: &[u8]) -> Result<Option<Handover>, NodeError> {
