@@ -31,3 +31,8 @@ On the simulated clock, the worst of 20 kills and freezes is 0.34 s at 2 ms, 0.4
 
 `leader-loss.toml` on a shared machine of 32 cores paused for 0.52 to 0.55 s in its last 16 faults, at a load average near 50. Its first 24, at a load average of
 up to 93, paused for 0.58 to 1.29 s: slow pings lengthen the timeout, as they should.
+
+## Since then
+
+The timeout for a silent leader is gone again, and the stall of 0.75 s is back in its test. On slow disks a needless election cost
+[a minute or more](bugs/elections-on-slow-disks.md). Only a leader that refuses a ping is still replaced early.
