@@ -9,7 +9,10 @@
 **Options.** Smaller pieces only move the limit. To wait for as long as the receiver answers pings would never resend a piece that was lost.
 
 **Fix.** A piece has three times as long as the last one took, and at least 5 s (`consensus/src/raft/transfer.rs`). One that runs out of time counts as
-a failed attempt only if the receiver does not answer a ping either.
+a failed attempt only if an empty piece gets no answer either.
+
+**Wrong guess.** At first a ping was the sign of life. It travels in another lane, so where only the snapshot's lane was cut, the timeout grew to minutes,
+and so did the wait after the cut. Six existing tests caught that.
 
 **Cost.** The first pieces are sent several times. Below 3.5 kB a second a snapshot still fails.
 

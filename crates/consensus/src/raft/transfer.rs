@@ -62,8 +62,9 @@ async fn send_piece(
     piece: Piece,
     timeout: &Mutex<Duration>,
 ) -> Answer<()> {
-    let (request, ping) = (Request::SnapshotPiece(piece), Request::Ping { ballast: None });
-    let mut attempts = 0;
+    // This piece is refused at once, which shows whether this lane carries bytes at all.
+    let empty = Request::SnapshotPiece(Piece { number: MAX_PIECES, bytes: Bytes::new(), ..piece });
+    let (request, mut attempts) = (Request::SnapshotPiece(piece), 0);
     while attempts < PIECE_ATTEMPTS {
         let (patience, began) = (*timeout.lock(), Instant::now());
         let answer = peers.ask(to, &request, patience).await;
@@ -74,7 +75,9 @@ async fn send_piece(
             return answer;
         }
         let may_be_slow = (patience..LONGEST_PIECE_TIMEOUT).contains(&took);
-        if may_be_slow && peers.ask::<()>(to, &ping, PIECE_TIMEOUT).await.is_ok() {
+        if may_be_slow
+            && !matches!(peers.ask::<()>(to, &empty, patience).await, Err(Refusal::Unreachable))
+        {
             adapt();
         } else {
             attempts += 1;
