@@ -66,6 +66,7 @@ One release that held every migration would also need every old market, to apply
 
 A trial of 0.3.0 refused a directory of 0.1.x, since it took only its own layout and the previous one. It now takes each released layout, and never raises an earlier label,
 so that 0.1.0 can still come back. `coordinator upgrade` executes the previous release for the first switch, and waits for that switch's own change of members before the second.
+Run at once, it then met a snapshot that was still 0.1.1's, and failed. The case `killed-from-first` showed that, and the trial now waits for a later one.
 One consent for both switches would need the node to sign for its operator later, and was not built.
 
 ## What remains

@@ -7,6 +7,7 @@
 **Cause.** A client notes each era that it confirms, and dials those members at its next start. The founding era counted as known, so it was never noted.
 
 **Fix.** A client that has no note writes the founders'. It says whom to dial, and demands no era of any answer. Release 0.2.0 reads it and passes over it.
+At first the note also overruled a URL that answered as another network, and a test of that slip failed. It now stands in only for URLs that are down.
 To save every URL in `prover.toml` would have mended only the daemon, and only new files.
 
 **Cost.** One synced file, at a machine's first use of a network.

@@ -110,7 +110,7 @@ impl Client {
     pub async fn genesis(&self) -> Result<Arc<GenesisFile>, Error> {
         let fetch = || async {
             let meant = self.network().await?;
-            let mut others = self.transport.round_size() - 1;
+            let mut others = self.transport.candidates() - 1;
             loop {
                 let genesis: GenesisFile = insist!(self, get_network, ()).await?;
                 let actual = genesis.id();

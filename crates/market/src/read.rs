@@ -2,12 +2,13 @@
 
 use coppice_proof::{Address, BatchId, Digest, JobId, MachineName, Profile, RollupName, Sequence};
 
+use crate::batch::Batch;
 use crate::lease::Phase;
 use crate::rollup::Rollup;
 use crate::{
-    AccountView, Assignment, AtRiskPage, Attempts, BatchView, Blob, Consent, CoordinatorView,
-    Copies, FarmSize, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview,
-    ProverView, Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
+    AccountView, Assignment, Attempts, BatchView, Blob, Consent, CoordinatorView, Copies, FarmSize,
+    Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview, ProverView, Refusal,
+    RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
 };
 
 impl Market {
@@ -165,14 +166,25 @@ impl Market {
     /// A batch's progress. Once it has been closed, only history knows it.
     pub fn batch(&self, id: BatchId) -> Option<BatchView> {
         let batch = self.rollups.find_batch(id)?;
-        let view = batch.view(&self.scheduler, self.now());
-        let is_suspended = self.governance.is_suspended(batch.profile.system);
-        Some(BatchView { estimate: view.estimate.filter(|_| !is_suspended), ..view })
+        let time_left = batch.record.is_open().then(|| self.scheduler.time_to_final(id)).flatten();
+        Some(BatchView { levels: batch.progress(), ..self.outline(batch, time_left) })
     }
 
-    /// The batches at risk, in a page of the rollups whose names come `after`.
-    pub fn batches_at_risk(&self, after: Option<RollupName>) -> AtRiskPage {
-        self.rollups.at_risk(after, &self.scheduler, self.now())
+    /// A batch's view without the levels. The scheduler's `time_left` is no estimate for a batch that
+    /// waits for a person: for a witness, a resumption or an abandon.
+    pub(crate) fn outline(&self, batch: &Batch, time_left: Option<Span>) -> BatchView {
+        let awaiting = batch.plan.awaiting().iter().copied().filter(|_| batch.record.is_open());
+        let awaiting_witness = Vec::from_iter(awaiting);
+        let is_held_up = !awaiting_witness.is_empty()
+            || batch.record.failing.is_some()
+            || self.governance.is_suspended(batch.profile.system);
+        BatchView {
+            record: batch.record,
+            levels: Vec::new(),
+            estimate: time_left.filter(|_| !is_held_up).map(|span| self.now() + span),
+            awaiting_witness,
+            objection: batch.objection(),
+        }
     }
 
     /// The attempts at a job, until its batch is closed.

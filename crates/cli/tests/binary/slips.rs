@@ -105,6 +105,19 @@ fn a_prover_that_was_set_up_for_another_network_is_told_how_to_start_afresh() {
 }
 
 #[test]
+fn an_accepted_batch_is_repeated_though_the_limit_has_been_cut_far_below_it() {
+    let network = Network::with_rules(1, &[("unbonding_delay", 500)]);
+    let operator = network.newcomer();
+    operator.run("coppice rollup register demo --depth 0; seq 400000 > batch.txt");
+    let submit = "coppice batch submit batch.txt --sequence 0 --epoch 0";
+    let admitted = operator.run(submit);
+    network.founder.run("coppice rules set max_batch_bytes=100000 --account node-0 --wait");
+
+    assert_eq!(operator.run(submit).lines().next(), admitted.lines().next());
+    operator.fails("coppice batch submit batch.txt", REFUSED, "too_large");
+}
+
+#[test]
 fn a_coordinator_with_two_names_is_listed_once() {
     let network = Network::start(1);
     let status = network

@@ -1,11 +1,10 @@
 //! Which open batches are late, or expected to be. It informs readers, and decides nothing.
 
 use coppice_proof::RollupName;
-use coppice_scheduler::Scheduler;
 use serde::{Deserialize, Serialize};
 
-use super::{Rollup, Rollups};
-use crate::{BatchView, Timestamp};
+use super::Rollup;
+use crate::{BatchView, Market};
 
 /// How many rollups with open batches one page covers. It bounds the time for which a reader holds
 /// the market, since each batch that is found is described job by job.
@@ -25,14 +24,10 @@ pub struct AtRiskPage {
     pub next: Option<RollupName>,
 }
 
-impl Rollups {
-    pub(crate) fn at_risk(
-        &self,
-        after: Option<RollupName>,
-        scheduler: &Scheduler,
-        now: Timestamp,
-    ) -> AtRiskPage {
-        let mut rest = self.after(after).filter(|it| it.backlog() > 0);
+impl Market {
+    /// The batches at risk, in a page of the rollups whose names come `after`.
+    pub fn batches_at_risk(&self, after: Option<RollupName>) -> AtRiskPage {
+        let mut rest = self.rollups.after(after).filter(|it| it.backlog() > 0);
         let (mut page, mut batches) = (Vec::new(), 0);
         while page.len() < ROLLUPS_PER_PAGE
             && batches < BATCHES_PER_PAGE
@@ -42,19 +37,17 @@ impl Rollups {
             page.push(rollup);
         }
         AtRiskPage {
-            batches: page.iter().filter_map(|it| it.oldest_at_risk(scheduler, now)).collect(),
+            batches: page.iter().filter_map(|it| self.oldest_at_risk(it)).collect(),
             rollups_checked: page.len() as u32,
             next: rest.next().and(page.last()).map(|last| last.registration.name),
         }
     }
-}
 
-impl Rollup {
-    fn oldest_at_risk(&self, scheduler: &Scheduler, now: Timestamp) -> Option<BatchView> {
-        let mut times = scheduler.times_to_final(self.registration.name);
-        times.find_map(|(id, time)| {
-            let batch = self.find_batch(id)?;
-            batch.outline(time, now).is_at_risk().then(|| batch.view(scheduler, now))
-        })
+    fn oldest_at_risk(&self, rollup: &Rollup) -> Option<BatchView> {
+        let mut times = self.scheduler.times_to_final(rollup.registration.name);
+        let (id, _) = times.find(|&(id, time)| {
+            rollup.find_batch(id).is_some_and(|batch| self.outline(batch, time).is_at_risk())
+        })?;
+        self.batch(id)
     }
 }

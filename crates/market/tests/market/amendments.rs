@@ -321,3 +321,14 @@ fn a_suspension_excuses_every_lease_at_once_and_its_batches_wait_for_the_resumpt
     world.prove_everything(ADA);
     assert!(world.is_final(kestrel(0)) && world.slashes().is_empty());
 }
+
+#[test]
+fn a_batch_of_a_suspended_system_is_listed_as_at_risk() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    assert_eq!(world.market.batches_at_risk(None).batches, []);
+    world.agree_to(&[Change::SuspendSystem(system())]);
+    let view = world.market.batch(kestrel(0)).unwrap();
+    assert_eq!(world.market.batches_at_risk(None).batches, [view]);
+}

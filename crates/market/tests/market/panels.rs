@@ -114,3 +114,14 @@ fn stallers_cannot_make_the_leases_of_a_job_grow_without_limit() {
         }
     }
 }
+
+#[test]
+fn a_failing_batch_has_no_estimate_and_is_listed_as_at_risk() {
+    let mut world = World::new(Policy::Race, 0);
+    let reporters = join(&mut world, 2, 6, 1);
+    world.submit(kestrel(0)).unwrap();
+    play(&mut world, &reporters, &[], Span::seconds(400));
+    let view = world.market.batch(kestrel(0)).unwrap();
+    assert!(is_failing(&world) && !view.record.late && view.estimate.is_none(), "{view:?}");
+    assert_eq!(world.market.batches_at_risk(None).batches, [view]);
+}

@@ -14,7 +14,9 @@ use super::quote::{DryRun, warn_if_at_risk};
 use super::terms::Terms;
 use super::{progress, proof, witnesses};
 use crate::failure::{Failure, Outcome};
-use crate::options::{BackendOptions, Format, LeafWorkOptions, PlanFile, SignerOptions};
+use crate::options::{
+    BackendOptions, Format, LeafWorkOptions, NetworkOptions, PlanFile, SignerOptions,
+};
 use crate::output::Output;
 use crate::runtime::unless_stopped;
 use crate::shell;
@@ -118,9 +120,19 @@ struct Proved {
     verify: String,
 }
 
+/// The most bytes that a batch may have. A repeat may be of one that was accepted under a higher limit.
+async fn size_limit(network: &NetworkOptions, is_repeat: bool) -> Outcome<u64> {
+    let client = network.client()?;
+    let (genesis, rulebook) = tokio::try_join!(client.genesis(), client.rulebook())?;
+    let amendments = &rulebook.amendments;
+    let after = |count| genesis.rules.clone().amended_by(&amendments[..count]).max_batch_bytes;
+    let earliest = if is_repeat { 0 } else { amendments.len() };
+    Ok((earliest..=amendments.len()).map(after).max().expect("the range is not empty"))
+}
+
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let plan = arguments.plan.as_deref().map(PlanFile::read).transpose()?;
-    let limit = async { Ok(arguments.signing.network.client()?.rules().await?.max_batch_bytes) };
+    let limit = size_limit(&arguments.signing.network, arguments.sequence.is_some());
     let transactions = arguments.format.read_within(&arguments.file, limit).await?;
     let signer = arguments.signing.connect(arguments.sequence.is_some()).await?;
     let rollup = match arguments.rollup {
