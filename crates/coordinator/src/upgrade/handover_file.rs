@@ -11,7 +11,8 @@ use coppice_protocol::durable;
 
 use super::migration::migrate;
 use crate::NodeError;
-use crate::log::decode_snapshot;
+use crate::layout::LAYOUT;
+use crate::log::{decode_snapshot, layout_of};
 use crate::replica::Handover;
 
 /// The file for the release that has this `version` of the rules.
@@ -69,11 +70,11 @@ pub fn try_migration(file: &[u8]) -> Result<(), NodeError> {
 }
 
 /// The file that a node would leave if its latest snapshot were the switch, so that the next release
-/// can try its migration. Gives nothing before the first snapshot. The node may be running.
+/// can try its migration. Gives nothing before this release's first snapshot. The node may be running.
 pub fn trial_handover(data_dir: &Path) -> io::Result<Option<Vec<u8>>> {
-    let Some(state) = coppice_consensus::read_snapshot(&data_dir.join("log"))? else {
-        return Ok(None);
-    };
+    let state = coppice_consensus::read_snapshot(&data_dir.join("log"))?;
+    let is_earlier = |state: &[u8]| layout_of(state).is_some_and(|layout| layout < LAYOUT);
+    let Some(state) = state.filter(|state| !is_earlier(state)) else { return Ok(None) };
     let snapshot = decode_snapshot(&state).map_err(io::Error::other)?;
     Ok(Some(encode(&Handover { uncaptured: snapshot.index + 1, snapshot })))
 }
