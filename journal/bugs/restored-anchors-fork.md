@@ -34,7 +34,7 @@ A restore that is meant now needs [a rollback](newcomer-of-a-lost-change.md).
 **Cost.** 3 s at the founding of a network, and at a start after a majority has rebooted. A folder that was just founded looks like a backup of one.
 The peer port completes a handshake with any key, and hangs up afterwards.
 
-**What remains.** Let one member grow to three, and be restored while nobody who knows of that can reach it. Every byte that it can read is that of a network of one
+**What remained,** until [a later fix](restored-founder-forks.md). Let one member grow to three, and be restored while nobody who knows of that can reach it. Every byte that it can read is that of a network of one
 after a reboot, which must serve. It stops when it is reached, and reports a fork. Three founders whose newcomers were off for 10 s did just that. A longer wait would
 only move that limit, and slow every start after a power cut. Members do not dial removed nodes, so only clients tell those.
 Removed keys that are a majority of a restored anchor can forge a promotion; the present anchor voids it.

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use crate::bundle::{BundleId, Numbering};
 use crate::error::Alarm;
 use crate::fork::{Forks, Lineage};
+use crate::gate::forgotten::FloorEras;
 use crate::gate::{Freshness, Report, Roster};
 use crate::member::Boot;
 use crate::peers::complaint_ledger::Complaints;
@@ -20,7 +21,7 @@ use crate::raft::election::{SeenVotes, Truce};
 use crate::raft::transfer::Incoming;
 use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots, read_state};
 use crate::suspects::Suspects;
-use crate::{Config, Eras, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
+use crate::{Config, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
 
 pub(crate) struct Node {
     pub(crate) config: Config,
@@ -36,9 +37,7 @@ pub(crate) struct Node {
     pub(crate) raft: OnceLock<Raft>,
     /// While catching up, the least log that a candidate needs for this node's vote.
     pub(crate) log_floor: Mutex<Option<LogId>>,
-    /// While catching up, the eras under which that floor was learnt.
-    pub(crate) floor_eras: Mutex<Option<Eras>>,
-    pub(crate) started: Instant,
+    pub(crate) floor_eras: Mutex<FloorEras>,
     pub(crate) numbering: Numbering,
     pub(crate) suspects: Suspects,
     pub(crate) complaints: Complaints,

@@ -47,6 +47,8 @@ pub enum Gate {
     WaitingFor(BTreeSet<NodeId>),
     /// Everybody answers, but too few have anything on disk to vouch for the log.
     TooManyEmpty(BTreeSet<NodeId>),
+    /// Everybody answers, but nobody can tell that the members have not changed since these disks.
+    WaitingForAssurance,
     /// The replica is fetching the log up to here.
     CatchingUp(LogIndex),
     /// The replica votes and answers.
@@ -68,6 +70,12 @@ impl fmt::Display for Gate {
                               whatever the remaining disks lack";
                 write!(f, "waiting for more members with data (empty: {}); {advice}", list(nodes))
             }
+            Self::WaitingForAssurance => write!(
+                f,
+                "waiting for its operator, since it cannot tell whether the members have changed. If \
+                 this machine was restored from before a change, let the present members reach it. \
+                 Otherwise run `coppice coordinator resume` here"
+            ),
             Self::CatchingUp(index) => write!(f, "catching up to entry {index}"),
             Self::Open => write!(f, "open"),
         }

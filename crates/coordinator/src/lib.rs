@@ -48,7 +48,7 @@ pub use machine::Machine;
 pub use node::{Node, NodeError, Settings};
 pub use replica::Letter;
 pub use server::{
-    Revocations, found, rewrite_data_dir, run, saved_anchor, serve_connections, set_anchor,
-    set_rollback,
+    Revocations, found, rewrite_data_dir, run, saved_anchor, seal_anchor, serve_connections,
+    set_anchor, set_rollback,
 };
 pub use upgrade::{PREVIOUS, Release, Releases, inherited_key, trial_handover, try_migration};

@@ -31,6 +31,7 @@ class Churn(Council):
         super().__init__("churn", 12000, int(SIZE), KEYS - int(SIZE), links=True)
         self.rng, self.present, self.spares = random.Random(SEED), list(self.founders), list(self.nodes[int(SIZE) :])
         self.known = list(self.present)  # Those that the clients call: members, newcomers and leavers.
+        self.eras = []
 
     def urls(self):
         return ",".join(f"https://{self.addresses[n]}@127.0.0.1:{self.ports[n]}" for n in self.present)
@@ -146,6 +147,11 @@ class Churn(Council):
         newcomers = [self.spares.pop(0) for _ in range(count)]
         leavers = rng.sample(old, dict(remove=rng.randint(1, max(1, min(3, len(old) - 1))), replace=1).get(how, 0))
         new = old if how == "cancel" else [n for n in old + newcomers if n not in leavers]
+        self.eras.append(set(old))
+        most_old = self.most if OLD_DISKS == "-" else int(OLD_DISKS)
+        proposed = set(old + newcomers) - set(leavers)
+        if any(2 < len(era) <= most_old and 2 * len(era) < len(proposed) and era <= proposed for era in self.eras):
+            return say("the members of an earlier era may not become a minority")
         say(how, old, "->", new)
         for n in newcomers:
             shutil.copy(self.folder / f"n{old[0]}/anchor.toml", self.folder / f"n{n}")

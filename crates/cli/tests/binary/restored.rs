@@ -40,6 +40,11 @@ fn a_client_that_saw_the_change_stops_the_founder_and_accepts_a_rollback_only_wh
     network.founder.run("rm -r data-0* && mv backup/* .");
     let out_of_reach = format!("coppice node {} --peer-listen 127.0.0.1:0", flags(0));
     network.nodes[0] = network.founder.start(&out_of_reach);
+    let waits = || network.nodes[0].log().contains("waiting for its operator");
+    eventually("the founder asks for its operator's word", waits);
+    stranger.fails(&format!("{balance} --timeout 2s"), UNREACHABLE, "unreachable");
+    // The operator gives it, which is a mistake.
+    network.founder.run(&format!("coppice coordinator resume {}", flags(0)));
     stranger.run("coppice status --wait");
     let status = format!("coppice status --rpc-url {},{newcomers}", network.urls[0]);
     eventually("the split is reported", || {
@@ -69,4 +74,16 @@ fn a_client_that_saw_the_change_stops_the_founder_and_accepts_a_rollback_only_wh
     eventually("the user is told how to go on", is_refused);
     user.run("coppice coordinator accept-rollback");
     assert_eq!(user.json(&balance)["balance"], 10_000_000);
+}
+
+#[test]
+fn a_sole_member_needs_no_operator_for_a_restart_without_a_watermark_or_on_an_old_data_directory() {
+    let mut network = Network::start(1);
+    for steps in ["cp -r data-0 backup", "rm -r data-0 && mv backup data-0"] {
+        network.nodes[0].stop(Signal::SIGKILL);
+        network.founder.run(steps);
+        let node = format!("coppice node {} --watermark false", flags(0));
+        network.nodes[0] = network.founder.start(&node);
+        network.founder.run("coppice status --wait");
+    }
 }

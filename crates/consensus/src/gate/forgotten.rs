@@ -1,10 +1,12 @@
 //! Forgotten members: a restored machine may not know whom its boot gate has to ask.
 //!
-//! The transport can prove a later era at any moment. So the gate keeps two rules:
+//! The transport can prove a later era at any moment. So the gate keeps three rules:
 //!
 //! - **Every start listens** for such a proof, unless a leader has a majority without this node. That
 //!   majority has listened for longer. A watermark can be restored too, so a node that has one also
 //!   listens, unless any other member has been running meanwhile.
+//! - **Silence proves nothing.** Where the members are so few that they may all be a restored minority, or
+//!   a peer has proved that the disk is a backup, a start with no leader needs an *assurance* that no backup holds.
 //! - **A floor holds only for the [`Eras`] under which it was learnt.** If those change before the gate
 //!   is open, the node takes no part in Raft until it has learnt a floor again. And the gate stays
 //!   closed while the log lacks a proved change, since that change may not be the last.
@@ -21,14 +23,15 @@ use crate::peers::wire::Request;
 use crate::raft::LogId;
 use crate::{Eras, Member, Members};
 
-/// A node that a peer has proved to be on a backup gives forgotten members longer to call. It does not
-/// if the others in `round` are a majority: they go on without it, unless their floor needs its log.
-pub(super) fn listens_on(node: &Node, round: &Round) -> bool {
+/// Whether this node needs no assurance, or enough members give one. An attester has its watermark, or has
+/// needed no assurance itself. Half of the members include one of every majority that could make a change.
+pub(super) fn has_assurance(node: &Node, round: &Round) -> bool {
     let is_backup = node.found_on_disk.roster.is_some() && node.log.watermark().is_proven_old();
-    is_backup
-        && !node.config.trust_disk
-        && !others_are_a_majority(node, round)
-        && node.started.elapsed() < node.peers.transport.listening_after_a_restore()
+    let members = node.peers.transport.eras().present;
+    let attesters = members.keys().filter(|id| round.get(id).is_some_and(|it| it.is_attester));
+    node.config.trust_disk
+        || !node.peers.transport.needs_assurance(is_backup)
+        || 2 * attesters.count() >= members.len()
 }
 
 /// Whether the other attesters in `round` are a majority of the members that the transport knows.
@@ -56,9 +59,24 @@ pub(super) async fn has_a_peer_listened(node: &Node, round: &Round, contacts: &M
     false
 }
 
+/// The eras for which a node's floor holds.
+#[derive(Default)]
+pub(crate) enum FloorEras {
+    /// The node is not catching up.
+    #[default]
+    NoFloor,
+    Learnt(Eras),
+    /// The eras have changed. Even if they change back, the node has given up its incarnation.
+    GivenUp,
+}
+
 /// Whether this node is catching up to a floor that it learnt under other eras than the present ones.
 pub(crate) fn is_floor_outdated(node: &Node) -> bool {
-    node.floor_eras.lock().as_ref().is_some_and(|eras| *eras != node.peers.transport.eras())
+    match &*node.floor_eras.lock() {
+        FloorEras::NoFloor => false,
+        FloorEras::Learnt(eras) => *eras != node.peers.transport.eras(),
+        FloorEras::GivenUp => true,
+    }
 }
 
 /// Gives the result of `work` and the eras under which it was done, unless they change meanwhile.

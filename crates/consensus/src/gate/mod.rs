@@ -51,7 +51,7 @@ use self::attestation::most_others;
 use self::barrier::Barriers;
 use self::fence::PartialSurvey;
 use self::forgotten::{
-    is_floor_outdated, listens_on, others_are_a_majority, under_steady_eras, until,
+    FloorEras, has_assurance, is_floor_outdated, others_are_a_majority, under_steady_eras, until,
 };
 pub(crate) use self::incarnation::{Incarnation, Incarnations, Run, Stamp};
 pub use self::mark::Footnote;
@@ -97,7 +97,7 @@ async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Result<(), Fat
             adopt_vote(node, floor).await
         };
         if let Some((adopted, eras)) = under_steady_eras(node, attempt).await {
-            return adopted.map(|()| *node.floor_eras.lock() = Some(eras));
+            return adopted.map(|()| *node.floor_eras.lock() = FloorEras::Learnt(eras));
         }
     }
 }
@@ -112,7 +112,7 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         );
     }
     let mut earlier = Round::from([(config.id, node.found_on_disk.clone())]);
-    let (mut barriers, mut has_warned) = (Barriers::default(), false);
+    let mut barriers = Barriers::default();
     loop {
         if let Some(awaited) = unconfirmed(node) {
             node.set_gate(Gate::WaitingFor(awaited));
@@ -123,13 +123,10 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         let has_listened = node.peers.transport.has_listened();
         let comparing = comparison::compare(node, contacts_in(node, &earlier));
         let ((latest, contacts), ()) = join(probe(node, &earlier), comparing).await;
-        let listens_on = listens_on(node, &latest);
-        if listens_on && !std::mem::replace(&mut has_warned, true) {
-            tracing::warn!(node = %config.id, "the disk is a backup: listening for forgotten members");
-        }
-        let has_listened = has_listened && !listens_on;
+        let knows_members = has_listened && has_assurance(node, &latest);
         let waiting = match conclude(&earlier, &latest, config.trust_disk) {
-            Ok(floor) if has_listened => return (floor, latest),
+            Ok(floor) if knows_members => return (floor, latest),
+            Ok(_) if has_listened => Gate::WaitingForAssurance,
             Ok(_) => Gate::WaitingFor(BTreeSet::new()),
             Err(waiting) => waiting,
         };
@@ -139,7 +136,7 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         {
             return (floor, latest);
         }
-        if has_listened
+        if knows_members
             && let Some(floor) = partial.attempt(node, (&earlier, &latest), &contacts).await
         {
             return (floor, latest);
@@ -200,12 +197,13 @@ pub(crate) async fn catch_up(
         };
         if is_floor_outdated(node) {
             tracing::info!(node = %node.config.id, "the members have changed, so the floor is learnt again");
+            *node.floor_eras.lock() = FloorEras::GivenUp;
             learn_floor(node, &mut partial).await?;
         } else if has_caught_up {
             break;
         }
     }
-    *node.floor_eras.lock() = None;
+    *node.floor_eras.lock() = FloorEras::NoFloor;
     node.log.watermark().activate()?;
     node.terms.take_word_for(Members::new());
     *node.log_floor.lock() = None;

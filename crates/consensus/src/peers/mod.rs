@@ -17,7 +17,6 @@ pub(crate) mod wire;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -75,9 +74,10 @@ pub trait Transport: Send + Sync + 'static {
         true
     }
 
-    /// How long that takes at least, once a peer has proved that this node's disk is a backup.
-    fn listening_after_a_restore(&self) -> Duration {
-        Duration::ZERO
+    /// Whether the members may have changed since the disks in reach, for all that the transport knows.
+    /// A peer may have proved that this node's disk `is_backup`. The boot gate then wants an assurance.
+    fn needs_assurance(&self, _is_backup: bool) -> bool {
+        false
     }
 
     /// False while the transport has proof of a change of members that this node's log lacks.

@@ -238,3 +238,26 @@ fn a_peer_that_comes_and_goes_does_not_make_the_gate_spin() {
         drop(gated);
     });
 }
+
+#[test]
+fn a_node_whose_eras_change_and_change_back_while_it_catches_up_goes_on() {
+    simulate(async {
+        let mut cluster = Cluster::started(3).await;
+        let (leader, behind) = (cluster.leader().await, cluster.followers().await[0]);
+        cluster.kill(behind);
+        cluster.write(leader, 1).await;
+        cluster.network.lock().firewalled.insert((NodeId(leader), NodeId(behind), Lane::Log));
+        cluster.start(behind).await;
+        sleep(2 * SECOND).await;
+        assert!(matches!(cluster.status(behind).gate, Gate::CatchingUp(_)));
+
+        cluster.isolate(behind);
+        for present in [members(1..=3), Default::default()] {
+            cluster.network.lock().eras.present = present;
+            sleep(3 * SECOND).await;
+        }
+        cluster.network.lock().firewalled.clear();
+        cluster.heal();
+        cluster.settle().await;
+    });
+}

@@ -2,21 +2,28 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use coppice_proof::Digest;
-use coppice_protocol::{Anchor, Promotion, Rollback};
+use coppice_protocol::{Anchor, GenesisFile, Promotion, Rollback};
 use parking_lot::Mutex;
 
-/// Holds one [`Anchor`], and beside it the changes that it has given up, at most one [`Promotion`]
-/// and at most one [`Rollback`].
+/// Holds one [`Anchor`], and beside it its seal, the changes that it has given up, at most two
+/// [`Promotion`]s and at most one [`Rollback`].
 #[async_trait]
 pub trait AnchorStore: Send + Sync {
     /// The anchor that was saved last.
     fn saved(&self) -> Anchor;
 
-    /// Replaces it, atomically and durably.
+    /// Replaces it, atomically and durably. That breaks its seal.
     async fn save(&self, anchor: &Anchor) -> io::Result<()>;
+
+    /// Whether the saved anchor has been sealed since the machine booted. No copy of it ever is.
+    async fn is_sealed(&self) -> bool;
+
+    /// Notes that the saved anchor names the present members.
+    async fn seal(&self) -> io::Result<()>;
 
     /// The digests of the changes that the anchor once proved, and has given up for rivals.
     fn overruled(&self) -> BTreeSet<Digest>;
@@ -24,11 +31,11 @@ pub trait AnchorStore: Send + Sync {
     /// Replaces them, atomically and durably.
     async fn save_overruled(&self, changes: &BTreeSet<Digest>) -> io::Result<()>;
 
-    /// The promotion that was saved last. The anchor may have passed it since.
-    fn promotion(&self) -> Option<Promotion>;
+    /// The promotions that were saved last. The anchor may have passed them since.
+    fn promotions(&self) -> Vec<Promotion>;
 
-    /// Replaces it, atomically and durably.
-    async fn save_promotion(&self, promotion: &Promotion) -> io::Result<()>;
+    /// Replaces them with one or two, durably. A crash may leave one of the old in place of one of the new.
+    async fn save_promotions(&self, promotions: &[Promotion]) -> io::Result<()>;
 
     /// The rollback that the node's operator has installed. A majority has signed it.
     fn rollback(&self) -> Option<Rollback>;
@@ -38,15 +45,21 @@ pub trait AnchorStore: Send + Sync {
 pub struct MemoryAnchors {
     anchor: Mutex<Anchor>,
     overruled: Mutex<BTreeSet<Digest>>,
-    promotion: Mutex<Option<Promotion>>,
+    is_sealed: AtomicBool,
+    promotions: Mutex<Vec<Promotion>>,
     rollback: Option<Rollback>,
 }
 
 impl MemoryAnchors {
     /// A store that holds only `anchor`.
     pub fn new(anchor: Anchor) -> Self {
-        let (overruled, promotion) = Default::default();
-        Self { anchor: Mutex::new(anchor), overruled, promotion, rollback: None }
+        let (overruled, is_sealed, promotions) = Default::default();
+        Self { anchor: Mutex::new(anchor), overruled, is_sealed, promotions, rollback: None }
+    }
+
+    /// The store of a founder that has yet to start.
+    pub fn founded(genesis: &GenesisFile) -> Self {
+        Self { is_sealed: true.into(), ..Self::new(Anchor::of_founders(genesis)) }
     }
 
     /// The same store, with `rollback` installed.
@@ -64,6 +77,16 @@ impl AnchorStore for MemoryAnchors {
 
     async fn save(&self, anchor: &Anchor) -> io::Result<()> {
         self.anchor.lock().clone_from(anchor);
+        self.is_sealed.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn is_sealed(&self) -> bool {
+        self.is_sealed.load(Ordering::Relaxed)
+    }
+
+    async fn seal(&self) -> io::Result<()> {
+        self.is_sealed.store(true, Ordering::Relaxed);
         Ok(())
     }
 
@@ -76,12 +99,12 @@ impl AnchorStore for MemoryAnchors {
         Ok(())
     }
 
-    fn promotion(&self) -> Option<Promotion> {
-        self.promotion.lock().clone()
+    fn promotions(&self) -> Vec<Promotion> {
+        self.promotions.lock().clone()
     }
 
-    async fn save_promotion(&self, promotion: &Promotion) -> io::Result<()> {
-        *self.promotion.lock() = Some(promotion.clone());
+    async fn save_promotions(&self, promotions: &[Promotion]) -> io::Result<()> {
+        *self.promotions.lock() = promotions.to_vec();
         Ok(())
     }
 

@@ -28,7 +28,9 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::later_era::MOST_KEPT;
 use super::{POLL_INTERVAL, Reconfigurer};
+use crate::machine::Lane;
 use crate::peers::{Confirmation, Topic, node_id};
 
 /// How long an answer is waited for, and the pause between rounds once an era is confirmed.
@@ -48,9 +50,11 @@ pub(super) struct Standing {
 pub(super) type Standings = BTreeMap<Address, Option<Standing>>;
 
 impl Reconfigurer {
+    /// The proofs that this node holds follow its standing, so nobody takes its old anchor for the latest.
     pub(crate) fn answer_standing(&self) -> Bytes {
         let (anchored, latest) = (self.anchor.saved().membership(), self.replica.membership());
-        codec::encode(&Standing { anchored, latest })
+        let standing = codec::encode(&Standing { anchored, latest });
+        self.promotions.lock().iter().fold(standing, |all, it| codec::encode_after(&all, it))
     }
 
     pub(super) async fn ask_standing(&self, member: &Member) -> Option<Standing> {
@@ -60,7 +64,14 @@ impl Reconfigurer {
 
     pub(super) async fn ask_standing_of(&self, peer: Address) -> Option<Standing> {
         let question = self.peers.message(Topic::Standing, &());
-        let standing: Standing = self.peers.ask(peer, question, ASKING_INTERVAL).await?;
+        let call = self.peers.call(peer, Lane::Control, question);
+        let answer = timeout(ASKING_INTERVAL, call).await.ok()?.ok()?;
+        let (standing, mut rest): (Standing, _) = postcard::take_from_bytes(&answer).ok()?;
+        for _ in 0..MOST_KEPT {
+            let Ok((proof, after)) = postcard::take_from_bytes(rest) else { break };
+            self.hear_promotion(proof);
+            rest = after;
+        }
         // Every membership has the founders' era, and its methods rely on that.
         let has_eras = !standing.anchored.eras.is_empty() && !standing.latest.eras.is_empty();
         let standing = (has_eras && !self.is_lost(&standing.anchored)).then_some(standing)?;

@@ -62,6 +62,6 @@ impl Reconfigurer {
     /// Whether the saved anchor is outdated, and a true member may not yet have had time to call.
     pub(super) fn awaits_rival_branch(&self) -> bool {
         let since = *self.listening_since.lock();
-        self.promotion.lock().is_some() && since.is_none_or(|it| it.elapsed() < LISTENING)
+        !self.promotions.lock().is_empty() && since.is_none_or(|it| it.elapsed() < LISTENING)
     }
 }

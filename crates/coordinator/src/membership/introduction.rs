@@ -69,11 +69,14 @@ impl Reconfigurer {
     }
 
     async fn relay_once(&self) {
-        let Some(proof) = self.promotion.lock().clone() else { return };
-        let saved = self.anchor.saved();
+        let (proofs, saved) = (self.promotions.lock().clone(), self.anchor.saved());
         let others = saved.voters().map(|it| it.address).filter(|it| *it != self.replica.own);
-        let relay = |member| timeout(TIMEOUT, self.peers.show(member, Topic::Promotion, &proof));
-        join_all(others.map(relay)).await;
+        let relay = |member| {
+            let show =
+                move |proof| timeout(TIMEOUT, self.peers.show(member, Topic::Promotion, proof));
+            proofs.iter().map(show)
+        };
+        join_all(others.flat_map(relay).collect::<Vec<_>>()).await;
     }
 
     /// Takes an introduction or a relayed proof from `sender`, who may be anybody.

@@ -2,7 +2,8 @@
 //!
 //! A machine that is restored from a backup gets its old anchor back, and cannot tell that the
 //! members have changed since. So a node takes a [`Promotion`] from anybody at any time, saves it,
-//! and relays it to the members of its anchor.
+//! and relays it to the members of its anchor. It keeps the first that counts, and beside it the latest:
+//! a peer that is restored too may have the first change, and lack the latest.
 //! Until the node has applied that change it answers and confirms nothing, and until its log holds the
 //! change it does not campaign. It still votes and takes entries, from the change's newcomers too.
 //! If its log has diverged, consensus refuses their entries, and the node reports a fork.
@@ -29,6 +30,11 @@ use super::{POLL_INTERVAL, Reconfigurer};
 /// silence within a second, asks it for a second, and then needs a new connection for the introduction.
 pub(super) const LISTENING: Duration = Duration::from_secs(3);
 
+/// The first promotion that counts, and the latest.
+pub(super) const MOST_KEPT: usize = 2;
+/// How many of a chain's last changes are checked. A stranger's chain may be of any length.
+const LAST_TRIED: usize = 4;
+
 /// Why a node that lacks the change `serial` does not serve, and how to go on.
 pub(crate) fn explain_lack(serial: u64) -> String {
     format!(
@@ -47,8 +53,8 @@ impl Reconfigurer {
         _ = self.peers.has_listened.set(());
     }
 
-    /// Takes from anybody's `chain` only the first change that the saved anchor lacks. If that is a
-    /// rival to one of the anchor's, it also takes the first with a higher serial.
+    /// Takes from anybody's `chain` the first change that the saved anchor lacks, and the last few. If
+    /// the first is a rival to one of the anchor's, it also takes the first with a higher serial.
     pub(super) fn hear_chain(&self, chain: &Membership) {
         // The anchor is read first: it may be renewed meanwhile, and its overruled changes are saved before it.
         let saved = self.anchor.saved();
@@ -56,39 +62,67 @@ impl Reconfigurer {
             return;
         }
         let first = Promotion::all_in(chain).find(|it| saved.lacks(&it.proposal));
-        let later =
-            Promotion::after(chain, saved.latest().serial).filter(|it| Some(it) != first.as_ref());
-        first.into_iter().chain(later).for_each(|promotion| self.hear_promotion(promotion));
+        let later: Vec<_> = Promotion::all_in(chain)
+            .filter(|it| it.proposal.serial > saved.latest().serial && Some(it) != first.as_ref())
+            .collect();
+        let is_tried = |(place, _): &(usize, _)| *place == 0 || place + LAST_TRIED >= later.len();
+        let tried = later.iter().enumerate().filter(is_tried).map(|(_, it)| it.clone());
+        first.iter().cloned().chain(tried).for_each(|promotion| self.hear_promotion(promotion));
     }
 
-    /// The proved change, if it comes after all that `anchor` has.
+    /// The proved change that comes after all that `anchor` has.
     pub(super) fn change_after(&self, anchor: &Anchor) -> Option<Proposal> {
-        let proved = self.promotion.lock().as_ref().map(|it| it.proposal.clone());
-        proved.filter(|it| it.serial > anchor.latest().serial)
+        let kept = self.promotions.lock();
+        let heeded = self.heeded(&kept, anchor);
+        heeded.filter(|it| it.serial > anchor.latest().serial).cloned()
     }
 
-    /// Keeps anybody's `promotion` if it counts, and none that counts is kept already.
+    /// The kept change whose members are waited for: the first, until the `trusted` anchor has that.
+    /// Keys that the first has removed may have forged the latest, so it must outdate that anchor too.
+    fn heeded<'a>(&self, kept: &'a [Promotion], trusted: &Anchor) -> Option<&'a Proposal> {
+        let (first, latest) = kept.split_first()?;
+        let is_due = |latest: &&Promotion| {
+            first.proposal.serial <= trusted.latest().serial
+                && latest.outdates(trusted, self.replica.own)
+        };
+        Some(&latest.iter().find(is_due).unwrap_or(first).proposal)
+    }
+
+    /// Keeps anybody's `promotion` if it counts, and is the first or the latest to do so.
+    ///
+    /// A newcomer that is past its gate is being promoted, and must serve for that. One that is not
+    /// may be on a backup from its time as a learner, and have voted since.
     pub(crate) fn hear_promotion(&self, promotion: Promotion) {
-        if self.counts(&promotion) {
-            self.review_promotion(Some(promotion));
+        let is_news = || {
+            let kept = self.promotions.lock();
+            kept.iter().all(|it| it.proposal.serial < promotion.proposal.serial)
+        };
+        let may_have_voted = self.anchor.saved().has_vote(self.replica.own) || !self.is_past_gate();
+        if may_have_voted && is_news() && self.counts(&promotion) {
+            self.review_promotions(vec![promotion]);
         }
     }
 
-    /// A newcomer is never stopped: its word counts for nothing, and it must serve to be promoted.
     fn counts(&self, promotion: &Promotion) -> bool {
-        let saved = self.anchor.saved();
-        saved.has_vote(self.replica.own)
+        let (saved, own) = (self.anchor.saved(), self.replica.own);
+        (saved.has_vote(own) || promotion.proposal.includes(own))
             && self.anchor.rollback().is_none_or(|it| promotion.proposal.serial >= it.next_serial())
-            && promotion.outdates(&saved, self.replica.own)
+            && promotion.outdates(&saved, own)
             && !self.is_overruled(&promotion.proposal)
     }
 
-    /// Stops the node or lets it go on, by the kept promotion, or else by the `offered` one.
-    pub(super) fn review_promotion(&self, offered: Option<Promotion>) {
-        let mut kept = self.promotion.lock();
-        *kept = kept.take().into_iter().chain(offered).find(|it| self.counts(it));
-        self.peers.admit_successors(kept.as_ref().map(|it| &it.proposal));
-        let lacked = kept.as_ref().filter(|it| self.lacks(it)).map(|it| it.proposal.serial);
+    /// Stops the node or lets it go on, by the kept promotions and the `offered` ones.
+    pub(super) fn review_promotions(&self, offered: Vec<Promotion>) {
+        let mut kept = self.promotions.lock();
+        let mut counting = kept.drain(..).chain(offered).filter(|it| self.counts(it));
+        let first = counting.next();
+        let is_later = |it: &Promotion| {
+            first.as_ref().is_some_and(|first| first.proposal.serial < it.proposal.serial)
+        };
+        let latest = counting.filter(is_later).max_by_key(|it| it.proposal.serial);
+        kept.extend(first.into_iter().chain(latest));
+        self.peers.admit_successors(self.heeded(&kept, &self.peers.trusted()));
+        let lacked = self.last_lacked(&kept).map(|it| it.proposal.serial);
         if lacked != self.replica.lacked_change() {
             self.peers.may_lead.store(lacked.is_none(), Ordering::Relaxed);
             self.replica.set_lacked_change(lacked);
@@ -96,13 +130,17 @@ impl Reconfigurer {
         }
     }
 
-    /// Saves the kept promotion, unless it is saved. Says whether that went well.
-    async fn save_promotion(&self) -> bool {
-        let kept = self.promotion.lock().clone();
-        let unsaved = kept.filter(|it| self.anchor.promotion().as_ref() != Some(it));
-        let Some(promotion) = unsaved else { return true };
-        let saved = self.anchor.save_promotion(&promotion).await;
-        saved.inspect_err(|error| tracing::error!(%error, "cannot save a promotion")).is_ok()
+    fn last_lacked<'a>(&self, kept: &'a [Promotion]) -> Option<&'a Promotion> {
+        kept.iter().rfind(|it| self.lacks(it))
+    }
+
+    /// Saves the kept promotions, unless they are saved. Says whether that went well.
+    async fn save_promotions(&self) -> bool {
+        let kept = self.promotions.lock().clone();
+        self.anchor.promotions().starts_with(&kept) || {
+            let saved = self.anchor.save_promotions(&kept).await;
+            saved.inspect_err(|error| tracing::error!(%error, "cannot save a promotion")).is_ok()
+        }
     }
 
     /// While this node lacks a change, finds out whether its log holds it or has gone on without it.
@@ -110,8 +148,8 @@ impl Reconfigurer {
         let mut searched = None;
         loop {
             sleep(POLL_INTERVAL).await;
-            let kept = self.promotion.lock().clone();
-            let Some(promotion) = kept.filter(|it| self.lacks(it)) else { continue };
+            let lacked = self.last_lacked(&self.promotions.lock()).cloned();
+            let Some(promotion) = lacked else { continue };
             let Status { leader, term, .. } = *self.log.status().borrow();
             let search = (promotion.proposal.serial, term, self.log.consensus.synced_in_this_run());
             if searched.as_ref() != Some(&search) && !self.peers.may_lead.load(Ordering::Relaxed) {
@@ -133,8 +171,8 @@ impl Reconfigurer {
         let record = |word| Record::Endorse(promotion.proposal.digest(), word).encode();
         let records: Vec<_> = promotion.endorsements.iter().cloned().map(record).collect();
         if self.log.consensus.holds_unapplied(|command| records.contains(command)).await?
-            && let kept = self.promotion.lock()
-            && kept.as_ref() == Some(promotion)
+            && let kept = self.promotions.lock()
+            && self.last_lacked(&kept) == Some(promotion)
         {
             self.peers.may_lead.store(true, Ordering::Relaxed);
         }
@@ -158,8 +196,8 @@ impl Reconfigurer {
 
     pub(super) async fn mind_promotion(self: Arc<Self>) {
         loop {
-            self.review_promotion(None);
-            sleep(if self.save_promotion().await { POLL_INTERVAL } else { ASKING_INTERVAL }).await;
+            self.review_promotions(Vec::new());
+            sleep(if self.save_promotions().await { POLL_INTERVAL } else { ASKING_INTERVAL }).await;
         }
     }
 }

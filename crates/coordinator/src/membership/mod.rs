@@ -12,7 +12,8 @@
 //! Every node then renews its trust [`anchor`], by which one that slept through a change also finds
 //! its way back, if need be after an [`introduction`]. One that has forgotten a change is stopped by
 //! proof of the [`later_era`], unless a majority has signed for a [`rollback`], or its own anchor has
-//! [`overruled`] that change. It may have to choose between [`branches`].
+//! [`overruled`] that change. It may have to choose between [`branches`]. Where nobody may be there to
+//! show that proof, it waits for a [`seal`] on its anchor.
 
 mod anchor;
 mod branches;
@@ -22,11 +23,13 @@ mod overruled;
 mod readiness;
 mod retirement;
 mod rollback;
+mod seal;
 mod steer;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use coppice_consensus::Gate;
 use coppice_market::Membership;
 use coppice_protocol::Promotion;
 use parking_lot::Mutex;
@@ -53,13 +56,16 @@ pub(crate) struct Reconfigurer {
     /// While it is not ready: when it had first asked the members that it knows for their anchors, or
     /// was last shown a branch that it could not rank.
     pub(crate) listening_since: Mutex<Option<Instant>>,
-    /// The proof of a change that the saved anchor lacks.
-    pub(crate) promotion: Mutex<Option<Promotion>>,
+    /// Proofs of changes that the saved anchor lacks: the first that was shown, and the latest if that is another.
+    pub(crate) promotions: Mutex<Vec<Promotion>>,
+    /// Held while the anchor is saved, so that no older one takes its place.
+    pub(crate) saving_anchor: tokio::sync::Mutex<()>,
 }
 
 impl Reconfigurer {
-    pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks) {
-        self.review_promotion(self.anchor.promotion());
+    pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks, old_disks: Option<u8>) {
+        self.review_promotions(self.anchor.promotions());
+        tasks.spawn_urgent(self.clone().watch_seal(old_disks));
         tasks.spawn_urgent(self.clone().listen_for_later_era());
         tasks.spawn_urgent(self.clone().mind_promotion());
         tasks.spawn(self.clone().compare_log_with_promotion());
@@ -77,6 +83,10 @@ impl Reconfigurer {
         tasks.spawn(self.clone().steer());
         tasks.spawn(self.clone().report_readiness());
         tasks.spawn(self.clone().endorse_promotions());
+    }
+
+    pub(crate) fn is_past_gate(&self) -> bool {
+        self.log.status().borrow().gate == Gate::Open
     }
 
     async fn brief_peers(self: Arc<Self>) {

@@ -21,6 +21,7 @@ fn lacked_by(anchor: &Anchor, chain: &Membership) -> Vec<Proposal> {
 impl Reconfigurer {
     /// Saves the changes that the `renewed` anchor drops, and then that anchor.
     pub(super) async fn save_anchor(&self, renewed: &Anchor) -> io::Result<()> {
+        let _saving = self.saving_anchor.lock().await;
         let dropped = lacked_by(renewed, &self.anchor.saved().membership());
         if !dropped.is_empty() {
             let mut overruled = self.anchor.overruled();

@@ -11,19 +11,20 @@ use coppice_protocol::durable::is_machine_fault;
 use coppice_protocol::{Anchor, GenesisFile, Malformed, Promotion, Rollback};
 use parking_lot::Mutex;
 
+use super::seal_file;
 use crate::machine::AnchorStore;
 use crate::{Config, NodeError};
 
 /// These take the place of the extension in the name of the anchor's file.
 const OVERRULED: &str = "overruled";
-const PROMOTION: &str = "promotion.toml";
+const PROMOTIONS: [&str; 2] = ["promotion.toml", "last-promotion.toml"];
 const ROLLBACK: &str = "rollback.toml";
 
 pub(super) struct AnchorFile {
     path: PathBuf,
     saved: Mutex<Anchor>,
     overruled: Mutex<BTreeSet<Digest>>,
-    promotion: Mutex<Option<Promotion>>,
+    promotions: Mutex<Vec<Promotion>>,
     rollback: Option<Rollback>,
 }
 
@@ -37,7 +38,9 @@ impl AnchorFile {
             digests.map_err(|_| Malformed::new("a line is not a digest"))
         })?;
         let overruled = overruled.unwrap_or_default().into();
-        let promotion = read_beside(&path, PROMOTION, Promotion::from_toml)?.into();
+        let promotions = PROMOTIONS.map(|name| read_beside(&path, name, Promotion::from_toml));
+        let promotions = promotions.into_iter().filter_map(Result::transpose);
+        let promotions = promotions.collect::<Result<Vec<_>, _>>()?.into();
         let rollback = read_beside(&path, ROLLBACK, |text| {
             let rollback = Rollback::from_toml(text)?;
             check_rollback(&rollback, &anchor).map(|()| rollback)
@@ -46,7 +49,9 @@ impl AnchorFile {
         let draft = draft(&path);
         match File::create(&draft).and_then(|_| fs::remove_file(&draft)) {
             Err(error) if error.kind() != ErrorKind::StorageFull => Err(failed(&path, error)),
-            _ => Ok(AnchorFile { path, saved: Mutex::new(anchor), overruled, promotion, rollback }),
+            _ => {
+                Ok(AnchorFile { path, saved: Mutex::new(anchor), overruled, promotions, rollback })
+            }
         }
     }
 }
@@ -64,6 +69,16 @@ impl AnchorStore for AnchorFile {
         Ok(())
     }
 
+    async fn is_sealed(&self) -> bool {
+        let path = self.path.clone();
+        tokio::task::spawn_blocking(move || seal_file::is_sealed(&path)).await.unwrap_or(false)
+    }
+
+    async fn seal(&self) -> io::Result<()> {
+        let path = self.path.clone();
+        tokio::task::spawn_blocking(move || seal_file::seal(&path)).await?
+    }
+
     fn overruled(&self) -> BTreeSet<Digest> {
         self.overruled.lock().clone()
     }
@@ -76,15 +91,17 @@ impl AnchorStore for AnchorFile {
         Ok(())
     }
 
-    fn promotion(&self) -> Option<Promotion> {
-        self.promotion.lock().clone()
+    fn promotions(&self) -> Vec<Promotion> {
+        self.promotions.lock().clone()
     }
 
-    async fn save_promotion(&self, promotion: &Promotion) -> io::Result<()> {
-        let path = self.path.with_extension(PROMOTION);
-        let text = promotion.to_toml().map_err(io::Error::other)?;
-        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
-        *self.promotion.lock() = Some(promotion.clone());
+    async fn save_promotions(&self, promotions: &[Promotion]) -> io::Result<()> {
+        for (name, promotion) in PROMOTIONS.iter().zip(promotions) {
+            let path = self.path.with_extension(name);
+            let text = promotion.to_toml().map_err(io::Error::other)?;
+            tokio::task::spawn_blocking(move || write(&path, &text)).await??;
+        }
+        *self.promotions.lock() = promotions.to_vec();
         Ok(())
     }
 
@@ -94,12 +111,13 @@ impl AnchorStore for AnchorFile {
 }
 
 /// Installs `rollback` for the next start of the node with this `config`, and says where the file is.
+/// A rollback says who the members are, so it seals the anchor too.
 pub fn set_rollback(config: &Config, rollback: &Rollback) -> Result<PathBuf, NodeError> {
     let (path, anchor) = (locate(config)?.with_extension(ROLLBACK), saved_anchor(config)?);
     let refuse = |reason| NodeError::UnusableProof { path: path.clone(), reason };
     check_rollback(rollback, &anchor).map_err(|flaw| refuse(flaw.to_string()))?;
     write(&path, &rollback.to_toml()).map_err(|error| refuse(error.to_string()))?;
-    Ok(path)
+    seal_anchor(config).map(|_| path)
 }
 
 fn check_rollback(rollback: &Rollback, anchor: &Anchor) -> Result<(), Malformed> {
@@ -134,6 +152,14 @@ pub fn set_anchor(config: &Config, anchor: &Anchor) -> Result<PathBuf, NodeError
     }
     write(&path, &text).map_err(|error| failed(&path, error))?;
     Ok(path)
+}
+
+/// Gives the operator's word that the trust anchor of the node with this `config` names the present
+/// members, and gives that anchor. The word holds until the machine reboots or is restored.
+pub fn seal_anchor(config: &Config) -> Result<Anchor, NodeError> {
+    let (path, anchor) = (locate(config)?, saved_anchor(config)?);
+    seal_file::seal(&path).map_err(|error| failed(&path, error))?;
+    Ok(anchor)
 }
 
 /// The trust anchor of the node with this `config`.
@@ -219,19 +245,21 @@ mod tests {
         let (key, stage) = (Key::from_seed(b"oak"), coppice_market::Stage::Learning);
         let word = coppice_protocol::log::endorse(&key, genesis.id(), proposal.digest(), stage);
         let promotion = Promotion { proposal, endorsements: vec![word] };
-        file.save_promotion(&promotion).await.unwrap();
-        let read = || AnchorFile::open(&config, &genesis).map(|file| file.promotion());
-        assert_eq!(read().unwrap(), Some(promotion.clone()));
+        let mut promotions = [promotion.clone(), promotion];
+        promotions[1].proposal.serial += 1;
+        file.save_promotions(&promotions).await.unwrap();
+        let read = || AnchorFile::open(&config, &genesis).map(|file| file.promotions());
+        assert_eq!(read().unwrap(), promotions);
 
-        let path = path.with_extension(PROMOTION);
+        let path = path.with_extension(PROMOTIONS[0]);
         let sound = fs::read(&path).unwrap();
         for place in 0..sound.len() {
             let mut flipped = sound.clone();
             flipped[place] ^= 1;
             fs::write(&path, flipped).unwrap();
             match read() {
-                Ok(read) => assert_eq!(read.as_ref(), Some(&promotion)),
-                Err(error) => assert!(error.to_string().contains(PROMOTION), "{error}"),
+                Ok(read) => assert_eq!(read, promotions),
+                Err(error) => assert!(error.to_string().contains(PROMOTIONS[0]), "{error}"),
             }
         }
     }

@@ -18,7 +18,7 @@ use crate::network::Tamper;
 use crate::removed_keys::LosesAppends;
 use crate::stage::{Stage, key};
 
-/// Longer than a node listens for forgotten members, even if a peer proves that its disk is old.
+/// Longer than a node listens for forgotten members.
 const LONG_SILENCE: Duration = Duration::from_secs(40);
 
 impl Stage {
@@ -35,12 +35,16 @@ impl Stage {
         self.until_these_serve(members).await;
     }
 
-    async fn restore_machine(&mut self, node: usize, (disk, anchor): (SimulatedDisk, Anchor)) {
+    pub(crate) async fn restore_machine(
+        &mut self,
+        node: usize,
+        (disk, anchor): (SimulatedDisk, Anchor),
+    ) {
         self.anchors[node] = Arc::new(MemoryAnchors::new(anchor));
         self.swap_disks(node, Some(disk)).await;
     }
 
-    fn back_up_machine(&self, node: usize) -> (SimulatedDisk, Anchor) {
+    pub(crate) fn back_up_machine(&self, node: usize) -> (SimulatedDisk, Anchor) {
         (self.back_up(node), self.anchors[node].saved())
     }
 
@@ -218,6 +222,8 @@ async fn a_lost_change_that_a_minority_of_a_rival_endorsed_stops_only_its_signer
     stage.change_to(&[0], &[0, 1, 2]).await;
     stage.all_behave(&[1, 2], CutOff);
     stage.restore_machine(0, backup).await;
+    // Its operator wrongly gives its word.
+    stage.anchors[0].seal().await.unwrap();
     stage.until_these_serve(&[0]).await;
     stage.change_to(&[0], &[0, 3, 4]).await;
     for node in [0, 3, 4] {
@@ -302,7 +308,7 @@ const LEAVERS: [usize; 4] = [3, 4, 5, 6];
 /// Three founders add the [`LEAVERS`], replace those by nodes 7 and 8, and take a payment. Then
 /// every node is cut off. Gives the founders' backups, the leavers' backups of change 1, and the payee.
 async fn add_and_remove_a_majority() -> (Stage, Backups, [(SimulatedDisk, Anchor); 4], Address) {
-    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let mut stage = Stage::free_to_grow().await;
     let founders = stage.back_up_each(&[0, 1, 2]);
     stage.change_to(&[0, 1], &[0, 1, 2, 3, 4, 5, 6]).await;
     let leavers = LEAVERS.map(|node| stage.back_up_machine(node));
@@ -349,7 +355,7 @@ async fn a_removed_majority_of_a_later_era_cannot_lead_restored_founders_by_call
 /// The founders were away for change 2, so they have signed neither the true one nor the leavers' own.
 #[tokio::test(start_paused = true)]
 async fn a_founder_that_cannot_rank_two_branches_follows_neither() {
-    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let mut stage = Stage::free_to_grow().await;
     let founder = stage.back_up_machine(0);
     stage.change_to(&[0, 1], &[0, 1, 2, 3, 4, 5, 6]).await;
     let mut rival = stage.anchors[0].saved().membership();

@@ -89,6 +89,10 @@ impl Case {
                 *anchor = Arc::new(MemoryAnchors::new(founders.clone()));
             }
         }
+        // No machine is restored, so after a reboot the operators give their word.
+        for anchor in stage.anchors.iter().filter(|_| self.is_reboot) {
+            anchor.seal().await.unwrap();
+        }
         match self.is_reboot {
             true => stage.cut_power(&victims).await,
             false => stage.restart_processes(&victims).await,

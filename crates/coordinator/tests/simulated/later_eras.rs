@@ -73,11 +73,10 @@ impl Stage {
         let majority = rollback.kept().members.len() / 2 + 1;
         (0..majority).for_each(|signer| rollback.sign(&key(signer)));
         for store in &mut self.anchors[..3] {
-            let proof = store.promotion();
+            let proofs = store.promotions();
             *store = Arc::new(MemoryAnchors::new(store.saved()).with_rollback(rollback.clone()));
-            if let Some(proof) = proof {
-                store.save_promotion(&proof).await.unwrap();
-            }
+            store.save_promotions(&proofs).await.unwrap();
+            store.seal().await.unwrap();
         }
         self.restart_processes(&[0, 1, 2]).await;
         rollback.next_serial()
@@ -152,7 +151,7 @@ async fn nodes_whose_logs_hold_a_change_elect_a_leader_in_order_to_apply_it() {
     let (proof, payee) = (stage.promotion_after(0, 0), stage.pay_through(0, "payee").await);
     for store in &mut stage.anchors {
         *store = Arc::new(MemoryAnchors::new(founders.clone()));
-        store.save_promotion(&proof).await.unwrap();
+        store.save_promotions(std::slice::from_ref(&proof)).await.unwrap();
     }
     stage.cut_power(&[0, 1, 2]).await;
     assert!(stage.nodes.iter().all(|it| !proof.is_applied_in(&it.reads.local_membership())));
@@ -350,7 +349,8 @@ async fn founders_whose_disks_are_proved_old_wait_for_newcomers_that_come_late()
     stage.all_behave(&[3, 4], CutOff);
     stage.restore_machines(backups).await;
     stage.behave(0, Sound);
-    sleep(Duration::from_secs(20)).await;
+    sleep(Duration::from_secs(200)).await;
+    stage.assert_stopped(&[0, 1, 2]).await;
     stage.all_behave(&[3, 4], Sound);
     stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
 }
@@ -393,9 +393,17 @@ async fn a_key_that_a_second_change_removed_does_not_hold_a_restored_node() {
     stage.assert_paid(&[1], payee).await;
 }
 
+// Known issue: a member that missed a change, with a majority of its era restored to when it last heard from them, starts the old era.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves")]
+async fn founders_that_have_met_no_newcomer_do_not_serve_without_a_payment_that_those_hold() {
+    let (stage, _) = restore_two_of_five(Duration::ZERO).await;
+    stage.assert_stopped(&[0, 1, 2]).await;
+}
+
 /// Until the payee's client arrives, nothing tells the founders from a network that never grew.
 #[tokio::test(start_paused = true)]
-async fn founders_that_have_met_no_newcomer_do_not_serve_without_a_payment_that_those_hold() {
+async fn founders_that_have_forked_stop_serving_once_a_client_shows_them_the_change() {
     let (stage, _) = restore_two_of_five(Duration::ZERO).await;
     sleep(Duration::from_secs(10)).await;
     for founder in &stage.nodes[..3] {

@@ -39,6 +39,7 @@ mod recollection;
 mod removed_keys;
 mod rogue;
 mod round_trips;
+mod seals;
 mod silence;
 mod slow_disk;
 mod slow_lines;

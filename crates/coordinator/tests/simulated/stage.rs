@@ -14,9 +14,7 @@ use coppice_proof::{
     BatchId, Capabilities, Depth, Digest, Sequence, StandIn, StandInConfig, StandInSettings, State,
     Transactions, Work,
 };
-use coppice_protocol::{
-    Action, Anchor, ApiError, GenesisFile, Key, Member, ProofUpload, SignedRequest,
-};
+use coppice_protocol::{Action, ApiError, GenesisFile, Key, Member, ProofUpload, SignedRequest};
 use coppice_testbed::{FUNDS, MemoryDisk, eventually};
 use futures::future::join_all;
 use futures::stream;
@@ -121,6 +119,11 @@ impl Stage {
         Stage::allowing_for(Some(1), 5).await
     }
 
+    /// Three nodes that may grow to seven, as those of any earlier release could.
+    pub(crate) async fn free_to_grow() -> Stage {
+        Stage::allowing_for(Some(2), 3).await
+    }
+
     pub(crate) async fn allowing_for(old_disks: Option<u8>, size: usize) -> Stage {
         let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
         (genesis.faucet, genesis.old_disks) = (Some(FUNDS), old_disks);
@@ -195,13 +198,14 @@ impl Stage {
         self.clocks.push(Arc::new(StageClock { noon, skew_ms: AtomicI64::new(0) }));
         self.log_disks.push(log_disk);
         self.memories.push(SimulatedMemory::default());
-        self.anchors.push(Arc::new(MemoryAnchors::new(Anchor::of_founders(&self.genesis))));
+        self.anchors.push(Arc::new(MemoryAnchors::founded(&self.genesis)));
         self.disks.push(MemoryDisk::default());
         let node = self.boot(number).await;
         self.nodes.push(node);
     }
 
-    /// The nodes lose what they had not synced, and start again.
+    /// The nodes lose what they had not synced, and start again. Their anchors keep their seals, as
+    /// if the operators had given their word at once.
     pub(crate) async fn cut_power(&mut self, numbers: &[usize]) {
         numbers.iter().for_each(|number| self.memories[*number] = SimulatedMemory::default());
         self.restart_processes(numbers).await;

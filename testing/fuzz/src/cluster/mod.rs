@@ -129,9 +129,7 @@ async fn boot(
         network,
         log_disk: log_disk.open(),
         disk: disk.open(),
-        anchor: Arc::new(coppice_coordinator::machine::MemoryAnchors::new(
-            coppice_protocol::Anchor::of_founders(genesis),
-        )),
+        anchor: Arc::new(coppice_coordinator::machine::MemoryAnchors::founded(genesis)),
         wall_clock: Arc::new(Noon(tokio::time::Instant::now())),
         heavy_runtime: tokio::runtime::Handle::current(),
         log_pool: ThreadPool::inline(),

@@ -9,6 +9,7 @@ mod init;
 mod list;
 mod remove;
 mod replace;
+mod resume;
 mod rollback;
 mod upgrade;
 
@@ -32,6 +33,8 @@ pub(crate) enum Command {
     Init(init::Arguments),
     /// Give a new machine its trust anchor: who the members are
     Anchor(anchor::Arguments),
+    /// Tell a node that waits for its operator that the members have not changed
+    Resume(resume::Arguments),
     /// Show the coordinators, and any change that is proposed or under way
     List(list::Arguments),
     /// As a client, believe the coordinators again after they have announced a rollback
@@ -56,6 +59,7 @@ impl Command {
             Self::Upgrade(arguments) => upgrade::run(arguments, output).await,
             Self::Init(arguments) => init::run(arguments, output).await,
             Self::Anchor(arguments) => anchor::run(arguments, output).await,
+            Self::Resume(arguments) => resume::run(arguments, output),
             Self::List(arguments) => list::run(arguments, output).await,
             Self::AcceptRollback(arguments) => accept_rollback::run(arguments, output).await,
             Self::Add(arguments) => add::run(arguments, output).await,

@@ -93,7 +93,10 @@ impl Cluster {
         let (mut nodes, mut consoles) = (Vec::new(), Vec::new());
         for (number, member) in genesis.coordinators.iter().enumerate() {
             let home = home(directory, number);
-            let mut node = Node::new(home.clone(), Config::load(&home.join(Node::CONFIG))?);
+            let config = Config::load(&home.join(Node::CONFIG))?;
+            // Every member is in this one directory, so they are all as old as each other.
+            coppice_coordinator::seal_anchor(&config)?;
+            let mut node = Node::new(home.clone(), config);
             node.workers = Worker::open_all(&home)?;
             nodes.push(node);
             consoles.push(Client::new([&member.rpc_url])?);

@@ -1,0 +1,55 @@
+//! The *seal* says that the saved anchor is no backup's. With it the boot gate needs no other assurance.
+//!
+//! Restored machines are, byte for byte, those of a network that has rebooted and never grown. An era
+//! of one or two may be a minority by now, so it needs a word that no backup holds. (Larger eras are
+//! [kept from becoming one](Membership::check_growth).) So does a disk that is proved to be a backup.
+//!
+//! A node seals its own anchor while it serves, and its operator does so after a reboot. A member
+//! breaks its seal before it endorses a change. So **the holder of a sealed anchor has endorsed no
+//! change that the anchor lacks.**
+
+use std::io;
+use std::sync::Arc;
+
+use coppice_market::{Membership, Stage};
+use coppice_protocol::Anchor;
+use tokio::time::sleep;
+
+use super::{POLL_INTERVAL, Reconfigurer};
+use crate::upgrade::Releases;
+
+impl Reconfigurer {
+    /// Tells the boot gate what to doubt. Where the genesis file allows for fewer `old_disks` than
+    /// an era has members, one of them is taken to be current.
+    pub(super) async fn watch_seal(self: Arc<Self>, old_disks: Option<u8>) {
+        let small_era = Membership::SMALL_ERA.min(old_disks.map_or(usize::MAX, usize::from));
+        // The previous release served in this process until a moment ago.
+        let has_served = Releases::follows_previous();
+        while !self.is_past_gate() {
+            let is_current = has_served || self.anchor.is_sealed().await;
+            *self.peers.doubt.write() = (!is_current).then_some(small_era);
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Seals the anchor, if this node serves with it and can have endorsed nothing beyond it.
+    /// `sealed` is the anchor for which that was last done.
+    pub(super) async fn keep_sealed(&self, sealed: &mut Option<Anchor>) {
+        let (saved, known) = (self.anchor.saved(), self.replica.membership());
+        if known.stage() == Some(Stage::Joint) {
+            *sealed = None;
+        } else if sealed.as_ref() != Some(&saved)
+            && self.replica.is_in_service()
+            && saved.covers(&known)
+            && (self.anchor.is_sealed().await || self.anchor.seal().await.is_ok())
+        {
+            *sealed = Some(saved);
+        }
+    }
+
+    /// A backup may hold the seal's file, so it is the anchor's that is replaced.
+    pub(super) async fn break_seal(&self) -> io::Result<()> {
+        let _saving = self.saving_anchor.lock().await;
+        self.anchor.save(&self.anchor.saved()).await
+    }
+}

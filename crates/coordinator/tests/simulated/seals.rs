@@ -1,0 +1,165 @@
+//! Restored machines that nobody reaches: silence is no sign that the members have stayed the same.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_coordinator::machine::MemoryAnchors;
+use coppice_market::{Consent, RefusalCode};
+use coppice_telemetry::Monitored;
+use coppice_testbed::eventually;
+use tokio::time::sleep;
+
+use crate::network::Manner::{CutOff, Sound};
+use crate::stage::{Stage, key, member};
+
+/// Longer than any time for which a node listens.
+const LONG_SILENCE: Duration = Duration::from_secs(100);
+
+impl Stage {
+    /// A power cut with no operator at hand.
+    async fn reboot_unattended(&mut self, nodes: &[usize]) {
+        for &node in nodes {
+            self.anchors[node] = Arc::new(MemoryAnchors::new(self.anchors[node].saved()));
+        }
+        self.cut_power(nodes).await;
+    }
+
+    fn waits_for(&self, node: usize, what: &str) -> bool {
+        self.nodes[node].readiness().is_err_and(|why| why.contains(what))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_members_of_a_small_era_that_are_restored_out_of_reach_serve_nothing() {
+    for size in [1, 2] {
+        let all = Vec::from_iter(0..2 * size + 1);
+        let (founders, newcomers) = all.split_at(size);
+        let mut stage = Stage::new(size, 0, |_| {}).await;
+        let backups = stage.back_up_each(founders);
+        stage.change_to(founders, &all).await;
+        let payee = stage.pay_through(0, "payee").await;
+        stage.all_behave(newcomers, CutOff);
+        stage.restore_machines(backups).await;
+        sleep(LONG_SILENCE).await;
+        stage.assert_stopped(founders).await;
+        stage.all_behave(newcomers, Sound);
+        stage.assert_paid(&all, payee).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_network_goes_on_after_a_reboot_on_the_word_of_one_operator() {
+    for all in [&[0][..], &[0, 1]] {
+        let mut stage = Stage::new(all.len(), 0, |_| {}).await;
+        let payee = stage.pay_through(0, "payee").await;
+        stage.reboot_unattended(all).await;
+        stage.assert_stopped(all).await;
+        assert!(stage.waits_for(0, "coppice coordinator resume"));
+        stage.anchors[0].seal().await.unwrap();
+        stage.assert_paid(all, payee).await;
+        eventually("a seal", async || stage.anchors[all.len() - 1].is_sealed().await.then_some(()))
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_operator_is_needed_beside_a_running_member_or_where_no_minority_could_fork() {
+    for (old_disks, size, rebooted) in
+        [(None, 2, 1), (None, 3, 3), (Some(0), 1, 1), (Some(1), 2, 2)]
+    {
+        let mut stage = Stage::allowing_for(old_disks, size).await;
+        let (payee, rebooted) = (stage.pay_through(0, "payee").await, Vec::from_iter(0..rebooted));
+        stage.reboot_unattended(&rebooted).await;
+        stage.assert_paid(&rebooted, payee).await;
+    }
+}
+
+/// The newcomers can go on without the founder from its endorsement on, whether or not its anchor is renewed.
+#[tokio::test(start_paused = true)]
+async fn a_founder_s_anchor_has_no_seal_once_it_has_endorsed_a_change() {
+    let mut stage = Stage::new(1, 0, |_| {}).await;
+    stage.start(1).await;
+    stage.start(2).await;
+    stage.agree_by(&[0], &[0, 1, 2]).await;
+    assert!(stage.anchors[0].is_sealed().await);
+    let is_promoted = || stage.nodes[0].inspect(|market, _| market.membership().is_promoted());
+    while !is_promoted() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!(stage.anchors[0].saved().latest().serial, 0);
+    assert!(!stage.anchors[0].is_sealed().await);
+}
+
+/// Only node 2 still has the payment. The founder's operator wrongly gives its word, so only the proof
+/// of the change is left to stop the newcomer: from a client, or else by way of the founder.
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_that_is_restored_to_its_time_as_a_learner_heeds_the_proof_of_its_promotion() {
+    for shown in [&[0, 1][..], &[0]] {
+        let mut stage = Stage::new(1, 0, |_| {}).await;
+        let founder = stage.back_up_machine(0);
+        stage.start(1).await;
+        stage.agree_by(&[0], &[0, 1, 2, 3, 4]).await;
+        stage.until_these_serve(&[1]).await;
+        let learner = stage.back_up_machine(1);
+        for node in 2..5 {
+            stage.start(node).await;
+        }
+        stage.until_anchored_at(1, &[0, 1, 2, 3, 4]).await;
+        stage.all_behave(&[3, 4], CutOff);
+        let payee = stage.pay_through(0, "payee").await;
+        stage.all_behave(&[0, 1, 2], CutOff);
+        stage.restore_machine(0, founder).await;
+        stage.restore_machine(1, learner).await;
+        stage.anchors[1].seal().await.unwrap();
+        for &node in shown {
+            stage.nodes[node].show_promotion(stage.promotion_after(2, 0)).await;
+        }
+        sleep(LONG_SILENCE).await;
+        assert!(!stage.nodes[1].is_past_gate() && stage.waits_for(1, "change 1"));
+        stage.all_behave(&[3, 4], Sound);
+        stage.assert_stopped(&[0, 1, 3, 4]).await;
+        stage.behave(2, Sound);
+        stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
+    }
+}
+
+/// Node 1 has the first change, and its operator wrongly gives its word.
+#[tokio::test(start_paused = true)]
+async fn a_restored_node_keeps_and_passes_on_the_latest_change_that_it_was_shown() {
+    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let first = stage.back_up_machine(0);
+    stage.change_to(&[0], &[0, 1]).await;
+    let second = stage.back_up_machine(1);
+    stage.change_to(&[0, 1], &[0, 1, 2, 3, 4]).await;
+    let payee = stage.pay_through(0, "payee").await;
+    stage.all_behave(&[0, 1, 2, 3, 4], CutOff);
+    stage.restore_machine(0, first).await;
+    for serial in [0, 1] {
+        stage.nodes[0].show_promotion(stage.promotion_after(2, serial)).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    stage.cut_power(&[0]).await;
+    stage.restore_machine(1, second).await;
+    stage.anchors[1].seal().await.unwrap();
+    sleep(LONG_SILENCE).await;
+    stage.assert_stopped(&[0, 1]).await;
+    assert!(stage.waits_for(0, "change 2") && stage.waits_for(1, "change 2"));
+    stage.all_behave(&[2, 3, 4], Sound);
+    stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
+}
+
+/// Three restored machines of seven would all answer each other, and need nobody's word.
+#[tokio::test(start_paused = true)]
+async fn the_members_of_a_larger_era_never_become_a_minority() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.change_to(&[0, 1], &[0, 1, 2, 3, 4]).await;
+    let (proposal, signed_at, lease_time) = stage.nodes[0].inspect(|market, _| {
+        let proposal = market.membership().propose((0..7).map(member).collect());
+        (proposal, market.now(), market.lease_time())
+    });
+    let consent = stage.sign(&key(0), Consent { proposal, signed_at, lease_time });
+    let refusal = stage.nodes[0].writes.send(consent).await.unwrap_err();
+    assert!(refusal.is(RefusalCode::BadMembers), "{refusal}");
+
+    stage.change_to(&[0, 1, 2], &[0, 1, 3, 4, 5, 6, 7]).await;
+}
