@@ -10,8 +10,9 @@ use coppice_coordinator::machine::{AnchorStore, MemoryAnchors, ThreadPool, WallC
 use coppice_coordinator::{Limits, Machine, Node, NodeError, serve_connections};
 use coppice_lab::cast::Draws;
 use coppice_market::{BootId, Span, Timestamp};
-use coppice_protocol::{Anchor, NodeStatus};
+use coppice_protocol::{Anchor, NodeStatus, Rollback};
 use coppice_testbed::{EIO, MemoryDisk, THIEF_TERM};
+use futures::FutureExt;
 use rand::Rng;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -44,6 +45,7 @@ pub(crate) struct Hardware {
 pub(crate) struct Backup {
     hardware: Hardware,
     pub(crate) anchor: Anchor,
+    rollback: Option<Rollback>,
 }
 
 /// How much a node has made up for the loss of its disks.
@@ -145,7 +147,7 @@ impl Host {
             tmpfs: SimulatedMemory::default(),
             has_had_full_disk: false,
             has_had_failing_disk: false,
-            anchor: Arc::new(MemoryAnchors::new(Anchor::of_founders(&plot.genesis))),
+            anchor: Arc::new(MemoryAnchors::founded(&plot.genesis)),
             ailments: Ailments::default(),
             skew: Arc::default(),
             plot: plot.clone(),
@@ -276,6 +278,8 @@ impl Host {
 
     pub(crate) fn cut_power(&mut self) {
         self.end_process();
+        // No seal outlasts a reboot.
+        self.anchor.save(&self.anchor.saved()).now_or_never();
         self.disks.log.cut_power();
         self.disks.storage.with(|disk| disk.cut_power());
         (self.reboots, self.has_been_led) = (self.reboots + 1, false);
@@ -305,16 +309,29 @@ impl Host {
     pub(crate) fn back_up(&self) -> Backup {
         let disks = Disks { log: self.disks.log.backup(), storage: self.disks.storage.backup() };
         let hardware = Hardware { disks, tmpfs: self.tmpfs.backup() };
-        Backup { hardware, anchor: self.anchor.saved() }
+        Backup { hardware, anchor: self.anchor.saved(), rollback: self.anchor.rollback() }
     }
 
     /// Puts the machine back as it was. Its process starts anew, even if it `has_memory`.
-    pub(crate) fn restore(&mut self, Backup { hardware, anchor }: Backup, has_memory: bool) {
+    pub(crate) fn restore(
+        &mut self,
+        Backup { hardware, anchor, rollback }: Backup,
+        has_memory: bool,
+    ) {
         self.move_to(hardware);
-        self.anchor = Arc::new(MemoryAnchors::new(anchor));
+        self.anchor = Arc::new(
+            rollback.into_iter().fold(MemoryAnchors::new(anchor), MemoryAnchors::with_rollback),
+        );
         if !has_memory {
             self.cut_power();
         }
+    }
+
+    /// Installs a rollback, and starts the process again.
+    pub(crate) fn install(&mut self, rollback: Rollback) {
+        self.kill();
+        self.anchor = Arc::new(MemoryAnchors::new(self.anchor.saved()).with_rollback(rollback));
+        self.anchor.seal().now_or_never();
     }
 
     /// Whether the last entry that it has applied is on its disk, and not in `backup`.

@@ -88,13 +88,16 @@ fn run(plot: Plot, trace: bool) -> Outcome {
     if let Err(violation) = played.and_then(|()| inspector.judge(&world, &history)) {
         // A history that breaks off has more loose ends than it has lessons.
         let evidence = format!("at {length:.3?}, {}", violation.evidence);
-        return Outcome { violations: vec![Violation { evidence, ..violation }], ..outcome };
+        let violations =
+            inspector.early_gate.into_iter().chain([Violation { evidence, ..violation }]);
+        return Outcome { violations: violations.collect(), ..outcome };
     }
     scenario.faults = faults;
     let mut judge =
         Judge::new(Run { scenario, rules: rules.clone(), timeline: TIMELINE, burn: false });
     history.into_iter().for_each(|observation| judge.observe(observation));
-    Outcome { violations: judge.finish().violations, ..outcome }
+    let violations = inspector.early_gate.into_iter().chain(judge.finish().violations);
+    Outcome { violations: violations.collect(), ..outcome }
 }
 
 fn play(

@@ -10,15 +10,18 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use coppice_coordinator::NodeError;
 use coppice_coordinator::machine::MemoryAnchors;
-use coppice_market::Quorum;
+use coppice_market::{Membership, Quorum};
 use coppice_proof::Address;
+use coppice_protocol::{Anchor, Key, Rollback};
+use futures::FutureExt;
 
-use crate::clients::administrator::Change;
+use crate::clients::administrator::{Change, until_complete};
+use crate::clients::connect;
 use crate::faults::theft;
 use crate::host::{Duty, Host};
 use crate::log_watch;
 use crate::network::{Network, Place, SITES};
-use crate::plot::Plot;
+use crate::plot::{Plot, member};
 use crate::process::Process;
 
 pub(crate) struct World {
@@ -27,6 +30,8 @@ pub(crate) struct World {
     hosts: Vec<RefCell<Host>>,
     /// The members and, during a change, those to come.
     members: RefCell<Vec<BTreeSet<usize>>>,
+    /// Every set of members so far, the founders first.
+    eras: RefCell<Vec<BTreeSet<usize>>>,
     administrator: RefCell<Option<Process<Result<()>>>>,
     departed: RefCell<Vec<Process<Result<()>>>>,
     /// Thieves, and clients that a fault has started.
@@ -47,6 +52,7 @@ impl World {
         Self {
             hosts: hosts.collect(),
             members: vec![(0..plot.size()).collect()].into(),
+            eras: vec![(0..plot.size()).collect()].into(),
             administrator: RefCell::default(),
             departed: RefCell::default(),
             bystanders: RefCell::default(),
@@ -82,6 +88,7 @@ impl World {
         log_watch::turn_to(now, None);
         self.bystanders.borrow_mut().iter_mut().for_each(|it| _ = it.run(now, tick));
         self.run_administrator()?;
+        self.resume_small_eras();
         self.now.set(now + tick);
         Ok(())
     }
@@ -193,7 +200,10 @@ impl World {
 
     /// Starts the newcomers, each with a copy of the latest trust anchor, and an administrator to
     /// see the change through.
-    pub(crate) fn change_members(&self, change: Change) {
+    pub(crate) fn change_members(&self, mut change: Change) {
+        let with_ghost = change.members.iter().copied().chain([self.hosts.len()]).collect();
+        change.has_false_start &= self.may_grow_to(&with_ghost);
+        self.eras.borrow_mut().push(change.members.clone());
         let anchors = self.hosts().map(|host| host.anchor.saved());
         let anchor = anchors.max_by_key(|it| it.present().serial).expect("there are members");
         for mut host in change.members.iter().map(|member| self.host(*member)) {
@@ -206,6 +216,55 @@ impl World {
         self.members.borrow_mut().push(change.members.clone());
         let work = change.carry_out(self.plot.clone(), self.network.clone(), self.now());
         self.administrator.replace(Some(Process::start(self.now(), self.plot.seed.0, work)));
+    }
+
+    /// Whether the gateways would take a consent to `members`.
+    pub(crate) fn may_grow_to(&self, members: &BTreeSet<usize>) -> bool {
+        let era = |set: &BTreeSet<usize>| {
+            let card = |it: &usize| member(*it, &Key::from_seed(&it.to_be_bytes()));
+            Membership::founded_by(set.iter().map(card).collect()).eras.remove(0)
+        };
+        let past = Membership::of_eras(self.eras.borrow().iter().map(era).collect());
+        past.check_growth(&era(members).agreement.proposal, self.plot.genesis.old_disks).is_ok()
+    }
+
+    /// The members sign a rollback that loses nothing, install it and restart. Says whether they
+    /// could: every anchor must be at the present era.
+    pub(crate) fn roll_back(&self) -> bool {
+        let anchors: Vec<_> = self.hosts().map(|host| host.anchor.saved()).collect();
+        let is_settled = |it: &Anchor| it.latest() == anchors[0].present();
+        let members = self.member_sets().remove(0);
+        let is_present = members.iter().map(|it| self.plot.address(*it)).collect::<BTreeSet<_>>()
+            == anchors[0].present().addresses();
+        if self.is_changing_members() || !is_present || !anchors.iter().all(is_settled) {
+            return false;
+        }
+        let mut rollback = Rollback::new(&anchors[0], 0);
+        members.iter().for_each(|member| rollback.sign(&self.plot.keys[*member]));
+        self.hosts().for_each(|mut host| host.install(rollback.clone()));
+        self.has_changed_members.set(true);
+        self.members.borrow_mut().push(members);
+        let (plot, network) = (self.plot.clone(), self.network.clone());
+        let work = async move {
+            until_complete(&connect(&plot, &network, 0), rollback.next_serial()).await
+        };
+        self.administrator.replace(Some(Process::start(self.now(), self.plot.seed.0, work)));
+        true
+    }
+
+    /// The operators of a network of one or two give their word after a reboot, and only truthfully.
+    /// No larger network gets any.
+    fn resume_small_eras(&self) {
+        let is_gated = |host: &RefMut<Host>| host.node().is_some_and(|it| !it.is_past_gate());
+        let gated: Vec<_> = self.hosts().filter(is_gated).map(|it| it.anchor.clone()).collect();
+        for store in gated {
+            let own = store.saved().latest().clone();
+            if own.members.len() <= Membership::SMALL_ERA
+                && self.hosts().all(|it| it.anchor.saved().latest().serial <= own.serial)
+            {
+                store.seal().now_or_never();
+            }
+        }
     }
 
     /// A change lasts until those whom it removed have stopped.

@@ -42,6 +42,8 @@ pub(crate) struct Inspector {
     confirmations: Confirmations,
     forks: Forks,
     gates: Gates,
+    /// The first gate that opened too early. The run goes on, to show what is lost by that.
+    pub(crate) early_gate: Option<Violation>,
     last_calls: LastCalls,
     liveness: Liveness,
     receipts: Receipts,
@@ -59,7 +61,10 @@ impl Inspector {
             world.hosts().filter_map(|host| Some((host.number, host.node()?))).collect();
         for (number, node) in nodes {
             self.forks.inspect(world, number, &node).map_err(broke("one_history"))?;
-            self.gates.inspect(&world.host(number), &node).map_err(broke("gate_holds"))?;
+            if let Err(evidence) = self.gates.inspect(&world.host(number), &node) {
+                let evidence = evidence.context(format!("at {:.3?}", world.now()));
+                self.early_gate.get_or_insert(broke("gate_holds")(evidence));
+            }
             durability::inspect(&world.host(number), &node).map_err(broke("whole_is_durable"))?;
             self.receipts
                 .inspect_gaps(&world.host(number), &node)

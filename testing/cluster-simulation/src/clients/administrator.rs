@@ -41,11 +41,16 @@ impl Change {
             sleep(SECOND_THOUGHTS).await;
         }
         let serial = agree(&plot, &client, members).await?;
-        while client.membership().await?.present().serial < serial {
-            sleep(GLANCE).await;
-        }
-        Ok(())
+        until_complete(&client, serial).await
     }
+}
+
+/// Ends when the change `serial` is complete.
+pub(crate) async fn until_complete(client: &Client, serial: u64) -> Result<()> {
+    while client.membership().await?.present().serial < serial {
+        sleep(GLANCE).await;
+    }
+    Ok(())
 }
 
 /// Has the members consent one by one until that is enough, and gives the proposal's serial.

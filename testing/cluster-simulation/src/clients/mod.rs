@@ -188,7 +188,7 @@ async fn follow_the_ledger(client: &Client, streamed: &watch::Sender<u64>) -> Re
 }
 
 /// A client that prefers the founder `home`.
-fn connect(plot: &Plot, network: &Network, home: usize) -> Client {
+pub(crate) fn connect(plot: &Plot, network: &Network, home: usize) -> Client {
     let client = Client::builder(plot.genesis.coordinators.iter().map(|member| &member.rpc_url));
     let client = client.network(plot.genesis.id()).patience(Duration::MAX).seed(home as u64);
     let client = client.order_id_seed(home as u64);

@@ -38,7 +38,11 @@ pub(super) fn choose(strike: &mut Strike<'_>) -> Option<BTreeSet<usize>> {
     let members: BTreeSet<_> = stayers.chain(world.spares().into_iter().take(coming)).collect();
     let stay = members.iter().filter(|it| present.contains(it) && world.host(**it).is_reliable());
     let is_safe = 2 * stay.count() > members.len() || present.len() < 3;
-    (members != present && is_safe && keeps_a_founder(world, &members)).then_some(members)
+    (members != present
+        && is_safe
+        && keeps_a_founder(world, &members)
+        && world.may_grow_to(&members))
+    .then_some(members)
 }
 
 /// A sound founder stays, since the founders' addresses are all that a new client knows.

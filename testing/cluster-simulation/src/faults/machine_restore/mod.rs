@@ -1,18 +1,20 @@
 //! Whole machines are restored from backups: both disks, the trust anchor, and sometimes the memory.
 //!
 //! The restored are a minority of the present members, but may be a majority of those in their old
-//! anchors. Nothing may be lost while somebody who knows better is in their [`reach`].
+//! anchors. Nothing may be lost, whether or not anybody reaches them, within three [`limits`].
 
-mod reach;
+mod limits;
+mod past;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use itertools::Itertools;
 use rand::Rng;
 
-use self::reach::{Informers, Sightings};
+use self::limits::{Informers, unaware};
+use self::past::Past;
 use super::strike::DISTURBANCE;
 use super::{Strike, churn};
 use crate::clients::administrator::Change;
@@ -24,29 +26,32 @@ use crate::world::World;
 
 /// How long a change of members is waited for. A restore may also strike in the middle of one.
 const CHANGE_PATIENCE: Duration = Duration::from_secs(15);
-/// How long a client stays the only one that can tell the restored nodes. A node that boots has
+/// How long the restored nodes are left to themselves, or to a client. A node that boots has
 /// stopped listening, and could have been elected, well before.
-const CLIENT_ALONE: Duration = Duration::from_secs(8);
+const ALONE: Duration = Duration::from_secs(8);
 
 /// Restores machines across whatever the other faults have done meanwhile.
 pub(super) async fn inflict(mut strike: Strike<'_>) {
     let world = strike.world;
-    let mut past = Past::back_up(world);
+    let mut past = Past::back_up(world, None);
     let age = strike.draws.random_range(Duration::from_secs(3)..Duration::from_secs(15));
     past.wait(age.min(CHAOS.saturating_sub(world.now() + strike.length)), || false).await;
     restore(strike, past, None).await;
 }
 
-/// Changes the members once or twice, perhaps while one of them is away, and then restores machines.
+/// Changes the members, or signs a rollback, once or twice, perhaps while one of them is away, and then restores machines.
 pub(super) async fn across_changes(mut strike: Strike<'_>) {
     let world = strike.world;
-    let (mut past, monitor) = (Past::back_up(world), Monitor::start(world));
+    let stages = strike.draws.random_ratio(2, 3).then(|| world.plot.seed.draws("backups", 0));
+    let (mut past, monitor) = (Past::back_up(world, stages), Monitor::start(world));
     let founders = strike.line_up();
     if founders.len() >= 3 && strike.draws.random_ratio(2, 3) {
         cut_off(&strike, &founders[..1]);
     }
     for _ in 0..pick(&mut strike.draws, [1, 1, 2]) {
-        if world.member_sets().len() == 1
+        if strike.draws.random_ratio(1, 6) && world.roll_back() {
+            tracing::info!("the members sign a rollback after a backup");
+        } else if world.member_sets().len() == 1
             && let Some(members) = (0..8).find_map(|_| choose(&mut strike))
         {
             let has_false_start = strike.draws.random_ratio(1, 8);
@@ -64,47 +69,28 @@ pub(super) async fn across_changes(mut strike: Strike<'_>) {
 fn choose(strike: &mut Strike<'_>) -> Option<BTreeSet<usize>> {
     let (present, spares) = (strike.world.member_sets().remove(0), strike.world.spares());
     match spares.first_chunk::<2>().filter(|_| strike.draws.random()) {
-        Some(newcomers) => Some(present.into_iter().chain(*newcomers).collect()),
+        Some(newcomers) => Some(present.into_iter().chain(*newcomers).collect())
+            .filter(|it| strike.world.may_grow_to(it)),
         None => churn::choose(strike),
     }
 }
 
 /// Cuts the links between `nodes` and the other nodes, until the strike mends them.
 fn cut_off(strike: &Strike<'_>, nodes: &[usize]) {
-    let all = 0..strike.world.plot.keys.len();
+    cut_off_from(strike, nodes, (0..strike.world.plot.keys.len()).map(Place::Node));
+}
+
+fn cut_off_from(strike: &Strike<'_>, nodes: &[usize], all: impl Iterator<Item = Place> + Clone) {
+    let is_inside = |place: &Place| matches!(place, Place::Node(node) if nodes.contains(node));
     let pairs = all.clone().cartesian_product(all);
-    let crossing = pairs.filter(|(from, to)| nodes.contains(from) != nodes.contains(to));
-    let links = crossing.map(|(from, to)| (Place::Node(from), Place::Node(to))).collect();
+    let links = pairs.filter(|(from, to)| is_inside(from) != is_inside(to)).collect();
     let cut = Impairment { links, loss: 1.0, delay: Duration::ZERO };
     strike.world.network.impair(strike.number, cut);
 }
 
-/// The backups, and who has seen each node since.
-struct Past<'a> {
-    world: &'a World,
-    backups: BTreeMap<usize, Backup>,
-    sightings: Sightings,
-}
-
-impl<'a> Past<'a> {
-    fn back_up(world: &'a World) -> Self {
-        let backups = world.hosts().map(|host| (host.number, host.back_up())).collect();
-        Self { world, backups, sightings: Sightings::default() }
-    }
-
-    async fn wait(&mut self, longest: Duration, is_over: impl Fn() -> bool) {
-        let (world, end) = (self.world, self.world.now() + longest);
-        let watch = || {
-            self.sightings.update(world, &self.backups);
-            is_over() || world.now() >= end
-        };
-        world.until(watch).await;
-    }
-}
-
 async fn restore(mut strike: Strike<'_>, mut past: Past<'_>, monitor: Option<Monitor>) {
     let world = strike.world;
-    let mut restored = Vec::new();
+    let (mut restored, laggards) = (Vec::new(), unaware(world));
     for node in strike.line_up() {
         let Some(backup) = past.backups.remove(&node) else { continue };
         if may_restore(world, node, &backup)
@@ -115,17 +101,20 @@ async fn restore(mut strike: Strike<'_>, mut past: Past<'_>, monitor: Option<Mon
             restored.push((node, has_memory));
         }
     }
-    let unaware = reach::unaware(world);
+    let unaware = unaware(world);
+    let is_alone = monitor.is_some() && !unaware.is_empty() && strike.draws.random_ratio(3, 4);
     let monitor = monitor.filter(|it| it.knows_the_members(world) && strike.draws.random());
-    let is_left_to_a_client = monitor.is_some() && !unaware.is_empty();
-    if is_left_to_a_client {
+    if is_alone && monitor.is_some() {
         tracing::info!("only a client can tell restored machines of the change");
         cut_off(&strike, &unaware);
+    } else if is_alone {
+        tracing::info!("nobody can tell restored machines of the change");
+        cut_off_from(&strike, &unaware, world.places());
     }
-    let informers = Informers { world, monitor, sightings: past.sightings };
+    let informers = Informers { world, monitor, sightings: past.sightings, laggards };
     let guards = restored.iter().map(|&(node, has_memory)| informers.guard(node, has_memory));
     let mending = async {
-        world.sleep(if is_left_to_a_client { CLIENT_ALONE } else { Duration::ZERO }).await;
+        world.sleep(if is_alone { ALONE } else { Duration::ZERO }).await;
         world.network.mend(strike.number);
     };
     let nodes = restored.iter().map(|(node, _)| *node).collect_vec();
@@ -140,6 +129,6 @@ fn may_restore(world: &World, node: usize, backup: &Backup) -> bool {
     let stayers = members.iter().filter(|it| then.includes(world.plot.address(**it))).count();
     members.contains(&node)
         && 2 * stayers >= then.members.len()
-        && !reach::unaware(world).contains(&node)
+        && !unaware(world).contains(&node)
         && world.can_spare(node)
 }

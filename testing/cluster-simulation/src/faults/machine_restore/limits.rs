@@ -1,7 +1,11 @@
-//! The condition of the promise: a restored machine can reach somebody who knows what it has lost.
+//! The three restores that nothing on the restored machines can show, and that the promise leaves out.
 //!
-//! The other faults know nothing of that condition. So whenever they break it, the restored machine
-//! loses its power, and with that its restored memory. It boots when the condition holds again.
+//! - The machine has its memory again, and no peer that has seen it since is in reach.
+//! - A member of its old anchor has missed the change, and every other has forgotten it.
+//! - A key of its old anchor is a thief's, and most of that anchor is stolen or unaware.
+//!
+//! The other faults know nothing of these. So when they bring one about, the machine loses its power.
+//! In the last two it boots when somebody can tell it of the change. No other restore is spared anything.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,6 +33,12 @@ pub(super) struct Sightings {
 }
 
 impl Sightings {
+    /// Call it when `node` is backed up again.
+    pub(super) fn forget(&mut self, node: usize) {
+        self.in_touch_since.retain(|(seen, _), _| *seen != node);
+        self.sure.retain(|(seen, _)| *seen != node);
+    }
+
     pub(super) fn update(&mut self, world: &World, backups: &BTreeMap<usize, Backup>) {
         let (now, earlier) = (world.now(), std::mem::take(&mut self.in_touch_since));
         self.sure.retain(|(_, peer)| world.host(*peer).memory != Memory::Lost);
@@ -54,6 +64,8 @@ pub(super) struct Informers<'a> {
     /// A client that has confirmed the latest change.
     pub(super) monitor: Option<Monitor>,
     pub(super) sightings: Sightings,
+    /// The nodes that had missed a change before any was restored.
+    pub(super) laggards: Vec<usize>,
 }
 
 impl Informers<'_> {
@@ -70,8 +82,9 @@ impl Informers<'_> {
             let is_over = world.now() >= LAST_GUARD || world.host(node).duty != Duty::Enlisted;
             has_memory &= !is_over && !world.host(node).node().is_some_and(|it| it.is_past_gate());
             let is_at_risk = !is_over && could_fork(world, node);
-            let must_hold = is_at_risk && !self.can_tell_of_the_change(node);
-            if must_hold && !is_held || has_memory && !self.is_in_sight(node) {
+            let is_untold = is_at_risk && !self.can_tell_of_the_change(node);
+            let must_hold = is_untold && self.has_false_assurance(node);
+            if must_hold && !is_held || has_memory && (is_untold || !self.is_in_sight(node)) {
                 world.host(node).cut_power();
                 has_memory = false;
             }
@@ -83,6 +96,17 @@ impl Informers<'_> {
             is_over || !has_memory && !unaware(world).contains(&node)
         };
         world.until(watch).await;
+    }
+
+    /// Whether a thief or a laggard could complete what the boot gate of `node` waits for.
+    fn has_false_assurance(&self, node: usize) -> bool {
+        let (world, unaware) = (self.world, unaware(self.world));
+        let members = world.host(node).anchor.saved().present().addresses();
+        let among = |nodes: &[usize]| {
+            nodes.iter().filter(|it| members.contains(&world.plot.address(**it))).count()
+        };
+        world.stolen_keys().iter().any(|key| members.contains(key))
+            || among(&self.laggards) > 0 && among(&unaware) == members.len()
     }
 
     fn is_in_sight(&self, node: usize) -> bool {
@@ -114,7 +138,7 @@ fn is_clear(world: &World, node: usize, other: Place) -> bool {
 /// The nodes whose anchors are behind another's, and that hold no proof of that.
 pub(super) fn unaware(world: &World) -> Vec<usize> {
     let serials = world.hosts().map(|host| {
-        let shown = host.anchor.promotion().map_or(0, |it| it.proposal.serial);
+        let shown = host.anchor.promotions().last().map_or(0, |it| it.proposal.serial);
         (host.number, host.anchor.saved().latest().serial, shown)
     });
     let serials = serials.collect_vec();
