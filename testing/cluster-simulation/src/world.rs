@@ -232,7 +232,7 @@ impl World {
     /// could: every anchor must be at the present era.
     pub(crate) fn roll_back(&self) -> bool {
         let anchors: Vec<_> = self.hosts().map(|host| host.anchor.saved()).collect();
-        let is_settled = |it: &Anchor| it.latest() == anchors[0].present();
+        let is_settled = |it: &Anchor| [it.present(), it.latest()] == [anchors[0].present(); 2];
         let members = self.member_sets().remove(0);
         let is_present = members.iter().map(|it| self.plot.address(*it)).collect::<BTreeSet<_>>()
             == anchors[0].present().addresses();

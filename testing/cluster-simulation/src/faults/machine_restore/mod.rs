@@ -50,7 +50,11 @@ pub(super) async fn across_changes(mut strike: Strike<'_>) {
     }
     for _ in 0..pick(&mut strike.draws, [1, 1, 2]) {
         if strike.draws.random_ratio(1, 6) && world.roll_back() {
-            tracing::info!("the members sign a rollback after a backup");
+            // Every node restarts for it, and that goes on record like any other fault.
+            let draws = world.plot.seed.draws("signed rollback", 0);
+            let restart =
+                Strike { name: "signed_rollback", length: Duration::ZERO, draws, ..strike };
+            restart.last(DISTURBANCE, &Vec::from_iter(world.member_sets().remove(0))).await;
         } else if world.member_sets().len() == 1
             && let Some(members) = (0..8).find_map(|_| choose(&mut strike))
         {
