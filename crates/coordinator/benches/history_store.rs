@@ -256,7 +256,7 @@ fn events_of(number: u64) -> Vec<Event> {
     let (cursor, change) = (batch.sequence.0, BatchChange::Final);
     let event = RollupEvent { cursor, time, change, batch: record, objection: None };
     let profile = StandInSettings::new(Work(1), Work(1)).profile(depth);
-    let proved = ProvedBatch { batch, profile, data, proofs };
+    let proved = ProvedBatch { batch, profile, data, proofs, final_proof: None };
     events.extend([Event::Proved(Box::new(proved)), Event::Rollup(Box::new(event))]);
     events
 }

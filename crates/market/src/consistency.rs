@@ -31,6 +31,10 @@ impl Market {
             assert_eq!(batch.open_leases as usize, open_leases);
             assert!(batch.record.is_open() || open_leases > 0, "it should have closed");
         }
+        for (id, _) in self.custodians.iter() {
+            let batch = self.rollups.batch(*id);
+            assert!(batch.record.is_open() && batch.jobs_left == 0, "{id} needs no custody");
+        }
         let needed = self.rollups.batches().map(|it| u128::from(it.space_needed(&self.rules)));
         assert_eq!(self.backpressure.space_reserved, needed.sum::<u128>());
         self.rollups.assert_consistent();

@@ -137,6 +137,8 @@ pub struct ProvedBatch {
     pub data: Blob,
     /// One proof for each job, in the order of [`Tree::positions`].
     pub proofs: Vec<AcceptedProof>,
+    /// The final proof, of which a majority had custody. Releases before 0.3 did not name it.
+    pub final_proof: Option<Blob>,
 }
 
 impl ProvedBatch {

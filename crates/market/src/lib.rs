@@ -84,6 +84,7 @@ pub use amount::Amount;
 pub use backpressure::{Space, Workload};
 pub use clock::{JournalLoss, MAX_CLOCK_SKEW, MonotonicClock, Stagger};
 pub use command::*;
+pub use commands::custody::Custody;
 pub use coppice_proof::{Blob, InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, Span, Timestamp};
 pub use coppice_scheduler::{Params, Policy, Ratio};
 pub use event::*;

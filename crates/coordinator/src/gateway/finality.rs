@@ -1,4 +1,4 @@
-//! A stream that waits for one batch's end.
+//! Waiting for one batch's end: by a stream, or by the delivery of its root.
 //!
 //! An end is never undone, so a confirmed replica that shows one is right however far it lags. The
 //! stream therefore needs no read barrier, and a batch that is final already costs one round trip.
@@ -6,12 +6,35 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::{BatchChange, BatchRecord, RollupEvent};
+use coppice_market::{BatchChange, BatchRecord, Market, Receipt, RollupEvent};
+use coppice_proof::JobId;
 use coppice_protocol::{ApiError, FinalityQuery, PULSE, WatchQuery};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::Reads;
+use super::{Reads, Writes};
+
+/// How long the answer to a root's delivery waits for its batch's custody. That takes a sync and a commit.
+const CUSTODY_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Writes {
+    /// The answer to a `delivery` for this `job`. One that brings the turn of batches waits for their
+    /// finality, so that a client which reads next finds them final, unless members are slow or parts lost.
+    pub(super) async fn and_finality(
+        &self,
+        job: Option<JobId>,
+        delivery: impl Future<Output = Result<Receipt, ApiError>>,
+    ) -> Result<Receipt, ApiError> {
+        let (receipt, mut applied) = (delivery.await?, self.replica.applied.subscribe());
+        let last = self.replica.look(|market| market.last_batch_called_by(job?)).await;
+        let Some(last) = last else { return Ok(receipt) };
+        let is_open = |market: &Market| market.awaits_custody(last);
+        let finality =
+            async { while self.replica.look(is_open).await && applied.changed().await.is_ok() {} };
+        _ = timeout(CUSTODY_PATIENCE, finality).await;
+        Ok(receipt)
+    }
+}
 
 /// One reader's wait for one batch.
 pub(crate) struct FinalityWatch {

@@ -7,6 +7,7 @@ mod clocks;
 mod confirmation;
 mod copies;
 mod crowding;
+mod custody;
 mod daemon;
 mod damaged_memory;
 mod divergence;

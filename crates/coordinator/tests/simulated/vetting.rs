@@ -280,7 +280,8 @@ async fn a_slash_waits_for_a_punctual_proof_and_one_that_is_not_sent_again_is_pa
 
 #[tokio::test(start_paused = true)]
 async fn a_resent_proof_travels_again_only_to_those_who_lack_it() {
-    let stage = Stage::new(5, 0, |_| {}).await;
+    // Every member fetches a root, for the final proof.
+    let stage = Stage::new(5, 1, |_| {}).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
     let deliver = |node| stage.deliver(node, &prover, leases[0].lease, proof_for(&leases[0]));
     [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::MissesProofs));

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::confirmation::Mute;
 use crate::network::Manner;
-use crate::stage::{PROOF_BYTES, Stage, first_batch, proof_for};
+use crate::stage::{PROOF_BYTES, Stage, proof_for};
 use crate::vetting::has_won;
 use crate::worker_host::WorkerHost;
 
@@ -103,31 +103,6 @@ async fn a_coordinator_is_repairing_from_the_loss_of_a_worker_until_the_blobs_ar
     sleep(10 * SECOND).await;
     assert!(!farm.is_repairing());
     assert_eq!(farm.stage.nodes[0].workers().built_in.blobs.doubtful(&proofs), []);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_coordinator_is_repairing_while_a_lost_root_is_in_no_archive() {
-    let (stage, mut hosts) = (Stage::new(3, 0, |_| {}).await, Vec::new());
-    for node in 0..3 {
-        hosts.push(stage.add_worker(node, "oak").await);
-    }
-    sleep(5 * SECOND).await;
-    let (prover, leases) = stage.lease_leaves("prover").await;
-    let root = proof_for(&leases[0]);
-    assert!(has_won(&stage.deliver_at(&hosts[0], &prover, leases[0].lease, root).await));
-    let disks = Vec::from_iter(hosts.drain(..).map(|host| host.disk.clone()));
-    for _ in 0..200 {
-        assert!(stage.nodes[0].status().repairing.is_some());
-        sleep(SECOND / 10).await;
-    }
-
-    for (node, disk) in disks.into_iter().enumerate().skip(1) {
-        hosts.push(stage.start_worker(node, "oak", disk).await);
-    }
-    sleep(30 * SECOND).await;
-    assert!(stage.nodes.iter().all(|node| node.status().repairing.is_none()));
-    hosts.clear();
-    stage.nodes[0].reads.final_proof(first_batch()).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -101,7 +101,8 @@ impl Batch {
         let (root_task, root, _) = self.proofs.last().expect("there is a root");
         let (batch, data, time) = (self.id, Blob::of(self.transactions.bytes()), Timestamp(0));
         let proofs = self.proofs.iter().map(|(_, accepted, _)| *accepted).collect();
-        let proved = ProvedBatch { batch, profile: root_task.profile.clone(), data, proofs };
+        let profile = root_task.profile.clone();
+        let proved = ProvedBatch { batch, profile, data, proofs, final_proof: None };
         let (fee, end) = (Amount(0), root_task.statement.after);
         let record = BatchRecord {
             abandonment: None,

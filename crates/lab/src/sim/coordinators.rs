@@ -49,6 +49,9 @@ impl World<'_> {
         self.delays.note_command(self.now);
         let mut events = std::mem::take(&mut self.events);
         let answer = self.market.apply(command, &mut events);
+        for custody in self.market.ideal_custody() {
+            self.market.apply(custody, &mut events).expect("a member may testify");
+        }
         for event in events.drain(..) {
             self.spy(&event);
             match event {

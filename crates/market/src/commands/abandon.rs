@@ -83,6 +83,7 @@ impl Market {
 
     fn abandon_batch(&mut self, id: BatchId) -> BatchRecord {
         self.panels.close(id);
+        self.custodians.remove(&id);
         self.scheduler.stop_batch(id);
         for position in self.rollups.batch(id).tree().positions() {
             if self.rollups.batch(id).contest(position).is_some() {

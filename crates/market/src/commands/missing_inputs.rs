@@ -1,6 +1,9 @@
 //! A majority of the coordinators cannot get a job's inputs, from their workers or from each other.
 //!
-//! The lease clock runs on while workers are down, so this can last longer than a lease. No prover is to
+//! A leaf's inputs are its batch's data, its witness and its program, and a merge's are its children. Those of
+//! a root that awaits [custody](super::custody) are all the parts of the final proof.
+//!
+//! The lease clock runs on while workers are down or reads fail, so this can last longer than a lease. No prover is to
 //! blame for it.
 //!
 //! | who reports it | what follows |
@@ -42,28 +45,42 @@ impl Market {
     /// This looks at every open blob.
     pub fn jobs_to_report(&self, member: Address, blobs: &BTreeSet<Blob>) -> BTreeSet<JobId> {
         let jobs = self.rollups.batches().flat_map(|batch| {
-            let lacks = |job: &_| batch.long_inputs(*job).any(|(_, blob)| blobs.contains(&blob));
-            batch.tree().positions().filter(lacks).map(|position| batch.id().job(position))
+            let lacks = |job: &_| batch.input_blobs(*job).any(|blob| blobs.contains(&blob));
+            // Whether a proved root lacks anything is for its custodians to say.
+            let is_open = |job: &_| batch.needs_proof(*job) || batch.has_leases(*job);
+            let jobs = batch.tree().positions().filter(is_open).filter(lacks);
+            jobs.map(|position| batch.id().job(position))
         });
-        let is_news = |job: &JobId| {
+        jobs.filter(|job| self.wants_report(member, *job)).collect()
+    }
+
+    /// Whether it would be news that `member` cannot get the inputs of `job`.
+    pub fn wants_report(&self, member: Address, job: JobId) -> bool {
+        self.takes_report(job) && {
             let batch = self.rollups.batch(job.batch);
             batch.missing_inputs.get(&job.position).is_none_or(|missing| {
                 let is_due = |at: &LeaseTime| *at + REPORT_INTERVAL <= self.lease_time();
                 let matters = missing.since.is_none()
-                    || batch.may_become_failing(job.position)
+                    || self.holds_up(job) && batch.record.failing.is_none()
                     || batch.has_leases(job.position);
                 matters && missing.reports.get(&member).is_none_or(is_due)
             })
-        };
-        jobs.filter(|job| self.takes_report(*job)).filter(is_news).collect()
+        }
     }
 
     /// An overdue lease outlasts a rival's win or an abandon, and its bond is still at stake.
-    fn takes_report(&self, JobId { batch, position }: JobId) -> bool {
-        self.rollups.find_batch(batch).is_some_and(|batch| {
-            batch.long_inputs(position).next().is_some()
-                && (batch.needs_proof(position) || batch.has_leases(position))
+    fn takes_report(&self, job: JobId) -> bool {
+        self.rollups.find_batch(job.batch).is_some_and(|batch| {
+            batch.input_blobs(job.position).next().is_some()
+                && (self.holds_up(job) || batch.has_leases(job.position))
         })
+    }
+
+    /// Whether its batch cannot be final without the job's inputs.
+    fn holds_up(&self, job: JobId) -> bool {
+        let batch = self.rollups.batch(job.batch);
+        batch.needs_proof(job.position)
+            || job.position == batch.tree().root() && self.awaits_custody(job.batch)
     }
 
     /// Whether a majority may have been unable to get the inputs of `job` at any time from `start` on.
@@ -81,6 +98,7 @@ impl Market {
         if !self.takes_report(job) {
             return;
         }
+        let holds_up = self.holds_up(job);
         let (now, batch) = (self.clock.lease_time(), self.rollups.batch_mut(job.batch));
         batch.give_inputs_to_all(job.position);
         let MissingInputs { reports, since, excused_until } =
@@ -99,7 +117,7 @@ impl Market {
         since.take_if(|_| !is_unbroken);
         let lost_at =
             *since.get_or_insert(now) + self.rules.slash_delay.scaled(SLASH_DELAYS_TO_LOSE, 1);
-        if lost_at <= now && batch.may_become_failing(job.position) {
+        if lost_at <= now && holds_up && batch.record.failing.is_none() {
             let cause = FailureCause::InputsLost;
             batch.record.failing = Some(Failing { position: job.position, cause });
             self.panels.close(job.batch);

@@ -7,8 +7,7 @@ use crate::batch::Batch;
 use crate::clock::Clock;
 use crate::ledger::Ledger;
 use crate::{
-    Abandonment, Amount, BatchChange, BatchRecord, Finality, Pot, ProvedBatch, RollupEvent, Rules,
-    Timestamp,
+    Abandonment, Amount, BatchChange, BatchRecord, Finality, Pot, RollupEvent, Rules, Timestamp,
 };
 
 impl Rollups {
@@ -29,17 +28,12 @@ impl Rollups {
         Some(id)
     }
 
-    /// Finalizes the rollup's oldest open batch if its root is proved. The caller refunds its escrow.
-    pub(crate) fn finalize_next(
-        &mut self,
-        name: RollupName,
-        at: Timestamp,
-        ledger: &Ledger,
-        rules: &Rules,
-    ) -> Option<ProvedBatch> {
-        let rollup = &mut **self.by_name.get_mut(&name)?;
-        let batch = rollup.batches.get_mut(&rollup.next_final)?;
-        let root = batch.proof(batch.tree().root())?;
+    /// Finalizes a rollup's oldest open batch, whose root is proved. The caller refunds its escrow.
+    pub(crate) fn finalize(&mut self, id: BatchId, at: Timestamp, ledger: &Ledger, rules: &Rules) {
+        let rollup = &mut **self.by_name.get_mut(&id.rollup).expect("a rollup is never removed");
+        assert_eq!(id.sequence, rollup.next_final, "batches become final in order");
+        let batch = rollup.batches.get_mut(&id.sequence).expect("it is open");
+        let root = batch.proof(batch.tree().root()).expect("it has awaited custody");
         let batch = &mut **batch;
         rollup.next_final = rollup.next_final.next();
         rollup.final_state = batch.record.admission.end;
@@ -50,16 +44,9 @@ impl Rollups {
         let for_provers = batch.record.admission.fee - deposit;
         rollup.recent.add(&batch.manifest, for_provers, refund - deposit);
         batch.record.finality = Some(Finality { at, refund, root: root.id });
+        batch.record.failing = None;
         self.deadlines.remove(&(batch.record.admission.deadline, batch.id()));
-        let proof = |position| batch.proof(position).expect("a root stands on every job");
-        let proved = ProvedBatch {
-            batch: batch.id(),
-            profile: batch.profile.clone(),
-            data: batch.record.data,
-            proofs: batch.tree().positions().map(proof).collect(),
-        };
         rollup.forget_past_versions();
-        Some(proved)
     }
 
     /// Starts the rollup's next epoch at `from`. Returns the open batches that this takes out of

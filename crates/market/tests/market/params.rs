@@ -83,8 +83,13 @@ fn each_rule_is_refused_by_name_or_harmless_at_its_extremes() {
         };
         let (mut events, slots) = (Vec::new(), genesis.rules.max_slots);
         let market = Market::new(&genesis, &mut events);
-        let mut world =
-            World { market, events, workloads: Default::default(), boots: Default::default() };
+        let mut world = World {
+            market,
+            events,
+            workloads: Default::default(),
+            boots: Default::default(),
+            takes_custody: true,
+        };
         world.clocks_read(Timestamp(1_000_000));
         let terms = Registration { backlog_limit: 1, ..registration(kestrel(0).rollup, 1) };
         let is_registered = world.order(OPERATOR, Instruction::Register(terms)).is_ok();

@@ -80,7 +80,13 @@ fn leaves_offered_to_ada(mut world: World) -> usize {
 
 fn fork(world: &World) -> World {
     let (market, events) = (world.market.clone(), world.events.clone());
-    World { market, events, workloads: world.workloads.clone(), boots: world.boots.clone() }
+    World {
+        market,
+        events,
+        workloads: world.workloads.clone(),
+        boots: world.boots.clone(),
+        ..*world
+    }
 }
 
 #[test]

@@ -86,6 +86,8 @@ pub(crate) struct World {
     pub workloads: BTreeMap<Address, Workload>,
     /// The coordinators that have restarted.
     pub boots: BTreeMap<Address, BootId>,
+    /// Whether the coordinators take custody of each final proof as soon as it is called for.
+    pub takes_custody: bool,
 }
 
 impl World {
@@ -108,6 +110,7 @@ impl World {
             events,
             workloads: BTreeMap::new(),
             boots: BTreeMap::new(),
+            takes_custody: true,
         };
         world.clocks_read(Timestamp(1_000_000));
         world
@@ -125,6 +128,11 @@ impl World {
         assert_eq!(supply.minted, supply.held + supply.escrowed + supply.burnt);
         if !is_reading {
             self.market.assert_consistent();
+        }
+        if self.takes_custody && answer.is_ok() {
+            for custody in self.market.ideal_custody() {
+                self.market.apply(custody, &mut self.events).expect("a member may testify");
+            }
         }
         answer
     }

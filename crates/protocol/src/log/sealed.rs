@@ -1,8 +1,8 @@
 //! What coordinators sign.
 
 use coppice_market::{
-    Anchoring, BatchFinding, BootId, Checkup, DeclarationVote, Hint, LeaseTime, ProofFinding,
-    Readiness, Reading, ReceiptBatch, Verdict,
+    Anchoring, BatchFinding, BootId, Checkup, Custody, DeclarationVote, Hint, LeaseTime,
+    ProofFinding, Readiness, Reading, ReceiptBatch, Verdict,
 };
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
@@ -90,6 +90,14 @@ impl Testimony for Checkup {
 
     fn coordinator(&self) -> Address {
         self.coordinator
+    }
+}
+
+impl Testimony for Custody {
+    const PURPOSE: Purpose = Purpose("Coppice custody v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.verdict.coordinator
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod agreement;
 mod confirmation;
+mod custody;
 mod durability;
 mod forks;
 mod gate;
@@ -23,6 +24,7 @@ use coppice_lab::report::Violation;
 
 use self::agreement::Agreement;
 use self::confirmation::Confirmations;
+use self::custody::Custodies;
 use self::forks::Forks;
 use self::gate::Gates;
 use self::last_call::LastCalls;
@@ -40,6 +42,7 @@ use crate::world::World;
 pub(crate) struct Inspector {
     agreement: Agreement,
     confirmations: Confirmations,
+    custodies: Custodies,
     forks: Forks,
     gates: Gates,
     last_calls: LastCalls,
@@ -72,6 +75,7 @@ impl Inspector {
                 self.confirmations.inspect(world, node.address(), market);
                 self.agreement.inspect(number, market, applied).map_err(broke("replicas_agree"))?;
                 self.short_disks.inspect(world, market).map_err(broke("space_is_not_withheld"))?;
+                self.custodies.inspect(world, &node, market).map_err(broke("final_is_safe"))?;
                 self.redundancy.inspect(world, market, applied).map_err(broke("on_a_majority"))
             })?;
         }

@@ -60,7 +60,11 @@ impl Redundancy {
     }
 }
 
-fn is_majority(world: &World, members: &Proposal, counts: impl Fn(&Host) -> bool) -> bool {
+pub(super) fn is_majority(
+    world: &World,
+    members: &Proposal,
+    counts: impl Fn(&Host) -> bool,
+) -> bool {
     let hosts = world.hosts().filter(|host| members.includes(world.plot.address(host.number)));
     2 * hosts.filter(|host| counts(host)).count() > members.members.len()
 }
@@ -77,12 +81,15 @@ fn majority_has_entry(world: &World, voters: &Proposal, index: LogIndex) -> bool
     })
 }
 
-/// Looks for the blob's header on the disk itself, since the node's own index may be wrong.
 fn may_hold(host: &Host, blob: Blob) -> bool {
+    !host.has_everything()
+        || is_synced_on(&host.disks.storage, blob)
+        || host.workers.iter().any(|it| is_synced_on(&it.disk, blob) && !it.disowns(blob))
+}
+
+/// Looks for the blob's header on the disk itself, since the node's own index may be wrong.
+pub(super) fn is_synced_on(disk: &MemoryDisk, blob: Blob) -> bool {
     let header = [&(blob.size as u32).to_le_bytes()[..], blob.digest.as_bytes()].concat();
     let is_in = |segment: &[u8]| memmem::find(segment, &header).is_some();
-    let is_on = |disk: &MemoryDisk| disk.with(|disk| disk.synced_segments().any(is_in));
-    !host.has_everything()
-        || is_on(&host.disks.storage)
-        || host.workers.iter().any(|worker| is_on(&worker.disk) && !worker.disowns(blob))
+    disk.with(|disk| disk.synced_segments().any(is_in))
 }

@@ -181,6 +181,11 @@ impl Clients {
     pub(super) fn prove(&mut self, lease: &Assignment) {
         self.claim(lease);
         self.referee.apply(Command::Deliver(self.delivery(lease, true)));
+        self.take_custody();
+    }
+
+    pub(super) fn take_custody(&mut self) {
+        self.market().ideal_custody().into_iter().for_each(|it| self.referee.apply(it));
     }
 
     /// Every offer and lease that some prover should be working on.
@@ -225,6 +230,7 @@ impl Clients {
         let mut idle = 0;
         while self.market().headroom().open_batches > 0 {
             self.tick(Span::seconds(1));
+            self.take_custody();
             let assignments = self.assignments();
             assignments.iter().for_each(|lease| self.prove(lease));
             idle = if assignments.is_empty() { idle + 1 } else { 0 };

@@ -8,6 +8,7 @@
 mod amendments;
 mod books;
 mod clients;
+mod custody;
 mod genesis;
 mod membership;
 mod mischief;

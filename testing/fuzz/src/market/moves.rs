@@ -41,6 +41,7 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::deliver_one,
     Clients::prove_most,
     Clients::prove_most,
+    Clients::testify_to_custody,
     Clients::give_back_one,
     Clients::fail_a_job,
     Clients::hint,

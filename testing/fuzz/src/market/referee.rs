@@ -28,6 +28,7 @@ pub(super) struct Referee {
     accepted: Vec<Command>,
     /// The abandons that came too early, and name no data.
     void: Vec<Signed<Abandon>>,
+    custodies: Vec<Custody>,
 }
 
 impl Referee {
@@ -48,6 +49,7 @@ impl Referee {
             restored: None,
             accepted,
             void,
+            custodies: Vec::new(),
         }
     }
 
@@ -75,6 +77,7 @@ impl Referee {
                     command,
                     Command::Hint(_)
                         | Command::Checkup(_)
+                        | Command::Custody(_)
                         | Command::Receipts(_)
                         | Command::Ready(_)
                         | Command::Reading(_)
@@ -132,10 +135,30 @@ impl Referee {
         if events.iter().any(|event| matches!(event, Event::Amended(_))) {
             super::amendments::check(&self.first_rules, &self.market);
         }
+        self.check_custody(command, events);
         self.books.follow(events, &self.market);
         self.prices.follow(command, events, &self.market);
         events.iter().for_each(|event| self.terms.follow(event, command, &self.market));
         self.stories.follow(command, events, &self.market);
+    }
+
+    /// Only a majority's live verdicts on one and the same final proof make a batch final.
+    fn check_custody(&mut self, command: &Command, events: &[Event]) {
+        if let Command::Custody(custody) = command {
+            self.custodies.push(*custody);
+        }
+        for event in events {
+            let Event::Proved(proved) = event else { continue };
+            let vouches = |member| {
+                let boot = self.market.coordinator(member).and_then(|it| it.boot);
+                self.custodies.iter().any(|Custody { batch, final_proof, verdict }| {
+                    (*batch, *final_proof) == (proved.batch, proved.final_proof)
+                        && (verdict.coordinator, Some(verdict.boot)) == (member, boot)
+                        && verdict.expires_at > self.market.lease_time()
+                })
+            };
+            assert!(is_majority(&self.market, vouches), "final without a majority's custody");
+        }
     }
 
     /// Sends again a command that was accepted at some time.

@@ -73,14 +73,14 @@ impl Storage {
         while !told.is_empty() {
             let mut known = own.clone();
             lacking.iter().zip(told).for_each(|(place, prefix)| known[*place] = prefix);
-            if let Ok(proof) = self.complete(assembly.clone(), known).await? {
+            if let Ok(proof) = self.complete(assembly.clone(), known, true).await? {
                 return Ok(proof);
             }
             // If a peer lies, the try without that peer succeeds.
             let Some(suspect) = suspects.next() else { break };
             told = ask(Some(suspect)).await;
         }
-        self.complete(assembly.clone(), own).await?.map_err(failed)
+        self.complete(assembly.clone(), own, false).await?.map_err(failed)
     }
 
     /// Those of the short prefixes that this node's workers have.
@@ -130,6 +130,7 @@ impl Storage {
         &self,
         assembly: Arc<Assembly>,
         known: Vec<Option<Bytes>>,
+        has_hearsay: bool,
     ) -> Result<Result<Bytes, CheckError>, Unavailable> {
         let read = |(known, part): (Option<Bytes>, Prefix)| async move {
             match known {
@@ -140,11 +141,20 @@ impl Storage {
         let reads = stream::iter(known.into_iter().zip(assembly.parts.clone())).map(read);
         let parts: Vec<Bytes> = reads.buffered(PARTS_READ_AT_ONCE).try_collect().await?;
         let tree = assembly.proved.tree();
-        if assembly.system.is_remote() {
-            // A majority has checked every part, and a backend that is down must not lose the whole.
-            return Ok(assembly.system.assemble(tree, &parts));
-        }
-        let data = self.read(assembly.proved.data).await?;
+        let data = match assembly.system.is_remote() {
+            true => None,
+            false => self.read(assembly.proved.data).await.ok(),
+        };
+        let Some(data) = data else {
+            // A majority has checked every part. So no backend that is down, and no data that is
+            // gone, loses the whole.
+            let unchecked = CheckError::rejected("a peer's prefixes cannot be checked");
+            return Ok(if has_hearsay {
+                Err(unchecked)
+            } else {
+                assembly.system.assemble(tree, &parts)
+            });
+        };
         let assembled = self.pool.run(move || {
             let Assembly { system, proved, start, .. } = &*assembly;
             let proof = system.assemble(tree, &parts)?;

@@ -53,6 +53,15 @@ impl Storage {
         self.obtain(Keepsake::Forgery(proof)).await?.ok_or(Unavailable::Blob(proof.digest))
     }
 
+    /// The final proofs that the log has named, and that a majority is not yet known to have archived.
+    pub(crate) fn fresh_final_proofs(&self) -> Vec<(BatchId, Blob)> {
+        let named = |(keepsake, pin): (&Keepsake, &Pin)| match keepsake {
+            Keepsake::FinalProof(batch) => Some((*batch, *pin.blobs.last()?)),
+            Keepsake::Forgery(_) => None,
+        };
+        self.pins.lock().iter().filter_map(named).collect()
+    }
+
     /// Secures each keepsake soon after it is pinned.
     pub(super) async fn archive(&self) -> Result<(), Stopped> {
         loop {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppice_market::{AcceptedProof, Blob, ProvedBatch, is_long};
+use coppice_market::{AcceptedProof, BatchRecord, Blob, ProvedBatch, is_long};
 use coppice_proof::{BatchId, Digest, Part, ProofSystem};
 use tokio::time::timeout;
 
@@ -22,7 +22,7 @@ impl Storage {
         }
         let made = match keepsake {
             Keepsake::FinalProof(batch) => self.make_final_proof(batch).await?,
-            Keepsake::Forgery(proof) => Some(self.find_forgery(proof).await?),
+            Keepsake::Forgery(proof) => Some(self.find_named(keepsake, proof).await?),
         };
         if let Some(bytes) = &made {
             self.shelve(keepsake, bytes.clone()).await?;
@@ -32,11 +32,11 @@ impl Storage {
 
     /// The peers are asked for the blob and the keepsake at once. They may have only either, and
     /// to learn that nobody has a thing means waiting out any peer that is dead.
-    async fn find_forgery(&self, proof: Blob) -> Result<Bytes, Unavailable> {
+    async fn find_named(&self, keepsake: Keepsake, proof: Blob) -> Result<Bytes, Unavailable> {
         if let Some(bytes) = self.read_own(proof).await {
             return Ok(bytes);
         }
-        let request = Request::Keepsake(Keepsake::Forgery(proof));
+        let request = Request::Keepsake(keepsake);
         tokio::select! {
             biased;
             Ok(bytes) = self.read(proof) => Ok(bytes),
@@ -45,8 +45,27 @@ impl Storage {
         }
     }
 
+    /// The final proof of a batch that awaits custody.
+    pub(crate) async fn assemble_for_custody(
+        &self,
+        proved: ProvedBatch,
+        record: BatchRecord,
+    ) -> Result<Content, Unavailable> {
+        let proof = self.assemble(proved, record).await?;
+        Ok(self.quick_pool.run(|| Content::new(proof)).await)
+    }
+
     async fn make_final_proof(&self, batch: BatchId) -> Result<Option<Bytes>, Unavailable> {
         let Some((proved, record)) = self.finality(batch).await? else { return Ok(None) };
+        if let Some(named) = proved.final_proof {
+            return match self.find_named(Keepsake::FinalProof(batch), named).await {
+                Ok(proof) => Ok(Some(proof)),
+                Err(failure) => {
+                    let proof = self.assemble(proved, record).await?;
+                    (Blob::of(&proof) == named).then_some(Some(proof)).ok_or(failure)
+                }
+            };
+        }
         // A few missing blobs are still on their way. If most are missing, they have been pruned.
         // Long proofs alone do not show that, since no node is meant to have them all.
         let lacks_most_of = |blobs: &[Blob]| self.blobs.doubtful(blobs).len() > blobs.len() / 2;
@@ -92,11 +111,14 @@ impl Storage {
     }
 
     /// A peer's copy of a final proof. The batch's data may be gone, and with it the means to check it
-    /// as its reader will. But history has the digest of each part.
+    /// as its reader will. But history has its digest, or that of each part.
     pub(in crate::storage) async fn copy(&self, proved: &ProvedBatch) -> Option<Bytes> {
         let system = self.systems().get(proved.profile.system).ok()?.clone();
         let (keepsake, size) = (Keepsake::FinalProof(proved.batch), self.final_proof_bytes(proved));
         let (peers, request) = (self.peers.all(), Request::Keepsake(keepsake));
+        if let Some(named) = proved.final_proof {
+            return self.download(peers, &request, named).await.map(Content::into_bytes);
+        }
         if system.seal_bytes() > 0 && system.padding(proved.proofs.first()?.id, 0).is_none() {
             // The digest of a proof says nothing of its seal alone.
             let digest = self.peers.corroborate(&Request::KeepsakeDigest(keepsake)).await?;

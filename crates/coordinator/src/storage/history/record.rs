@@ -34,6 +34,8 @@ pub(super) enum Record {
     RollupWithObjection(Box<RollupEventV1>, Tree, ObjectionSummaryV1),
     /// A lease beyond its job's paid attempts. Those before it may have left no record.
     LaterLease(LeaseRecordV1),
+    /// A final batch's accepted proofs, with the name of the final proof that they make.
+    ProvedAndNamed(Box<ProvedBatchV1>, Blob),
 }
 
 /// What one abandon did, so that answering it again reads none of its other batches.
@@ -82,8 +84,12 @@ impl Record {
     }
 
     pub(super) fn proved(&self) -> Option<ProvedBatch> {
-        let Record::Proved(proved) = self else { return None };
-        Some(ProvedBatchV1::clone(proved).load())
+        let (proved, final_proof) = match self {
+            Record::Proved(proved) => (proved, None),
+            Record::ProvedAndNamed(proved, final_proof) => (proved, Some(*final_proof)),
+            _ => return None,
+        };
+        Some(ProvedBatch { final_proof, ..ProvedBatchV1::clone(proved).load() })
     }
 
     /// The topics under which it is found, with its position in each.
@@ -116,7 +122,9 @@ impl Record {
                 ]
             }
             Record::Order(order) => alone(Topic::Order(order.account, order.nonce)),
-            Record::Proved(proved) => alone(Topic::Proofs(proved.batch)),
+            Record::Proved(proved) | Record::ProvedAndNamed(proved, _) => {
+                alone(Topic::Proofs(proved.batch))
+            }
             Record::Unfinished(view) => alone(Topic::Unfinished(view.record.admission.batch)),
             Record::Lease(record) => alone(Topic::Lease(record.lease)),
             Record::LaterLease(LeaseRecordV1 { lease, .. }) => {
@@ -133,20 +141,22 @@ impl Record {
     /// What must now be kept for good, with the blobs from which it is made.
     pub(super) fn keepsake(&self) -> Option<(Keepsake, Vec<Blob>)> {
         match self {
-            Record::Proved(proved) => Some((
-                Keepsake::FinalProof(proved.batch),
-                blobs_of(&ProvedBatchV1::clone(proved).load()),
-            )),
             Record::Slash { slash, .. } => match slash.evidence {
                 Evidence::Forgery { proof, .. } => Some((Keepsake::Forgery(proof), vec![proof])),
                 Evidence::Expiry { .. } => None,
             },
-            _ => None,
+            _ => self.proved().map(|it| (Keepsake::FinalProof(it.batch), blobs_of(&it))),
         }
     }
 }
 
-/// A final batch's accepted proofs and its data.
+/// A final batch's accepted proofs, its data and, last, its final proof.
 pub(in crate::storage) fn blobs_of(proved: &ProvedBatch) -> Vec<Blob> {
-    proved.proofs.iter().map(|proof| proof.blob).chain([proved.data]).collect()
+    proved
+        .proofs
+        .iter()
+        .map(|proof| proof.blob)
+        .chain([proved.data])
+        .chain(proved.final_proof)
+        .collect()
 }

@@ -76,7 +76,7 @@ conversions! {
     OrderRecordV1 for OrderRecord { account, nonce, id, digest };
     RollupEventV1 for RollupEvent { cursor, time, change, batch } else { objection: None };
     ObjectionSummaryV1 for ObjectionSummary { position, provers, cause, reason };
-    ProvedBatchV1 for ProvedBatch { batch, profile, data, proofs };
+    ProvedBatchV1 for ProvedBatch { batch, profile, data, proofs } else { final_proof: None };
     LeaseRecordV1 for LeaseRecord {
         lease, prover, machine, offered_at, term, ended_at, outcome, proof
     };

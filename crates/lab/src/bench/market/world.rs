@@ -204,6 +204,7 @@ impl World {
         let delivery = Claim::from(lease).deliver(Blob { digest: task, size: 1 });
         let finding = ProofFinding { task, valid: Some(ProofId(task)) };
         self.apply(Command::Deliver(self.vetted(lease.prover(), delivery, finding)));
+        self.market.ideal_custody().into_iter().for_each(|custody| self.apply(custody));
     }
 
     fn order(&mut self, account: Address, instruction: Instruction) {

@@ -1,0 +1,123 @@
+//! No batch is final without its proof, and no prover pays for inputs that nobody can read.
+
+use std::time::Duration;
+
+use coppice_market::{Abandon, BatchRecord, FailureCause, Instruction, Order, Registration};
+use coppice_proof::{BatchId, Sequence};
+use coppice_testbed::eventually;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::stage::{Stage, first_batch, proof_for, transactions};
+use crate::vetting::has_won;
+use crate::worker_host::WorkerHost;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn staffed(depth: u8) -> (Stage, Vec<WorkerHost>) {
+    let stage = Stage::new(3, depth, |_| {}).await;
+    let hosts = join_all((0..3).map(|node| stage.add_worker(node, "oak"))).await;
+    sleep(5 * SECOND).await;
+    (stage, hosts)
+}
+
+async fn record(stage: &Stage, batch: BatchId) -> BatchRecord {
+    stage.nodes[0].reads.batch(batch).await.unwrap().record
+}
+
+fn are_whole(stage: &Stage) -> bool {
+    stage.nodes.iter().all(|node| node.status().repairing.is_none())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_final_proof_outlives_every_worker_and_a_power_cut_from_the_moment_of_finality() {
+    let (mut stage, hosts) = staffed(1).await;
+    let (prover, _) = stage.lease_leaves("prover").await;
+    while let [held, ..] = &stage.lease_offers(&prover).await[..] {
+        assert!(has_won(&stage.deliver_at(&hosts[0], &prover, held.lease, proof_for(held)).await));
+    }
+    drop(hosts);
+    stage.cut_power(&[0, 1, 2]).await;
+    sleep(30 * SECOND).await;
+    assert!(are_whole(&stage));
+    for node in &stage.nodes {
+        node.reads.final_proof(first_batch()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_loses_its_root_while_it_waits_its_turn_is_failing_and_never_final() {
+    for do_disks_return in [false, true] {
+        let (stage, mut hosts) = staffed(0).await;
+        let usual = stage.nodes[0].reads.rollup(first_batch().rollup).await.unwrap().registration;
+        let terms = Registration { name: "heron".parse().unwrap(), backlog_limit: 2, ..usual };
+        let [first, second] = [0, 1].map(|number| BatchId::new(terms.name, Sequence(number)));
+        let order = Order { nonce: 2, id: None, instruction: Instruction::Register(terms) };
+        stage.nodes[0].writes.send(stage.sign(&stage.operator, order)).await.unwrap();
+        let prover = stage.hire("prover", 2).await;
+        for batch in [first, second] {
+            stage.submit_as(batch, &stage.operator, transactions().bytes().clone()).await.unwrap();
+        }
+        let leases = stage.lease_offers(&prover).await;
+        let root_of = |batch| leases.iter().find(|it| it.lease.job.batch == batch).unwrap();
+        let (early, late) = (root_of(second), root_of(first));
+        assert!(has_won(
+            &stage.deliver_at(&hosts[0], &prover, early.lease, proof_for(early)).await
+        ));
+        let disks = Vec::from_iter(hosts.drain(..).map(|host| host.disk.clone()));
+        assert!(has_won(&stage.deliver(0, &prover, late.lease, proof_for(late)).await));
+
+        for _ in 0..800 {
+            assert!(stage.nodes[0].status().repairing.is_some());
+            sleep(SECOND / 10).await;
+        }
+        assert!(record(&stage, first).await.finality.is_some());
+        let BatchRecord { finality, failing, .. } = record(&stage, second).await;
+        assert_eq!((finality, failing.map(|it| it.cause)), (None, Some(FailureCause::InputsLost)));
+
+        if do_disks_return {
+            for (node, disk) in disks.into_iter().enumerate().skip(1) {
+                hosts.push(stage.start_worker(node, "oak", disk).await);
+            }
+            eventually("finality", async || record(&stage, second).await.finality).await;
+            hosts.clear();
+            stage.nodes[0].reads.final_proof(second).await.unwrap();
+        } else {
+            let BatchId { rollup, sequence: from, epoch } = second;
+            let abandon = stage.sign(&stage.operator, Abandon { rollup, from, epoch, data: None });
+            stage.nodes[0].writes.send(abandon).await.unwrap();
+        }
+        eventually("whole nodes", async || are_whole(&stage).then_some(())).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_prover_of_a_root_is_paid_though_the_leaves_under_it_are_lost() {
+    let (stage, mut hosts) = staffed(1).await;
+    let (prover, leaves) = stage.lease_leaves("prover").await;
+    for held in &leaves {
+        assert!(has_won(&stage.deliver_at(&hosts[0], &prover, held.lease, proof_for(held)).await));
+    }
+    let root = &stage.lease_offers(&prover).await[0];
+    hosts.clear();
+    assert!(has_won(&stage.deliver(0, &prover, root.lease, proof_for(root)).await));
+    sleep(80 * SECOND).await;
+    let BatchRecord { finality, failing, .. } = record(&stage, first_batch()).await;
+    assert_eq!((finality, failing.map(|it| it.cause)), (None, Some(FailureCause::InputsLost)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leaf_s_prover_keeps_its_bond_if_no_coordinator_can_read_the_batch() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    // The restart empties the caches.
+    stage.restart_processes(&[0, 1, 2]).await;
+    stage.disks.iter().for_each(|disk| disk.with(|platter| platter.fails_to_read = true));
+    sleep(10 * SECOND).await;
+    stage.nodes[0].reads.inputs(leases[0].lease.job).await.unwrap_err();
+    let stake = async || stage.nodes[0].reads.account(prover.address()).await.unwrap().stake;
+    let before = stake().await;
+    sleep(Duration::from(leases[0].time_allowed) + 80 * SECOND).await;
+    assert!(stage.assignments(&prover).await.iter().all(|it| it.lease != leases[0].lease));
+    assert_eq!(stake().await, before);
+}

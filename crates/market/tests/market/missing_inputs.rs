@@ -1,0 +1,71 @@
+//! A report of missing inputs covers every kind of input, however short.
+
+use coppice_market::*;
+use coppice_proof::{Position, Settings};
+
+use crate::punctual::is_slashed;
+use crate::world::*;
+
+/// Every member reports what it would if it could get no `blob`, until the `lease` is long over.
+fn is_slashed_without(mut world: World, lease: &Assignment, blob: Blob) -> bool {
+    for coordinator in COORDINATORS {
+        let jobs = world.market.jobs_to_report(coordinator, &[blob].into());
+        let (signed_at, rates, abstentions) = (world.market.lease_time(), Vec::new(), Vec::new());
+        let missing_inputs = Vec::from_iter(jobs);
+        let checkup = Checkup { coordinator, signed_at, rates, abstentions, missing_inputs };
+        world.apply(Command::Checkup(checkup)).unwrap();
+    }
+    world.wait(lease.time_allowed + world.market.rules().slash_delay + Span::seconds(2));
+    is_slashed(&world, lease)
+}
+
+fn program() -> Blob {
+    Blob::of(b"program")
+}
+
+fn witness() -> Blob {
+    Blob::of(b"witness")
+}
+
+/// Ada holds a job at this `level` of a batch whose leaves have a program and a witness.
+fn held_at(level: u8) -> (World, Assignment) {
+    let mut world = World::without_rollups(&genesis(Policy::Timeout));
+    let mut terms = registration(kestrel(0).rollup, 1);
+    terms.profile.settings = Settings::with_program(program(), &[]).unwrap();
+    world.order(OPERATOR, Instruction::Register(terms)).unwrap();
+    let upload = |world: &mut World, target, blob| {
+        let (signed, verdicts) = (signed(OPERATOR, Upload { target, blob }), world.verdicts());
+        world.apply(Command::Upload(Vetted { signed, finding: (), verdicts })).unwrap();
+    };
+    upload(&mut world, UploadTarget::Program(kestrel(0).rollup), program());
+    let mut submission = world.submission(kestrel(0), "transactions");
+    let plan = coppice_proof::Plan::even(2, [Some(witness()); 2]);
+    submission.finding.plans = LeafPlans::of(Some(&plan));
+    world.apply(Command::Submit(submission)).unwrap();
+    upload(&mut world, UploadTarget::Witness(kestrel(0)), witness());
+    world.join(ADA, 1);
+    loop {
+        let lease = world.take(ADA);
+        if lease.lease.job.position.level == level {
+            return (world, lease);
+        }
+        world.deliver(&lease).unwrap();
+    }
+}
+
+#[test]
+fn a_leaf_is_excused_for_its_batch_s_data_its_program_and_a_short_witness() {
+    for blob in [Blob::of(b"transactions"), program(), witness(), Blob::of(b"no input")] {
+        let (world, leaf) = held_at(0);
+        assert_eq!(is_slashed_without(world, &leaf, blob), blob == Blob::of(b"no input"));
+    }
+}
+
+#[test]
+fn a_merge_is_excused_for_a_short_child_and_not_for_its_batch_s_data() {
+    let (world, merge) = held_at(1);
+    let Some(Inputs::Merge(children)) = world.market.inputs(merge.lease.job) else { panic!() };
+    assert_eq!(children[0].task.statement.job.position, Position::leaf(0));
+    assert!(!is_slashed_without(world, &merge, children[0].blob));
+    assert!(is_slashed_without(held_at(1).0, &merge, Blob::of(b"transactions")));
+}
