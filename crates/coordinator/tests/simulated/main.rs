@@ -11,6 +11,7 @@ mod custody;
 mod daemon;
 mod damaged_memory;
 mod divergence;
+mod doubts;
 mod endless_job;
 mod execution;
 mod expiry;
