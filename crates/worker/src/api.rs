@@ -35,7 +35,10 @@ pub trait Worker: Send + Sync {
     async fn read(&self, blob: Blob, range: Range<usize>) -> Option<Bytes>;
 
     /// Prunes what is not needed. Says for each of [`Needs::blobs`] whether the worker has synced it.
-    /// A worker deletes nothing between sweeps, so a worker without its link keeps every blob.
+    /// A "no" means that the worker counts as no copy, and not that the blob is absent.
+    ///
+    /// A worker deletes nothing between sweeps, and only sweeps end a drain. So a worker that gets
+    /// none keeps every blob.
     async fn sweep(&self, sweep: Sweep) -> Result<Vec<bool>, Abstention>;
 
     /// Names every worker of every member, for [`Transport::set_peers`].

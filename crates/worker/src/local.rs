@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::blobs::{Blobs, Content, Needs, WHOLE, clamp};
+use crate::blobs::{Blobs, Content, Lookup, Needs, WHOLE, clamp};
 use crate::disk::{DiskFailure, Segments};
 use crate::staging::{self, Staged, Staging};
 use crate::transfers::Transfers;
@@ -34,8 +34,8 @@ const VERIFIED_AT_ONCE: usize = 8;
 /// The scrub reads 4 MB a second at most.
 const SCRUB_BYTES_PER_MILLISECOND: u64 = 4_000;
 const SCRUB_PAUSE: Duration = Duration::from_secs(30);
-/// A drain ends after so many sweeps in a row have named nothing that is here. The first of them may
-/// have set out before the coordinator heard of the drain.
+/// A drain ends after so many sweeps in a row have [left nothing](LocalWorker::leaves_nothing) here.
+/// The first of them may have set out before the coordinator heard of the drain.
 const EMPTY_SWEEPS: u32 = 2;
 
 /// What a worker is made of.
@@ -179,7 +179,9 @@ impl LocalWorker {
     async fn own_content(&self, Blob { digest, .. }: Blob) -> Option<Content> {
         let staged = self.staging.lock().get(&digest);
         match staged {
-            None => Some(Content::with_digest(digest, self.blobs.read(digest, WHOLE).await?)),
+            None => {
+                Some(Content::with_digest(digest, self.blobs.read(digest, WHOLE).await.held()?))
+            }
             staged => staged,
         }
     }
@@ -219,21 +221,30 @@ impl LocalWorker {
             let unread = stream::iter(self.blobs.doubtful(&needs.blobs));
             let reads = unread.map(|blob| self.blobs.verify(blob.digest));
             _ = timeout(RECOVERY_TIME, reads.buffered(VERIFIED_AT_ONCE).count()).await;
-            _ = reply.send(self.prune(&needs).await?);
+            let held = self.prune(&needs).await?;
+            let is_empty = releases && self.leaves_nothing(&needs);
+            self.empty_sweeps
+                .send_modify(|it| *it = if is_empty { it.saturating_add(1) } else { 0 });
+            _ = reply.send(held);
         }
         Ok(())
+    }
+
+    /// Whether all that `needs` names is known not to be here. That speaks for the whole disk only
+    /// in a sweep that [releases](Sweep::releases), since no other names all that is needed.
+    fn leaves_nothing(&self, needs: &Needs) -> bool {
+        let named = needs.blobs.iter().map(|blob| &blob.digest).chain(&needs.vouched);
+        self.blobs.look_up(named).iter().all(|found| *found == Lookup::Absent)
     }
 
     /// Deletes what is neither needed nor promised for longer, judging that before its first pause.
     /// Says for each of [`Needs::blobs`] whether it is synced here.
     pub async fn prune(&self, needs: &Needs) -> Result<Vec<bool>, DiskFailure> {
         self.blobs.sweep(needs, &self.gauge).await?;
-        let held = self.blobs.holds(needs.blobs.iter().map(|blob| &blob.digest));
-        let here = needs.blobs.iter().zip(&held).filter(|(_, is_held)| **is_held);
+        let found = self.blobs.look_up(needs.blobs.iter().map(|blob| &blob.digest));
+        let here = needs.blobs.iter().zip(&found).filter(|(_, it)| **it != Lookup::Absent);
         *self.needed.lock() = here.map(|(blob, _)| *blob).collect();
-        let is_empty = !held.contains(&true) && !self.blobs.holds(&needs.vouched).contains(&true);
-        self.empty_sweeps.send_modify(|it| *it = if is_empty { it.saturating_add(1) } else { 0 });
-        Ok(held)
+        Ok(found.iter().map(Lookup::is_held).collect())
     }
 
     /// Reads blobs back slowly, so that rot is found while other copies are still sound. Most blobs
@@ -245,7 +256,7 @@ impl LocalWorker {
             sleep(SCRUB_PAUSE).await;
             for blob in &earlier & &needed() {
                 // A corrupt blob is forgotten by this, and the next sweep reports it missing.
-                self.blobs.verify(blob.digest).await;
+                _ = self.blobs.verify(blob.digest).await;
                 sleep(Duration::from_millis(1 + blob.size / SCRUB_BYTES_PER_MILLISECOND)).await;
             }
         }
@@ -270,6 +281,8 @@ impl Worker for LocalWorker {
         let new_bytes = self.blobs.doubtful(&[blob]).iter().map(|blob| blob.size).sum();
         let _claim = self.gauge.claim(new_bytes, Watermark::Blobs).ok_or(Abstention::NoSpace)?;
         self.blobs.put(content, until).await.or(Err(Abstention::Unreachable))?;
+        // No sweep so far could name it.
+        self.empty_sweeps.send_replace(0);
         self.staging.lock().release(&blob.digest);
         Ok(())
     }
@@ -287,7 +300,7 @@ impl Worker for LocalWorker {
         let staged = self.staging.lock().get(&blob.digest);
         match staged.map(Content::into_bytes) {
             Some(bytes) => Some(bytes.slice(clamp(&range, bytes.len()))),
-            None => self.blobs.read(blob.digest, range).await,
+            None => self.blobs.read(blob.digest, range).await.held(),
         }
     }
 

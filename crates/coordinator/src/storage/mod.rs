@@ -208,7 +208,8 @@ impl Storage {
         is_wanted: impl Fn(usize) -> bool,
     ) -> impl Stream<Item = Bytes> {
         let digests = stream::iter(self.blobs.of_length(is_wanted));
-        digests.map(|it| self.blobs.read(it, WHOLE)).buffered(READS_AT_ONCE).filter_map(ready)
+        let reads = digests.map(|it| self.blobs.read(it, WHOLE)).buffered(READS_AT_ONCE);
+        reads.filter_map(|found| ready(found.held()))
     }
 
     /// Adds what the log entry at `index` caused, by the lease clock `now`, without waiting

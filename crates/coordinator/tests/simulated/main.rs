@@ -10,6 +10,7 @@ mod crowding;
 mod daemon;
 mod damaged_memory;
 mod divergence;
+mod drains;
 mod endless_job;
 mod execution;
 mod expiry;
@@ -49,6 +50,7 @@ mod terms;
 mod unread_answers;
 mod vetting;
 mod worker_host;
+mod worker_link;
 mod workers;
 
 use std::time::Duration;

@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 use crate::network::{Links, ONE_WAY};
 use crate::stage::Stage;
+use crate::worker_link::Link;
 
 /// The remote workers that are running, by their coordinator and name.
 pub(crate) type WorkerLinks = Mutex<BTreeMap<(Address, MachineName), Arc<LocalWorker>>>;
@@ -29,6 +30,7 @@ pub(crate) struct WorkerHost {
     pub(crate) disk: MemoryDisk,
     pub(crate) worker: Arc<LocalWorker>,
     pub(crate) attachment: Attachment,
+    pub(crate) link: Arc<Link>,
     id: (Address, MachineName),
     links: Arc<Links>,
     upkeep: JoinHandle<DiskFailure>,
@@ -60,8 +62,9 @@ impl Stage {
         let id = (coordinator, parts.name);
         let (worker, upkeep) = LocalWorker::open(parts).await.unwrap();
         links.workers.lock().insert(id, worker.clone());
-        let attachment = self.nodes[node].workers().attach(worker.clone()).unwrap();
-        WorkerHost { node, disk, worker, attachment, id, links, upkeep: tokio::spawn(upkeep) }
+        let (link, upkeep) = (Link::to(worker.clone()), tokio::spawn(upkeep));
+        let attachment = self.nodes[node].workers().attach(link.clone()).unwrap();
+        WorkerHost { node, disk, worker, attachment, link, id, links, upkeep }
     }
 
     /// Delivers a proof whose bytes go straight to a worker.

@@ -57,7 +57,7 @@ impl Farm {
     }
 
     /// Proves the leaves, and gives those that the first worker holds.
-    async fn fill_first_worker(&self) -> Vec<Blob> {
+    pub(crate) async fn fill_first_worker(&self) -> Vec<Blob> {
         let mut proofs = self.prove_leaves().await;
         sleep(10 * SECOND).await;
         proofs.retain(|proof| self.hosts[0].holds(*proof));
@@ -65,7 +65,7 @@ impl Farm {
         proofs
     }
 
-    fn is_repairing(&self) -> bool {
+    pub(crate) fn is_repairing(&self) -> bool {
         self.stage.nodes[0].status().repairing.is_some()
     }
 }

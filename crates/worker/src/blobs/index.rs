@@ -8,9 +8,9 @@ use std::{
 use coppice_market::{LeaseTime, Span};
 use coppice_proof::Digest;
 
-use super::Needs;
 use super::format::{HEADER_BYTES, stored_length};
 use super::holes::Holes;
+use super::{Lookup, Needs};
 use crate::disk::SegmentId;
 
 /// A blob outlives the last need of it by this much, so a reader that has just learnt its digest
@@ -119,8 +119,12 @@ impl Index {
         self.entries.get(digest).map(|entry| entry.place)
     }
 
-    pub(super) fn is_verified(&self, digest: &Digest) -> bool {
-        self.entries.get(digest).is_some_and(|entry| entry.is_verified)
+    pub(super) fn look_up(&self, digest: &Digest) -> Lookup {
+        match self.entries.get(digest) {
+            Some(Entry { is_verified: true, .. }) => Lookup::Held(()),
+            Some(_) => Lookup::Unknown,
+            None => Lookup::Absent,
+        }
     }
 
     pub(super) fn set_verified(&mut self, digest: &Digest, place: Place, is_verified: bool) {

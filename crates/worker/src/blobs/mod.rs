@@ -12,6 +12,7 @@ mod format;
 mod holes;
 mod index;
 mod load;
+mod lookup;
 mod reader;
 mod writer;
 
@@ -26,7 +27,6 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-pub use self::load::DiskLoad;
 use self::{
     cache::Cache,
     format::Header,
@@ -34,6 +34,7 @@ use self::{
     load::Meter,
     writer::{Append, Writer},
 };
+pub use self::{load::DiskLoad, lookup::Lookup};
 use crate::disk::{DiskFailure, Segments};
 use crate::{Gauge, Watermark};
 
@@ -154,7 +155,7 @@ impl Blobs {
         let is_saved = {
             let mut index = self.index.lock();
             index.keep(&digest, keep_until);
-            index.is_verified(&digest)
+            index.look_up(&digest).is_held()
         };
         if is_saved { Ok(()) } else { self.append(content, keep_until, false).await }
     }
@@ -181,32 +182,32 @@ impl Blobs {
         self.cache.lock().get(&digest, range)
     }
 
-    /// As much of `range` as the blob has, if this node holds it intact.
-    pub async fn read(&self, digest: Digest, range: Range<usize>) -> Option<Bytes> {
+    /// As much of `range` as the blob has. It may come from memory, and so says nothing of the disk.
+    pub async fn read(&self, digest: Digest, range: Range<usize>) -> Lookup<Bytes> {
         match self.cached(digest, &range) {
-            Some(bytes) => Some(bytes),
+            Some(bytes) => Lookup::Held(bytes),
             None => self.read_from_disk(digest, range).await,
         }
     }
 
-    async fn read_from_disk(&self, digest: Digest, range: Range<usize>) -> Option<Bytes> {
+    async fn read_from_disk(&self, digest: Digest, range: Range<usize>) -> Lookup<Bytes> {
         loop {
-            let place = self.index.lock().place(&digest)?;
+            let Some(place) = self.index.lock().place(&digest) else { return Lookup::Absent };
             let range = clamp(&range, place.length as usize);
             match reader::read(&*self.disk, digest, place, &range).await {
                 Ok(bytes) => {
                     if bytes.len() == place.length as usize {
                         self.index.lock().set_verified(&digest, place, true);
                     }
-                    return Some(bytes);
+                    return Lookup::Held(bytes);
                 }
                 // The next turn finds the blob gone, or at the place to which it was just moved.
                 Err(error) if is_damage(&error) => self.condemn(digest, place).await,
-                // The blob stays, but counts as missing until it is read or saved again.
+                // The blob stays, but counts as no copy until it is read or saved again.
                 Err(error) => {
                     tracing::warn!(%digest, %error, "could not read a blob");
                     self.index.lock().set_verified(&digest, place, false);
-                    return None;
+                    return Lookup::Unknown;
                 }
             }
         }
@@ -214,28 +215,28 @@ impl Blobs {
 
     /// Forgets a blob that could not be read. That is no fault of the disk if an earlier run pruned it.
     async fn condemn(&self, digest: Digest, place: Place) {
-        let is_inherited = !self.index.lock().is_verified(&digest);
+        let is_inherited = !self.index.lock().look_up(&digest).is_held();
         let was_pruned = is_inherited && reader::is_punched(&*self.disk, place).await;
         if self.index.lock().condemn(&digest, place) && !was_pruned {
             tracing::warn!(%digest, segment = place.segment.0, "dropped a corrupt blob");
         }
     }
 
-    /// Reads a blob back from the disk, and says whether it is there and intact.
-    pub async fn verify(&self, digest: Digest) -> bool {
-        self.read_from_disk(digest, WHOLE).await.is_some()
+    /// Reads a blob back from the disk, whatever is known of it.
+    pub async fn verify(&self, digest: Digest) -> Lookup<Bytes> {
+        self.read_from_disk(digest, WHOLE).await
     }
 
-    /// Those of `blobs` that are missing, or not yet known to have survived the last shutdown.
+    /// Those of `blobs` of which this store counts as no copy.
     pub fn doubtful(&self, blobs: &[Blob]) -> Vec<Blob> {
         let index = self.index.lock();
-        blobs.iter().filter(|blob| !index.is_verified(&blob.digest)).copied().collect()
+        blobs.iter().filter(|blob| !index.look_up(&blob.digest).is_held()).copied().collect()
     }
 
-    /// Says for each digest whether its blob is here, and known to be synced.
-    pub fn holds<'a>(&self, digests: impl IntoIterator<Item = &'a Digest>) -> Vec<bool> {
+    /// What is known of each digest's blob, without a read.
+    pub fn look_up<'a>(&self, digests: impl IntoIterator<Item = &'a Digest>) -> Vec<Lookup> {
         let index = self.index.lock();
-        digests.into_iter().map(|digest| index.is_verified(digest)).collect()
+        digests.into_iter().map(|digest| index.look_up(digest)).collect()
     }
 
     /// Keeps whichever of `blobs` are here at least `until` then.
@@ -285,7 +286,7 @@ impl Blobs {
             }
         }
         let move_to_new_segment = |digest| async move {
-            if let Some(bytes) = self.read_from_disk(digest, WHOLE).await
+            if let Lookup::Held(bytes) = self.read_from_disk(digest, WHOLE).await
                 && let Some(_claim) = gauge.claim(bytes.len() as u64, Watermark::Blobs)
             {
                 // A writer that fails says so itself, and the blob stays where it was.

@@ -86,8 +86,9 @@ impl Writer {
         loop {
             {
                 let mut index = self.index.lock();
-                let is_copy =
-                    |it: &mut Append| !it.is_move && index.is_verified(&it.content.header.digest);
+                let is_copy = |it: &mut Append| {
+                    !it.is_move && index.look_up(&it.content.header.digest).is_held()
+                };
                 let copies = Vec::from_iter(self.waiting.extract_if(.., is_copy));
                 copies.into_iter().for_each(|copy| copy.confirm(&mut index));
             }

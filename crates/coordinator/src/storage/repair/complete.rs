@@ -14,7 +14,7 @@ impl Storage {
         let mends = mends.buffer_unordered(MENDED_AT_ONCE);
         self.health().is_whole()
             && mends.all(async |mended| mended.is_ok()).await
-            && self.restore(&self.workers.lacking(placed).0, &|_| true).await == 0
+            && self.restore(&self.workers.lacking(placed), &|_| true).await == 0
             && self.hold_all_pinned().await
             && self.flush().await == Ok(true)
             && self.health().is_whole()

@@ -12,7 +12,7 @@ use super::survey::MENDED_AT_ONCE;
 use crate::storage::{
     Content, Storage, Unavailable, Watermark,
     archive::MAX_PREFIX_BYTES,
-    blobs::{WHOLE, clamp},
+    blobs::{Lookup, WHOLE, clamp},
     peers::Request,
 };
 
@@ -36,11 +36,11 @@ impl Storage {
 
     /// As much of `range` as the blob has, at about the cost of those bytes if the blob is here.
     pub async fn read_range(&self, blob: Blob, range: Range<usize>) -> Result<Bytes, Unavailable> {
-        if let Some(bytes) = self.blobs.read(blob.digest, range.clone()).await {
+        if let Lookup::Held(bytes) = self.blobs.read(blob.digest, range.clone()).await {
             return Ok(bytes);
         }
         let _turn = self.fetching.lock(blob.digest).await;
-        if let Some(bytes) = self.blobs.read(blob.digest, range.clone()).await {
+        if let Lookup::Held(bytes) = self.blobs.read(blob.digest, range.clone()).await {
             return Ok(bytes);
         }
         // Only a whole blob can be checked against its digest.
@@ -60,8 +60,9 @@ impl Storage {
     pub(in crate::storage) async fn mend_in_bulk(&self, blobs: &[Blob]) -> Option<()> {
         let mut tiny = self.blobs.doubtful(blobs);
         tiny.retain(|blob| blob.size <= MAX_PREFIX_BYTES as u64);
-        let if_absent =
-            |blob: Blob| async move { (!self.blobs.verify(blob.digest).await).then_some(blob) };
+        let if_absent = |blob: Blob| async move {
+            (!self.blobs.verify(blob.digest).await.is_held()).then_some(blob)
+        };
         let absent = stream::iter(tiny).map(if_absent).buffered(MENDED_AT_ONCE).filter_map(ready);
         let absent: Vec<Blob> = absent.collect().await;
         (absent.len() >= LEAST_IN_BULK).then_some(())?;
@@ -95,18 +96,23 @@ impl Storage {
         let _budget = self.mends.acquire_many(blob.size.min(MENDING_BUDGET.into()) as u32).await;
         let _turn = self.fetching.lock(blob.digest).await;
         let has_space = || blob.size <= self.gauge.free_above(Watermark::Blobs);
-        let is_here =
-            self.blobs.verify(blob.digest).await || (has_space() && self.fetch(blob).await?.1);
+        let is_here = self.blobs.verify(blob.digest).await.is_held()
+            || (has_space() && self.fetch(blob).await?.1);
         is_here.then_some(()).ok_or(Unavailable::Blob(blob.digest))
     }
 
-    /// A blob's bytes from a remote worker or a peer, and whether this node had the space to keep them.
-    async fn fetch(&self, blob: Blob) -> Result<(Bytes, bool), Unavailable> {
+    /// A blob's bytes from a remote worker or a peer.
+    pub(super) async fn find(&self, blob: Blob) -> Option<Content> {
         let own = self.workers.read_remote(blob, WHOLE).await.map(Content::new);
-        let content = match own.filter(|content| content.blob() == blob) {
+        match own.filter(|content| content.blob() == blob) {
             None => self.download(self.peers.all(), &Request::Blob(blob.digest), blob).await,
             own => own,
-        };
+        }
+    }
+
+    /// The same, and whether this node had the space to keep them.
+    async fn fetch(&self, blob: Blob) -> Result<(Bytes, bool), Unavailable> {
+        let content = self.find(blob).await;
         self.note_fetch(blob, content.is_some());
         let content = content.ok_or(Unavailable::Blob(blob.digest))?;
         let bytes = content.bytes().clone();

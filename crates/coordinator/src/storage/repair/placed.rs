@@ -144,8 +144,14 @@ impl Storage {
         let _budget =
             self.restores.acquire_many(blob.size.min(RESTORING_BUDGET.into()) as u32).await;
         let until = self.repair.lock().surveyed_at + SETTLING;
-        let stored =
-            self.workers.store_at(&at, blob, Origin::Pulled(sources, Lane::Bulk), until).await;
+        let store = |origin| self.workers.store_at(&at, blob, origin, until);
+        let mut stored = store(Origin::Pulled(sources, Lane::Bulk)).await;
+        // A holder whose port cannot be reached may still have its link.
+        if stored == Err(Abstention::NoBytes)
+            && let Some(content) = self.find(blob).await
+        {
+            stored = store(Origin::Given(content)).await;
+        }
         self.note_fetch(blob, stored != Err(Abstention::NoBytes));
         stored.is_ok()
     }

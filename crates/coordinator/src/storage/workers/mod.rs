@@ -6,10 +6,12 @@
 
 mod capacity;
 mod directory;
+mod drain;
 mod status;
 mod sweep;
 mod transport;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
@@ -176,6 +178,16 @@ impl State {
         self.lost.extend(places.map(|(digest, Place { size, .. })| Blob { digest, size }));
     }
 
+    /// Forgets that `blob` is with the worker `at`. If it was synced there, it is now lost.
+    fn forget(&mut self, at: &WorkerHandle, blob: Digest) {
+        if let Entry::Occupied(place) = self.places.entry(blob)
+            && Some(place.get().number) == at.number
+        {
+            let (digest, Place { size, is_synced, .. }) = place.remove_entry();
+            self.lost.extend(is_synced.then_some(Blob { digest, size }));
+        }
+    }
+
     /// Notes that a worker has `blob`. Fails if that worker has gone meanwhile.
     fn note(&mut self, at: &WorkerHandle, blob: Blob, is_synced: bool) -> Result<(), Abstention> {
         if let Some(number) = at.number {
@@ -244,7 +256,13 @@ impl Workers {
 
     /// The worker for the next placed blob. That is the built-in worker only if no other is open.
     pub(crate) fn next(&self) -> WorkerHandle {
+        self.next_besides(&self.built_in_handle())
+    }
+
+    /// The same, if the remote worker `failed` is not open, whatever its latest status says.
+    fn next_besides(&self, failed: &WorkerHandle) -> WorkerHandle {
         let (mut open, mut state) = (self.open(), self.state.lock());
+        open.retain(|(at, _)| at.number != failed.number);
         state.turn += 1;
         let seat = state.turn.checked_rem(open.len());
         seat.map_or_else(|| self.built_in_handle(), |seat| open.swap_remove(seat).0)
@@ -276,15 +294,22 @@ impl Workers {
         self.fetch(at.filter(WorkerHandle::is_remote)?, blob, Origin::Given(content.clone())).await
     }
 
-    /// Syncs `body` where it is. See [`Worker::store`].
+    /// Syncs `body` where it is, or with another worker if that one will not. See [`Worker::store`].
     pub(crate) async fn store(&self, body: &Body, until: LeaseTime) -> Result<(), Abstention> {
-        let (at, origin) = match body {
-            Body::Here(content) => (&self.built_in_handle(), Origin::Given(content.clone())),
-            Body::At(at, _) => (at, Origin::NONE),
+        let (at, content) = match body {
+            Body::Here(content) => (self.built_in_handle(), content.clone()),
+            Body::At(at, blob) => match self.store_at(at, *blob, Origin::NONE, until).await {
+                Ok(()) => return Ok(()),
+                Err(failure) => {
+                    let content = self.content(body).await.ok_or(failure)?;
+                    (self.next_besides(at), content)
+                }
+            },
         };
-        self.store_at(at, body.blob(), origin, until).await
+        self.store_at(&at, body.blob(), Origin::Given(content), until).await
     }
 
+    /// Nothing counts as stored on a worker that drains: see [`drain`].
     pub(super) async fn store_at(
         &self,
         at: &WorkerHandle,
@@ -292,12 +317,15 @@ impl Workers {
         origin: Origin,
         until: LeaseTime,
     ) -> Result<(), Abstention> {
+        at.stays()?;
         let stored = at.worker.store(blob, origin, until);
         match at.is_remote() {
             true => timeout(DISK_PATIENCE, stored).await.or(Err(Abstention::Unreachable))??,
             false => stored.await?,
         }
-        self.state.lock().note(at, blob, true)
+        let mut state = self.state.lock();
+        at.stays()?;
+        state.note(at, blob, true)
     }
 
     /// Checks `body` where it is, unless that worker's backend is out. This node checks a `share` of
@@ -333,13 +361,17 @@ impl Workers {
     }
 
     /// As much of `range` as the blob has, if a remote worker has it. After a restart, the place of an
-    /// undecided blob is unknown, so every worker is asked.
+    /// undecided blob is unknown, so every worker is asked. A holder that cannot give it is none.
     pub(super) async fn read_remote(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
         let known = self.holder(blob).filter(WorkerHandle::is_remote);
-        let asked = known.map_or_else(|| self.state.lock().handles(), |known| vec![known]);
+        let asked = known.clone().map_or_else(|| self.state.lock().handles(), |known| vec![known]);
         let reads = asked.iter().map(|at| at.worker.read(blob, range.clone()));
         let mut found = pin!(FuturesUnordered::from_iter(reads).filter_map(ready));
-        timeout(HUNG_DISK.into(), found.next()).await.ok()?
+        let found = timeout(HUNG_DISK.into(), found.next()).await.ok().flatten();
+        if let (None, Some(holder)) = (&found, &known) {
+            self.state.lock().forget(holder, blob.digest);
+        }
+        found
     }
 }
 

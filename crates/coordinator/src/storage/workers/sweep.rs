@@ -13,7 +13,7 @@ use coppice_worker::blobs::Needs;
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::{HUNG_DISK, State, WorkerHandle, Workers};
+use super::{HUNG_DISK, Place, State, WorkerHandle, Workers};
 
 /// How long a worker may take over a sweep. The survey of the coordinator's own disk waits meanwhile.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -33,14 +33,18 @@ pub(in crate::storage) struct Memory {
     pub(in crate::storage) skips: u64,
     /// Whether the coordinator has learnt every reason again since then.
     pub(in crate::storage) is_whole: bool,
+    /// Whether it also has a copy of all that those reasons call for.
+    pub(in crate::storage) lacks_nothing: bool,
     pub(in crate::storage) retention: Span,
 }
 
 impl State {
-    /// Those of `blobs` that are on this worker, or may be.
-    fn share_of(&self, number: u64, blobs: &[Blob]) -> Vec<Blob> {
+    /// Those of `blobs` that are on this worker, or may be by the time that it hears of them. A blob
+    /// that is leaving a `draining` worker may arrive on any other, which must not prune it.
+    fn share_of(&self, number: u64, blobs: &[Blob], draining: &BTreeSet<u64>) -> Vec<Blob> {
         let place = |blob: &Blob| self.places.get(&blob.digest).filter(|place| place.is_synced);
-        blobs.iter().filter(|it| place(it).is_none_or(|at| at.number == number)).copied().collect()
+        let may_be_here = |at: &Place| at.number == number || draining.contains(&at.number);
+        blobs.iter().filter(|it| place(it).is_none_or(may_be_here)).copied().collect()
     }
 }
 
@@ -53,10 +57,13 @@ impl Workers {
         }
     }
 
-    /// Sweeps every remote worker.
+    /// Sweeps every remote worker, but for those that [drain](super::drain) and may not go yet.
     pub(in crate::storage) async fn sweep(&self, needs: &Needs, memory: Memory) {
         {
-            let named = needs.blobs.iter().map(|blob| &blob.digest).chain(&needs.vouched);
+            // What is on the coordinator's own disk needs no other place.
+            let vouched = needs.vouched.iter().zip(self.built_in.blobs.look_up(&needs.vouched));
+            let vouched = vouched.filter(|(_, own)| !own.is_held()).map(|(digest, _)| digest);
+            let named = needs.blobs.iter().map(|blob| &blob.digest).chain(vouched);
             let (named, state): (BTreeSet<&Digest>, _) = (named.collect(), &mut *self.state.lock());
             // A blob that came after the market was read is named by the next sweep.
             state.places.retain(|digest, place| {
@@ -68,12 +75,20 @@ impl Workers {
     }
 
     async fn sweep_one(&self, at: WorkerHandle, needs: &Needs, memory: Memory) -> Option<()> {
-        let (number, duty) = (at.number?, self.duty_of_each());
+        let (number, duty, draining) = (at.number?, self.duty_of_each(), self.draining());
         let sweep = {
             let mut state = self.state.lock();
+            let mut vouched = needs.vouched.clone();
+            if draining.contains(&number) {
+                (memory.lacks_nothing && state.can_do_without(number)).then_some(())?;
+                // Each verdict's bytes had a place, and so are elsewhere by now.
+                vouched.clear();
+            }
             let Told { skips, mut retained } = mem::take(&mut state.remote.get_mut(&number)?.told);
-            retained.iter_mut().for_each(|(blobs, _)| *blobs = state.share_of(number, blobs));
-            let (blobs, vouched) = (state.share_of(number, &needs.blobs), needs.vouched.clone());
+            retained
+                .iter_mut()
+                .for_each(|(blobs, _)| *blobs = state.share_of(number, blobs, &draining));
+            let blobs = state.share_of(number, &needs.blobs, &draining);
             Sweep {
                 needs: Needs { now: needs.now, blobs, vouched },
                 retained,
@@ -92,30 +107,18 @@ impl Workers {
         for (blob, is_held) in blobs.into_iter().zip(held) {
             match state.places.get(&blob.digest).filter(|place| place.is_synced) {
                 None if is_held => state.note(&at, blob, true).ok()?,
-                Some(place) if !is_held && place.number == number && place.age > 0 => {
-                    state.places.remove(&blob.digest);
-                    state.lost.insert(blob);
-                }
+                Some(place) if !is_held && place.age > 0 => state.forget(&at, blob.digest),
                 _ => {}
             }
         }
         Some(())
     }
 
-    /// Those of `placed` that no worker has synced, and those that are only on a draining worker.
-    pub(in crate::storage) fn lacking(&self, placed: &[Blob]) -> (Vec<Blob>, Vec<Blob>) {
-        let draining = self.remote().filter(|(_, status)| status.is_draining);
-        let draining = BTreeSet::from_iter(draining.filter_map(|(at, _)| at.number));
-        let (mut missing, mut leaving) = (Vec::new(), Vec::new());
-        let (elsewhere, state) = (self.built_in.blobs.doubtful(placed), self.state.lock());
-        for blob in elsewhere {
-            match state.places.get(&blob.digest).filter(|place| place.is_synced) {
-                None => missing.push(blob),
-                Some(place) if draining.contains(&place.number) => leaving.push(blob),
-                Some(_) => {}
-            }
-        }
-        (missing, leaving)
+    /// Those of `placed` that no worker has synced.
+    pub(in crate::storage) fn lacking(&self, placed: &[Blob]) -> Vec<Blob> {
+        let (mut missing, state) = (self.built_in.blobs.doubtful(placed), self.state.lock());
+        missing.retain(|blob| !state.places.get(&blob.digest).is_some_and(|it| it.is_synced));
+        missing
     }
 
     /// The blobs that went with a worker, and that are not stored again yet.
@@ -123,7 +126,7 @@ impl Workers {
         self.state.lock().lost.clone()
     }
 
-    /// Stops counting these blobs as lost, because nothing needs them.
+    /// Stops counting these blobs as lost, because nothing needs them or they have another copy.
     pub(in crate::storage) fn write_off(&self, blobs: impl Iterator<Item = Blob>) {
         let lost = &mut self.state.lock().lost;
         blobs.for_each(|blob| _ = lost.remove(&blob));
