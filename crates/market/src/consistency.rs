@@ -31,8 +31,8 @@ impl Market {
             assert_eq!(batch.open_leases as usize, open_leases);
             assert!(batch.record.is_open() || open_leases > 0, "it should have closed");
         }
-        let needed = self.rollups.batches().map(|it| u128::from(it.space_needed(&self.rules)));
-        assert_eq!(self.backpressure.space_reserved, needed.sum::<u128>());
+        let needed = self.rollups.batches().map(|it| it.space_needed(&self.rules));
+        assert_eq!(self.space_reserved(), needed.sum());
         self.rollups.assert_consistent();
         self.ledger.assert_consistent();
         self.scheduler.assert_consistent();

@@ -34,10 +34,11 @@ pub(crate) enum HeldBlob {
     Witness(u16),
 }
 
+/// To send this much to two more members costs less than a message of its own.
+pub(crate) const LONGEST_SHORT_BYTES: u64 = 8 << 10;
+
 /// Whether a blob is long enough for a majority's copies to be worth more than a copy at every member.
 pub fn is_long(blob: Blob) -> bool {
-    /// To send this much to two more members costs less than a message of its own.
-    const LONGEST_SHORT_BYTES: u64 = 8 << 10;
     blob.size > LONGEST_SHORT_BYTES
 }
 

@@ -81,7 +81,7 @@ mod verdict;
 mod view;
 
 pub use amount::Amount;
-pub use backpressure::{Space, Workload};
+pub use backpressure::{Footprint, Space, Workload};
 pub use clock::{JournalLoss, MAX_CLOCK_SKEW, MonotonicClock, Stagger};
 pub use command::*;
 pub use coppice_proof::{Blob, InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, Span, Timestamp};

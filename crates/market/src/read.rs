@@ -6,8 +6,8 @@ use crate::lease::Phase;
 use crate::rollup::Rollup;
 use crate::{
     AccountView, Assignment, AtRiskPage, Attempts, BatchView, Blob, Consent, CoordinatorView,
-    Copies, FarmSize, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview,
-    ProverView, Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
+    Copies, FarmSize, Footprint, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot,
+    Preview, ProverView, Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
 };
 
 impl Market {
@@ -61,15 +61,15 @@ impl Market {
     }
 
     /// The bytes that the open batches have yet to store on each coordinator.
-    pub fn space_reserved(&self) -> u64 {
-        self.backpressure.space_reserved.try_into().unwrap_or(u64::MAX)
+    pub fn space_reserved(&self) -> Footprint {
+        self.backpressure.space_reserved.total()
     }
 
     /// The bytes that the open batches of one operator have stored, or have yet to. An abandoned
     /// batch counts for as long as a held lease keeps its data on the disk.
-    pub fn space_taken_by(&self, operator: Address) -> u64 {
+    pub fn space_taken_by(&self, operator: Address) -> Footprint {
         let own = self.rollups.iter().filter(|rollup| rollup.operator == operator);
-        own.map(|rollup| rollup.space_taken(&self.rules)).fold(0, u64::saturating_add)
+        own.map(|rollup| rollup.space_taken(&self.rules)).sum()
     }
 
     /// Whether `signer` may prove and submit batches for `account`.

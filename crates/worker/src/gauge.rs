@@ -28,8 +28,6 @@ const MOST_MARGIN_BYTES: u64 = 256 << 20;
 const MOST_SMALL_MARGIN_BYTES: u64 = 16 << 20;
 /// Two lie under the watermark for blobs. The third is for races, forgeries and rounding.
 const SMALL_MARGINS_OF_BALLAST: u64 = 3;
-/// Short proofs never go to a remote worker. This holds 30,000 of the longest.
-const LEAST_OWN_PART_BYTES: u64 = 256 << 20;
 const MARGINS_PER_DISK: u64 = 16;
 /// Blobs are counted as they are written, so only the log, history and other programs can surprise
 /// a node between two measurements.
@@ -58,14 +56,12 @@ struct State {
     claimed: u64,
     /// Until the market has said, the ballast stays as the last run left it.
     duty: Option<Duty>,
-    /// What the coordinator's remote workers have for new work, if this is the coordinator's own disk.
-    elsewhere: u64,
 }
 
 /// What the market expects of this disk.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Duty {
-    /// The bytes that the open batches have yet to store.
+    /// The bytes that the open batches have yet to store on it.
     pub reserved: u64,
     /// Whether a majority of the coordinators is short of space.
     pub is_majority_short: bool,
@@ -85,10 +81,6 @@ impl State {
         self.measured.free.saturating_sub(self.claimed + self.margin(margin) * watermark as u64)
     }
 
-    fn own_part(&self, reserved: u64) -> u64 {
-        reserved.saturating_sub(self.elsewhere).max(reserved.min(LEAST_OWN_PART_BYTES))
-    }
-
     fn small_margin(&self) -> u64 {
         self.margin(MOST_SMALL_MARGIN_BYTES).max(1)
     }
@@ -103,8 +95,7 @@ impl State {
         let least = (SMALL_MARGINS_OF_BALLAST * step).min(free.saturating_sub(margin));
         let most = least + free.saturating_sub(margin * Watermark::NewWork as u64);
         // In whole steps, so that it seldom changes.
-        let steps = self.own_part(self.duty?.reserved).saturating_add(step / 2) / step
-            + SMALL_MARGINS_OF_BALLAST;
+        let steps = self.duty?.reserved.saturating_add(step / 2) / step + SMALL_MARGINS_OF_BALLAST;
         Some(steps.saturating_mul(step).min(most.max(ballast)))
     }
 
@@ -134,10 +125,7 @@ impl Gauge {
     /// Measures `disk` for the first time.
     pub async fn new(disk: Arc<dyn Segments>) -> Result<Gauge, DiskFailure> {
         let measured = disk.capacity().await.map_err(DiskFailure::during("measure the disk"))?;
-        Ok(Gauge {
-            disk,
-            state: Mutex::new(State { measured, claimed: 0, duty: None, elsewhere: 0 }),
-        })
+        Ok(Gauge { disk, state: Mutex::new(State { measured, claimed: 0, duty: None }) })
     }
 
     /// Measures the disk, and trims the ballast, for ever.
@@ -184,27 +172,6 @@ impl Gauge {
         self.state.lock().duty
     }
 
-    /// Takes in how much space the coordinator's remote workers have for new work.
-    pub fn note_space_elsewhere(&self, bytes: u64) {
-        self.state.lock().elsewhere = bytes;
-    }
-
-    /// The part of the `reserved` bytes that falls to this disk.
-    pub fn own_part(&self, reserved: u64) -> u64 {
-        self.state.lock().own_part(reserved)
-    }
-
-    /// What this disk and the remote workers have for new work, beyond the `reserved` bytes. Every batch
-    /// needs this disk too, so that is nothing once this disk has nothing.
-    pub fn spare_in_all(&self, reserved: u64) -> u64 {
-        let state = self.state.lock();
-        let own_part = state.own_part(reserved);
-        match state.free_above(Watermark::NewWork).saturating_sub(own_part) {
-            0 => 0,
-            own => own.saturating_add(state.elsewhere - (reserved - own_part)),
-        }
-    }
-
     /// The latest measure of the file system.
     pub fn capacity(&self) -> Capacity {
         self.state.lock().measured
@@ -246,12 +213,7 @@ mod tests {
     /// A disk of 1 TiB, of which open batches have reserved 160 MiB.
     fn disk(free: u64, ballast: u64, is_majority_short: bool) -> State {
         let measured = Capacity { size: 1 << 40, free: free * MIB, ballast: ballast * MIB };
-        State {
-            measured,
-            claimed: 0,
-            elsewhere: 0,
-            duty: Some(Duty { reserved: 160 * MIB, is_majority_short }),
-        }
+        State { measured, claimed: 0, duty: Some(Duty { reserved: 160 * MIB, is_majority_short }) }
     }
 
     #[test]

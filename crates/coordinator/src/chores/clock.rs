@@ -109,7 +109,7 @@ impl Timekeeper {
         let provers = self.replica.switchboard.lock().provers();
         self.strain.note_pulls(self.storage.workers.pull_delay());
         let (delay, bearable) = self.strain.assess(&market, provers);
-        let space = space(&self.storage.gauge, &market);
+        let space = space(&self.storage.workers, &market);
         // A proof that cannot be stored cannot be accepted, so its job had better not be offered.
         let bearable = if space == Space::Full { 0 } else { bearable };
         let synced = self.log.consensus.synced_in_this_run().end;

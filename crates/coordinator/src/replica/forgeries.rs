@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use coppice_market::{Amount, Delivery, LeaseId, LeaseTime, Market, RequestKind, Signed};
 use coppice_proof::{Address, Digest};
 
-use crate::storage::{Gauge, Watermark};
+use crate::storage::{Watermark, Workers};
 
 /// About the most history that one forgery leaves beside its own bytes: its slash and the verdicts.
 const HISTORY_BYTES: u64 = 32 << 10;
@@ -45,7 +45,7 @@ impl Forgeries {
         &mut self,
         signed: &Signed<Delivery>,
         is_stored: bool,
-        gauge: &Gauge,
+        workers: &Workers,
         market: &Market,
     ) -> Option<()> {
         let (prover, Delivery { lease, proof, .. }) = (signed.account, signed.request);
@@ -57,7 +57,8 @@ impl Forgeries {
         }
         // The blob is part of the pledge unless the gauge has seen it, or a burst could outrun that.
         let bytes = HISTORY_BYTES + if is_stored { proof.size } else { 2 * proof.size };
-        let reserved = gauge.own_part(market.space_reserved());
+        let (gauge, reserved) =
+            (&workers.built_in.gauge, workers.own_part(market.space_reserved()));
         let spare = gauge.free_above(Watermark::NewWork).saturating_sub(reserved);
         let surcharge = if self.bytes + bytes <= spare {
             Amount::ZERO

@@ -1,7 +1,8 @@
 //! Disk space for the batches that this node has voted for, and that the log has not yet accepted.
 //!
 //! A vote reserves all that its batch would ever store. `capacity` is the space that is neither
-//! used nor reserved by accepted batches, so uncommitted ones do not lower it.
+//! used nor reserved by accepted batches, so uncommitted ones do not lower it. Each rule holds for
+//! both sums of a [`Footprint`]: on all this coordinator's disks together, and on its own disk alone.
 //!
 //! | a batch of `bytes` gets a vote if | so that |
 //! |---|---|
@@ -21,7 +22,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use coppice_market::LeaseTime;
+use coppice_market::{Footprint, LeaseTime};
 use coppice_proof::{Address, BatchId, Digest};
 
 /// An account's credit is so many times its largest accepted batch, as in TCP's slow start.
@@ -39,7 +40,7 @@ pub(crate) struct Reservation {
     pub(crate) account: Address,
     pub(crate) batch: BatchId,
     /// See [`coppice_market::Market::space_for_batch`].
-    pub(crate) bytes: u64,
+    pub(crate) bytes: Footprint,
     /// How many of them are on the disk already.
     pub(crate) stored: u64,
     pub(crate) expires_at: LeaseTime,
@@ -63,25 +64,27 @@ impl Reservations {
         &mut self,
         request: Digest,
         new: Reservation,
-        spare: u64,
-        taken: u64,
+        spare: Footprint,
+        taken: Footprint,
         is_second_try: bool,
     ) -> Result<(), Denial> {
         if let Some(earlier) = self.votes.get_mut(&request) {
             earlier.expires_at = new.expires_at;
             return Ok(());
         }
-        let capacity = self.votes.values().map(|vote| vote.stored).fold(spare, u64::saturating_add);
-        if taken.saturating_add(new.bytes.saturating_mul(2)) > capacity {
+        let stored = self.votes.values().map(|vote| Footprint::on_own_disk(vote.stored));
+        let capacity = spare + stored.sum();
+        if !(taken + new.bytes + new.bytes).fits(capacity) {
             return Err(Denial::NoSpace);
         }
-        let all = self.bytes().checked_add(new.bytes).ok_or(Denial::AtCap)?;
+        let all = self.bytes() + new.bytes;
         let own = self.votes.values().filter(|vote| vote.account == new.account);
-        let own = own.map(|vote| vote.bytes).sum::<u64>() + new.bytes;
-        let has_credit = self.credits.get(&new.account).is_some_and(|credit| own <= *credit);
-        let is_within_shares = (own == new.bytes || own <= capacity / 4) && all <= capacity / 2;
-        if !(is_within_shares || has_credit && all <= capacity) {
-            if self.spent_passes.contains(&new.account) || all > capacity / 4 * 3 {
+        let own = new.bytes + own.map(|vote| vote.bytes).sum();
+        let has_credit = self.credits.get(&new.account).is_some_and(|credit| own.all <= *credit);
+        let is_within_shares =
+            (own == new.bytes || own.fits(capacity.quarters(1))) && all.fits(capacity.quarters(2));
+        if !(is_within_shares || has_credit && all.fits(capacity)) {
+            if self.spent_passes.contains(&new.account) || !all.fits(capacity.quarters(3)) {
                 return Err(Denial::AtCap);
             }
             is_second_try.then_some(()).ok_or(Denial::TryAgain)?;
@@ -97,7 +100,7 @@ impl Reservations {
     }
 
     /// The bytes of all reservations.
-    pub(crate) fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> Footprint {
         self.votes.values().map(|vote| vote.bytes).sum()
     }
 
@@ -108,12 +111,12 @@ impl Reservations {
         request: Digest,
         account: Address,
         batch: BatchId,
-        bytes: u64,
+        bytes: Footprint,
     ) -> Vec<Digest> {
         self.votes.remove(&request);
         let rivals = self.forfeit(|vote| vote.batch == batch);
         let credit = self.credits.entry(account).or_default();
-        *credit = bytes.saturating_mul(CREDIT_FACTOR).max(*credit);
+        *credit = bytes.all.saturating_mul(CREDIT_FACTOR).max(*credit);
         rivals
     }
 
@@ -125,7 +128,9 @@ impl Reservations {
     fn forfeit(&mut self, is_over: impl Fn(&Reservation) -> bool) -> Vec<Digest> {
         let over = self.votes.extract_if(.., |_, vote| is_over(vote));
         let charge = |(request, vote): (Digest, Reservation)| {
-            self.credits.entry(vote.account).and_modify(|it| *it = it.saturating_sub(vote.bytes));
+            self.credits
+                .entry(vote.account)
+                .and_modify(|it| *it = it.saturating_sub(vote.bytes.all));
             request
         };
         over.map(charge).collect()
@@ -146,8 +151,9 @@ mod tests {
             let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(number.into()));
             let (request, account) = (Digest::of(&[number]), Address([number; 20]));
             let expires_at = LeaseTime::default();
+            let [bytes, spare, taken] = [bytes, u64::MAX, 0].map(Footprint::on_own_disk);
             let new = Reservation { account, batch, bytes, stored: 100, expires_at };
-            reservations.reserve(request, new, u64::MAX, 0, true)
+            reservations.reserve(request, new, spare, taken, true)
         };
         assert_eq!(reserve(0, u64::MAX / 2), Ok(()));
         assert_eq!(reserve(1, 1_000), Ok(()));

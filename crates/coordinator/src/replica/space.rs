@@ -1,22 +1,21 @@
 //! What this node's disk has space for, given what the market has promised.
 
-use coppice_market::{Blob, Copies, Market, Space};
+use coppice_market::{Blob, Copies, Footprint, Market, Space};
 
 use super::Replica;
-use crate::storage::{Duty, Gauge, Watermark};
+use crate::storage::{Gauge, Watermark, Workers};
 
 /// The bytes that are left for new batches and orders.
-pub(crate) fn spare_bytes(gauge: &Gauge, market: &Market) -> u64 {
-    gauge.spare_in_all(market.space_reserved())
+pub(crate) fn spare_bytes(workers: &Workers, market: &Market) -> Footprint {
+    workers.spare(market.space_reserved())
 }
 
-/// Tells the gauge what the market expects, and gives the state that this node reports in return.
-pub(crate) fn space(gauge: &Gauge, market: &Market) -> Space {
-    let is_majority_short = market.space() < Space::Ample;
-    gauge.note_duty(Duty { reserved: market.space_reserved(), is_majority_short });
-    if gauge.is_below(Watermark::Blobs) {
+/// Tells the `workers` what the market expects, and gives the state that this node reports in return.
+pub(crate) fn space(workers: &Workers, market: &Market) -> Space {
+    workers.note_reserved(market.space_reserved(), market.space() < Space::Ample);
+    if workers.built_in.gauge.is_below(Watermark::Blobs) {
         Space::Full
-    } else if spare_bytes(gauge, market) == 0 {
+    } else if spare_bytes(workers, market).all == 0 {
         Space::Short
     } else {
         Space::Ample

@@ -60,7 +60,7 @@ pub(crate) use coppice_market::is_long;
 use coppice_worker::blobs::{self, Blobs, WHOLE};
 pub use coppice_worker::blobs::{Content, Stopped};
 use coppice_worker::{Abstention, Backends, Checkers, LocalWorker, Parts, ThreadPool, Worker};
-pub(crate) use coppice_worker::{Duty, Gauge, Watermark};
+pub(crate) use coppice_worker::{Gauge, Watermark};
 
 const READS_AT_ONCE: usize = 16;
 

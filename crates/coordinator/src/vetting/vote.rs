@@ -3,7 +3,7 @@
 //! Nothing of a batch is written before that, so one that is malformed or unpaid costs no disk.
 
 use coppice_market::{
-    BatchFinding, Market, Preview, Refusal, Signed, Submission, Upload, UploadTarget,
+    BatchFinding, Footprint, Market, Preview, Refusal, Signed, Submission, Upload, UploadTarget,
 };
 use coppice_protocol::log::{Finding, Request};
 
@@ -41,13 +41,13 @@ impl Examiner {
     }
 
     /// Stores a program or a witness that the market awaits. A witness's batch has reserved its space.
-    /// A program must leave as much spare space as it takes.
+    /// A program must leave as much spare space on this node's own disk as it takes.
     pub(super) async fn vote_on_upload(&self, case: &Case) -> Option<Opinion> {
         let Request::Upload(signed) = &case.request else { return None };
         let Upload { target, blob } = signed.request;
         let decide = |market: &Market| {
             if matches!(target, UploadTarget::Program(_))
-                && spare_bytes(&self.storage.gauge, market) < 2 * blob.size
+                && spare_bytes(&self.storage.workers, market).own < 2 * blob.size
             {
                 return Err(Opinion::NoSpace);
             }
@@ -84,7 +84,7 @@ impl Examiner {
         let pledged = self.replica.forgeries.lock().bytes();
         let is_second_try = self.replica.holdings.lock().has_spread(&case.request, 1);
         let mut reservations = self.replica.reservations.lock();
-        let spare = spare_bytes(&self.storage.gauge, market).saturating_sub(pledged);
+        let spare = spare_bytes(&self.storage.workers, market) - Footprint::on_own_disk(pledged);
         let reserved =
             reservations.reserve(signed.digest, reservation, spare, taken, is_second_try);
         drop(reservations);

@@ -51,6 +51,7 @@ mod unread_answers;
 mod vetting;
 mod worker_host;
 mod worker_link;
+mod worker_space;
 mod workers;
 
 use std::time::Duration;

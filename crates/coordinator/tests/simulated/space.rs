@@ -253,7 +253,7 @@ async fn forgeries_get_no_space_that_open_batches_need() {
     let stage = on_small_disks(3).await;
     let (forger, leases) = stage.lease_leaves("forger").await;
     // That leaves the open batch what it has reserved, and less than a forgery needs.
-    let reserved = stage.nodes[0].inspect(|market, _| market.space_reserved());
+    let reserved = stage.nodes[0].inspect(|market, _| market.space_reserved().all);
     leave_free(&stage, &[0, 1, 2], 2 * MIB + reserved + MIB / 16).await;
     let before = stage.stored();
     let forge = |(held, fill): (&Assignment, u8)| {
@@ -268,7 +268,7 @@ async fn forgeries_get_no_space_that_open_batches_need() {
 async fn a_burst_of_long_forgeries_takes_only_the_space_that_is_spare() {
     let stage = on_small_disks(5).await;
     let (forger, leases) = stage.lease_leaves("forger").await;
-    let reserved = stage.nodes[0].inspect(|market, _| market.space_reserved());
+    let reserved = stage.nodes[0].inspect(|market, _| market.space_reserved().all);
     leave_free(&stage, &[0, 1, 2], 2 * MIB + reserved + MIB / 4).await;
     let before = stage.stored();
     let forge = |(held, fill): (&Assignment, u8)| {
@@ -294,7 +294,7 @@ async fn burst_of_a_small_stake(free: u64) -> (Vec<Amount>, u64) {
     let leases = stage.lease_offers(&forger).await;
     assert_eq!(stage.nodes[0].reads.account(forger.address()).await.unwrap().bonded.0, 32 * BOND);
 
-    let reserved = stage.nodes[0].inspect(|market, _| market.space_reserved());
+    let reserved = stage.nodes[0].inspect(|market, _| market.space_reserved().all);
     leave_free(&stage, &[0, 1, 2], reserved + free).await;
     let used = || stage.disks.iter().map(|disk| disk.with(|it| it.used_bytes())).max().unwrap();
     let before = used();

@@ -3,13 +3,13 @@
 //! Each coordinator reserves space for all that the open batches have yet to store, and reports its
 //! [`Space`] with its readings. The market goes by the best state that a majority is in.
 
-use coppice_proof::BatchId;
+use coppice_proof::{BatchId, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 use crate::proof_costs::ProofCosts;
 use crate::rollup::Rollup;
-use crate::{BatchFinding, Market, Refusal, Rules, Span, Submission};
+use crate::{BatchFinding, Copies, Footprint, Market, Refusal, Rules, Span, Submission};
 
 /// The history that is reserved for one job, in bytes. A job leaves about 630, its part of the
 /// stand-in's final proof included. The rest is for repeated leases, and for compaction.
@@ -35,25 +35,31 @@ impl Rules {
 
 impl ProofCosts {
     /// The bytes to reserve for so many `jobs`: their proofs, memos and history. The final proof
-    /// counts as one more.
-    fn space_for(self, jobs: u64) -> u64 {
-        let memos = jobs.saturating_mul(Rules::MEMO_BYTES_PER_LEASE);
-        (jobs + 1)
-            .saturating_mul(self.reserved_bytes.saturating_add(HISTORY_BYTES_PER_JOB))
-            .saturating_add(memos)
+    /// counts as one more. Neither it nor the last job's proof is left to a worker.
+    fn space_for(self, jobs: u64) -> Footprint {
+        let (inner, whole) = (jobs.saturating_sub(1), 1 + jobs.min(1));
+        let records = jobs * Rules::MEMO_BYTES_PER_LEASE + (jobs + 1) * HISTORY_BYTES_PER_JOB;
+        Footprint::of_blobs(inner, inner.saturating_mul(self.reserved_bytes))
+            + Footprint::on_own_disk(whole.saturating_mul(self.reserved_bytes))
+            + Footprint::on_own_disk(records)
+    }
+
+    /// All that a batch ever stores, if its data and its witnesses have so many bytes.
+    fn space_for_whole(self, tree: Tree, data_bytes: u64, witness_bytes: u64) -> Footprint {
+        self.space_for(tree.jobs() as u64)
+            + Footprint::on_own_disk(data_bytes)
+            + Footprint::of_blobs(tree.leaves().into(), witness_bytes)
     }
 }
 
 impl Market {
     /// The bytes to reserve for a new batch, given what was found in its data.
-    pub fn space_for_batch(&self, submission: &Submission, finding: &BatchFinding) -> u64 {
+    pub fn space_for_batch(&self, submission: &Submission, finding: &BatchFinding) -> Footprint {
         let BatchFinding { profile, plans, .. } = finding;
         let rollup = self.rollups.find(submission.batch.rollup).ok();
         let costs = self.rules.proof_costs(profile, rollup.and_then(Rollup::next_declaration));
-        costs
-            .space_for(submission.tree.unwrap_or(profile.depth.tree()).jobs() as u64)
-            .saturating_add(submission.data.size)
-            .saturating_add(plans.witness_bytes())
+        let tree = submission.tree.unwrap_or(profile.depth.tree());
+        costs.space_for_whole(tree, submission.data.size, plans.witness_bytes())
     }
 
     /// Brings a batch's part of [`Market::space_reserved`] up to date.
@@ -63,7 +69,7 @@ impl Market {
         if before != after {
             self.rollups.batch_mut(id).space_reserved = after;
             let total = &mut self.backpressure.space_reserved;
-            *total = *total + u128::from(after) - u128::from(before);
+            *total = total.changed(before, after);
         }
     }
 
@@ -78,31 +84,35 @@ impl Market {
 impl Batch {
     /// The bytes that it has yet to store. An abandoned batch still takes the proofs of the leases
     /// that are held.
-    pub(crate) fn space_needed(&self, rules: &Rules) -> u64 {
+    pub(crate) fn space_needed(&self, rules: &Rules) -> Footprint {
         let space_for = |jobs: u32| self.proof_costs(rules).space_for(jobs.into());
         if self.record.is_open() {
-            space_for(self.jobs_left).saturating_add(self.plan.awaited_bytes)
+            let awaited = self.plan.awaiting().len() as u64;
+            space_for(self.jobs_left) + Footprint::of_blobs(awaited, self.plan.awaited_bytes)
         } else if self.abandoned_at.is_some() && self.open_leases > 0 {
             space_for(self.open_leases)
         } else {
-            0
+            Footprint::default()
         }
     }
 }
 
 impl Rollup {
     /// The bytes that its batches have stored, or have yet to.
-    pub(crate) fn space_taken(&self, rules: &Rules) -> u64 {
-        let open = self.batches.range(self.next_final..);
-        let open = open.flat_map(|(_, it)| {
-            [
-                it.proof_costs(rules).space_for(it.tree().jobs() as u64),
+    pub(crate) fn space_taken(&self, rules: &Rules) -> Footprint {
+        let open = self.batches.range(self.next_final..).map(|(_, it)| {
+            it.proof_costs(rules).space_for_whole(
+                it.tree(),
                 it.record.data.size,
                 it.plan.witness_bytes,
-            ]
+            )
         });
         let kept = self.abandoned.values().flat_map(|batch| batch.needed_blobs());
-        open.chain(kept.map(|(blob, _)| blob.size)).fold(0, u64::saturating_add)
+        let kept = kept.map(|(blob, copies)| match copies {
+            Copies::Everywhere => Footprint::on_own_disk(blob.size),
+            Copies::Majority(_) => Footprint { all: blob.size, own: 0 },
+        });
+        open.chain(kept).sum()
     }
 }
 

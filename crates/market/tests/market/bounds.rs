@@ -206,7 +206,7 @@ fn with_a_backend(levels: u8) -> (World, BatchId) {
 #[test]
 fn a_backend_s_batch_locks_the_price_of_the_space_that_it_reserves_until_it_is_final() {
     let (mut world, batch) = with_a_backend(3);
-    let price = Rules::default().storage_price.scaled(world.market.space_reserved(), 1 << 20);
+    let price = Rules::default().storage_price.scaled(world.market.space_reserved().all, 1 << 20);
     let escrowed = world.market.supply().escrowed;
     assert!(escrowed >= price, "{escrowed} is escrowed for space worth {price}");
 

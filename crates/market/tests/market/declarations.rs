@@ -86,7 +86,7 @@ fn fees_space_and_the_limit_on_a_delivery_follow_the_declaration() {
         let record = world.market.batch(kestrel(0)).unwrap().record;
         let deposit = record.admission.fee - world.market.rules().reward(LEAF).scaled(3, 2);
         // The job's proof, and the final proof.
-        let reserved = world.market.space_taken_by(OPERATOR) / (2 * MEBIBYTE);
+        let reserved = world.market.space_taken_by(OPERATOR).all / (2 * MEBIBYTE);
         let lease = world.take(ADA);
         let mut long = world.delivery(&lease, true);
         long.signed.request.proof.size = 3 * MEBIBYTE;

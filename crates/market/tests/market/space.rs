@@ -42,10 +42,10 @@ fn an_abandoned_batch_counts_against_its_operator_while_a_lease_keeps_its_data()
     world.submit(kestrel(0)).unwrap();
     let (lease, data) = (world.take(ADA), world.market.batch(kestrel(0)).unwrap().record.data);
     world.abandon(0).unwrap();
-    assert_eq!(world.market.space_taken_by(OPERATOR), data.size);
+    assert_eq!(world.market.space_taken_by(OPERATOR).all, data.size);
 
     world.wait(lease.time_allowed + Span::seconds(60));
-    assert_eq!(world.market.space_taken_by(OPERATOR), 0);
+    assert_eq!(world.market.space_taken_by(OPERATOR).all, 0);
 }
 
 #[test]

@@ -88,7 +88,7 @@ fn witnesses_are_outside_the_limit_on_a_batch_and_are_paid_for_and_reserved_with
         let Ok(Receipt::Admitted(admission)) = world.submit_planned(kestrel(0), witnesses) else {
             panic!("the batch was refused")
         };
-        (admission.handling_fee, world.market.space_reserved())
+        (admission.handling_fee, world.market.space_reserved().all)
     };
     let (bare, laden) = (costs(&[]), costs(&[1, 2, 3, 3].map(blob).map(Some)));
     assert_eq!(laden.0 - bare.0, Rules::default().storage_price.scaled(3 * 64, 1));

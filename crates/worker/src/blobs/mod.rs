@@ -273,7 +273,7 @@ impl Blobs {
 
     /// Deletes what is neither needed nor promised for longer, and gives the space back.
     pub async fn sweep(&self, needs: &Needs, gauge: &Gauge) -> Result<(), DiskFailure> {
-        let reserved = gauge.own_part(gauge.duty().map_or(0, |duty| duty.reserved));
+        let reserved = gauge.duty().map_or(0, |duty| duty.reserved);
         let spare_bytes = gauge.free_above(Watermark::NewWork).saturating_sub(reserved);
         let litter = self.index.lock().sweep(needs, spare_bytes);
         litter.forgotten.iter().for_each(|digest| self.cache.lock().remove(digest));

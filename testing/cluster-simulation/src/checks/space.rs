@@ -35,7 +35,7 @@ pub(super) fn inspect_reservation(world: &World, node: &Node) -> Result<()> {
     if world.now().subsec_millis() == 0 && !world.plot.has_workers() {
         let (spare, free) =
             (node.status().spare_bytes, node.workers().built_in.status().spare_bytes);
-        let reserved = node.inspect(|market, _| market.space_reserved());
+        let reserved = node.inspect(|market, _| market.space_reserved().all);
         ensure!(
             spare <= free.saturating_sub(reserved),
             "a node offers {spare} of its {free} free bytes, though {reserved} are reserved"

@@ -57,9 +57,9 @@ impl Node {
         let Capacity { size, free, .. } = storage.gauge.capacity();
         let (reserved, spare) = {
             let market = replica.market();
-            (market.space_reserved(), spare_bytes(&storage.gauge, &market))
+            (market.space_reserved().all, spare_bytes(&storage.workers, &market).all)
         };
-        let uncommitted = replica.reservations.lock().bytes();
+        let uncommitted = replica.reservations.lock().bytes().all;
         for (name, help, bytes) in [
             ("coppice_disk_size_bytes", "The data directory's file system", size),
             ("coppice_disk_free_bytes", "What is left of it", free),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coppice_market::{Blob, Rules, is_long};
 use coppice_proof::SystemName;
-use coppice_worker::{Duty, Worker, WorkerStatus};
+use coppice_worker::{Worker, WorkerStatus};
 
 use super::{HUNG_DISK, Workers, is_open};
 
@@ -108,13 +108,7 @@ impl Workers {
                 self.state.lock().lose_blobs_of(number);
             }
         }
-        self.built_in.gauge.note_space_elsewhere(spare);
-    }
-
-    /// Each open worker keeps an equal part of the reserved space from other programs.
-    pub(super) fn duty_of_each(&self) -> Option<Duty> {
-        let (duty, workers) = (self.built_in.gauge.duty()?, self.open().len().max(1));
-        Some(Duty { reserved: duty.reserved / workers as u64, ..duty })
+        self.pool.lock().remote_bytes = spare;
     }
 }
 

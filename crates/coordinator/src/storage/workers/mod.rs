@@ -7,6 +7,7 @@
 mod capacity;
 mod directory;
 mod drain;
+mod space;
 mod status;
 mod sweep;
 mod transport;
@@ -76,6 +77,7 @@ pub struct Workers {
     pub(crate) changed: Notify,
     state: Mutex<State>,
     shares: Mutex<Shares>,
+    pool: Mutex<space::Pool>,
 }
 
 #[derive(Default)]
@@ -206,8 +208,8 @@ impl State {
 
 impl Workers {
     pub(super) fn new(built_in: Arc<LocalWorker>) -> Arc<Workers> {
-        let (directory, changed, state, shares) = Default::default();
-        Arc::new(Workers { built_in, directory, changed, state, shares })
+        let (directory, changed, state, shares, pool) = Default::default();
+        Arc::new(Workers { built_in, directory, changed, state, shares, pool })
     }
 
     /// Puts a remote worker to use, or says why not.
