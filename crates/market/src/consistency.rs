@@ -33,6 +33,7 @@ impl Market {
         }
         let needed = self.rollups.batches().map(|it| it.space_needed(&self.rules));
         assert_eq!(self.space_reserved(), needed.sum());
+        assert_eq!(self.highest_price, self.find_highest_price());
         self.rollups.assert_consistent();
         self.ledger.assert_consistent();
         self.scheduler.assert_consistent();
