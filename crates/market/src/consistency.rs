@@ -35,8 +35,8 @@ impl Market {
             let batch = self.rollups.batch(*id);
             assert!(batch.record.is_open() && batch.jobs_left == 0, "{id} needs no custody");
         }
-        let needed = self.rollups.batches().map(|it| u128::from(it.space_needed(&self.rules)));
-        assert_eq!(self.backpressure.space_reserved, needed.sum::<u128>());
+        let needed = self.rollups.batches().map(|it| it.space_needed(&self.rules));
+        assert_eq!(self.space_reserved(), needed.sum());
         assert_eq!(self.highest_price, self.find_highest_price());
         self.rollups.assert_consistent();
         self.ledger.assert_consistent();

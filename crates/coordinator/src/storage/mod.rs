@@ -61,7 +61,7 @@ pub(crate) use coppice_market::is_long;
 use coppice_worker::blobs::{self, Blobs, WHOLE};
 pub use coppice_worker::blobs::{Content, Stopped};
 use coppice_worker::{Abstention, Backends, Checkers, LocalWorker, Parts, ThreadPool, Worker};
-pub(crate) use coppice_worker::{Duty, Gauge, Watermark};
+pub(crate) use coppice_worker::{Gauge, Watermark};
 
 const READS_AT_ONCE: usize = 16;
 
@@ -209,7 +209,8 @@ impl Storage {
         is_wanted: impl Fn(usize) -> bool,
     ) -> impl Stream<Item = Bytes> {
         let digests = stream::iter(self.blobs.of_length(is_wanted));
-        digests.map(|it| self.blobs.read(it, WHOLE)).buffered(READS_AT_ONCE).filter_map(ready)
+        let reads = digests.map(|it| self.blobs.read(it, WHOLE)).buffered(READS_AT_ONCE);
+        reads.filter_map(|found| ready(found.held()))
     }
 
     /// Adds what the log entry at `index` caused, by the lease clock `now`, without waiting

@@ -12,6 +12,7 @@ mod daemon;
 mod damaged_memory;
 mod divergence;
 mod doubts;
+mod drains;
 mod endless_job;
 mod execution;
 mod expiry;
@@ -51,6 +52,8 @@ mod terms;
 mod unread_answers;
 mod vetting;
 mod worker_host;
+mod worker_link;
+mod worker_space;
 mod workers;
 
 use std::time::Duration;
