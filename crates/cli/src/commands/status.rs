@@ -93,7 +93,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let news = rulebook.as_ref().map(super::rules::news).unwrap_or_default();
     let data =
         json!({ "coordinators": coordinators, "market": market.as_ref().ok(), "rules": news });
-    let notes = [workers, history_stores, forks, abstentions, shortages];
+    let notes = [workers, history_stores, losses, forks, abstentions, shortages];
     let notes = notes.map(|note| note(&nodes)).concat();
     output.print(&data, format!("{table}\n{notes}{summary}\n{}", news.join("\n")));
     if let Some(split) = split {
@@ -220,6 +220,13 @@ fn history_stores(nodes: &Statuses) -> String {
 fn forks(nodes: &Statuses) -> String {
     let line = |(url, status): &(String, Result<NodeStatus, _>)| {
         Some(format!("{url} has refused a fork: {}\n", status.as_ref().ok()?.fork.as_ref()?))
+    };
+    nodes.iter().filter_map(line).collect()
+}
+
+fn losses(nodes: &Statuses) -> String {
+    let line = |(url, status): &(String, Result<NodeStatus, _>)| {
+        Some(format!("{url} has written off as lost: {}\n", status.as_ref().ok()?.lost.as_ref()?))
     };
     nodes.iter().filter_map(line).collect()
 }

@@ -13,7 +13,8 @@
 //! Four rules hold throughout. Nothing is confirmed before it has been synced.
 //! Nothing is served that fails its checksum. A node that lacks something asks its peers, or says
 //! that it cannot tell, but never answers as if the thing did not exist. Nothing is taken on
-//! one peer's word: it is checked by a digest in the replicated state, or two must agree (`corroborate`).
+//! one peer's word: it is checked by a digest in the replicated state, or two must agree (`corroborate`),
+//! unless all others deny having anything (`archive/census`).
 
 mod archive;
 mod corroborate;
@@ -42,7 +43,7 @@ pub(crate) use self::peers::Alone;
 pub(crate) use self::workers::Body;
 pub(crate) use self::workers::Referral;
 use self::{
-    archive::Pin,
+    archive::{Losses, Pin},
     history::{Cold, History, first_page},
     keepsake::Keepsake,
     key_locks::KeyLocks,
@@ -92,6 +93,9 @@ pub enum Unavailable {
     /// The answer may lie in a part of history that this node lacks.
     #[error("this node is repairing its history, and no peer could help it; try again")]
     History,
+    /// Every member has denied having it, or what it is made from.
+    #[error("{0} is lost, unless a disk or a store with a copy comes back")]
+    Lost(String),
     /// The proof system failed.
     #[error("could not assemble the final proof of {0}: {1}; try another coordinator")]
     Assembly(BatchId, CheckError),
@@ -112,6 +116,7 @@ pub struct Storage {
     history: History,
     cold: Option<Cold>,
     pins: Mutex<BTreeMap<Keepsake, Pin>>,
+    losses: Mutex<Losses>,
     archiving: KeyLocks<Keepsake>,
     fetching: KeyLocks<Digest>,
     downloads: Semaphore,
@@ -164,6 +169,7 @@ impl Storage {
             history,
             cold: disk.history_store.map(Cold::new),
             pins: Mutex::default(),
+            losses: Mutex::default(),
             archiving: KeyLocks::new(),
             fetching: KeyLocks::new(),
             downloads: Semaphore::new(DOWNLOAD_BUDGET as usize),

@@ -94,6 +94,8 @@ pub(super) enum Request {
     Locate(Vec<Blob>),
     /// Those of the prefixes that the peer has.
     Prefixes(Vec<Prefix>),
+    /// What the peer has of a keepsake and of some blobs, if all its reads work.
+    Trace(Option<Keepsake>, Vec<Blob>),
 }
 
 impl Storage {
@@ -124,6 +126,7 @@ impl Storage {
                 }
                 encode(&self.search_for_peer(search, &range).await)
             }
+            Request::Trace(keepsake, blobs) => encode(&self.trace(keepsake, &blobs).await.ok()),
             Request::Pages(range) => encode(&self.pages_back(&range).await),
             Request::Synced(range) => encode(&self.has_synced(&range).await.ok()?.then_some(())),
             Request::KeepsakeDigest(keepsake) => {

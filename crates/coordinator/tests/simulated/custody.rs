@@ -8,6 +8,7 @@ use coppice_testbed::eventually;
 use futures::future::join_all;
 use tokio::time::sleep;
 
+use crate::network::Manner;
 use crate::stage::{Stage, first_batch, proof_for, transactions};
 use crate::vetting::has_won;
 use crate::worker_host::WorkerHost;
@@ -67,10 +68,12 @@ async fn a_batch_that_loses_its_root_while_it_waits_its_turn_is_failing_and_neve
         let disks = Vec::from_iter(hosts.drain(..).map(|host| host.disk.clone()));
         assert!(has_won(&stage.deliver(0, &prover, late.lease, proof_for(late)).await));
 
-        for _ in 0..800 {
+        for _ in 0..500 {
             assert!(stage.nodes[0].status().repairing.is_some());
             sleep(SECOND / 10).await;
         }
+        sleep(40 * SECOND).await;
+        assert!(are_whole(&stage) && stage.nodes[0].status().lost.is_some());
         assert!(record(&stage, first).await.finality.is_some());
         let BatchRecord { finality, failing, .. } = record(&stage, second).await;
         assert_eq!((finality, failing.map(|it| it.cause)), (None, Some(FailureCause::InputsLost)));
@@ -87,7 +90,8 @@ async fn a_batch_that_loses_its_root_while_it_waits_its_turn_is_failing_and_neve
             let abandon = stage.sign(&stage.operator, Abandon { rollup, from, epoch, data: None });
             stage.nodes[0].writes.send(abandon).await.unwrap();
         }
-        eventually("whole nodes", async || are_whole(&stage).then_some(())).await;
+        sleep(20 * SECOND).await;
+        assert!(are_whole(&stage) && stage.nodes.iter().all(|node| node.status().lost.is_none()));
     }
 }
 
@@ -104,6 +108,24 @@ async fn the_prover_of_a_root_is_paid_though_the_leaves_under_it_are_lost() {
     sleep(80 * SECOND).await;
     let BatchRecord { finality, failing, .. } = record(&stage, first_batch()).await;
     assert_eq!((finality, failing.map(|it| it.cause)), (None, Some(FailureCause::InputsLost)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_member_is_replaced_though_nobody_abandons_a_batch_whose_proofs_are_lost() {
+    let (mut stage, mut hosts) = staffed(1).await;
+    let (prover, leaves) = stage.lease_leaves("prover").await;
+    for held in &leaves {
+        assert!(has_won(&stage.deliver_at(&hosts[0], &prover, held.lease, proof_for(held)).await));
+    }
+    stage.behave(2, Manner::CutOff);
+    hosts.clear();
+    sleep(120 * SECOND).await;
+    assert!(stage.nodes[0].status().repairing.is_some(), "the silent member may have them");
+
+    stage.start(3).await;
+    stage.agree_by(&[0, 1], &[0, 1, 3]).await;
+    sleep(150 * SECOND).await;
+    assert_eq!(stage.nodes[0].reads.local_membership().eras.len(), 2);
 }
 
 #[tokio::test(start_paused = true)]

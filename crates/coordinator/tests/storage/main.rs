@@ -12,6 +12,7 @@ mod hearsay;
 mod history;
 mod history_store;
 mod journals;
+mod lost;
 mod pages;
 mod repair;
 mod story;

@@ -44,7 +44,7 @@ pub(crate) fn commit_payments(world: &mut World, serials: std::ops::Range<u64>) 
 /// A batch of four leaves with all its proofs.
 pub(crate) struct Batch {
     pub(crate) id: BatchId,
-    transactions: Transactions,
+    pub(crate) transactions: Transactions,
     pub(crate) proofs: Vec<(Task, AcceptedProof, Bytes)>,
 }
 

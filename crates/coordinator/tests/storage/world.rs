@@ -48,6 +48,8 @@ pub(crate) struct World {
     pub(crate) disks: Vec<MemoryDisk>,
     /// The history store with which a node starts, if it has one.
     pub(crate) stores: BTreeMap<usize, HistoryStore>,
+    /// The proof systems with which a node starts.
+    pub(crate) systems: Systems,
     network: Network,
     upkeeps: BTreeMap<usize, JoinHandle<DiskFailure>>,
     log: Vec<(LeaseTime, Vec<Event>)>,
@@ -69,7 +71,8 @@ impl World {
         let disks = (0..nodes).map(|_| MemoryDisk::default()).collect();
         let (stores, network, upkeeps, log) = Default::default();
         let needed = Arc::new(Mutex::new(Some(Vec::new())));
-        Self { disks, stores, network, upkeeps, log, needed, began: Instant::now() }
+        let systems = Systems::default().with(StandIn::default());
+        Self { disks, stores, systems, network, upkeeps, log, needed, began: Instant::now() }
     }
 
     pub(crate) fn node(&self, node: usize) -> Arc<Storage> {
@@ -89,10 +92,8 @@ impl World {
         node: usize,
         disk: Disk,
     ) -> Result<(), DiskFailure> {
-        let settings = Settings {
-            systems: Systems::default().with(StandIn::default()),
-            retention: Span::seconds(RETENTION),
-        };
+        let settings =
+            Settings { systems: self.systems.clone(), retention: Span::seconds(RETENTION) };
         let others = (0..self.disks.len()).filter(|other| *other != node).map(address).collect();
         let link = Arc::new(Link { network: self.network.clone(), others });
         let disk = Disk { history_store: self.stores.get(&node).cloned(), ..disk };

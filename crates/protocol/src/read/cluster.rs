@@ -39,6 +39,8 @@ pub struct NodeStatus {
     pub workers: Vec<LinkedWorker>,
     /// The S3 store to which its old history moves, if it has one.
     pub history_store: Option<HistoryStoreStatus>,
+    /// What it has written off, because no member has a copy, if anything.
+    pub lost: Option<String>,
 }
 
 /// The condition of one coordinator's history store.

@@ -16,9 +16,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::POLL_PATIENCE;
 use crate::storage::{Storage, Unavailable, is_long, peers::Request};
 
-const PARTS_READ_AT_ONCE: usize = 32;
+pub(super) const PARTS_READ_AT_ONCE: usize = 32;
 /// A request for prefixes is answered for this many blobs, which covers the largest tree.
-const MAX_PREFIXES: usize = 2_048;
+pub(super) const MAX_PREFIXES: usize = 2_048;
 /// A longer part is read as a whole blob.
 pub(in crate::storage) const MAX_PREFIX_BYTES: usize = 4 << 10;
 
@@ -45,10 +45,7 @@ impl Storage {
             Unavailable::Assembly(batch, cause)
         };
         let system = self.systems().get(proved.profile.system).map_err(failed)?.clone();
-        let blob_at =
-            |position| proved.proofs[tree.slot(position).expect("it is in the tree")].blob;
-        let parts = system.parts(tree).into_iter().map(|it| (blob_at(it.position), it.prefix));
-        let (root, parts) = (blob_at(tree.root()), parts.collect());
+        let (root, parts) = (proved.proofs[tree.jobs() - 1].blob, self.parts_of(&proved));
         let assembly = Arc::new(Assembly { system, proved, start: record.admission.start, parts });
 
         self.mend_in_bulk(&Vec::from_iter(assembly.parts.iter().map(|(blob, _)| *blob))).await;
@@ -81,6 +78,15 @@ impl Storage {
             told = ask(Some(suspect)).await;
         }
         self.complete(assembly.clone(), own, false).await?.map_err(failed)
+    }
+
+    /// What a batch's final proof needs of its accepted proofs.
+    pub(super) fn parts_of(&self, proved: &ProvedBatch) -> Vec<Prefix> {
+        let (systems, tree) = (self.systems(), proved.tree());
+        let parts = systems.get(proved.profile.system).map(|it| it.parts(tree)).unwrap_or_default();
+        let blob_at =
+            |position| proved.proofs[tree.slot(position).expect("it is in the tree")].blob;
+        parts.into_iter().map(|it| (blob_at(it.position), it.prefix)).collect()
     }
 
     /// Those of the short prefixes that this node's workers have.

@@ -7,8 +7,11 @@
 //!
 //! Pins do not survive a restart, and none are made for the chapters in a gap. So in both cases all
 //! blobs are kept until the *backlog*, the pending rows without pins, has been worked off.
+//! A keepsake of which nothing is left is written off ([`losses`]).
 
 mod assemble;
+mod census;
+mod losses;
 mod obtain;
 mod shelf;
 
@@ -22,6 +25,7 @@ use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub(super) use self::assemble::{MAX_PREFIX_BYTES, Prefix};
+pub(super) use self::losses::Losses;
 use super::{
     Stopped, Storage, Unavailable, Watermark, history::Key, keepsake::Keepsake, peers::Request,
 };
@@ -45,12 +49,19 @@ pub(super) struct Pin {
 impl Storage {
     /// A batch's final proof, if the batch is final. It is assembled now if it has not been yet.
     pub async fn final_proof(&self, batch: BatchId) -> Result<Option<Bytes>, Unavailable> {
-        self.obtain(Keepsake::FinalProof(batch)).await
+        self.serve(Keepsake::FinalProof(batch)).await
     }
 
     /// The bytes that a slash's evidence names as forged.
     pub async fn forged_proof(&self, proof: Blob) -> Result<Bytes, Unavailable> {
-        self.obtain(Keepsake::Forgery(proof)).await?.ok_or(Unavailable::Blob(proof.digest))
+        self.serve(Keepsake::Forgery(proof)).await?.ok_or(Unavailable::Blob(proof.digest))
+    }
+
+    async fn serve(&self, keepsake: Keepsake) -> Result<Option<Bytes>, Unavailable> {
+        self.obtain(keepsake).await.map_err(|failure| {
+            let is_lost = self.losses.lock().is_written_off(keepsake);
+            if is_lost { Unavailable::Lost(keepsake.to_string()) } else { failure }
+        })
     }
 
     /// The final proofs that the log has named, and that a majority is not yet known to have archived.
@@ -83,13 +94,20 @@ impl Storage {
             let Ok(rows) = rows else { return Ok(false) };
             let Some((last, _)) = rows.last() else { return Ok(is_empty) };
             keys.start = [last.as_slice(), &[0]].concat();
-            let unpinned = rows.iter().filter_map(|(key, _)| match decode(key)? {
-                Key::Pending(keepsake) if !self.pins.lock().contains_key(&keepsake) => {
-                    Some(keepsake)
+            let mut backlog = Vec::new();
+            for (key, value) in rows {
+                let Some(Key::Pending(keepsake)) = decode(&key) else { continue };
+                if self.losses.lock().is_written_off(keepsake) {
+                    continue;
                 }
-                _ => None,
-            });
-            let backlog: Vec<Keepsake> = unpinned.collect();
+                if value == losses::MARK
+                    && let Ok(proved) = self.origin(keepsake).await
+                {
+                    self.write_off(keepsake, proved.as_ref()).await;
+                } else if !self.pins.lock().contains_key(&keepsake) {
+                    backlog.push(keepsake);
+                }
+            }
             is_empty &= backlog.len() == self.secure(backlog).await?;
         }
     }
@@ -106,6 +124,7 @@ impl Storage {
             if let Some(pin) = pins.remove(keepsake) {
                 self.workers.keep(&pin.blobs, pin.since + self.settings.retention);
             }
+            self.losses.lock().note_found(*keepsake);
         }
         Ok(released.len())
     }
@@ -134,9 +153,15 @@ impl Storage {
             if is_full {
                 return Some(keepsake);
             }
-            let failed =
-                |error: &Unavailable| tracing::debug!(?keepsake, %error, "could not archive");
-            self.obtain(keepsake).await.inspect_err(failed).ok()?.and(Some(keepsake))
+            let error = match self.obtain(keepsake).await {
+                Ok(bytes) => return bytes.and(Some(keepsake)),
+                Err(error) => error,
+            };
+            tracing::debug!(?keepsake, %error, "could not archive");
+            if let Unavailable::Blob(_) = error {
+                _ = self.is_lost(keepsake, self.origin(keepsake).await.ok()?.as_ref()).await;
+            }
+            None
         });
         let obtained = obtained.buffer_unordered(OBTAINED_AT_ONCE).filter_map(ready).collect();
         held.extend(self.vouch(obtained.await).await?);

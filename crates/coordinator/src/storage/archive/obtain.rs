@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_market::{AcceptedProof, BatchRecord, Blob, ProvedBatch, is_long};
-use coppice_proof::{BatchId, Digest, Part, ProofSystem};
+use coppice_proof::{BatchId, Digest, ProofSystem};
 use tokio::time::timeout;
 
 use super::{Keepsake, POLL_PATIENCE};
@@ -100,14 +100,7 @@ impl Storage {
 
     /// The length of a batch's final proof, which sets the timeout for a peer to send it.
     pub(in crate::storage) fn final_proof_bytes(&self, proved: &ProvedBatch) -> u64 {
-        let (ProvedBatch { profile, proofs, .. }, tree) = (proved, proved.tree());
-        let system = self.systems().get(profile.system).cloned();
-        let parts = system.map(|system| system.parts(tree)).unwrap_or_default();
-        let bytes = |part: &Part| {
-            let slot = tree.slot(part.position).expect("a part is in the tree");
-            proofs[slot].blob.size.min(part.prefix as u64)
-        };
-        parts.iter().map(bytes).sum()
+        self.parts_of(proved).into_iter().map(|(blob, prefix)| blob.size.min(prefix as u64)).sum()
     }
 
     /// A peer's copy of a final proof. The batch's data may be gone, and with it the means to check it
@@ -121,7 +114,10 @@ impl Storage {
         }
         if system.seal_bytes() > 0 && system.padding(proved.proofs.first()?.id, 0).is_none() {
             // The digest of a proof says nothing of its seal alone.
-            let digest = self.peers.corroborate(&Request::KeepsakeDigest(keepsake)).await?;
+            let digest = match self.peers.corroborate(&Request::KeepsakeDigest(keepsake)).await {
+                Some(digest) => digest,
+                None => self.census(keepsake, Some(proved)).await.sole_copy()?,
+            };
             return self
                 .download(peers, &request, Blob { digest, size })
                 .await

@@ -8,8 +8,11 @@ use crate::storage::Storage;
 
 impl Storage {
     /// Fetches what is missing of `blobs` and `placed`, which are all that the market needed a moment ago. Says
-    /// whether this node now has its own durable copy of all that was acknowledged by then.
+    /// whether this node now has its own durable copy of all that was acknowledged by then, and is not written off.
     pub async fn gather_all(&self, blobs: &[Blob], placed: &[Blob]) -> bool {
+        let lost = self.losses.lock().blobs();
+        let [blobs, placed] = &[blobs, placed]
+            .map(|all| Vec::from_iter(all.iter().copied().filter(|blob| !lost.contains(blob))));
         let mends = stream::iter(self.blobs.doubtful(blobs)).map(|blob| self.mend(blob));
         let mends = mends.buffer_unordered(MENDED_AT_ONCE);
         self.health().is_whole()

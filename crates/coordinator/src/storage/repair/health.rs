@@ -20,7 +20,7 @@ pub struct Health {
 }
 
 impl Health {
-    /// Whether this node has its own copy of everything.
+    /// Whether this node has its own copy of everything that it has not written off.
     pub fn is_whole(&self) -> bool {
         !(self.is_reconciling || self.is_damaged || self.is_unreadable)
             && self.missing_blobs + self.missing_keepsakes == 0

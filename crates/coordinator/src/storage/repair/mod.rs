@@ -72,8 +72,9 @@ pub(super) struct Progress {
 impl Storage {
     /// What this node lacks.
     pub fn health(&self) -> Health {
-        let (mut missing_blobs, repair) = (self.workers.lost(), self.repair.lock());
-        missing_blobs.extend(&repair.missing_blobs);
+        let written_off = self.losses.lock().blobs();
+        let missing_blobs = self.missing_blobs().difference(&written_off).count();
+        let repair = self.repair.lock();
         Health {
             is_reconciling: repair.stage == Stage::Reconciling
                 || repair.absences.is_none()
@@ -81,10 +82,17 @@ impl Storage {
             is_damaged: self.history.is_damaged()
                 || self.cold.as_ref().is_some_and(Cold::is_damaged),
             is_unreadable: repair.is_unreadable,
-            missing_blobs: missing_blobs.len(),
+            missing_blobs,
             missing_chapters: repair.missing_chapters,
             missing_keepsakes: repair.missing_keepsakes,
         }
+    }
+
+    /// The blobs that open work needs and this node lacks, whether or not they are written off.
+    pub(super) fn missing_blobs(&self) -> BTreeSet<Blob> {
+        let mut missing = self.workers.lost();
+        missing.extend(&self.repair.lock().missing_blobs);
+        missing
     }
 
     /// Whether the latest survey found the node in service.
@@ -121,6 +129,8 @@ impl Upkeep {
             let chores = async {
                 let _stopped = futures::try_join!(
                     storage.archive(),
+                    storage.search_for_lost(),
+                    storage.write_off_blobs(),
                     storage.reconcile(),
                     storage.mend_missing(),
                     storage.scrub_history(),

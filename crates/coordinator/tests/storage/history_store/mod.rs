@@ -233,3 +233,21 @@ async fn a_compaction_deletes_the_stubs_that_no_restart_needs() {
     let table = eventually("the table", async || Disk::open(folder.path()).ok()).await.table;
     assert_eq!(table.get(vec![0]).await.unwrap(), Some(noise(0, 10)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn history_is_sealed_past_a_lost_keepsake_also_by_a_wiped_node() {
+    let (mut scene, lost) = (Scene::of(3, 3, 0).await, crate::story::Batch::prove(1_000));
+    // The forgery was never stored.
+    scene.world.commit(vec![Event::Slashed(Box::new(lost.forgery(lost.proofs[0].1.blob)))]);
+    scene.grow(40).await;
+    wait(120).await;
+    for node in 0..3 {
+        scene.check_alone(node).await;
+    }
+    scene.buckets[2] = Default::default();
+    scene.give_store(2);
+    scene.world.wipe(2).await;
+    wait(120).await;
+    scene.check_alone(2).await;
+    assert!(scene.world.node(2).lost().is_some());
+}

@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 
 use super::{Cold, Fault, catalog::Part, volume::Contents};
 use crate::storage::history::{Excerpt, Link, page::EncodedPage, record::Record};
@@ -92,7 +92,10 @@ impl Storage {
             }
         }
         let keepsakes = stream::iter(calls).map(|(keepsake, record)| self.gather(keepsake, record));
-        let keepsakes = keepsakes.buffered(KEEPSAKES_AT_ONCE).try_collect().await?;
+        // One that fails does not end the search for the others, so that all losses are found at once.
+        let keepsakes: Vec<_> = keepsakes.buffered(KEEPSAKES_AT_ONCE).collect().await;
+        let keepsakes =
+            keepsakes.into_iter().filter_map(Result::transpose).collect::<Result<_, _>>()?;
         let range = before.end().max(stretch.start)..stretch.end;
         let contents = Contents { range, before, last, pages, keepsakes };
         let (volume, bytes) = self.pool.run(move || contents.bind()).await;
@@ -109,18 +112,25 @@ impl Storage {
         }
     }
 
-    /// The bytes of the `keepsake` that `record` calls for.
-    async fn gather(&self, keepsake: Keepsake, record: Record) -> Result<(Keepsake, Bytes), Fault> {
+    /// The bytes of the `keepsake` that `record` calls for, unless it is written off.
+    async fn gather(
+        &self,
+        keepsake: Keepsake,
+        record: Record,
+    ) -> Result<Option<(Keepsake, Bytes)>, Fault> {
         let (proved, is_pinned) = (record.proved(), self.pins.lock().contains_key(&keepsake));
         let mut bytes = match proved.is_none() || is_pinned {
             true => self.obtain(keepsake).await.ok().flatten(),
             false => self.kept(keepsake).await.unwrap_or(None),
         };
         // Obtaining a final proof searches for its record, which takes two peers. Here one will do.
-        if let (None, Some(proved)) = (&bytes, proved) {
-            bytes = self.copy(&proved).await;
+        if let (None, Some(proved)) = (&bytes, &proved) {
+            bytes = self.copy(proved).await;
         }
-        Ok((keepsake, bytes.ok_or(Fault::NoSource)?))
+        if bytes.is_none() && self.is_lost(keepsake, proved.as_ref()).await? {
+            return Ok(None);
+        }
+        Ok(Some((keepsake, bytes.ok_or(Fault::NoSource)?)))
     }
 
     /// About how many bytes a page takes, with its pointers and its keepsakes.

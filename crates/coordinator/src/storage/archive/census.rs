@@ -1,0 +1,141 @@
+//! Asking every member what it has of a keepsake, or of blobs, that this node has failed to get.
+//!
+//! A member answers only if all its reads worked, so a failed read, like silence, leaves the census
+//! incomplete. Nothing follows from an incomplete census but that something has been found.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use coppice_market::{Blob, ProvedBatch, is_long};
+use coppice_proof::{Address, Digest};
+use coppice_worker::blobs::Lookup;
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::Keepsake;
+use super::assemble::{MAX_PREFIXES, PARTS_READ_AT_ONCE};
+use crate::storage::lookup::Unknown;
+use crate::storage::{Storage, peers::Request};
+
+/// A member may have to read every part of a batch back.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// What one member has of a keepsake.
+#[derive(Serialize, Deserialize)]
+pub(in crate::storage) struct Trace {
+    /// The digest of its whole copy.
+    copy: Option<Digest>,
+    /// Whether it has each of the blobs that it was asked about.
+    blobs: Vec<bool>,
+}
+
+/// All the members' traces, added up.
+struct Findings {
+    copies: BTreeSet<Digest>,
+    is_somewhere: Vec<bool>,
+    is_complete: bool,
+}
+
+/// What the members have of a keepsake between them.
+pub(super) struct Census {
+    copies: BTreeSet<Digest>,
+    /// Whether they have the blobs from which it can be made again.
+    has_makings: bool,
+    is_complete: bool,
+}
+
+impl Census {
+    pub(super) fn has_found_it(&self) -> bool {
+        self.has_makings || !self.copies.is_empty()
+    }
+
+    pub(super) fn shows_loss(&self) -> bool {
+        self.is_complete && !self.has_found_it()
+    }
+
+    /// The digest of the only version that is left. While a minority fails, an honest member has the
+    /// true one or its makings, so a liar's is never the only one.
+    pub(super) fn sole_copy(&self) -> Option<Digest> {
+        let is_sole = self.is_complete && !self.has_makings && self.copies.len() == 1;
+        self.copies.first().copied().filter(|_| is_sole)
+    }
+}
+
+impl Storage {
+    /// Names the members that the others have agreed to remove, and that have long been silent. No
+    /// census waits for them, or a dead member could never be replaced.
+    pub fn note_dead_leavers(&self, members: BTreeSet<Address>) {
+        self.losses.lock().dead_leavers = members;
+    }
+
+    /// A final proof comes with what its batch had `proved`.
+    pub(super) async fn census(&self, keepsake: Keepsake, proved: Option<&ProvedBatch>) -> Census {
+        let (whole, parts) = match (keepsake, proved) {
+            (Keepsake::Forgery(proof), _) => (Some(proof), Vec::new()),
+            (_, proved) => (
+                proved.and_then(|it| it.final_proof),
+                Vec::from_iter(proved.iter().flat_map(|it| self.parts_of(it)).map(|it| it.0)),
+            ),
+        };
+        let blobs = Vec::from_iter(parts.iter().copied().chain(whole));
+        let Findings { copies, is_somewhere, is_complete } =
+            self.canvass(Some(keepsake), &blobs).await;
+        let (of_parts, of_whole) = is_somewhere.split_at(parts.len());
+        // Of a final proof whose system is unknown here, nothing can be said.
+        let is_complete = is_complete && !blobs.is_empty();
+        let has_parts = !parts.is_empty() && !of_parts.contains(&false);
+        Census { copies, has_makings: has_parts || of_whole == [true], is_complete }
+    }
+
+    /// For each of `blobs`, whether any member has it.
+    pub(super) async fn are_somewhere(&self, blobs: &[Blob]) -> Vec<Result<bool, Unknown>> {
+        let mut answers = Vec::new();
+        for blobs in blobs.chunks(MAX_PREFIXES) {
+            let Findings { is_somewhere, is_complete, .. } = self.canvass(None, blobs).await;
+            let answer = |is_had: bool| (is_had || is_complete).then_some(is_had).ok_or(Unknown);
+            answers.extend(is_somewhere.into_iter().map(answer));
+        }
+        answers
+    }
+
+    async fn canvass(&self, keepsake: Option<Keepsake>, blobs: &[Blob]) -> Findings {
+        // A market that is out of date may name other members.
+        let (is_current, mut peers) = (self.has_caught_up(), self.peers.all());
+        peers.retain(|peer| !self.losses.lock().dead_leavers.contains(peer));
+        let request = &Request::Trace(keepsake, blobs.to_vec());
+        let ask = |peer| timeout(PATIENCE, self.peers.ask::<Trace>(peer, request));
+        let (own, others) =
+            futures::join!(self.trace(keepsake, blobs), join_all(peers.into_iter().map(ask)));
+        let traces = others.into_iter().map(|it| it.ok().flatten()).chain([own.ok()]);
+        let is_somewhere = vec![false; blobs.len()];
+        let mut all = Findings { copies: BTreeSet::new(), is_somewhere, is_complete: is_current };
+        for trace in traces.map(|trace| trace.filter(|it| it.blobs.len() == blobs.len())) {
+            all.is_complete &= trace.is_some();
+            let Some(Trace { copy, blobs }) = trace else { continue };
+            all.copies.extend(copy);
+            all.is_somewhere.iter_mut().zip(blobs).for_each(|(anywhere, here)| *anywhere |= here);
+        }
+        all
+    }
+
+    /// The blobs are looked for first, since they are pruned once there is a copy.
+    pub(in crate::storage) async fn trace(
+        &self,
+        keepsake: Option<Keepsake>,
+        blobs: &[Blob],
+    ) -> Result<Trace, Unknown> {
+        let has = |blob: Blob| async move {
+            match self.blobs.verify(blob.digest).await {
+                Lookup::Held(_) => Ok(true),
+                Lookup::Absent if !is_long(blob) => Ok(false),
+                Lookup::Absent => Ok(self.workers.read_remote(blob, 0..1).await.is_some()),
+                Lookup::Unknown => Err(Unknown),
+            }
+        };
+        let blobs = stream::iter(blobs.to_vec()).take(MAX_PREFIXES).map(has);
+        let blobs = blobs.buffered(PARTS_READ_AT_ONCE).try_collect().await?;
+        let Some(keepsake) = keepsake else { return Ok(Trace { copy: None, blobs }) };
+        Ok(Trace { copy: self.kept(keepsake).await?.map(|bytes| Digest::of(&bytes)), blobs })
+    }
+}
