@@ -16,9 +16,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::POLL_PATIENCE;
 use crate::storage::{Storage, Unavailable, is_long, peers::Request};
 
-const PARTS_READ_AT_ONCE: usize = 32;
+pub(super) const PARTS_READ_AT_ONCE: usize = 32;
 /// A request for prefixes is answered for this many blobs, which covers the largest tree.
-const MAX_PREFIXES: usize = 2_048;
+pub(super) const MAX_PREFIXES: usize = 2_048;
 /// A longer part is read as a whole blob.
 pub(in crate::storage) const MAX_PREFIX_BYTES: usize = 4 << 10;
 
@@ -45,10 +45,7 @@ impl Storage {
             Unavailable::Assembly(batch, cause)
         };
         let system = self.systems().get(proved.profile.system).map_err(failed)?.clone();
-        let blob_at =
-            |position| proved.proofs[tree.slot(position).expect("it is in the tree")].blob;
-        let parts = system.parts(tree).into_iter().map(|it| (blob_at(it.position), it.prefix));
-        let (root, parts) = (blob_at(tree.root()), parts.collect());
+        let (root, parts) = (proved.proofs[tree.jobs() - 1].blob, self.parts_of(&proved));
         let assembly = Arc::new(Assembly { system, proved, start: record.admission.start, parts });
 
         self.mend_in_bulk(&Vec::from_iter(assembly.parts.iter().map(|(blob, _)| *blob))).await;
@@ -73,14 +70,23 @@ impl Storage {
         while !told.is_empty() {
             let mut known = own.clone();
             lacking.iter().zip(told).for_each(|(place, prefix)| known[*place] = prefix);
-            if let Ok(proof) = self.complete(assembly.clone(), known).await? {
+            if let Ok(proof) = self.complete(assembly.clone(), known, true).await? {
                 return Ok(proof);
             }
             // If a peer lies, the try without that peer succeeds.
             let Some(suspect) = suspects.next() else { break };
             told = ask(Some(suspect)).await;
         }
-        self.complete(assembly.clone(), own).await?.map_err(failed)
+        self.complete(assembly.clone(), own, false).await?.map_err(failed)
+    }
+
+    /// What a batch's final proof needs of its accepted proofs.
+    pub(super) fn parts_of(&self, proved: &ProvedBatch) -> Vec<Prefix> {
+        let (systems, tree) = (self.systems(), proved.tree());
+        let parts = systems.get(proved.profile.system).map(|it| it.parts(tree)).unwrap_or_default();
+        let blob_at =
+            |position| proved.proofs[tree.slot(position).expect("it is in the tree")].blob;
+        parts.into_iter().map(|it| (blob_at(it.position), it.prefix)).collect()
     }
 
     /// Those of the short prefixes that this node's workers have.
@@ -130,6 +136,7 @@ impl Storage {
         &self,
         assembly: Arc<Assembly>,
         known: Vec<Option<Bytes>>,
+        has_hearsay: bool,
     ) -> Result<Result<Bytes, CheckError>, Unavailable> {
         let read = |(known, part): (Option<Bytes>, Prefix)| async move {
             match known {
@@ -140,11 +147,20 @@ impl Storage {
         let reads = stream::iter(known.into_iter().zip(assembly.parts.clone())).map(read);
         let parts: Vec<Bytes> = reads.buffered(PARTS_READ_AT_ONCE).try_collect().await?;
         let tree = assembly.proved.tree();
-        if assembly.system.is_remote() {
-            // A majority has checked every part, and a backend that is down must not lose the whole.
-            return Ok(assembly.system.assemble(tree, &parts));
-        }
-        let data = self.read(assembly.proved.data).await?;
+        let data = match assembly.system.is_remote() {
+            true => None,
+            false => self.read(assembly.proved.data).await.ok(),
+        };
+        let Some(data) = data else {
+            // A majority has checked every part. So no backend that is down, and no data that is
+            // gone, loses the whole.
+            let unchecked = CheckError::rejected("a peer's prefixes cannot be checked");
+            return Ok(if has_hearsay {
+                Err(unchecked)
+            } else {
+                assembly.system.assemble(tree, &parts)
+            });
+        };
         let assembled = self.pool.run(move || {
             let Assembly { system, proved, start, .. } = &*assembly;
             let proof = system.assemble(tree, &parts)?;
