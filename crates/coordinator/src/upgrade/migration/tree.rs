@@ -10,7 +10,6 @@ use serde::de::DeserializeOwned;
 
 pub(super) const MARKET: &str = "snapshot.market";
 pub(super) const ROLLUPS: &str = "snapshot.market.rollups.by_name.*";
-pub(super) const MACHINES: &str = "snapshot.market.provers.by_address.*.machines.*";
 
 type Edit<'a> = &'a mut dyn FnMut(&mut Value) -> Result<(), String>;
 
@@ -34,11 +33,6 @@ pub(super) fn each(tree: &mut Value, path: &str, edit: Edit) -> Result<(), Strin
 pub(super) fn each_batch(state: &mut Value, edit: Edit) -> Result<(), String> {
     each(state, &format!("{ROLLUPS}.batches.*"), edit)?;
     each(state, &format!("{ROLLUPS}.abandoned.*"), edit)
-}
-
-/// Edits every open offer and lease in the state.
-pub(super) fn each_lease(state: &mut Value, edit: Edit) -> Result<(), String> {
-    each_batch(state, &mut |batch| each(batch, "jobs.*.contest.leases.*", edit))
 }
 
 /// Adds the field that `path` ends with, with the same value in every place.
