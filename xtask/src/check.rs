@@ -21,6 +21,7 @@ pub(crate) const OTHER_SEEDS: &[(u32, u32)] = &[
     (70_000_000, 30),
     (90_000_000, 24),
     (100_000_000, 20),
+    (130_000_000, 30),
 ];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::sync::CancellationToken;
 
+use crate::history_store::Store;
 use crate::network::{Caller, Listener, Network, Place};
 use crate::plot::{Plot, TIMELINE};
 use crate::process::Process;
@@ -88,6 +89,8 @@ pub(crate) struct Host {
     pub(crate) number: usize,
     pub(crate) duty: Duty,
     pub(crate) disks: Disks,
+    /// The history store with which it next starts.
+    pub(crate) store: Option<Store>,
     /// The machines of its remote workers, which no fault of this machine touches.
     pub(crate) workers: Vec<WorkerHost>,
     /// Holds the watermark, until the power is cut.
@@ -134,6 +137,7 @@ impl Host {
             number,
             duty: if is_founder { Duty::Enlisted } else { Duty::Spare },
             disks: Disks::default(),
+            store: Store::first_of(number, plot),
             workers: WorkerHost::all_of(number, plot, network),
             memory: if is_founder { Memory::Whole } else { Memory::Lost },
             has_rot: false,
@@ -356,7 +360,8 @@ impl Host {
         self.has_had_failing_disk = self.ailments.has_failing_disk();
         let (plot, network, place) = (self.plot.clone(), self.network.clone(), self.place());
         let (key, stop) = (plot.keys[self.number].clone(), self.stop.clone());
-        let (log, storage) = (self.disks.log.clone(), self.disks.storage.clone());
+        let (log, mut disk) = (self.disks.log.clone(), self.disks.storage.open());
+        disk.history_store = self.store.as_ref().map(|store| store.open(self.number, &plot));
         let tmpfs = self.tmpfs.clone();
         let has_to_found = std::mem::take(&mut self.has_to_found);
         let (time, skew) = (TIMELINE.timestamp(now), self.skew.clone());
@@ -380,7 +385,7 @@ impl Host {
                     transport: peers.clone().map(|peers| peers as _),
                 }),
                 log_disk: log.open_with_watermark(&tmpfs),
-                disk: storage.open(),
+                disk,
                 anchor,
                 wall_clock,
                 heavy_runtime: tokio::runtime::Handle::current(),

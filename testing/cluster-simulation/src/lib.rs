@@ -13,6 +13,7 @@
 mod checks;
 mod clients;
 mod faults;
+mod history_store;
 mod host;
 mod log_watch;
 mod network;

@@ -25,7 +25,7 @@ struct Arguments {
     /// have remote workers, which fail too. From 60000000 gateways are cut off as they pass proofs
     /// on. From 70000000 rollups have programs and witnesses. From
     /// 80000000 each batch draws its number of leaves. From 90000000 every batch is tight. From
-    /// 100000000 the rules are amended
+    /// 100000000 the rules are amended. From 130000000 old history moves to stores, which fail too
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// Start no more seeds once one has failed

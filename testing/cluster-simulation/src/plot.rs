@@ -47,6 +47,8 @@ const AMENDMENT_SEEDS: Range<u64> = 100_000_000..110_000_000;
 /// In these runs every batch is tight, and all check who loses stake. The odd ones have workers,
 /// and in half of the rest the first founder lies to provers about pushes and notices.
 const TIGHT_SEEDS: Range<u64> = 90_000_000..100_000_000;
+/// These give coordinators history stores, which fail too, and count the copies of history.
+const STORE_SEEDS: Range<u64> = 130_000_000..140_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -174,6 +176,10 @@ impl Plot {
 
     pub(crate) fn strands_proofs(&self) -> bool {
         STRANDING_SEEDS.contains(&self.seed.0)
+    }
+
+    pub(crate) fn has_history_stores(&self) -> bool {
+        STORE_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn has_programs(&self) -> bool {

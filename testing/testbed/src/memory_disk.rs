@@ -147,6 +147,11 @@ impl Platter {
         self.segments.values().map(move |segment| &segment.bytes[..end(segment)])
     }
 
+    /// The table's rows, synced or not.
+    pub fn rows(&self) -> &BTreeMap<Vec<u8>, Bytes> {
+        &self.rows
+    }
+
     /// The room that segments take.
     pub fn segment_bytes(&self) -> usize {
         let room = |segment: &Segment| segment.bytes.len() - segment.holes.values().sum::<usize>();

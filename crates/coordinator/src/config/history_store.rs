@@ -48,6 +48,11 @@ fn is_name(text: &str) -> bool {
 }
 
 impl HistoryStoreConfig {
+    /// The server, the bucket and the prefix.
+    pub fn place(&self) -> String {
+        format!("{} {}", self.endpoint.as_deref().unwrap_or_default(), self.url)
+    }
+
     /// A client of the store, or what is wrong with these settings. Nothing is sent yet.
     pub fn client(&self) -> Result<Arc<dyn ObjectStore>, String> {
         let place = self.url.strip_prefix("s3://").unwrap_or_default();

@@ -8,6 +8,7 @@ mod confirmation;
 mod durability;
 mod forks;
 mod gate;
+mod history_copies;
 mod last_call;
 mod liveness;
 mod receipts;
@@ -25,6 +26,7 @@ use self::agreement::Agreement;
 use self::confirmation::Confirmations;
 use self::forks::Forks;
 use self::gate::Gates;
+use self::history_copies::HistoryCopies;
 use self::last_call::LastCalls;
 use self::liveness::Liveness;
 use self::receipts::Receipts;
@@ -42,6 +44,7 @@ pub(crate) struct Inspector {
     confirmations: Confirmations,
     forks: Forks,
     gates: Gates,
+    history_copies: HistoryCopies,
     last_calls: LastCalls,
     liveness: Liveness,
     receipts: Receipts,
@@ -76,6 +79,7 @@ impl Inspector {
             })?;
         }
         self.service.inspect(world).map_err(broke("says_that_it_is_alone"))?;
+        self.history_copies.inspect(world).map_err(broke("whole_has_all_history"))?;
         self.stakes.inspect(world);
         self.last_calls.inspect(world).map_err(broke("last_call_is_made"))?;
         self.liveness.inspect(world).map_err(broke("a_majority_suffices"))

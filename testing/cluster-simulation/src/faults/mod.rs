@@ -19,6 +19,7 @@ mod failed_read;
 mod failed_sync;
 mod full_disk;
 mod half_disk;
+mod history_store;
 mod loss;
 mod machine_restore;
 mod membership;
@@ -80,6 +81,9 @@ const RESTORE_FAULTS: [(&str, Fault); 2] = faults![machine_restore, machine_rest
 /// The one that a seed with stranded proofs adds.
 const STRANDING_FAULTS: [(&str, Fault); 1] = faults![stranded_proof];
 
+/// Those that a seed with history stores adds.
+const STORE_FAULTS: [(&str, Fault); 4] = faults![history_store, history_store, history_store, wipe];
+
 /// The faults of one run that have yet to end.
 pub(crate) struct Faults<'a>(Vec<LocalBoxFuture<'a, ()>>);
 
@@ -105,6 +109,9 @@ impl<'a> Faults<'a> {
         }
         if world.plot.has_restores() {
             kinds.extend(&RESTORE_FAULTS);
+        }
+        if world.plot.has_history_stores() {
+            kinds.extend(&STORE_FAULTS);
         }
         if world.plot.strands_proofs() {
             kinds.extend(&STRANDING_FAULTS);

@@ -73,8 +73,8 @@ pub(in crate::storage) enum Key {
     Caller(Blob, #[serde(with = "postcard::fixint::be")] u64),
     /// The number of the page with which [the stocktaking](super::stocktaking) goes on.
     Stocktaking,
-    /// Nothing. The history store may lack some of what the catalog names.
-    Doubt,
+    /// The digest of the history store's place, if all that the catalog names was seen there, and is not in doubt.
+    Inventoried,
 }
 
 impl Key {

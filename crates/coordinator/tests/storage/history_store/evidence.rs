@@ -5,10 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use coppice_coordinator::machine::disk::{Change, Table};
 use coppice_market::{Blob, Event};
-use coppice_testbed::MemoryDisk;
+use coppice_testbed::{MemoryDisk, Mood};
 use object_store::path::Path;
 
-use super::bucket::Mood;
 use super::scene::Scene;
 use crate::story::noise;
 use crate::world::{Conduct, wait};
@@ -214,6 +213,45 @@ async fn a_restart_in_an_outage_does_not_forget_that_objects_are_missing() {
     scene.resume(0).await;
     wait(60).await;
     assert!(!scene.world.node(0).health().is_whole());
+}
+
+/// As with a mistake in the new endpoint or its credentials.
+#[tokio::test(start_paused = true)]
+async fn a_node_is_not_whole_with_a_new_store_that_it_has_never_reached() {
+    let mut scene = Scene::of(3, 3, 20).await;
+    scene.set_mood(Mood::Fails);
+    scene.world.stores.get_mut(&0).unwrap().place = "elsewhere".into();
+    scene.resume(0).await;
+    wait(60).await;
+    assert!(!scene.world.node(0).health().is_whole());
+    scene.set_mood(Mood::Works);
+    scene.check_alone(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_have_each_lost_a_different_group_mend_one_another() {
+    let mut scene = Scene::of(3, 3, 40).await;
+    for node in 0..3 {
+        // The catalog names its groups in the order of their pages.
+        let ((_, catalog), mut named) = (scene.catalog(node).await, Vec::new());
+        for (path, bytes) in scene.objects(node).await {
+            let digest = Blob::of(&bytes).digest;
+            named.extend(catalog.windows(32).position(|it| it == digest.0).zip(Some(path)));
+        }
+        named.sort();
+        scene.buckets[node].set(&named[node].1, None).await;
+    }
+    for node in 0..3 {
+        scene.world.node(node).flush().await.unwrap();
+        scene.world.cut_power(node).await;
+    }
+    for node in 0..3 {
+        scene.world.start(node).await;
+        scene.world.install_snapshot(node);
+    }
+    for node in 0..3 {
+        scene.check_alone(node).await;
+    }
 }
 
 /// A member may be removed, and a damaged table given up, once another has shown that.

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use coppice_market::{Amount, Entry, Event};
+use coppice_testbed::Mood;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::time::Instant;
 
-use super::bucket::Mood;
 use super::scene::{LOCAL_BYTES, PAYMENTS_PER_ROUND, Scene};
 use crate::story::payment;
 use crate::world::{wait, while_not};

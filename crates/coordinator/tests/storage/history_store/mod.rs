@@ -1,6 +1,5 @@
 //! Old history moves to an object store, which may be out, forgetful or wrong.
 
-mod bucket;
 mod evidence;
 mod faults;
 mod scene;

@@ -7,8 +7,8 @@ use coppice_coordinator::storage::{Storage, Unavailable};
 use coppice_market::{Blob, Event, OrderRecord};
 use coppice_proof::Digest;
 use coppice_protocol::{HistoryStoreStatus, Key, NetworkId};
+use coppice_testbed::{Bucket, Mood};
 
-use super::bucket::{Bucket, Mood};
 use crate::story::{Batch, commit_payments, noise, payment};
 use crate::world::{World, address, wait};
 
@@ -43,10 +43,10 @@ impl Scene {
     /// From the node's next start.
     pub(super) fn give_store(&mut self, node: usize) {
         let (key, network) = (Key::from_seed(&[node as u8]), NetworkId(Digest::ZERO));
-        let objects = self.buckets[node].clone();
+        let (objects, place) = (self.buckets[node].clone(), String::new());
         self.world
             .stores
-            .insert(node, HistoryStore { objects, local_bytes: LOCAL_BYTES, key, network });
+            .insert(node, HistoryStore { objects, place, local_bytes: LOCAL_BYTES, key, network });
     }
 
     pub(super) fn set_mood(&self, mood: Mood) {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::time::sleep;
 
 use super::{Cold, Fault, catalog::Catalog, inventory::Inventory};
-use crate::storage::Storage;
+use crate::storage::{Storage, peers::Request};
 
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
 /// Between two reads that must agree, before a catalog counts as altered.
@@ -76,9 +76,10 @@ impl Storage {
         let (failed_for, coverage) = (cold.unreadable_for(name), self.coverage().await?);
         let lacks_nothing = coverage.gaps.is_empty();
         let is_likely_own = lacks_nothing && !cold.catalog().await.0.is_empty();
+        let request = Request::WholeBefore(coverage.next);
         Ok(failed_for >= if is_likely_own { SHORT_PATIENCE } else { LONG_PATIENCE }
             && self.has_caught_up()
-            && (lacks_nothing || self.has_whole_peer(coverage.next).await))
+            && (lacks_nothing || self.peers.ask_any::<()>(&request).await.is_some()))
     }
 
     /// As much of `catalog` as the replicated state vouches for. A link stands for all before it, so

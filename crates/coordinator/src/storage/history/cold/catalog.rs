@@ -184,7 +184,7 @@ impl Cold {
     }
 
     /// Moves parts of `catalog` to new groups, for as long as there are enough.
-    async fn form_groups(&self, catalog: &mut Catalog) -> Result<(), Fault> {
+    pub(super) async fn form_groups(&self, catalog: &mut Catalog) -> Result<(), Fault> {
         while let Some(places) = catalog.next_group() {
             let members = &catalog.0[places.clone()];
             let Some(summary) = Summary::join(members.iter().map(|it| &it.summary)) else { break };
@@ -239,7 +239,7 @@ impl Storage {
     pub(super) async fn load_catalog(&self, cold: &Cold) -> bool {
         let read = async {
             let view = self.history.view().await?;
-            Ok::<_, Unknown>((view.get(Key::Catalog).await?, view.get(Key::Doubt).await?))
+            Ok::<_, Unknown>((view.get(Key::Catalog).await?, view.get(Key::Inventoried).await?))
         };
         let rows = read.await;
         let signed = rows.iter().find_map(|(signed, _)| signed.clone()).unwrap_or_default();
@@ -247,7 +247,7 @@ impl Storage {
         if catalog.is_some() {
             *cold.signed.lock() = signed;
         }
-        if !matches!(rows, Ok((_, None))) {
+        if !rows.as_ref().is_ok_and(|(_, place)| *place == Some(cold.place())) {
             *cold.inventory.lock() = Inventory::Doubted;
         }
         cold.catalog.send_replace(Some(catalog.unwrap_or_default()));
@@ -281,8 +281,7 @@ impl Storage {
         signed: Bytes,
     ) -> Result<(), Stopped> {
         cold.signed.lock().clone_from(&signed);
-        let rows =
-            [Change::Put(Key::Catalog.encode(), signed), Cold::doubt_row(cold.is_in_doubt())];
+        let rows = [Change::Put(Key::Catalog.encode(), signed), cold.inventory_row()];
         self.history.view().await?.change(rows.into()).await?;
         cold.catalog.send_replace(Some(catalog));
         Ok(())

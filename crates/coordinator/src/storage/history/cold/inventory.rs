@@ -8,6 +8,8 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
+use coppice_proof::Digest;
+use coppice_protocol::codec::encode;
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -23,9 +25,9 @@ const OUTAGE_PATIENCE: Duration = Duration::from_secs(10);
 /// What this node knows of the objects that its catalog names.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Inventory {
-    /// Some may be missing. The table has [`Key::Doubt`], so that a restart does not forget that.
+    /// Some may be missing. The table has no [`Key::Inventoried`], so that a restart does not forget that.
     Doubted,
-    /// An earlier run had no doubt, and this one, which began then, has yet to look.
+    /// An earlier run had no doubt of this place, and this one, which began then, has yet to look.
     Inherited(Instant),
     /// The same, and the store is out. The node is as whole as one that runs on through the outage.
     OutOfReach,
@@ -49,6 +51,7 @@ impl Cold {
         match (&outcome, *inventory) {
             (Ok(()), _) if damaged.is_empty() => {
                 *inventory = Inventory::Taken;
+                self.rebuilt.lock().clear();
                 // The catalog's time runs on until then.
                 if self.is_adopted.load(Relaxed) {
                     self.unreadable_since.lock().clear();
@@ -76,16 +79,20 @@ impl Cold {
         Ok(())
     }
 
-    pub(super) fn is_in_doubt(&self) -> bool {
+    fn is_in_doubt(&self) -> bool {
         *self.inventory.lock() == Inventory::Doubted
     }
 
-    /// Gives the table a [`Key::Doubt`], or none.
-    pub(super) fn doubt_row(is_in_doubt: bool) -> Change {
-        match is_in_doubt {
-            true => Change::Put(Key::Doubt.encode(), Bytes::new()),
-            false => Change::Delete(Key::Doubt.encode()),
+    /// Gives the table a [`Key::Inventoried`], or none.
+    pub(super) fn inventory_row(&self) -> Change {
+        match self.is_in_doubt() {
+            true => Change::Delete(Key::Inventoried.encode()),
+            false => Change::Put(Key::Inventoried.encode(), self.place()),
         }
+    }
+
+    pub(super) fn place(&self) -> Bytes {
+        encode(&Digest::of(self.settings.place.as_bytes()))
     }
 }
 
@@ -108,7 +115,7 @@ impl Storage {
         self.reaches_all_before(self.history.coverage().await?.next).await
     }
 
-    /// Brings the table's [`Key::Doubt`] up to date, if that is not as it was last `saved`.
+    /// Brings the table's [`Key::Inventoried`] up to date, if the doubt is not as it was last `saved`.
     pub(super) async fn save_doubt(
         &self,
         cold: &Cold,
@@ -116,7 +123,7 @@ impl Storage {
     ) -> Result<bool, Stopped> {
         let is_in_doubt = cold.is_in_doubt();
         if saved.replace(is_in_doubt) != Some(is_in_doubt) {
-            self.history.view().await?.change(vec![Cold::doubt_row(is_in_doubt)]).await?;
+            self.history.view().await?.change(vec![cold.inventory_row()]).await?;
             self.history.sync().await?;
         }
         Ok(false)

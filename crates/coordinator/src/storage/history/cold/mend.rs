@@ -3,13 +3,13 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use coppice_market::{Blob, LeaseTime};
+use coppice_market::Blob;
 use coppice_protocol::codec::{decode, encode};
 use tokio::time::{Instant, sleep};
 
 use super::catalog::{Catalog, Part};
 use super::{Cold, Fault, inventory::Inventory};
-use crate::storage::{Storage, peers::Request};
+use crate::storage::Storage;
 
 /// The scrub makes two small reads in this time, since a store charges for each.
 const SCRUB_STEP: Duration = Duration::from_secs(1);
@@ -90,7 +90,7 @@ impl Storage {
     }
 
     /// The volume with this `page`, and its bytes. Those, and every group on the way, are read from the
-    /// store itself. If one is damaged it is mended, and there is no volume then.
+    /// store itself. If one is damaged it is mended in part or whole, and there is no volume then.
     pub(super) async fn read_back_or_mend(
         &self,
         cold: &Cold,
@@ -118,8 +118,10 @@ impl Storage {
                     break None;
                 }
                 (Err(fault @ (Fault::Damaged(_) | Fault::Unreadable(_))), _) => {
-                    self.mend_group(cold, &part, catalog, fault).await?;
-                    break None;
+                    match self.mend_group(cold, &part, catalog, fault).await? {
+                        true => break None,
+                        false => return Ok(None),
+                    }
                 }
                 (Err(fault), _) => return Err(fault),
             }
@@ -128,37 +130,37 @@ impl Storage {
         Ok(found)
     }
 
-    /// Writes a damaged `group` again from the cache, or else publishes the `rest` of the catalog without it.
+    /// Writes a damaged `group` again from the cache, or else stores one more volume of its pages.
+    /// Says whether the group is mended, or replaced in the `rest` of the catalog.
     ///
-    /// Only a group knows its members' names, and its operator may yet restore it. So it is given up
-    /// only if the table or a peer has its pages, and not for a few failed reads.
+    /// Only a group knows its members' names, and its operator may yet restore it. So it stays in the
+    /// catalog until all its pages have been stored again.
     async fn mend_group(
         &self,
         cold: &Cold,
         group: &Part,
-        rest: Catalog,
+        mut rest: Catalog,
         fault: Fault,
-    ) -> Result<(), Fault> {
+    ) -> Result<bool, Fault> {
         let cached = cold.groups.lock().peek(&group.object.digest).map(encode);
         if let Some(bytes) = cached.filter(|bytes| Blob::of(bytes) == group.object) {
-            return cold.objects.put(group.object, bytes).await;
+            return cold.objects.put(group.object, bytes).await.map(|()| true);
         }
         if matches!(&fault, Fault::Unreadable(name) if cold.unreadable_for(name) < GROUP_PATIENCE) {
             return Err(fault);
         }
-        if !self.history.coverage().await?.covers(&group.pages) {
-            self.has_whole_peer(group.pages.end).await.then_some(()).ok_or(Fault::NoSource)?;
-            self.fetch_excerpt(&group.pages, group.last).await.ok_or(Fault::NoSource)?;
+        let mut made = cold.rebuilt.lock().get(&group.object).cloned().unwrap_or_default();
+        if let Some(stretch) = made.lacking(&group.pages).pop() {
+            let last = made.0.first().map_or(group.last, |part| part.before);
+            made.insert(self.make_volume(cold, &stretch, last, cold.volume_bytes()).await?);
+            cold.form_groups(&mut made).await?;
+            cold.rebuilt.lock().insert(group.object, made);
+            return Ok(false);
         }
+        let place = rest.0.partition_point(|part| part.pages.start < group.pages.start);
+        rest.0.splice(place..place, made.0);
         let signed = cold.signed.lock().clone();
         cold.set_aside(signed).await?;
-        self.publish(cold, rest).await?;
-        self.lose_track(LeaseTime::default());
-        Ok(())
-    }
-
-    /// Whether a peer has all the pages before `end`, and their keepsakes.
-    pub(super) async fn has_whole_peer(&self, end: u64) -> bool {
-        self.peers.ask_any::<()>(&Request::WholeBefore(end)).await.is_some()
+        self.publish(cold, rest).await.map(|()| true)
     }
 }

@@ -42,6 +42,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use coppice_market::Blob;
 use coppice_proof::Digest;
 use coppice_protocol::HistoryStoreStatus;
 use lru::LruCache;
@@ -109,6 +110,8 @@ pub(in crate::storage) struct Cold {
     unreadable_since: Mutex<BTreeMap<String, Instant>>,
     /// The first page of each volume or group that has failed a check, until it is mended.
     damaged: Mutex<BTreeSet<u64>>,
+    /// What has been stored again so far, of the pages of each damaged group.
+    rebuilt: Mutex<BTreeMap<Blob, Catalog>>,
     /// What failed in the latest round.
     trouble: Mutex<Option<Fault>>,
     /// What repair has put in the table since this node last lacked no page.
@@ -129,6 +132,7 @@ impl Cold {
             inventory: Mutex::new(Inventory::Inherited(Instant::now())),
             unreadable_since: Mutex::default(),
             damaged: Mutex::default(),
+            rebuilt: Mutex::default(),
             trouble: Mutex::default(),
             filled_bytes: AtomicU64::new(0),
             signed: Mutex::default(),

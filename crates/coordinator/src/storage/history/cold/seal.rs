@@ -23,7 +23,7 @@ const POINTER_BYTES: u64 = 48;
 const KEEPSAKES_AT_ONCE: usize = 8;
 
 impl Cold {
-    fn volume_bytes(&self) -> u64 {
+    pub(super) fn volume_bytes(&self) -> u64 {
         let wanted = VOLUME_BYTES.max(CATALOGS_PER_VOLUME * self.signed.lock().len() as u64);
         wanted.min(self.settings.local_bytes / VOLUMES_PER_BOUND)
     }

@@ -1,48 +1,61 @@
 //! An object store in memory, which a test can break and tamper with.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{collections::BTreeSet, fmt, future::pending};
+use std::{collections::BTreeSet, fmt, future::pending, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{TryStreamExt, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
-    memory::InMemory, path::Path,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload,
+    PutResult, Result, memory::InMemory, path::Path,
 };
 use parking_lot::Mutex;
 
+/// How a [`Bucket`] treats every call.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Mood {
+pub enum Mood {
+    /// It does as it is asked.
     #[default]
     Works,
+    /// It refuses.
     Fails,
+    /// It never answers.
     Hangs,
+    /// It refuses writes.
     ReadOnly,
     /// It acknowledges every write, and stores nothing.
     DropsWrites,
     /// It acknowledges every write, and stores all but the last byte.
     CutsWrites,
+    /// It changes the first byte of what it sends, and not what it has.
+    GarblesReads,
 }
 
+/// Takes the place of an S3 bucket.
 #[derive(Debug, Default)]
-pub(super) struct Bucket {
+pub struct Bucket {
     objects: InMemory,
-    pub(super) mood: Mutex<Mood>,
+    /// How it behaves now.
+    pub mood: Mutex<Mood>,
+    /// How long each call waits before it takes effect.
+    pub latency: Mutex<Duration>,
     /// Every read of these fails until they are written again, as with a server's bad sector.
-    pub(super) unreadable: Mutex<BTreeSet<Path>>,
+    pub unreadable: Mutex<BTreeSet<Path>>,
     /// The same, and a request for their size fails too.
-    pub(super) failing: Mutex<BTreeSet<Path>>,
+    pub failing: Mutex<BTreeSet<Path>>,
     /// It begins to hang after so many more calls.
-    pub(super) calls_left: Mutex<Option<u32>>,
-    pub(super) bytes_read: AtomicU64,
-    pub(super) bytes_written: AtomicU64,
+    pub calls_left: Mutex<Option<u32>>,
+    /// The length of all that was asked for.
+    pub bytes_read: AtomicU64,
+    /// The length of all that it was sent.
+    pub bytes_written: AtomicU64,
 }
 
 impl Bucket {
     /// The catalog, and then every other object.
-    pub(super) async fn contents(&self) -> Vec<(Path, Bytes)> {
+    pub async fn contents(&self) -> Vec<(Path, Bytes)> {
         let (mut contents, mut listed) = (Vec::new(), self.objects.list(None));
         while let Some(ObjectMeta { location, .. }) = listed.try_next().await.unwrap() {
             let bytes = self.objects.get(&location).await.unwrap().bytes().await.unwrap();
@@ -51,7 +64,11 @@ impl Bucket {
         contents
     }
 
-    fn mood_for_call(&self) -> Mood {
+    async fn mood_for_call(&self) -> Mood {
+        let latency = *self.latency.lock();
+        if !latency.is_zero() {
+            tokio::time::sleep(latency).await;
+        }
         let mut calls_left = self.calls_left.lock();
         if *calls_left == Some(0) {
             *self.mood.lock() = Mood::Hangs;
@@ -60,7 +77,8 @@ impl Bucket {
         *self.mood.lock()
     }
 
-    pub(super) async fn set(&self, path: &Path, bytes: Option<Bytes>) {
+    /// Replaces an object, or deletes it, whatever the mood.
+    pub async fn set(&self, path: &Path, bytes: Option<Bytes>) {
         match bytes {
             Some(bytes) => drop(self.objects.put(path, bytes.into()).await.unwrap()),
             None => self.objects.delete(path).await.unwrap(),
@@ -81,10 +99,10 @@ impl fmt::Display for Bucket {
 #[async_trait]
 impl ObjectStore for Bucket {
     async fn put_opts(&self, path: &Path, payload: PutPayload, _: PutOptions) -> Result<PutResult> {
-        let (mood, bytes) = (self.mood_for_call(), Bytes::from(payload));
+        let (mood, bytes) = (self.mood_for_call().await, Bytes::from(payload));
         self.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
         match mood {
-            Mood::Works => {
+            Mood::Works | Mood::GarblesReads => {
                 self.unreadable.lock().remove(path);
                 self.failing.lock().remove(path);
                 self.objects.put(path, bytes.into()).await
@@ -97,8 +115,8 @@ impl ObjectStore for Bucket {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let mood = self.mood_for_call();
-        let found = match mood {
+        let mood = self.mood_for_call().await;
+        let mut found = match mood {
             Mood::Fails => return Err(refusal()),
             Mood::Hangs => pending().await,
             _ if self.failing.lock().contains(path) => return Err(refusal()),
@@ -106,6 +124,15 @@ impl ObjectStore for Bucket {
             _ => self.objects.get_opts(path, options).await?,
         };
         self.bytes_read.fetch_add(found.range.end - found.range.start, Relaxed);
+        if let (Mood::GarblesReads, GetResultPayload::Stream(body)) = (mood, &mut found.payload) {
+            let garble = |bytes: Bytes| {
+                let mut bytes = Vec::from(bytes);
+                bytes.iter_mut().take(1).for_each(|byte| *byte ^= 1);
+                Bytes::from(bytes)
+            };
+            *body =
+                std::mem::replace(body, futures::stream::empty().boxed()).map_ok(garble).boxed();
+        }
         Ok(found)
     }
 
