@@ -85,3 +85,19 @@ a bound of 1 GB and 613 jobs a second for 16 minutes. One node was killed. The s
 - **SeaweedFS 4.18 takes no writes for its first 15 s,** which doubled the time of the test. CI installs 4.09.
 - **The first long run's disk grew from 1.05 to 1.38 GB between 2 and 8 GB of history, which looked like a leak.** The benchmark paced its load by 310 kB a batch, and a batch takes 335.
   So 7% of history piled up unsealed. We stopped that run and corrected the number. It did show a cost: one task both seals and compacts, so a node with a backlog compacts more often, and seals more slowly.
+
+## Leads that were followed up
+
+An independent model listed these after testing on real processes. The question for each was whether it can lose data.
+
+| lead | finding |
+|---|---|
+| Evicting an old page deletes a forgery that a newer page needs | True. [Fixed](bugs/proofs-only-in-the-store.md) |
+| A catalog that fails its signature is replaced with no copy | True. [Fixed](bugs/unread-catalog-overwritten.md) |
+| One failed read of the table's catalog gives an empty one | True, by reading. It is now read again until that works, or the table is known to be damaged. Nothing is stored meanwhile |
+| Nodes that each lack one group wait for one another | True. [Fixed](bugs/lost-groups-wait-for-each-other.md) |
+| A failed read in `recent.rs`, `checked.rs` or the table's scrub | No loss. The first starts its search at zero. The second falls back to reading each page, with its check. The third keeps the node from being whole |
+| A failed read in the shelf, or in `gather` | No loss. The keepsake counts as not held, so its pending row stays, and it is fetched again |
+| A link under 1 MB/s never takes a volume, or a store takes no writes | No loss. Only a volume that has been read back is evicted, and a node with a gap stays `repairing`. The guide now gives the limit |
+| Readers of a slow store use up the strangers' turns, and a peer serves old pages slowly | No loss: both only delay. Neither was measured |
+| Compaction in parts, for tables over 1 GB | It is fjall's own compaction, at the sequence number that fjall calls safe. `compaction_in_parts_frees_deleted_rows_and_keeps_the_others` checks every row of 8 MB. It has still not been run at its real size |

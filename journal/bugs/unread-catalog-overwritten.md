@@ -15,7 +15,7 @@ So a failed read of the table's copy was no catalog either, and a few failed rea
 | **Wait, and then ask for evidence of another copy** | Chosen |
 
 **Fix.** A look-up is held, absent or unknown (`storage/lookup.rs`, and `Fault::Unreadable` in the store's client). Only a 404 is absence. An unread catalog is replaced once the node or a peer has all of history:
-after 15 s if the node has its own copy and lacks nothing, and otherwise after five minutes. A missing or altered one is read twice. An unread group is given up after a minute.
+after 15 s if the node has its own copy and lacks nothing, and otherwise after five minutes. A missing or altered one is read twice. An unread group is replaced after a minute.
 Every write of the catalog first reads what is there, and sets aside anything but the current one. That also covers a server that starts without its data and gets it back.
 
 **Cost.** One more read of the catalog for each volume. A wiped node whose catalog stays unreadable is `repairing` for five minutes longer.

@@ -14,11 +14,14 @@ An operator, or a change of members, could then let the last other copy go. Whil
 | `HEAD` | A server may answer it from its records, with the bytes gone |
 | **Read every group, and every volume's length and last byte** | Chosen |
 
-**Fix.** The node takes that inventory after each start, after it takes up a catalog, and after any damage (`cold/inventory.rs`). A row in the table keeps a doubt across restarts.
-A node with no doubt that starts during an outage is whole after 10 s, as one that ran on through it would be. But it then vouches for its history neither to a change of members, nor to a peer that would give up a damaged table or a group.
+**Fix.** The node takes that inventory after each start, after it takes up a catalog, and after any damage (`cold/inventory.rs`). A row in the table names the bucket in which all was last seen, and goes with any doubt.
+A node with that row that starts during an outage is whole after 10 s, as one that ran on through it would be. But it then vouches for its history neither to a change of members, nor to a peer that would give up a damaged table or an unread catalog.
+
+**Wrong guess.** The row first said only that there was no doubt. A node that had been moved to a mistyped endpoint was then whole after 10 s.
 
 **Cost.** One request for each volume at each start, 32 at a time: by arithmetic, 45 s for each terabyte at 20 ms. A change of members waits for an outage of the store to end.
 
 **Limit.** An altered byte is still found only when its block is read.
 
-**Test.** `no_node_is_whole_before_it_has_seen_every_object`, `a_restart_in_an_outage_does_not_forget_that_objects_are_missing`, `a_node_whose_store_is_out_does_not_vouch_for_all_of_history`.
+**Test.** `no_node_is_whole_before_it_has_seen_every_object`, `a_restart_in_an_outage_does_not_forget_that_objects_are_missing`, `a_node_whose_store_is_out_does_not_vouch_for_all_of_history`,
+`a_node_is_not_whole_with_a_new_store_that_it_has_never_reached`. The simulation's seeds from 130000000 count the copies on every node that says it is whole.

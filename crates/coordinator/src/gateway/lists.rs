@@ -3,9 +3,13 @@
 use coppice_market::{AtRiskPage, BatchView, Entry, ProverPage, Reason};
 use coppice_proof::{Address, BatchQuery, RollupName, Sequence};
 use coppice_protocol::{ApiError, BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Reads;
 use crate::storage::missing_from_history;
+
+/// Each item of a page may take a few requests to a history store, in turn.
+const READS_AT_ONCE: usize = 16;
 
 impl Reads {
     /// A page of provers, in order of address.
@@ -18,14 +22,9 @@ impl Reads {
     pub async fn recent_batches(&self, query: BatchesQuery) -> Result<Vec<BatchView>, ApiError> {
         let rollup = self.rollup(query.rollup).await?;
         let end = rollup.next_sequence.min(query.before.unwrap_or(rollup.next_sequence));
-        let page = async {
-            let mut batches = Vec::new();
-            for sequence in (0..end.0).rev().take(query.page_size()).map(Sequence) {
-                let batch = BatchQuery::latest(query.rollup, sequence);
-                batches.push(self.accepted_batch(batch).await?);
-            }
-            Ok(batches)
-        };
+        let read = |number| self.accepted_batch(BatchQuery::latest(query.rollup, Sequence(number)));
+        let numbers = stream::iter((0..end.0).rev().take(query.page_size()));
+        let page = numbers.map(read).buffered(READS_AT_ONCE).try_collect();
         self.replica.answer(page).await
     }
 
@@ -47,11 +46,11 @@ impl Reads {
         let (before, size) = (self.end_of(query).await?, query.page_size());
         let mut entries = self.storage.recent_slashes(query.account, before, size + 1).await?;
         let next = cut(&mut entries, size);
-        let mut slashes = Vec::new();
-        for entry in entries {
+        let read = |entry: Entry| async move {
             let Reason::Slash(lease) = entry.reason else { return Err(missing_from_history()) };
-            slashes.push(self.storage.bare_slash(lease).await?.ok_or_else(missing_from_history)?);
-        }
+            self.storage.bare_slash(lease).await?.ok_or_else(missing_from_history)
+        };
+        let slashes = stream::iter(entries).map(read).buffered(READS_AT_ONCE).try_collect().await?;
         Ok(SlashPage { slashes, next })
     }
 

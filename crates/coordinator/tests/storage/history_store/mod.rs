@@ -4,7 +4,7 @@ mod evidence;
 mod faults;
 mod scene;
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use coppice_coordinator::machine::disk::{Change, Disk, Table};
 use coppice_market::{Event, Pot};
@@ -151,6 +151,25 @@ async fn an_idle_account_s_latest_entries_are_found_behind_any_number_of_earlier
     let latest = scene.world.node(0).recent_entries(Some(address(5)), 14_000, 3).await;
     assert_eq!(latest, Ok([10_999, 10_998, 10_997].map(paid).into()));
     assert!(scene.buckets[0].bytes_read.load(Relaxed) - read < scene.status(0).stored_bytes / 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_with_one_record_in_each_volume_takes_few_requests_in_turn() {
+    const LATENCY: Duration = Duration::from_millis(100);
+    let mut scene = Scene::of(1, 1, 0).await;
+    let paid = |serial: u64| {
+        let to = Pot::Balance(address(if serial.is_multiple_of(100) { 5 } else { 6 }));
+        coppice_market::Entry { to, ..payment(serial) }
+    };
+    for serials in Vec::from_iter(0..10_000).chunks(100) {
+        scene.world.commit(serials.iter().map(|serial| Event::Entry(paid(*serial))).collect());
+        wait(2).await;
+    }
+    *scene.buckets[0].latency.lock() = LATENCY;
+    let began = Instant::now();
+    let page = scene.world.node(0).recent_entries(Some(address(5)), 6_000, 50).await;
+    assert_eq!(page, Ok((10..60).rev().map(|hundred| paid(100 * hundred)).collect()));
+    assert!(began.elapsed() < 40 * LATENCY, "{:?}", began.elapsed());
 }
 
 /// Objects are never migrated, and a subject under a new number would read as having no records.

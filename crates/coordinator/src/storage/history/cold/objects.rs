@@ -1,7 +1,7 @@
 //! The calls to the object store. Each has a time limit, and none takes the store's word.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{convert::Infallible, num::NonZeroUsize, ops::Range, sync::Arc, time::Duration};
+use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use coppice_market::Blob;
@@ -29,7 +29,10 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const BYTES_PER_MILLISECOND: u64 = 1_000;
 const PROBE_PAUSE: Duration = Duration::from_secs(2);
 const READS_AT_ONCE: usize = 64;
-const CACHED_EXTENTS: NonZeroUsize = NonZeroUsize::new(64).expect("it is not zero");
+/// An index and two blocks of each of 200 volumes, so that a page's later passes find what its first has read.
+const CACHE_BYTES: usize = 32 << 20;
+/// About what an entry takes beside its bytes.
+const ENTRY_BYTES: usize = 128;
 const MOST_CACHED_EXTENT_BYTES: usize = 256 << 10;
 
 /// Some of an object's bytes.
@@ -39,6 +42,25 @@ pub(super) struct Extent {
     pub(super) digest: Digest,
 }
 
+/// The extents that were read last, up to [`CACHE_BYTES`].
+struct Cache {
+    extents: LruCache<Digest, Bytes>,
+    bytes: usize,
+}
+
+impl Cache {
+    fn put(&mut self, digest: Digest, extent: Bytes) {
+        let size = |extent: &Bytes| extent.len() + ENTRY_BYTES;
+        self.bytes += size(&extent);
+        self.bytes -= self.extents.put(digest, extent).as_ref().map_or(0, size);
+        while self.bytes > CACHE_BYTES
+            && let Some((_, oldest)) = self.extents.pop_lru()
+        {
+            self.bytes -= size(&oldest);
+        }
+    }
+}
+
 pub(super) struct Objects {
     store: Arc<dyn ObjectStore>,
     folder: String,
@@ -46,7 +68,7 @@ pub(super) struct Objects {
     outage: Mutex<Option<Fault>>,
     reads: Semaphore,
     fetching: KeyLocks<Digest>,
-    extents: Mutex<LruCache<Digest, Bytes>>,
+    extents: Mutex<Cache>,
     pub(super) failed_checks: AtomicU64,
 }
 
@@ -58,7 +80,7 @@ impl Objects {
             outage: Mutex::default(),
             reads: Semaphore::new(READS_AT_ONCE),
             fetching: KeyLocks::new(),
-            extents: Mutex::new(LruCache::new(CACHED_EXTENTS)),
+            extents: Mutex::new(Cache { extents: LruCache::unbounded(), bytes: 0 }),
             failed_checks: AtomicU64::new(0),
         }
     }
@@ -131,7 +153,7 @@ impl Objects {
 
     async fn fetch_once(&self, object: Blob, extent: &Extent) -> Result<Bytes, Fault> {
         let _turn = self.fetching.lock(extent.digest).await;
-        let cached = self.extents.lock().get(&extent.digest).cloned();
+        let cached = self.extents.lock().extents.get(&extent.digest).cloned();
         if let Some(bytes) = cached.filter(|bytes| Digest::of(bytes) == extent.digest) {
             return Ok(bytes);
         }

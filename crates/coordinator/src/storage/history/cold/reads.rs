@@ -6,7 +6,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use coppice_proof::Digest;
 use coppice_protocol::codec::decode;
-use futures::future::try_join_all;
+use futures::{TryStreamExt, future::try_join_all, stream::FuturesOrdered};
 
 use super::catalog::{Catalog, Direction, Part};
 use super::{Cold, Fault, summary::Places};
@@ -15,6 +15,9 @@ use crate::storage::history::page::{Page, Pointer};
 use crate::storage::history::search::{Hits, Search};
 use crate::storage::keepsake::Keepsake;
 use crate::storage::lookup::{Lookup, Unknown};
+
+/// A rare topic has one record in each volume, and each takes two requests in turn.
+const VOLUMES_AT_ONCE: usize = 32;
 
 impl Cold {
     /// The hits of a `search` in the volumes that overlap `gap`, and the stretches of it that are in none.
@@ -104,16 +107,38 @@ impl Cold {
         };
         let key = |position| Key::Pointer(topic, position).encode();
         let (mut volumes, mut found) = (self.walk(catalog, direction, is_wanted), Vec::new());
-        while found.len() < limit
-            && let Some(volume) = volumes.next().await?
-        {
-            let keys = key(positions.start)..key(positions.end);
-            for (key, value) in self.scan(&volume, keys, direction, limit - found.len()).await? {
-                let Some((Key::Pointer(_, position), pointer)) = decode(&key).zip(decode(&value))
-                else {
-                    return Err(Fault::UnknownFormat);
-                };
-                found.push((volume.clone(), position, pointer));
+        let mut visited = 0;
+        while found.len() < limit {
+            // As many side by side as it will take, if they are like those so far.
+            let room = limit - found.len();
+            let likely = room.saturating_mul(visited).div_ceil(found.len().max(1));
+            let mut next = Vec::new();
+            while next.len() < likely.clamp(1, VOLUMES_AT_ONCE)
+                && let Some(volume) = volumes.next().await.transpose()
+            {
+                next.push(volume);
+            }
+            if next.is_empty() {
+                break;
+            }
+            visited += next.len();
+            let scan = |volume: Result<Arc<Part>, Fault>| async move {
+                let (volume, keys) = (volume?, key(positions.start)..key(positions.end));
+                Ok::<_, Fault>((self.scan(&volume, keys, direction, room).await?, volume))
+            };
+            // Only the failure of a volume that is needed counts.
+            let mut scans = FuturesOrdered::from_iter(next.into_iter().map(scan));
+            while found.len() < limit
+                && let Some((rows, volume)) = scans.try_next().await?
+            {
+                for (key, value) in rows.into_iter().take(limit - found.len()) {
+                    let Some((Key::Pointer(_, position), pointer)) =
+                        decode(&key).zip(decode(&value))
+                    else {
+                        return Err(Fault::UnknownFormat);
+                    };
+                    found.push((volume.clone(), position, pointer));
+                }
             }
         }
         Ok(found)
