@@ -6,11 +6,12 @@
 
 use std::pin::pin;
 
-use coppice_market::{BatchRecord, QuotedRefusal, Refusal, Rewind};
+use coppice_market::{BatchRecord, QuotedRefusal, Refusal, Rewind, RollupView};
 use coppice_proof::{BatchId, BatchQuery, RollupName, Sequence, State};
-use coppice_protocol::ErrorCode;
+use coppice_protocol::{ErrorCode, Wire};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::transport::{Stub, decode};
 use crate::{BatchOptions, Client, Error, Signer};
 
 /// So many abandoned batches are read at once, which covers a usual backlog in one round trip.
@@ -33,6 +34,20 @@ impl Client {
         if next.epoch.is_first() {
             return Ok(None);
         }
+        // The market's answer needs no history, which may be in a store that is out.
+        let ask_market = |mut stub: Stub, _| async move {
+            let answer = stub.get_rollup(tonic::Request::new(next.rollup.to_wire())).await?;
+            let view: RollupView = decode(answer.into_inner())?;
+            let undone = view.undone.filter(|_| view.epoch == next.epoch);
+            Ok(undone.map(|undone| undone.rewind.filter(|_| view.next_batch() == next)))
+        };
+        match self.agreed(0, ask_market).await? {
+            Some(rewind) => Ok(rewind),
+            None => self.undone_rewind_in_history(next).await,
+        }
+    }
+
+    async fn undone_rewind_in_history(&self, next: BatchId) -> Result<Option<Rewind>, Error> {
         let began_epoch =
             |it: &BatchRecord| it.abandonment.is_some_and(|it| it.next_epoch == next.epoch);
         let Some(first) =

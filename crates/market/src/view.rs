@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, Assignment, BatchRecord, BatchTerms, Blob, BootId, LeafPlan, LeaseId, MonotonicTime,
-    ObjectionSummary, Registration, TermsVersion, Timestamp, Workload,
+    ObjectionSummary, Registration, Rewind, TermsVersion, Timestamp, Workload,
 };
 
 /// An account's money. An account that was never used has none.
@@ -164,6 +164,16 @@ pub struct RollupView {
     pub versions: Vec<TermsVersion>,
     /// The account to which its operator has offered it.
     pub offered_to: Option<Address>,
+    /// What has been abandoned since its last admission. Nothing in its first epoch, or if that
+    /// admission came before release 0.3. Only the abandoned batches can tell then.
+    pub undone: Option<Undone>,
+}
+
+/// What a rollup's abandons have undone since its last admission.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undone {
+    /// The latest rewind among the abandoned batches.
+    pub rewind: Option<Rewind>,
 }
 
 impl RollupView {

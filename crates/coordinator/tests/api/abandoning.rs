@@ -1,11 +1,12 @@
 //! An operator abandons batches, or starts one from an earlier final state.
 
 use anyhow::Result;
-use coppice_client::{BatchOptions, Error, Operator};
+use coppice_client::{BatchOptions, Client, Error, Operator, Signer};
 use coppice_market::RefusalCode::*;
-use coppice_market::{Abandon, Amount, BatchChange, LeaseOutcome, Rewind};
+use coppice_market::{Abandon, Amount, BatchChange, Instruction, LeaseOutcome, Rewind};
 use coppice_proof::{BatchId, BatchQuery, Epoch, Sequence};
-use coppice_protocol::{AttemptsQuery, ErrorCode};
+use coppice_protocol::{ApiError, AttemptsQuery, ErrorCode, Key};
+use coppice_testbed::{Cluster, Proxies};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::scene::*;
@@ -151,5 +152,24 @@ async fn after_a_rewind_is_abandoned_the_next_batch_must_name_its_start() -> Res
     assert_eq!(client.undone_rewind(next).await?, None);
     scene.operator.abandon(Sequence(1)).await?;
     assert_eq!(scene.operator.submit(&data).await?.start, orphan.end);
+    Ok(())
+}
+
+/// As when the abandoned batches are in a history store that is out.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_batch_after_an_abandon_needs_no_old_history() -> Result<()> {
+    let (_cluster, proxies) = Proxies::before(Cluster::builder(1)).await;
+    let owner = Signer::new(Client::builder(proxies.urls()).build()?, Key::random());
+    owner.order(Instruction::Faucet).await?;
+    let mut operator = Operator::register(owner, kestrel()).await?;
+    operator.submit(&transactions("first")).await?;
+    operator.abandon(Sequence(0)).await?;
+    proxies.follow(|call| async move {
+        match call.method() {
+            "GetBatch" => call.fail(ApiError::unavailable("the store is out")),
+            _ => call.forward().await,
+        }
+    });
+    assert_eq!(operator.submit(&transactions("second")).await?.batch.epoch, Epoch(1));
     Ok(())
 }

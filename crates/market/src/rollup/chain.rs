@@ -8,7 +8,7 @@ use crate::clock::Clock;
 use crate::ledger::Ledger;
 use crate::{
     Abandonment, Amount, BatchChange, BatchRecord, Finality, Pot, ProvedBatch, RollupEvent, Rules,
-    Timestamp,
+    Timestamp, Undone,
 };
 
 impl Rollups {
@@ -18,6 +18,7 @@ impl Rollups {
         let rollup = self.get_mut(id.rollup);
         rollup.batches.insert(id.sequence, batch.into());
         (rollup.next_sequence, rollup.state) = (id.sequence.next(), admission.end);
+        rollup.undone = Some(Undone::default());
         self.deadlines.insert((admission.deadline, id));
     }
 
@@ -69,6 +70,9 @@ impl Rollups {
         let batches = rollup.batches.split_off(&from);
         let ids: Vec<BatchId> = batches.values().map(|batch| batch.id()).collect();
         rollup.abandoned.extend(ids.iter().copied().zip(batches.values().cloned()));
+        // An earlier abandon took later batches.
+        let rewind = batches.values().filter_map(|it| it.record.admission.rewind).last();
+        rollup.undone = rollup.undone.map(|it| Undone { rewind: it.rewind.or(rewind) });
         let last_open = rollup.batches.range(rollup.next_final..).next_back();
         rollup.state = last_open.map_or(rollup.final_state, |(_, it)| it.record.admission.end);
         (rollup.next_sequence, rollup.epoch) = (from, Epoch(rollup.epoch.0 + 1));

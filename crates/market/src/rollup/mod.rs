@@ -26,7 +26,7 @@ pub use self::terms::{BatchTerms, TermsVersion};
 use self::void_abandons::VoidAbandons;
 use crate::batch::{Batch, Contest};
 use crate::quote::RecentBatches;
-use crate::{Abandon, LeaseTime, Refusal, Registration, RollupView, Signed, Timestamp};
+use crate::{Abandon, LeaseTime, Refusal, Registration, RollupView, Signed, Timestamp, Undone};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rollup {
@@ -49,6 +49,8 @@ pub(crate) struct Rollup {
     /// Abandoned batches on which a lease is still binding. They are not part of the backlog.
     pub abandoned: PagedMap<BatchId, Page<Batch>>,
     pub void_abandons: VoidAbandons,
+    /// As in [`RollupView::undone`].
+    pub undone: Option<Undone>,
     /// As in [`RollupView::versions`].
     pub versions: Vec<TermsVersion>,
 }
@@ -74,6 +76,7 @@ impl Rollup {
             batches: PagedMap::new(),
             abandoned: PagedMap::new(),
             void_abandons: VoidAbandons::default(),
+            undone: None,
             versions: Vec::new(),
         }
     }
@@ -99,6 +102,7 @@ impl Rollup {
             registration,
             versions: self.versions.clone(),
             offered_to: self.succession.offered_to,
+            undone: self.undone.filter(|_| !epoch.is_first()),
             operator,
             next_sequence,
             next_final,

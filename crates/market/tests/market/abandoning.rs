@@ -198,6 +198,21 @@ fn a_batch_rewinds_only_to_a_final_state_and_takes_the_next_number() {
 }
 
 #[test]
+fn a_rollup_knows_the_undone_rewind_until_its_next_batch() {
+    let mut world = World::new(Policy::Timeout, 0);
+    admission(world.submit(kestrel(0)));
+    let rewind = admission(world.submit_from(None, State(Digest::ZERO))).rewind;
+    admission(world.submit(kestrel(2)));
+    assert_eq!(world.kestrel().undone, None);
+    for (from, rewind) in [(2, None), (1, rewind), (0, rewind)] {
+        world.abandon(from).unwrap();
+        assert_eq!(world.kestrel().undone, Some(Undone { rewind }));
+    }
+    admission(world.submit(in_epoch(3, 0)));
+    assert_eq!(world.kestrel().undone, Some(Undone { rewind: None }));
+}
+
+#[test]
 fn a_batch_is_admitted_only_on_the_start_that_it_expects() {
     let mut world = World::new(Policy::Timeout, 0);
     let first = admission(world.submit(kestrel(0)));
