@@ -9,8 +9,7 @@ import hashlib, random
 from store_lab import *
 
 lab, rng, BATCHES = StoreLab("history-stores", 7400), random.Random(int(sys.argv[1])), 200
-me, bulk, truth, broken = lab.client("kestrel"), Bulk(lab), {}, []
-lab.wallet("prover")
+truth, broken = {}, []
 
 
 async def add_batches():
@@ -91,6 +90,9 @@ async def move(n):
 
 
 async def main():
+    global me, bulk
+    me, bulk = lab.client("kestrel"), Bulk(lab)
+    lab.wallet("prover")
     assert await lab.up() is not None
     lab.daemon("prover", 16)
     assert (await me.order(register=actors.registration(me.name, 0, 0, 600_000, 3000, 10))).answer

@@ -5,7 +5,7 @@ use coppice_client::{BatchOptions, Client, Error, Operator, Signer};
 use coppice_market::RefusalCode::*;
 use coppice_market::{Abandon, Amount, BatchChange, Instruction, LeaseOutcome, Rewind};
 use coppice_proof::{BatchId, BatchQuery, Epoch, Sequence};
-use coppice_protocol::{ApiError, AttemptsQuery, ErrorCode, Key};
+use coppice_protocol::{ApiError, AttemptsQuery, ErrorCode, Key, proto};
 use coppice_testbed::{Cluster, Proxies};
 use futures::{StreamExt, TryStreamExt};
 
@@ -165,9 +165,11 @@ async fn the_first_batch_after_an_abandon_needs_no_old_history() -> Result<()> {
     operator.submit(&transactions("first")).await?;
     operator.abandon(Sequence(0)).await?;
     proxies.follow(|call| async move {
-        match call.method() {
-            "GetBatch" => call.fail(ApiError::unavailable("the store is out")),
-            _ => call.forward().await,
+        let is_of_new_batch =
+            || call.read::<proto::BatchQuery, BatchQuery>().epoch == Some(Epoch(1));
+        match call.method() == "GetBatch" && !is_of_new_batch() {
+            true => call.fail(ApiError::unavailable("the store is out")),
+            false => call.forward().await,
         }
     });
     assert_eq!(operator.submit(&transactions("second")).await?.batch.epoch, Epoch(1));
