@@ -9,6 +9,7 @@ mod custody;
 mod durability;
 mod forks;
 mod gate;
+mod history_copies;
 mod last_call;
 mod liveness;
 mod receipts;
@@ -27,6 +28,7 @@ use self::confirmation::Confirmations;
 use self::custody::Custodies;
 use self::forks::Forks;
 use self::gate::Gates;
+use self::history_copies::HistoryCopies;
 use self::last_call::LastCalls;
 use self::liveness::Liveness;
 use self::receipts::Receipts;
@@ -47,6 +49,7 @@ pub(crate) struct Inspector {
     gates: Gates,
     /// The first gate that opened too early. The run goes on, to show what is lost by that.
     pub(crate) early_gate: Option<Violation>,
+    history_copies: HistoryCopies,
     last_calls: LastCalls,
     liveness: Liveness,
     receipts: Receipts,
@@ -85,6 +88,7 @@ impl Inspector {
             })?;
         }
         self.service.inspect(world).map_err(broke("says_that_it_is_alone"))?;
+        self.history_copies.inspect(world).map_err(broke("whole_has_all_history"))?;
         self.stakes.inspect(world);
         self.last_calls.inspect(world).map_err(broke("last_call_is_made"))?;
         self.liveness.inspect(world).map_err(broke("a_majority_suffices"))
