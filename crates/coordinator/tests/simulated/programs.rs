@@ -1,16 +1,21 @@
 //! Programs and witnesses on lines that are slow.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_client::{BatchOptions, Operator, Signer};
+use coppice_coordinator::machine::Lane;
 use coppice_market::{Blob, Registration};
-use coppice_proof::{GuestProgram, Plan, Position, Settings};
+use coppice_proof::{GuestProgram, Plan, Position, Sequence, Settings};
 use coppice_protocol::AttemptsQuery;
+use coppice_protocol::log::Record;
 use coppice_testbed::eventually;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::daemon::Line;
+use crate::network::Tamper;
 use crate::slow_lines::stage_with_a_fleet;
 use crate::stage::{Stage, first_batch, transactions};
 
@@ -62,4 +67,47 @@ async fn a_daemon_fetches_a_program_before_its_first_claim_and_never_again() {
     let (second, began) = (operator.submit(&transactions()).await.unwrap().batch, Instant::now());
     eventually("finality", async || reads.batch(second).await.unwrap().record.finality).await;
     assert!(began.elapsed() < Duration::from_secs(10), "it took {:?}", began.elapsed());
+}
+
+/// Keeps the first vetted record that passes.
+#[derive(Default)]
+struct Echo(Mutex<Option<Record>>);
+
+impl Tamper for Echo {
+    fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
+        let starts = (1..message.len().min(256)).filter(|start| message[start - 1] == 1);
+        let mut records = starts.filter_map(|start| postcard::from_bytes(&message[start..]).ok());
+        let vetted = records
+            .find(|it| matches!(it, Record::Vetted { findings, .. } if !findings.is_empty()));
+        let mut kept = self.0.lock();
+        *kept = kept.take().or(vetted);
+        Some(message)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_an_upload_finds_its_program_though_the_terms_have_been_away() {
+    let (stage, echo) = (Stage::new(3, 0, |_| {}).await, Arc::new(Echo::default()));
+    let (program, reads) = (GuestProgram::new(vec![7; 20_000].into()), &stage.nodes[0].reads);
+    let usual = reads.rollup(first_batch().rollup).await.unwrap().registration;
+    let mut heron = Registration { name: "heron".parse().unwrap(), ..usual.clone() };
+    let settings = &mut heron.profile.settings;
+    *settings = Settings::with_program(program.blob(), settings.own()).unwrap();
+    sleep(Duration::from_secs(5)).await;
+    stage.tamper(stage.follower(), echo.clone());
+    let signer = || signer(&stage, Duration::ZERO);
+    Operator::register_with_program(signer(), heron.clone(), &program).await.unwrap();
+
+    signer().set_terms(heron.name, Sequence(0), usual.terms()).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    signer().set_terms(heron.name, Sequence(0), heron.terms()).await.unwrap();
+    let is_awaited = async || reads.rollup(heron.name).await.unwrap().versions[0].awaits_program;
+    assert!(is_awaited().await);
+    let late_copy = echo.0.lock().clone().unwrap();
+    stage.nodes[0].commit(&late_copy).await.unwrap();
+    assert!(!is_awaited().await);
+    sleep(Duration::from_secs(10)).await;
+    for node in &stage.nodes {
+        assert_eq!(node.workers().built_in.blobs.doubtful(&[program.blob()]), []);
+    }
 }
