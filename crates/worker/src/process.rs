@@ -53,7 +53,20 @@ impl Process {
         Stream: AsyncRead + AsyncWrite + Unpin,
         Connecting: Future<Output = io::Result<Stream>>,
     {
-        self.uplink.run(self.worker.clone(), self.genesis.id(), connect).await
+        self.link_through(self.worker.clone(), connect).await
+    }
+
+    /// The same, but the coordinator's calls go to `relay`, which passes them on to the worker.
+    pub async fn link_through<Stream, Connecting>(
+        &self,
+        relay: Arc<dyn Worker>,
+        connect: impl FnMut() -> Connecting,
+    ) -> Infallible
+    where
+        Stream: AsyncRead + AsyncWrite + Unpin,
+        Connecting: Future<Output = io::Result<Stream>>,
+    {
+        self.uplink.run(relay, self.genesis.id(), connect).await
     }
 
     /// The largest delivery under the rules in force, as far as this worker has been told.
@@ -110,7 +123,7 @@ impl Monitored for Process {
         let uploads = self.blob_uploads.get() as f64;
         scrape.counter("coppice_worker_uploads", "Witnesses that came to its own port", uploads);
         let delay = Duration::from(status.disk_delay).as_secs_f64();
-        scrape.gauge("coppice_worker_disk_delay_seconds", "The age of its oldest write", delay);
+        scrape.gauge("coppice_worker_disk_delay_seconds", "The age of its oldest I/O", delay);
         let out = status.backends.iter().filter(|backend| backend.outage.is_some()).count() as u64;
         let (needed, cut_off) = (worker.needed_blobs() as u64, worker.unreachable_peers() as u64);
         for (name, help, value) in [

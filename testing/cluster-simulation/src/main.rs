@@ -22,7 +22,8 @@ struct Arguments {
     /// The first of them. From 9000000 members also fail for good and keys move. From 20000000
     /// leaders also censor, and operators misdeclare their work. From 30000000 whole machines are
     /// restored from backups. From 40000000 disks fail reads and syncs. From 50000000 coordinators
-    /// have remote workers, which fail too. From 60000000 gateways are cut off as they pass proofs
+    /// have remote workers, which fail too, and from 55000000 also as they drain.
+    /// From 60000000 gateways are cut off as they pass proofs
     /// on. From 70000000 rollups have programs and witnesses. From
     /// 80000000 each batch draws its number of leaves. From 90000000 every batch is tight. From
     /// 100000000 the rules are amended

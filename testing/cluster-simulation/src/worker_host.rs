@@ -13,7 +13,7 @@ use coppice_coordinator::Node;
 use coppice_market::Blob;
 use coppice_proof::MachineName;
 use coppice_protocol::NodeStatus;
-use coppice_testbed::MemoryDisk;
+use coppice_testbed::{MemoryDisk, WorkerLink};
 use coppice_worker::link::{PeerName, Peers};
 use coppice_worker::{Checkers, LocalWorker, Parts, Port, ThreadPool};
 use rand::Rng;
@@ -31,6 +31,8 @@ use crate::process::Process;
 const SEATS: usize = 4;
 /// A worker that has not drained in this time is started again, with its disk.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// A worker of release 0.2.0 leaves after so many sweeps in a row have found nothing that it has read.
+const EARLIER_SWEEPS: u32 = 4;
 /// Ample. The space of workers adds up, so their disks need a size.
 const DISK_BYTES: u64 = 1 << 40;
 
@@ -60,6 +62,10 @@ pub(crate) struct WorkerHost {
     stopped_until: Duration,
     /// No sync ends before then.
     hangs_until: Duration,
+    /// Until then it drains whenever it has started, and its reads fail.
+    unreadable_until: Duration,
+    /// How many of its drains have ended, and cost it a disk.
+    pub(crate) drains: u32,
     plot: Arc<Plot>,
     network: Network,
     /// Its exit says whether it has drained.
@@ -84,6 +90,8 @@ impl WorkerHost {
             loss: Loss::Repaired,
             stopped_until: Duration::ZERO,
             hangs_until: Duration::ZERO,
+            unreadable_until: Duration::ZERO,
+            drains: 0,
             plot: plot.clone(),
             network: network.clone(),
             process: None,
@@ -101,6 +109,11 @@ impl WorkerHost {
     /// Whether its coordinator may lack blobs because of this worker.
     pub(crate) fn has_lost_blobs(&self) -> bool {
         matches!(self.loss, Loss::UnnoticedWipe | Loss::Wipe)
+    }
+
+    /// Whether its disk is gone, and its coordinator cannot know that yet.
+    pub(crate) fn has_unnoticed_loss(&self) -> bool {
+        self.loss == Loss::UnnoticedWipe
     }
 
     /// Whether it runs, and knows nothing of `blob`. A deleted blob's header stays on the disk.
@@ -132,6 +145,11 @@ impl WorkerHost {
         self.drain.cancel();
     }
 
+    pub(crate) fn drain_unreadable_until(&mut self, end: Duration) {
+        self.unreadable_until = self.unreadable_until.max(end);
+        self.note_outage();
+    }
+
     /// Runs for one tick. `status` is that of its coordinator, if that has started.
     pub(crate) fn run(&mut self, now: Duration, status: impl FnOnce() -> Option<NodeStatus>) {
         if self.is_lost() {
@@ -142,7 +160,11 @@ impl WorkerHost {
             return;
         }
         let sync_time = self.plot.sync_time + self.hangs_until.saturating_sub(now);
-        self.disk.with(|disk| disk.sync_delay = sync_time);
+        let is_unreadable = now < self.unreadable_until && self.worker.get().is_some();
+        self.disk.with(|disk| (disk.sync_delay, disk.fails_to_read) = (sync_time, is_unreadable));
+        if is_unreadable {
+            self.drain();
+        }
         let mut process = self.process.take().unwrap_or_else(|| self.boot(now));
         let exit = process.run(now, self.plot.tick);
         self.process = Some(process);
@@ -153,6 +175,7 @@ impl WorkerHost {
         if has_drained {
             // A drain is no failure, so nothing excuses a blob that goes with this disk.
             (self.is_vacant, self.disk) = (true, empty_disk());
+            (self.drains, self.unreadable_until) = (self.drains + 1, Duration::ZERO);
         }
     }
 
@@ -169,11 +192,12 @@ impl WorkerHost {
     fn note_repair(&mut self, now: Duration, status: Option<NodeStatus>) {
         let is_listed = status.iter().flat_map(|it| &it.workers).any(|it| it.name == self.name);
         let is_whole = status.is_some_and(|it| it.ready && it.repairing.is_none());
+        let ails_until = self.stopped_until.max(self.hangs_until).max(self.unreadable_until);
         self.loss = match self.loss {
             Loss::UnnoticedWipe if is_listed => Loss::UnnoticedWipe,
             Loss::UnnoticedWipe => Loss::Wipe,
             loss if !is_whole => loss,
-            _ if is_listed && now < self.stopped_until.max(self.hangs_until) => Loss::Outage,
+            _ if is_listed && now < ails_until => Loss::Outage,
             _ => Loss::Repaired,
         };
     }
@@ -205,6 +229,7 @@ impl WorkerHost {
             let (worker, upkeep) = LocalWorker::open(parts).await.expect("its disk never fails");
             opened.get_or_init(|| worker.clone());
             let process = coppice_worker::Process::new(worker.clone(), plot.genesis.clone());
+            let relay = WorkerLink::to(worker.clone());
             let (provers, incoming) = mpsc::unbounded_channel();
             let incoming = UnboundedReceiverStream::new(incoming);
             tokio::spawn(http::serve_connections(
@@ -216,15 +241,20 @@ impl WorkerHost {
             tokio::spawn(accept(visits, peers, worker, move |_, it| drop(provers.send(it))));
             let link = (place, Place::Node(node));
             let dial = || ready(Ok(network.visit(link, Visitor::Worker(name))));
+            let is_earlier = plot.has_troubled_drains() && plot.seed.0 % 2 == 1;
             let leave = async {
                 drain.cancelled().await;
-                timeout(DRAIN_TIMEOUT, process.drain()).await == Ok(true)
+                tokio::select! {
+                    biased;
+                    drained = timeout(DRAIN_TIMEOUT, process.drain()) => drained == Ok(true),
+                    () = relay.until_sweeps_find_nothing(EARLIER_SWEEPS), if is_earlier => true,
+                }
             };
             tokio::select! {
                 biased;
                 has_drained = leave => has_drained,
                 failure = upkeep => panic!("a worker has stopped: {failure}"),
-                never = process.link(dial) => match never {},
+                never = process.link_through(relay.clone(), dial) => match never {},
             }
         })
     }

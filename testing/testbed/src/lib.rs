@@ -13,6 +13,7 @@ mod proxies;
 mod python;
 mod s3_server;
 mod thief;
+mod worker_link;
 
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ pub use self::proxies::{Call, Proxies, Reply};
 pub use self::python::python;
 pub use self::s3_server::S3Server;
 pub use self::thief::{THIEF_TERM, Thief};
+pub use self::worker_link::WorkerLink;
 
 /// Only a test that has failed waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(120);

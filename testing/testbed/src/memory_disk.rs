@@ -28,6 +28,8 @@ pub struct Platter {
     has_stranded_rows: bool,
     /// How much longer than usual a sync takes.
     pub sync_delay: Duration,
+    /// How long a read of a segment takes.
+    pub read_delay: Duration,
     /// Its size, if it has a limit. A write that does not fit fails.
     pub size: Option<u64>,
     /// How much of that size other programs' files take.
@@ -253,6 +255,10 @@ impl Segments for MemoryDisk {
     }
 
     async fn read(&self, segment: SegmentId, range: Range<u64>) -> io::Result<Bytes> {
+        let delay = self.with(|disk| disk.read_delay);
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
         let mut disk = self.0.lock();
         break_if(disk.fails_to_read)?;
         disk.bytes_read += range.end - range.start;

@@ -19,12 +19,17 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Whether the drain ends in half a minute, by the rule of this release or by that of 0.2.0.
 async fn drains(host: &WorkerHost) -> bool {
-    timeout(30 * SECOND, host.link.drain_as_earlier_release()).await.is_ok()
+    tokio::select! {
+        biased;
+        () = host.worker.drain() => true,
+        () = host.link.until_sweeps_find_nothing(2) => true,
+        () = sleep(30 * SECOND) => false,
+    }
 }
 
 impl Farm {
     /// The first worker starts again, and so has read none of its blobs.
-    async fn restart_first_worker(&mut self) {
+    pub(crate) async fn restart_first_worker(&mut self) {
         let disk = self.hosts.remove(0).disk.clone();
         self.hosts.insert(0, self.stage.start_worker(0, "oak", disk).await);
     }

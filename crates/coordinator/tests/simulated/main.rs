@@ -51,7 +51,6 @@ mod terms;
 mod unread_answers;
 mod vetting;
 mod worker_host;
-mod worker_link;
 mod worker_space;
 mod workers;
 

@@ -10,7 +10,7 @@ use coppice_coordinator::storage::{Attachment, Content};
 use coppice_market::{Blob, Delivery, LeaseId, Receipt};
 use coppice_proof::{Address, MachineName};
 use coppice_protocol::{ApiError, Key};
-use coppice_testbed::MemoryDisk;
+use coppice_testbed::{MemoryDisk, WorkerLink};
 use coppice_worker::blobs::WHOLE;
 use coppice_worker::{Checkers, Lane, LocalWorker, Parts, Source, ThreadPool, Transport, Worker};
 use parking_lot::Mutex;
@@ -19,7 +19,6 @@ use tokio::time::sleep;
 
 use crate::network::{Links, ONE_WAY};
 use crate::stage::Stage;
-use crate::worker_link::Link;
 
 /// The remote workers that are running, by their coordinator and name.
 pub(crate) type WorkerLinks = Mutex<BTreeMap<(Address, MachineName), Arc<LocalWorker>>>;
@@ -30,7 +29,7 @@ pub(crate) struct WorkerHost {
     pub(crate) disk: MemoryDisk,
     pub(crate) worker: Arc<LocalWorker>,
     pub(crate) attachment: Attachment,
-    pub(crate) link: Arc<Link>,
+    pub(crate) link: Arc<WorkerLink>,
     id: (Address, MachineName),
     links: Arc<Links>,
     upkeep: JoinHandle<DiskFailure>,
@@ -62,7 +61,7 @@ impl Stage {
         let id = (coordinator, parts.name);
         let (worker, upkeep) = LocalWorker::open(parts).await.unwrap();
         links.workers.lock().insert(id, worker.clone());
-        let (link, upkeep) = (Link::to(worker.clone()), tokio::spawn(upkeep));
+        let (link, upkeep) = (WorkerLink::to(worker.clone()), tokio::spawn(upkeep));
         let attachment = self.nodes[node].workers().attach(link.clone()).unwrap();
         WorkerHost { node, disk, worker, attachment, link, id, links, upkeep }
     }

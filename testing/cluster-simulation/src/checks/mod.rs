@@ -10,6 +10,7 @@ mod forks;
 mod gate;
 mod last_call;
 mod liveness;
+mod own_copies;
 mod receipts;
 mod recovery;
 mod redundancy;
@@ -27,6 +28,7 @@ use self::forks::Forks;
 use self::gate::Gates;
 use self::last_call::LastCalls;
 use self::liveness::Liveness;
+use self::own_copies::OwnCopies;
 use self::receipts::Receipts;
 pub(crate) use self::recovery::Recovery;
 use self::redundancy::Redundancy;
@@ -44,6 +46,7 @@ pub(crate) struct Inspector {
     gates: Gates,
     last_calls: LastCalls,
     liveness: Liveness,
+    own_copies: OwnCopies,
     receipts: Receipts,
     redundancy: Redundancy,
     service: Service,
@@ -66,6 +69,8 @@ impl Inspector {
                 .map_err(broke("gaps_are_told"))?;
             let watermark = self.receipts.inspect_watermark(&world.host(number), &node);
             watermark.map_err(broke("watermarks_are_true"))?;
+            let copies = self.own_copies.inspect(world, &world.host(number), &node);
+            copies.map_err(broke("keeps_its_copies"))?;
             self.verdicts.inspect(number, &node);
             space::inspect_reservation(world, &node).map_err(broke("space_is_reserved"))?;
             node.inspect(|market, applied| {

@@ -20,7 +20,7 @@ use crate::world::World;
 /// How long a blob that was found on a majority is trusted to stay there.
 const RECOUNT_AFTER: Duration = Duration::from_secs(2);
 /// The same where there are workers, whose blobs are repaired in less than that.
-const RECOUNT_WORKERS_AFTER: Duration = Duration::from_millis(250);
+pub(super) const RECOUNT_WORKERS_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Redundancy {
@@ -77,12 +77,15 @@ fn majority_has_entry(world: &World, voters: &Proposal, index: LogIndex) -> bool
     })
 }
 
-/// Looks for the blob's header on the disk itself, since the node's own index may be wrong.
 fn may_hold(host: &Host, blob: Blob) -> bool {
+    !host.has_everything() || has_copy(host, blob)
+}
+
+/// Looks for the blob's header on the disk itself, since the node's own index may be wrong.
+pub(super) fn has_copy(host: &Host, blob: Blob) -> bool {
     let header = [&(blob.size as u32).to_le_bytes()[..], blob.digest.as_bytes()].concat();
     let is_in = |segment: &[u8]| memmem::find(segment, &header).is_some();
     let is_on = |disk: &MemoryDisk| disk.with(|disk| disk.synced_segments().any(is_in));
-    !host.has_everything()
-        || is_on(&host.disks.storage)
+    is_on(&host.disks.storage)
         || host.workers.iter().any(|worker| is_on(&worker.disk) && !worker.disowns(blob))
 }

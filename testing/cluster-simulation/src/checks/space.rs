@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use coppice_coordinator::Node;
-use coppice_market::{Market, Space};
+use coppice_market::{Footprint, Market, Space};
 use coppice_worker::Worker;
 
 use crate::world::World;
@@ -31,14 +31,18 @@ impl ShortDisks {
 
 /// Once a second: what `node` offers to new work, and all that the market has promised, fit in its free space.
 pub(super) fn inspect_reservation(world: &World, node: &Node) -> Result<()> {
-    // The disks of remote workers are never short.
-    if world.now().subsec_millis() == 0 && !world.plot.has_workers() {
+    if world.now().subsec_millis() == 0 {
         let (spare, free) =
             (node.status().spare_bytes, node.workers().built_in.status().spare_bytes);
-        let reserved = node.inspect(|market, _| market.space_reserved().all);
+        let Footprint { all, own } = node.inspect(|market, _| market.space_reserved());
         ensure!(
-            spare <= free.saturating_sub(reserved),
-            "a node offers {spare} of its {free} free bytes, though {reserved} are reserved"
+            spare == 0 || own < free,
+            "a node offers space, and needs {own} of its {free} free bytes"
+        );
+        // The disks of remote workers are never short.
+        ensure!(
+            world.plot.has_workers() || spare <= free.saturating_sub(all),
+            "a node offers {spare} of its {free} free bytes, though {all} are reserved"
         );
     }
     Ok(())

@@ -23,6 +23,10 @@ enum Kind {
     HungDisk,
     Drain,
     Addition,
+    /// The worker starts again with an empty cache, and drains while its reads fail.
+    UnreadableDrain,
+    /// Its coordinator is killed as it begins to drain.
+    RestartedDrain,
 }
 
 /// Those that are listed twice are drawn twice as often.
@@ -37,6 +41,14 @@ const KINDS: [(&str, Kind); 8] = [
     ("worker_addition", Kind::Addition),
 ];
 
+/// Those of which the seeds with troubled drains draw half their faults.
+const DRAINS: [(&str, Kind); 4] = [
+    ("worker_unreadable_drain", Kind::UnreadableDrain),
+    ("worker_unreadable_drain", Kind::UnreadableDrain),
+    ("worker_restarted_drain", Kind::RestartedDrain),
+    ("worker_addition", Kind::Addition),
+];
+
 /// The faults of one run's workers, if the run has workers.
 pub(super) fn draw<'a>(
     world: &'a World,
@@ -47,8 +59,11 @@ pub(super) fn draw<'a>(
         world.plot.has_workers().then(|| seed.draws("worker faults", 0).random_range(6..=18));
     (0..count.unwrap_or(0)).map(move |number| {
         let mut draws = seed.draws("worker fault", number as u64);
-        let (name, kind) = pick(&mut draws, KINDS);
+        let is_drain = world.plot.has_troubled_drains() && number % 2 == 0;
+        let (name, kind) =
+            if is_drain { pick(&mut draws, DRAINS) } else { pick(&mut draws, KINDS) };
         let longest = pick(&mut draws, [LONGEST / 20, LONGEST / 4, LONGEST]);
+        let longest = if kind == Kind::UnreadableDrain { LONGEST } else { longest };
         let length = draws.random_range(longest / 4..longest);
         let start = draws.random_range(FIRST_STRIKE..CHAOS - length);
         let fault = async move {
@@ -72,16 +87,20 @@ async fn inflict(mut strike: Strike<'_>, kind: Kind) {
     {
         let (worker, end) = (&mut world.host(node).workers[seat], world.now() + strike.length);
         match kind {
-            Kind::PowerCut => worker.cut_power(),
+            Kind::PowerCut | Kind::UnreadableDrain => worker.cut_power(),
             Kind::Wipe => worker.wipe(),
             _ => {}
         }
         match kind {
             Kind::PowerCut | Kind::Wipe | Kind::Pause => worker.stop_until(end),
             Kind::HungDisk => worker.hang_until(end),
-            Kind::Drain => worker.drain(),
+            Kind::Drain | Kind::RestartedDrain => worker.drain(),
+            Kind::UnreadableDrain => worker.drain_unreadable_until(end),
             Kind::Addition => worker.is_vacant = false,
         }
+    }
+    if kind == Kind::RestartedDrain {
+        world.host(node).kill();
     }
     tracing::info!(node, seat, "a worker is struck");
     strike.last(DISTURBANCE, &[node]).await;
@@ -89,7 +108,8 @@ async fn inflict(mut strike: Strike<'_>, kind: Kind) {
 
 /// A node, and the seat of one of its workers.
 fn victim(strike: &mut Strike<'_>, kind: Kind, mid_write: bool) -> Option<(usize, usize)> {
-    let (world, is_failure) = (strike.world, !matches!(kind, Kind::Drain | Kind::Addition));
+    let is_failure = !matches!(kind, Kind::Drain | Kind::RestartedDrain | Kind::Addition);
+    let world = strike.world;
     let mut nodes = Vec::from_iter(world.hosts().map(|host| host.number));
     nodes.retain(|node| !is_failure || world.can_spare(*node));
     let seats_of = |node| {

@@ -15,29 +15,26 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-pub(crate) struct Link {
+/// Passes a coordinator's calls on to a worker.
+pub struct WorkerLink {
     worker: Arc<LocalWorker>,
     /// How long a store takes to arrive, and its answer to come back.
-    pub(crate) store_delays: Mutex<[Duration; 2]>,
+    pub store_delays: Mutex<[Duration; 2]>,
     /// How many sweeps in a row have found no named blob that the worker has read.
     fruitless_sweeps: watch::Sender<u32>,
 }
 
-impl Link {
-    pub(crate) fn to(worker: Arc<LocalWorker>) -> Arc<Link> {
+impl WorkerLink {
+    /// With no delay.
+    pub fn to(worker: Arc<LocalWorker>) -> Arc<WorkerLink> {
         let (store_delays, fruitless_sweeps) = Default::default();
-        Arc::new(Link { worker, store_delays, fruitless_sweeps })
+        Arc::new(WorkerLink { worker, store_delays, fruitless_sweeps })
     }
 
-    /// Drains the worker, and ends when a worker of release 0.2.0 would.
-    pub(crate) async fn drain_as_earlier_release(&self) {
+    /// Waits for so many more sweeps in a row that find nothing. They end a drain of release 0.2.0.
+    pub async fn until_sweeps_find_nothing(&self, count: u32) {
         self.fruitless_sweeps.send_replace(0);
-        let mut sweeps = self.fruitless_sweeps.subscribe();
-        tokio::select! {
-            biased;
-            () = self.worker.drain() => {}
-            _ = sweeps.wait_for(|sweeps| *sweeps >= 2) => {}
-        }
+        _ = self.fruitless_sweeps.subscribe().wait_for(|sweeps| *sweeps >= count).await;
     }
 }
 
@@ -48,7 +45,7 @@ async fn delay(time: Duration) {
 }
 
 #[async_trait]
-impl Worker for Link {
+impl Worker for WorkerLink {
     async fn fetch(&self, blob: Blob, origin: Origin) -> Result<(), Abstention> {
         self.worker.fetch(blob, origin).await
     }
