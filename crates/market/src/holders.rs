@@ -1,9 +1,9 @@
 //! Which coordinators keep a blob of open work.
 
-use coppice_proof::{Address, Position};
+use coppice_proof::{Address, MAX_WITNESS_BYTES, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Membership, Verdict};
+use crate::{Blob, Membership, Rules, Verdict};
 
 /// How many copies a blob has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +36,12 @@ pub(crate) enum HeldBlob {
 
 /// To send this much to two more members costs less than a message of its own.
 pub(crate) const LONGEST_SHORT_BYTES: u64 = 8 << 10;
+
+impl Rules {
+    /// The most that one message to or from a worker carries. A longer proof can be read from the
+    /// worker to which its prover has sent it, and any other copy is on a coordinator's own disk.
+    pub const MOST_PLACED_BYTES: u64 = MAX_WITNESS_BYTES as u64;
+}
 
 /// Whether a blob is long enough for a majority's copies to be worth more than a copy at every member.
 pub fn is_long(blob: Blob) -> bool {

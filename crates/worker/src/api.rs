@@ -204,7 +204,7 @@ pub struct WorkerStatus {
     pub free_bytes: u64,
     /// The part of that space which new work may reserve.
     pub spare_bytes: u64,
-    /// How long the oldest unfinished write has waited for the disk.
+    /// How long the oldest unfinished read or write has waited for the disk.
     pub disk_delay: Span,
     /// Set once its disk has been saturated.
     pub disk_load: Option<DiskLoad>,

@@ -212,6 +212,16 @@ async fn a_remote_worker_stores_reads_sweeps_and_reports_under_its_certified_nam
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_proof_that_is_longer_than_any_message_can_be_read_from_its_worker() {
+    let scene = Scene::start(NETWORK);
+    let bytes = Bytes::from_iter((0..17_500_000u32).flat_map(u32::to_le_bytes));
+    *scene.local.latest.lock() = bytes.clone();
+    let remote = scene.remote().await;
+    let read = timeout(60 * SECOND, remote.read(Blob::of(&bytes), 0..usize::MAX)).await;
+    assert!(read == Ok(Some(bytes)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_coordinators_refusal_reaches_its_worker_unchanged() {
     let scene = Scene::start(NETWORK);
     scene.remote().await;

@@ -5,14 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_client::{Operator, Signer};
 use coppice_market::{Blob, Instruction, Registration};
-use coppice_proof::{BatchId, Depth, GuestProgram, Plan, Sequence, Settings, StandInSettings};
+use coppice_proof::{
+    BatchId, Depth, GuestProgram, Plan, Sequence, Settings, StandInSettings, Work,
+};
 use coppice_protocol::Key;
 use tokio::time::{sleep, timeout};
 
 use crate::daemon::Line;
-use crate::stage::{
-    PROOF_BYTES, SHORT_PROOF_BYTES, Stage, WORK, batch_of, first_batch, transactions,
-};
+use crate::stage::{PROOF_BYTES, SHORT_PROOF_BYTES, Stage, batch_of, first_batch, transactions};
 use crate::worker_host::WorkerHost;
 
 const MIB: u64 = 1 << 20;
@@ -30,7 +30,8 @@ async fn cramped(free: u64) -> (Stage, WorkerHost) {
 
 async fn terms(stage: &Stage, proof_bytes: u32, depth: u8) -> Registration {
     let usual = stage.nodes[0].reads.rollup(first_batch().rollup).await.unwrap().registration;
-    let settings = StandInSettings { proof_bytes, ..StandInSettings::new(WORK, WORK) };
+    let settings =
+        StandInSettings { proof_bytes, ..StandInSettings::new(Work(1_000), Work(1_000)) };
     let profile = settings.profile(Depth::new(depth).unwrap());
     Registration { name: "heron".parse().unwrap(), profile, backlog_limit: 100, ..usual }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use coppice_coordinator::storage::Content;
 use coppice_market::{Assignment, Blob, LeaseOutcome, Receipt};
 use coppice_protocol::Key;
+use coppice_worker::Worker;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -169,6 +170,54 @@ async fn a_worker_whose_disk_hangs_counts_as_lost() {
     sleep(40 * SECOND).await;
     assert_eq!(farm.stage.nodes[0].workers().open().len(), 1);
     assert!(!farm.is_repairing() && proofs.iter().all(|proof| farm.hosts[1].holds(*proof)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_whose_reads_hang_counts_as_lost() {
+    let mut farm = Farm::new(3).await;
+    let proofs = farm.fill_first_worker().await;
+    farm.restart_first_worker().await;
+    sleep(10 * SECOND).await;
+    farm.hosts[0].disk.with(|platter| platter.read_delay = 1_000 * SECOND);
+    timeout(SECOND, farm.hosts[0].worker.read(proofs[0], 0..1)).await.unwrap_err();
+    sleep(20 * SECOND).await;
+    assert_eq!(farm.stage.nodes[0].workers().open().len(), 1);
+    let own = farm.stage.nodes[0].workers().built_in.blobs.doubtful(&proofs);
+    assert!(!farm.is_repairing() && own.iter().all(|proof| farm.hosts[1].holds(*proof)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_does_not_wait_for_a_disk_that_hangs() {
+    let mut farm = Farm::with(3, 1).await;
+    let mut proofs = farm.prove_leaves().await;
+    sleep(10 * SECOND).await;
+    proofs.retain(|proof| farm.hosts[0].holds(*proof));
+    farm.restart_first_worker().await;
+    sleep(10 * SECOND).await;
+    farm.hosts[0].disk.with(|it| (it.read_delay, it.sync_delay) = (1_000 * SECOND, 1_000 * SECOND));
+    let hung = farm.hosts[0].worker.blobs.put(Content::new("hung".into()), Default::default());
+    timeout(SECOND, hung).await.unwrap_err();
+    sleep(18 * SECOND).await;
+    assert_eq!(farm.stage.nodes[0].workers().built_in.blobs.doubtful(&proofs), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_meets_a_full_worker_is_stored_by_another() {
+    let farm = Farm::new(1).await;
+    let (held, proof) = (&farm.leases[0], proof_for(&farm.leases[0]));
+    farm.hosts[0].disk.with(|platter| platter.leave_free(0, 1 << 30));
+    sleep(SECOND).await;
+    assert!(has_won(&farm.stage.deliver_at(&farm.hosts[0], &farm.prover, held.lease, proof).await));
+    assert!(farm.hosts[1].holds(Blob::of(&proof_for(held))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn blobs_leave_a_worker_that_has_its_link_and_a_blocked_port() {
+    let farm = Farm::new(1).await;
+    let proofs = farm.fill_first_worker().await;
+    farm.stage.network.workers.lock().retain(|(_, name), _| name.as_str() != "oak");
+    timeout(30 * SECOND, farm.hosts[0].worker.drain()).await.unwrap();
+    assert!(proofs.iter().all(|proof| farm.hosts[1].holds(*proof)));
 }
 
 #[tokio::test(start_paused = true)]

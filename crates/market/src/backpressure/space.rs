@@ -37,7 +37,9 @@ impl ProofCosts {
     /// The bytes to reserve for so many `jobs`: their proofs, memos and history. The final proof
     /// counts as one more. Neither it nor the last job's proof is left to a worker.
     fn space_for(self, jobs: u64) -> Footprint {
-        let (inner, whole) = (jobs.saturating_sub(1), 1 + jobs.min(1));
+        let may_be_placed = self.reserved_bytes <= Rules::MOST_PLACED_BYTES;
+        let inner = if may_be_placed { jobs.saturating_sub(1) } else { 0 };
+        let whole = jobs + 1 - inner;
         let records = jobs * Rules::MEMO_BYTES_PER_LEASE + (jobs + 1) * HISTORY_BYTES_PER_JOB;
         Footprint::of_blobs(inner, inner.saturating_mul(self.reserved_bytes))
             + Footprint::on_own_disk(whole.saturating_mul(self.reserved_bytes))

@@ -13,6 +13,7 @@ mod holes;
 mod index;
 mod load;
 mod lookup;
+mod open_reads;
 mod reader;
 mod writer;
 
@@ -32,6 +33,7 @@ use self::{
     format::Header,
     index::{Index, Place},
     load::Meter,
+    open_reads::OpenReads,
     writer::{Append, Writer},
 };
 pub use self::{load::DiskLoad, lookup::Lookup};
@@ -118,6 +120,7 @@ pub struct Blobs {
     short_queue: mpsc::Sender<Append>,
     long_queue: mpsc::Sender<Append>,
     meters: [Arc<Mutex<Meter>>; 2],
+    reads: OpenReads,
 }
 
 impl Blobs {
@@ -130,14 +133,14 @@ impl Blobs {
             (sender, Writer { queue, waiting: Vec::new(), disk, index, meter })
         };
         let ((short_queue, short), (long_queue, long)) = (lane(SHORT_QUEUE), lane(LONG_QUEUE));
-        let cache = Mutex::new(Cache::new());
+        let (cache, reads) = (Mutex::new(Cache::new()), OpenReads::default());
         let meters = [&short, &long].map(|writer| writer.meter.clone());
-        Ok((Self { disk, index, cache, short_queue, long_queue, meters }, [short, long]))
+        Ok((Self { disk, index, cache, short_queue, long_queue, meters, reads }, [short, long]))
     }
 
-    /// How long the oldest unfinished write has waited for the disk.
+    /// How long the oldest unfinished read or write has waited for the disk.
     pub fn disk_delay(&self) -> Duration {
-        self.meters.iter().map(|meter| meter.lock().delay()).max().unwrap_or_default()
+        self.meters.iter().map(|meter| meter.lock().delay()).fold(self.reads.delay(), Duration::max)
     }
 
     /// The load of the writer that can take least, if any has been saturated.
@@ -193,8 +196,9 @@ impl Blobs {
     async fn read_from_disk(&self, digest: Digest, range: Range<usize>) -> Lookup<Bytes> {
         loop {
             let Some(place) = self.index.lock().place(&digest) else { return Lookup::Absent };
-            let range = clamp(&range, place.length as usize);
-            match reader::read(&*self.disk, digest, place, &range).await {
+            let (disk, range) = (self.disk.clone(), clamp(&range, place.length as usize));
+            let read = async move { reader::read(&*disk, digest, place, &range).await };
+            match self.reads.watch(read).await {
                 Ok(bytes) => {
                     if bytes.len() == place.length as usize {
                         self.index.lock().set_verified(&digest, place, true);

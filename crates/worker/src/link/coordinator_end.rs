@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_market::{Blob, LeaseTime, Span};
+use coppice_market::{Blob, LeaseTime, Rules, Span};
 use coppice_proof::{MachineName, Task};
 use coppice_protocol::{NetworkId, Wire, codec, proto};
 use parking_lot::Mutex;
@@ -92,10 +92,24 @@ impl Worker for RemoteWorker {
         self.call(WorkerCall::Push(blob, to, lane), Bytes::new()).await
     }
 
-    async fn read(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
-        let call = WorkerCall::Read(blob, range);
-        let (is_found, bytes) = self.caller.call::<bool>(&call, Bytes::new()).await?;
-        is_found.then_some(bytes)
+    /// A reply that is longer than a message would be dropped, so a long range is read in pieces.
+    async fn read(&self, blob: Blob, mut range: Range<usize>) -> Option<Bytes> {
+        let mut earlier = Vec::new();
+        loop {
+            let end = range.end.min(range.start.saturating_add(Rules::MOST_PLACED_BYTES as usize));
+            let call = WorkerCall::Read(blob, range.start..end);
+            let (is_found, piece) = self.caller.call::<bool>(&call, Bytes::new()).await?;
+            is_found.then_some(())?;
+            let is_last = end == range.end || range.start + piece.len() < end;
+            if is_last && earlier.is_empty() {
+                return Some(piece);
+            }
+            earlier.extend_from_slice(&piece);
+            if is_last {
+                return Some(earlier.into());
+            }
+            range.start = end;
+        }
     }
 
     async fn sweep(&self, sweep: Sweep) -> Result<Vec<bool>, Abstention> {

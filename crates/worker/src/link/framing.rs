@@ -14,14 +14,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use coppice_proof::MAX_WITNESS_BYTES;
+use coppice_market::Rules;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// A piece takes about half a millisecond at 1 Gbit/s. With its prefix, it fits rustls's buffer.
 const PIECE_BYTES: usize = 63 << 10;
 /// The longest message of each lane: calls, proofs and lists of digests, and witnesses.
-const LANES: [usize; 3] = [16 << 10, 4 << 20, MAX_WITNESS_BYTES as usize + (64 << 10)];
+const LANES: [usize; 3] = [16 << 10, 4 << 20, Rules::MOST_PLACED_BYTES as usize + (64 << 10)];
 /// The bytes that may wait in each lane. Senders of more wait their turn, and can still give up.
 const QUEUED_BYTES: [usize; 3] = [16 << 20, 16 << 20, LANES[2]];
 const WRITE_BUFFER_BYTES: usize = 32 << 10;

@@ -103,10 +103,32 @@ impl Storage {
 
     /// A blob's bytes from a remote worker or a peer.
     pub(super) async fn find(&self, blob: Blob) -> Option<Content> {
-        let own = self.workers.read_remote(blob, WHOLE).await.map(Content::new);
-        match own.filter(|content| content.blob() == blob) {
-            None => self.download(self.peers.all(), &Request::Blob(blob.digest), blob).await,
-            own => own,
+        let own = async {
+            let content = Content::new(self.workers.read_remote(blob, WHOLE).await?);
+            (content.blob() == blob).then_some(content)
+        };
+        let request = Request::Blob(blob.digest);
+        self.own_or_theirs(own, self.download(self.peers.all(), &request, blob)).await
+    }
+
+    /// What this node's `own` workers give, or else what its peers do. A disk that hangs may have the
+    /// only copy, so it is still asked, but the peers are then asked at the same time.
+    pub(super) async fn own_or_theirs<T>(
+        &self,
+        own: impl Future<Output = Option<T>>,
+        theirs: impl Future<Output = Option<T>>,
+    ) -> Option<T> {
+        if !self.workers.has_hung_disk() {
+            return match own.await {
+                None => theirs.await,
+                found => found,
+            };
+        }
+        tokio::select! {
+            biased;
+            Some(found) = own => Some(found),
+            Some(found) = theirs => Some(found),
+            else => None,
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Blob, Span, is_long};
+use coppice_market::{Blob, Rules, Span, is_long};
 use coppice_proof::MachineName;
 use coppice_worker::{Abstention, Lane, Origin, Source, Worker};
 use futures::stream::{self, FuturesUnordered, StreamExt};
@@ -63,10 +63,8 @@ impl Storage {
             return self.read(blob).await;
         }
         let _turn = self.fetching.lock(blob.digest).await;
-        let bytes = match self.read_own(blob).await {
-            None => self.download_placed(blob).await.map(Content::into_bytes),
-            own => own,
-        };
+        let theirs = async { self.download_placed(blob).await.map(Content::into_bytes) };
+        let bytes = self.own_or_theirs(self.read_own(blob), theirs).await;
         self.workers.built_in.release(blob);
         bytes.ok_or(Unavailable::Blob(blob.digest))
     }
@@ -138,7 +136,7 @@ impl Storage {
 
     async fn restore_one(&self, blob: Blob, sources: Vec<Source>) -> bool {
         let at = self.workers.next();
-        if !at.is_remote() {
+        if !at.is_remote() || blob.size > Rules::MOST_PLACED_BYTES {
             return self.mend(blob).await.is_ok();
         }
         let _budget =

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Blob, LeaseTime, Span};
+use coppice_market::{Blob, LeaseTime, Rules, Span};
 use coppice_proof::{Digest, MachineName, Task};
 use coppice_worker::blobs::{Content, WHOLE};
 use coppice_worker::link::MAX_WORKERS;
@@ -39,7 +39,7 @@ pub(super) use self::transport::BuiltInTransport;
 
 /// A worker with less free space than the longest placed blob is given no new blobs.
 const LEAST_FREE_BYTES: u64 = 64 << 20;
-/// A worker whose write has waited this long for the disk counts as lost, until the write ends.
+/// A worker whose read or write has waited this long for the disk counts as lost, until that ends.
 const HUNG_DISK: Span = Span::seconds(10);
 /// The longest wait for a remote worker's disk. A gateway waits no longer for a verdict.
 const DISK_PATIENCE: Duration = Duration::from_secs(30);
@@ -249,6 +249,11 @@ impl Workers {
         self.remote().filter(|(_, status)| is_open(status)).collect()
     }
 
+    /// Whether a remote worker's disk hangs.
+    pub(super) fn has_hung_disk(&self) -> bool {
+        self.remote().any(|(_, status)| status.disk_delay >= HUNG_DISK)
+    }
+
     /// The remote worker with this name, or without a name the built-in worker.
     pub fn named(&self, name: Option<MachineName>) -> Option<WorkerHandle> {
         let Some(name) = name else { return Some(self.built_in_handle()) };
@@ -304,7 +309,8 @@ impl Workers {
                 Ok(()) => return Ok(()),
                 Err(failure) => {
                     let content = self.content(body).await.ok_or(failure)?;
-                    (self.next_besides(at), content)
+                    let fits = blob.size <= Rules::MOST_PLACED_BYTES;
+                    (if fits { self.next_besides(at) } else { self.built_in_handle() }, content)
                 }
             },
         };
