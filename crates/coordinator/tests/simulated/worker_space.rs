@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_client::{Operator, Signer};
-use coppice_market::{Blob, Instruction, Registration};
+use coppice_market::{Blob, Instruction, Registration, Rules};
 use coppice_proof::{
     BatchId, Depth, GuestProgram, Plan, Sequence, Settings, StandInSettings, Work,
 };
@@ -55,7 +55,11 @@ async fn short_proofs_must_fit_the_coordinators_own_disk() {
     let (stage, _host) = cramped(300 * MIB).await;
     let terms = terms(&stage, SHORT_PROOF_BYTES, 10).await;
     let batches = accepted(&stage, terms, transactions().bytes().clone(), 30).await;
-    assert!(batches > 0 && batches * 2047 * u64::from(SHORT_PROOF_BYTES) < 300 * MIB, "{batches}");
+    let job_bytes = u64::from(SHORT_PROOF_BYTES) + Rules::MEMO_BYTES_PER_LEASE;
+    assert!(
+        batches > 0 && batches * 2047 * job_bytes < 150 * MIB,
+        "one operator gets half: {batches}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
