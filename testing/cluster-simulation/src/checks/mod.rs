@@ -12,6 +12,7 @@ mod gate;
 mod history_copies;
 mod last_call;
 mod liveness;
+mod own_copies;
 mod receipts;
 mod recovery;
 mod redundancy;
@@ -31,6 +32,7 @@ use self::gate::Gates;
 use self::history_copies::HistoryCopies;
 use self::last_call::LastCalls;
 use self::liveness::Liveness;
+use self::own_copies::OwnCopies;
 use self::receipts::Receipts;
 pub(crate) use self::recovery::Recovery;
 use self::redundancy::Redundancy;
@@ -52,6 +54,7 @@ pub(crate) struct Inspector {
     history_copies: HistoryCopies,
     last_calls: LastCalls,
     liveness: Liveness,
+    own_copies: OwnCopies,
     receipts: Receipts,
     redundancy: Redundancy,
     service: Service,
@@ -77,6 +80,8 @@ impl Inspector {
                 .map_err(broke("gaps_are_told"))?;
             let watermark = self.receipts.inspect_watermark(&world.host(number), &node);
             watermark.map_err(broke("watermarks_are_true"))?;
+            let copies = self.own_copies.inspect(world, &world.host(number), &node);
+            copies.map_err(broke("keeps_its_copies"))?;
             self.verdicts.inspect(number, &node);
             space::inspect_reservation(world, &node).map_err(broke("space_is_reserved"))?;
             node.inspect(|market, applied| {

@@ -20,7 +20,7 @@ use crate::world::World;
 /// How long a blob that was found on a majority is trusted to stay there.
 const RECOUNT_AFTER: Duration = Duration::from_secs(2);
 /// The same where there are workers, whose blobs are repaired in less than that.
-const RECOUNT_WORKERS_AFTER: Duration = Duration::from_millis(250);
+pub(super) const RECOUNT_WORKERS_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Redundancy {
@@ -82,8 +82,11 @@ fn majority_has_entry(world: &World, voters: &Proposal, index: LogIndex) -> bool
 }
 
 fn may_hold(host: &Host, blob: Blob) -> bool {
-    !host.has_everything()
-        || is_synced_on(&host.disks.storage, blob)
+    !host.has_everything() || has_copy(host, blob)
+}
+
+pub(super) fn has_copy(host: &Host, blob: Blob) -> bool {
+    is_synced_on(&host.disks.storage, blob)
         || host.workers.iter().any(|it| is_synced_on(&it.disk, blob) && !it.disowns(blob))
 }
 
