@@ -139,7 +139,7 @@ class Lab(Cluster):
             status = 2
             try:
                 broken = await main() or []
-                print("BROKEN: " + "; ".join(broken) if broken else "held")
+                print("BROKEN: " + "; ".join(broken).replace("\n", " ") if broken else "held")
                 status = 1 if broken else 0
             except BaseException:
                 traceback.print_exc()
