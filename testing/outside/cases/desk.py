@@ -99,9 +99,16 @@ class Desk(Council):
         newest = self.cli("--version").split()[1]
         while (release := self.status(0)["version"]) != newest:
             for n in self.nodes[: len(self.nodes) // 2 + 1]:
-                await self.must("coordinator", "upgrade", "--config", f"n{n}/node.toml")
+                await self.consent_to_upgrade(n)
             await self.see(90, lambda: all(self.status(n).get("version", release) != release for n in self.nodes), "the switch")
             assert await self.healthy() is not None
+
+    async def consent_to_upgrade(self, n):
+        """Just after a switch, the node's snapshot may still be that of the release before."""
+        end = time.time() + 90
+        while (answer := await self.attempt("coordinator", "upgrade", "--config", f"n{n}/node.toml")).status != 0:
+            assert "snapshot is from another version" in answer.err and time.time() < end, answer
+            await asyncio.sleep(3)
 
     async def attempt(self, *words, program=None, limit=120, machine=()):
         command = list(map(str, [*machine, program or self.binary, *words]))

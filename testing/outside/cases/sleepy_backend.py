@@ -1,0 +1,89 @@
+"""sleepy_backend.py SCHEMA [FLAW_FILE]: a backend whose costs are waits. A rollup's settings are "proof_bytes,prove_ms,check_ms".
+
+SCHEMA is a folder with backend_pb2.py. While FLAW_FILE says `fails`, checks answer `failed`. A number there multiplies their time.
+"""
+
+import hashlib, importlib, os, pathlib, random, sys, threading, time
+
+sys.path.insert(0, sys.argv[1])
+pb, lock, cancels = importlib.import_module("backend_pb2"), threading.Lock(), {}
+SEAL = 96
+
+
+def digest(*parts):
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def costs(profile):
+    return list(map(int, (profile.settings or b"96,1,0").split(b",")))
+
+
+def seal(task):
+    return digest(task.SerializeToString(deterministic=True)) + task.transactions + task.after
+
+
+def describe(batch):
+    data, ends, leaves, work = batch.transactions, [0], 2**batch.profile.depth, costs(batch.profile)[1]
+    while (at := ends[-1]) < len(data):
+        ends.append(at + 4 + int.from_bytes(data[at : at + 4], "big"))
+    manifest = pb.Manifest(start=batch.start, transaction_count=len(ends) - 1, leaf_work_ms=work, merge_work_ms=max(1, work // 2))
+    state, bounds = batch.start, [ends[i * (len(ends) - 1) // leaves] for i in range(leaves + 1)]
+    for start, end in zip(bounds, bounds[1:]):
+        covered = digest(data[start:end])
+        manifest.leaves.add(transactions=covered, after=(state := digest(state, covered)), input_end=end)
+    row = [leaf.transactions for leaf in manifest.leaves]
+    while len(row) > 1:
+        manifest.merges.extend(row := [digest(*pair) for pair in zip(row[::2], row[1::2])])
+    return manifest
+
+
+def check(proof):
+    flaw = pathlib.Path(sys.argv[2]).read_text() if sys.argv[2:] else ""
+    if flaw == "fails":
+        return dict(failed="out of memory")
+    time.sleep(costs(proof.task.profile)[2] / 1000 * float(flaw or 1))
+    return dict(proof_id=digest(seal(proof.task))) if proof.bytes[:SEAL] == seal(proof.task) else dict(rejected="another seal")
+
+
+def handle(kind, call, cancel):
+    match kind:
+        case "hello":
+            return dict(greeting=dict(protocol=1, name="sleepy", version="1", identity=digest(b"sleepy")))
+        case "validate" if call.wants_declaration:
+            size, _, check_ms = costs(call)
+            return dict(declaration=dict(proof_bytes=size, max_proof_bytes=size, check_micros=max(100, check_ms * 1000)))
+        case "validate" | "ping":
+            return dict(done={})
+        case "describe":
+            return dict(manifest=describe(call))
+        case "prove_leaf" | "merge":
+            size, work, _ = costs(call.task.profile)
+            is_cancelled = cancel.wait(work / (1000 if kind == "prove_leaf" else 2000) * random.uniform(0.85, 1))
+            return dict(cancelled={}) if is_cancelled else dict(proof=seal(call.task).ljust(size, b"\1"))
+        case "check":
+            return check(call)
+        case "check_final":
+            end = describe(call.batch).leaves[-1].after
+            return dict(state=end) if call.proof[SEAL - 32 : SEAL] == end else dict(rejected="another end")
+    return dict(failed="no such call")
+
+
+def answer(call, cancel):
+    kind = call.WhichOneof("kind")
+    try:
+        reply = pb.Reply(id=call.id, **handle(kind, getattr(call, kind), cancel)).SerializeToString()
+    except Exception as error:
+        reply = pb.Reply(id=call.id, failed=repr(error)).SerializeToString()
+    del cancels[call.id]
+    with lock:
+        sys.stdout.buffer.writelines([len(reply).to_bytes(4, "big"), reply])
+        sys.stdout.buffer.flush()
+
+
+while head := sys.stdin.buffer.read(4):
+    call = pb.Call.FromString(sys.stdin.buffer.read(int.from_bytes(head, "big")))
+    if call.HasField("cancel"):
+        cancels.get(call.id, threading.Event()).set()
+    else:
+        threading.Thread(target=answer, args=[call, cancels.setdefault(call.id, threading.Event())], daemon=True).start()
+os._exit(0)
