@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Runs the cases in cases/, each in a network namespace of its own, and says which are broken.
 
-    cargo xtask outside cases [-j N] [--logs DIR] [WORD ...]
+    cargo xtask outside cases [-j N] [--control] [--logs DIR] [WORD ...]
 
 Run it as root. A WORD picks the rows of cases/LIST that have it as their group or their script.
+`--control` leaves each trigger out, in the group `open`.
 COPPICE names another program than the release build, and ROGUE one built with cases/rogue.patch.
 The exit status is 1 unless every case held. A case that could not run has not held.
 """
@@ -83,6 +84,7 @@ def run(interpreter, log, until, script, *arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("-j", type=int, default=max(1, os.cpu_count() // 8), help="cases at once")
+    parser.add_argument("--control", action="store_true", help="give each script the argument `control`")
     parser.add_argument("--logs", type=pathlib.Path, default=pathlib.Path("target/cases"))
     parser.add_argument("--until", type=float, default=math.inf, help="stop at this time, in seconds since 1970")
     parser.add_argument("--never-fail", action="store_true", help="exit with 0 whatever the verdicts are")
@@ -102,7 +104,7 @@ def main():
         return verdict
 
     with concurrent.futures.ThreadPoolExecutor(options.j) as pool:
-        verdicts = list(pool.map(report, chosen))
+        verdicts = list(pool.map(report, [row + ["control"] * options.control for row in chosen]))
     print(f"of {len(verdicts)} cases: {verdicts.count('held')} held, {verdicts.count('BROKEN')} broken, {verdicts.count('NOT RUN')} not run")
     return verdicts.count("held") < len(verdicts) and not options.never_fail
 

@@ -1,6 +1,6 @@
 """The audit of release 0.1.0 passes on an honest upgraded network whose rules were never amended.
 
-Release 0.2.0 asked for the auditors' upgrade only before you "amend the rules".
+CHANGELOG.md asks for the auditors' upgrade only before you "amend the rules".
 
 A network of 0.1.0 is upgraded, and somebody registers a rollup with a program. With `control`, that rollup has no program.
 """

@@ -48,7 +48,7 @@ def check(proof):
 def handle(kind, call, cancel):
     match kind:
         case "hello":
-            return dict(greeting=dict(protocol=1, name="sleepy", version="1", identity=digest(b"sleepy")))
+            return dict(greeting=dict(protocol=1, name="sleepy", version="1", takes_uneven_trees=True, identity=digest(b"sleepy")))
         case "validate" if call.wants_declaration:
             size, _, check_ms = costs(call)
             return dict(declaration=dict(proof_bytes=size, max_proof_bytes=size, check_micros=max(100, check_ms * 1000)))

@@ -3,8 +3,8 @@
 Must hold (docs/api.md): the check of the next proof gives "`profile_changed` when a batch has a proof system or settings that the
 caller has not accepted", and never `bad_proof` for a good proof. With `control`, the operator has not changed its window.
 
-With `abandoned`, it must hold that `wait_final` ends for the operator's own batch, which was abandoned at a terminal just before the
-call. With `abandoned control`, the abandon comes just after the call.
+Then its `wait_final` must end for its own batch, which was abandoned at a terminal just before the call. With `control`,
+the abandon comes just after the call.
 
 It builds sdk_operator.rs against crates/client, from crates that cargo has already fetched.
 """
@@ -47,11 +47,12 @@ async def call(command):
 
 
 async def wait_for_abandoned():
+    L.quit("farm")
     assert await call("submit") == "ok"
-    early = CONTROL and L.create_task(call("wait 0"))
+    early = CONTROL and L.create_task(call("wait 2"))
     await asyncio.sleep(3)
-    await L.must("batch", "abandon", "heron/0")
-    return ["wait_final gave no answer in 45 s for an abandoned batch"] * (await (early or call("wait 0")) == "no answer")
+    await L.must("batch", "abandon", "heron/2")
+    return ["wait_final gave no answer in 45 s for an abandoned batch"] * (await (early or call("wait 2")) == "no answer")
 
 
 async def check_after_change():
@@ -73,7 +74,7 @@ async def main():
     await L.must("rollup", "register", "heron", "--depth", 1, "--leaf-work", "10ms", "--merge-work", "10ms")
     command = [program, L.urls(), L.folder / "wallets/keystores/default", "heron"]
     L.running["operator"] = subprocess.Popen(command, env=L.env(), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    return await (wait_for_abandoned() if "abandoned" in sys.argv else check_after_change())
+    return await check_after_change() + await wait_for_abandoned()
 
 
 L.run(main)
