@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::bundle::{BundleId, Numbering};
 use crate::error::Alarm;
 use crate::fork::{Forks, Lineage};
-use crate::gate::forgotten::FloorEras;
+use crate::gate::floor_eras::FloorEras;
 use crate::gate::{Freshness, Report, Roster};
 use crate::member::Boot;
 use crate::peers::complaint_ledger::Complaints;

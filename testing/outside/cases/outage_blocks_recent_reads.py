@@ -21,7 +21,7 @@ async def main():
     serial, began = (await payer.call("GetMarket", Empty())).answer.supply.next_serial, time.time()
     [lease] = await L.forge(1, lambda: bytes(347 if CONTROL else 348))
     await asyncio.sleep(3)
-    L.s3(is_out=True)
+    L.s3(errors=[["*", "", 503, -1]])
     await asyncio.sleep(8)
     assert await L.healthy() is not None
 

@@ -20,7 +20,7 @@ async def main():
     L.daemon("farm", "--slots", 4, "--refuse", "bulk")
     await L.age()
 
-    L.s3(is_out=True)
+    L.s3(errors=[["*", "", 503, -1]])
     await asyncio.sleep(4)
     assert await L.healthy() is not None
     if (answer := await L.attempt("batch", "submit", "batch.txt", "--timeout", "30s")).status != 0:

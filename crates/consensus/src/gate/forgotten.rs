@@ -15,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
+use super::floor_eras::FloorEras;
 use super::survey::Round;
 use super::{PROBE_TIMEOUT, ROUND_PAUSE};
 use crate::node::Node;
@@ -57,17 +58,6 @@ pub(super) async fn has_a_peer_listened(node: &Node, round: &Round, contacts: &M
         }
     }
     false
-}
-
-/// The eras for which a node's floor holds.
-#[derive(Default)]
-pub(crate) enum FloorEras {
-    /// The node is not catching up.
-    #[default]
-    NoFloor,
-    Learnt(Eras),
-    /// The eras have changed. Even if they change back, the node has given up its incarnation.
-    GivenUp,
 }
 
 /// Whether this node is catching up to a floor that it learnt under other eras than the present ones.

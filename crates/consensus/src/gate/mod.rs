@@ -28,6 +28,7 @@ mod barrier;
 pub(crate) mod comparison;
 mod disk_report;
 pub(crate) mod fence;
+pub(crate) mod floor_eras;
 pub(crate) mod forgotten;
 mod incarnation;
 mod mark;
@@ -50,8 +51,9 @@ use tokio::time::{Instant, sleep};
 use self::attestation::most_others;
 use self::barrier::Barriers;
 use self::fence::PartialSurvey;
+use self::floor_eras::FloorEras;
 use self::forgotten::{
-    FloorEras, has_assurance, is_floor_outdated, others_are_a_majority, under_steady_eras, until,
+    has_assurance, is_floor_outdated, others_are_a_majority, under_steady_eras, until,
 };
 pub(crate) use self::incarnation::{Incarnation, Incarnations, Run, Stamp};
 pub use self::mark::Footnote;

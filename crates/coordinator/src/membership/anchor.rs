@@ -28,7 +28,6 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::later_era::MOST_KEPT;
 use super::{POLL_INTERVAL, Reconfigurer};
 use crate::machine::Lane;
 use crate::peers::{Confirmation, Topic, node_id};
@@ -37,6 +36,8 @@ use crate::peers::{Confirmation, Topic, node_id};
 pub(super) const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause between rounds while the boot gate waits for them.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How many promotions an answer shows: the first that counts, and the latest.
+const MOST_SHOWN: usize = 2;
 
 /// What a coordinator says when it is asked who the members are.
 #[derive(Serialize, Deserialize)]
@@ -67,7 +68,7 @@ impl Reconfigurer {
         let call = self.peers.call(peer, Lane::Control, question);
         let answer = timeout(ASKING_INTERVAL, call).await.ok()?.ok()?;
         let (standing, mut rest): (Standing, _) = postcard::take_from_bytes(&answer).ok()?;
-        for _ in 0..MOST_KEPT {
+        for _ in 0..MOST_SHOWN {
             let Ok((proof, after)) = postcard::take_from_bytes(rest) else { break };
             self.hear_promotion(proof);
             rest = after;

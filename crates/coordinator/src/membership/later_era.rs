@@ -30,8 +30,6 @@ use super::{POLL_INTERVAL, Reconfigurer};
 /// silence within a second, asks it for a second, and then needs a new connection for the introduction.
 pub(super) const LISTENING: Duration = Duration::from_secs(3);
 
-/// The first promotion that counts, and the latest.
-pub(super) const MOST_KEPT: usize = 2;
 /// How many of a chain's last changes are checked. A stranger's chain may be of any length.
 const LAST_TRIED: usize = 4;
 

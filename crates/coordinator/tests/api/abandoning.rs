@@ -165,8 +165,7 @@ async fn the_first_batch_after_an_abandon_needs_no_old_history() -> Result<()> {
     operator.submit(&transactions("first")).await?;
     operator.abandon(Sequence(0)).await?;
     proxies.follow(|call| async move {
-        let is_of_new_batch =
-            || call.read::<proto::BatchQuery, BatchQuery>().epoch == Some(Epoch(1));
+        let is_of_new_batch = || call.read::<proto::BatchId, BatchQuery>().epoch == Some(Epoch(1));
         match call.method() == "GetBatch" && !is_of_new_batch() {
             true => call.fail(ApiError::unavailable("the store is out")),
             false => call.forward().await,
