@@ -6,6 +6,16 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Lost data, and damage that lasts
 
+- [One restored founder of three forked the network](restored-founder-forks.md)
+- [A restored node kept only the first of two changes, and forked](second-proof-dropped.md)
+- [A member that missed a change can start the old era with restored machines](absent-member-and-restores.md)
+- [Giving up the history stores lost final proofs](proofs-only-in-the-store.md)
+- [A drain ended with 0 while its worker had the only copies](drain-without-evidence.md)
+- [A batch became final though its proof could never be read](final-before-safe.md)
+- [Six failed requests made a wiped node overwrite its catalog](unread-catalog-overwritten.md)
+- [A node said that it was whole before it had looked into its store](whole-before-seeing-the-store.md)
+- [A blob that moved slowly could be pruned at both ends](moved-blob-pruned-twice.md)
+- [A late copy of an upload marked a program as stored that nobody had](late-copy-of-a-programs-upload.md)
 - [After one power cut to all, no node had the ledger or the final proofs](power-cut-loses-history.md)
 - [After one flipped bit a node left ledger entries out, or stopped at every start](history-with-a-hole.md)
 - [Five seconds of failed syncs lost final proofs at the next reboot](failed-sync.md)
@@ -47,6 +57,11 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [The SDK said `Ok` for an order that it never made](old-answer-to-a-new-order.md)
+- [A batch was "refused", and then admitted and paid for](refusals-that-no-longer-last.md)
+- [Two `rollup set-terms` both succeeded, and one was undone](terms-lost-update.md)
+- [The repeat of an accepted batch was refused as too large](repeat-after-limit-cut.md)
+- [A suspended or failing batch was not listed as at risk](held-up-batch-not-at-risk.md)
 - [A batch of a suspended proof system could become final](suspended-batch-became-final.md)
 - [An audit passed just after a full audit had failed](audit-passed-after-a-failure.md)
 - [`WatchTree` failed when an offer ended without a record](tree-stream-lost-an-offer.md)
@@ -96,6 +111,22 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [One amendment made every coordinator panic, for good](price-cut-with-resume.md)
+- [One prover's `--refuse` stopped every offer](rejected-offer-stops-all.md)
+- [With workers, accepted batches filled every coordinator's disk](workers-space-for-short-proofs.md)
+- [A consent to move the leader stopped the network, and old logs never found a member that had moved](moved-member.md)
+- [On slow disks a lost leader was not replaced](elections-on-slow-disks.md)
+- [A large snapshot never crossed a slow link](snapshot-on-a-slow-link.md)
+- [A node that was catching up stopped, as if its key had run elsewhere](eras-change-back.md)
+- [A wiped node with a history store fell back to 0.1.1, which exited](later-settings-stop-fallback.md)
+- [One lost proof ended all changes of members, and a sole copy was never copied](lost-proof-froze-the-members.md)
+- [Nodes that had each lost a group waited for one another](lost-groups-wait-for-each-other.md)
+- [A worker whose reads hung stayed a holder, and a hung disk held repair up](hung-worker-disk.md)
+- [An upload that had met a full worker was sent there for ever](full-worker-keeps-upload.md)
+- [A proof of over 64 MiB could not leave its worker](proof-longer-than-a-message.md)
+- [One unreadable catalog disabled the whole store](unreadable-catalog-as-outage.md)
+- [While the store was out, a submission and two recent reads failed](recent-work-needed-the-store.md)
+- [An audit could not finish when the store took 50 ms a request](audit-on-a-distant-store.md)
 - [A removed key can name a stranger to a node that is cut off, and the stranger can then stop the network](keys-named-by-a-removed-key.md)
 - [Free announcements stalled every replica](announcements-woke-every-panel.md)
 - [A backend that was out for a moment idled its daemon for good](backend-flicker.md)
@@ -186,6 +217,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
+- [Honest provers were slashed when no coordinator could read their batch](unreadable-batch-slash.md)
+- [A daemon with one URL could not restart while that coordinator was down](founders-never-noted.md)
 - [One prover could put off everybody's slashes](slashes-put-off.md)
 - [A leader that kept a proof out of the log had its prover slashed](censored-proof-slashed.md)
 - [A leader that censors one account goes on leading](censoring-leader.md)
