@@ -51,8 +51,7 @@ fn checked(file: &[u8]) -> Option<&[u8]> {
 }
 
 fn decode(state: &[u8]) -> Result<Handover, NodeError> {
-    let tree = ciborium::from_reader(state).map_err(|error| error.to_string());
-    tree.and_then(migrate).map_err(NodeError::Migration)
+    migrate(state.to_vec().into()).map_err(NodeError::Migration)
 }
 
 /// Deletes what the earlier releases have left, if anything.

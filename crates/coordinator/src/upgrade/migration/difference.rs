@@ -1,36 +1,31 @@
-//! Where two trees of values differ.
+//! Where two trees differ.
 
-use ciborium::Value;
+use std::collections::BTreeMap;
 
-/// The path to the first difference, such as `.market.rules.order_fee`. The order of fields is free.
-/// Each value is visited once.
-pub(super) fn first_difference(left: &Value, right: &Value) -> Option<String> {
+use super::tree::{Tree, name_of};
+
+/// Fails with the path to the first difference, such as `.market.rules.order_fee`. The order of fields
+/// is free. Parts with the same bytes stay packed.
+pub(super) fn check_equal(mut left: Tree, mut right: Tree) -> Result<(), String> {
+    if matches!((&left, &right), (Tree::Packed(left), Tree::Packed(right)) if left == right) {
+        return Ok(());
+    }
+    left.unpack().and(right.unpack()).map_err(|_| String::new())?;
     match (left, right) {
-        (Value::Map(left), Value::Map(right)) => {
-            let changed = left.iter().enumerate().find_map(|(place, (key, left))| {
-                let right = find(right, key, place);
-                Some((key, right.map_or(Some(String::new()), |it| first_difference(left, it))?))
-            });
-            let added = || {
-                let mut keys = right.iter().map(|entry| &entry.0).enumerate();
-                Some((
-                    keys.find(|&(place, key)| find(left, key, place).is_none())?.1,
-                    String::new(),
-                ))
-            };
-            let (key, rest) = changed.or_else(added)?;
-            Some(format!(".{}{rest}", key.as_text().unwrap_or("*")))
+        (Tree::Map(left), Tree::Map(right)) => {
+            let under = |key: &[u8], rest: &str| format!(".{}{rest}", name_of(key).unwrap_or("*"));
+            let mut right = BTreeMap::from_iter(right);
+            for (key, left) in left {
+                let right = right.remove(&key).ok_or_else(|| under(&key, ""))?;
+                check_equal(left, right).map_err(|rest| under(&key, &rest))?;
+            }
+            right.keys().next().map_or(Ok(()), |added| Err(under(added, "")))
         }
-        (Value::Array(left), Value::Array(right)) if left.len() == right.len() => {
-            left.iter().zip(right).enumerate().find_map(|(place, (left, right))| {
-                Some(format!("[{place}]{}", first_difference(left, right)?))
+        (Tree::List(left), Tree::List(right)) if left.len() == right.len() => {
+            left.into_iter().zip(right).enumerate().try_for_each(|(place, (left, right))| {
+                check_equal(left, right).map_err(|rest| format!("[{place}]{rest}"))
             })
         }
-        _ => (left != right).then(String::new),
+        _ => Err(String::new()),
     }
-}
-
-/// A large map has the same order on both sides, so its keys are found at their `usual` place.
-fn find<'a>(map: &'a [(Value, Value)], key: &Value, usual: usize) -> Option<&'a Value> {
-    map.get(usual).into_iter().chain(map).find(|entry| entry.0 == *key).map(|entry| &entry.1)
 }

@@ -1,13 +1,13 @@
 //! Release 0.2 kept one sum of reserved bytes. Both sums start from nothing here, and are counted
 //! again from the open batches once every step has run.
 
-use ciborium::Value;
 use coppice_market::Footprint;
 
-use super::tree::{MARKET, each_batch, insert, remove};
+use super::edits::{MARKET, each_batch, insert, remove};
+use super::tree::Tree;
 
-pub(super) fn step(state: &mut Value) -> Result<(), String> {
-    let reset = |tree: &mut Value, path: &str| {
+pub(super) fn step(state: &mut Tree) -> Result<(), String> {
+    let reset = |tree: &mut Tree, path: &str| {
         remove(tree, path)?;
         insert(tree, path, Footprint::default())
     };

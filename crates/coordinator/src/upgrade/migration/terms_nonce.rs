@@ -1,9 +1,8 @@
 //! A rollup knows from which of its operator's nonces its terms date. No batch has expired by that yet.
 
-use ciborium::Value;
+use super::edits::{ROLLUPS, insert};
+use super::tree::Tree;
 
-use super::tree::{ROLLUPS, insert};
-
-pub(super) fn step(state: &mut Value) -> Result<(), String> {
+pub(super) fn step(state: &mut Tree) -> Result<(), String> {
     insert(state, &format!("{ROLLUPS}.succession.terms_nonce"), 0)
 }

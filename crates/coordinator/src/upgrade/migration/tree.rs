@@ -1,73 +1,99 @@
-//! The edits of which steps are made.
+//! A state in CBOR, which is taken apart only as far as a step reaches.
 //!
-//! A path is names joined by dots, such as `snapshot.market.rules.order_fee`. `*` stands for every
-//! item of a list or value of a map. A name with a capital is an enum's variant, and passes over the
-//! other variants. Every path passes over `None`. Any other name that is missing is an error.
+//! A value for every number and name would take ten times the memory of the market itself.
 
-use ciborium::Value;
+use bytes::Bytes;
+use minicbor::data::Type;
+use minicbor::{Decoder, Encoder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(super) const MARKET: &str = "snapshot.market";
-pub(super) const ROLLUPS: &str = "snapshot.market.rollups.by_name.*";
+/// One CBOR item. It encodes the same value whichever of its parts are packed.
+#[derive(Clone)]
+pub(super) enum Tree {
+    Packed(Bytes),
+    List(Vec<Tree>),
+    /// Its keys stay packed.
+    Map(Vec<(Bytes, Tree)>),
+}
 
-type Edit<'a> = &'a mut dyn FnMut(&mut Value) -> Result<(), String>;
+impl Tree {
+    pub(super) fn of(value: &impl Serialize) -> Tree {
+        Tree::Packed(encode(value))
+    }
 
-/// Edits every value at `path`.
-pub(super) fn each(tree: &mut Value, path: &str, edit: Edit) -> Result<(), String> {
-    let (name, rest) = path.split_once('.').unwrap_or((path, ""));
-    match (name, tree) {
-        (_, Value::Null) => Ok(()),
-        ("", tree) => edit(tree),
-        ("*", Value::Array(items)) => items.iter_mut().try_for_each(|it| each(it, rest, edit)),
-        ("*", Value::Map(map)) => map.iter_mut().try_for_each(|(_, it)| each(it, rest, edit)),
-        (_, tree) => match field(tree, name) {
-            Ok(value) => each(value, rest, edit),
-            Err(_) if name.starts_with(char::is_uppercase) => Ok(()),
-            Err(missing) => Err(missing),
-        },
+    pub(super) fn read<T: DeserializeOwned>(&self) -> Result<T, String> {
+        let mut bytes = Vec::new();
+        self.write(&mut bytes);
+        ciborium::from_reader(&bytes[..]).map_err(|error| error.to_string())
+    }
+
+    pub(super) fn is_none(&self) -> bool {
+        matches!(self, Tree::Packed(bytes) if Decoder::new(bytes).null().is_ok())
+    }
+
+    /// Takes a packed list or map apart, by one level.
+    pub(super) fn unpack(&mut self) -> Result<&mut Tree, String> {
+        if let Tree::Packed(bytes) = self {
+            *self = split(bytes).map_err(|error| error.to_string())?;
+        }
+        Ok(self)
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        match self {
+            Tree::Packed(bytes) => out.extend_from_slice(bytes),
+            Tree::List(items) => {
+                Encoder::new(&mut *out).array(items.len() as u64).expect("a vector takes it all");
+                items.iter().for_each(|item| item.write(out));
+            }
+            Tree::Map(entries) => {
+                Encoder::new(&mut *out).map(entries.len() as u64).expect("a vector takes it all");
+                for (key, value) in entries {
+                    out.extend_from_slice(key);
+                    value.write(out);
+                }
+            }
+        }
     }
 }
 
-/// Edits every batch in the state: those that are open, and those that are abandoned but still have leases.
-pub(super) fn each_batch(state: &mut Value, edit: Edit) -> Result<(), String> {
-    each(state, &format!("{ROLLUPS}.batches.*"), edit)?;
-    each(state, &format!("{ROLLUPS}.abandoned.*"), edit)
+pub(super) fn encode(value: &impl Serialize) -> Bytes {
+    let mut bytes = Vec::new();
+    ciborium::into_writer(value, &mut bytes).expect("our types have a CBOR form");
+    bytes.into()
 }
 
-/// Adds the field that `path` ends with, with the same value in every place.
-pub(super) fn insert(tree: &mut Value, path: &str, value: impl Serialize) -> Result<(), String> {
-    let (parents, name) = path.rsplit_once('.').unwrap_or(("", path));
-    let value = Value::serialized(&value).map_err(|error| error.to_string())?;
-    each(tree, parents, &mut |parent| {
-        if field(parent, name).is_ok() {
-            return Err(format!("the field `{name}` is there already"));
+/// The name of the field that has this key, if the map is a struct.
+pub(super) fn name_of(key: &[u8]) -> Option<&str> {
+    Decoder::new(key).str().ok()
+}
+
+fn split(bytes: &Bytes) -> Result<Tree, minicbor::decode::Error> {
+    let mut decoder = Decoder::new(bytes);
+    let next = |decoder: &mut Decoder| {
+        let start = decoder.position();
+        decoder.skip().map(|()| bytes.slice(start..decoder.position()))
+    };
+    // `bytes` is one whole item, so its parts end with it, or with the mark of an indefinite length.
+    let has_more = |decoder: &Decoder| decoder.datatype().is_ok_and(|it| it != Type::Break);
+    match decoder.datatype()? {
+        Type::Array | Type::ArrayIndef => {
+            let mut items = Vec::new();
+            decoder.array()?;
+            while has_more(&decoder) {
+                items.push(Tree::Packed(next(&mut decoder)?));
+            }
+            Ok(Tree::List(items))
         }
-        let fields = parent.as_map_mut().ok_or_else(|| format!("no struct can take `{name}`"))?;
-        fields.push((name.into(), value.clone()));
-        Ok(())
-    })
-}
-
-/// Drops the field that `path` ends with.
-pub(super) fn remove(tree: &mut Value, path: &str) -> Result<(), String> {
-    let (parents, name) = path.rsplit_once('.').unwrap_or(("", path));
-    each(tree, parents, &mut |parent| {
-        field(parent, name)?;
-        let fields = parent.as_map_mut().expect("only a map has fields");
-        fields.retain(|(key, _)| key.as_text() != Some(name));
-        Ok(())
-    })
-}
-
-/// The value at a `path` of fields alone.
-pub(super) fn read<T: DeserializeOwned>(tree: &mut Value, path: &str) -> Result<T, String> {
-    let value = path.split('.').try_fold(tree, field)?;
-    value.deserialized().map_err(|error| format!("`{path}`: {error}"))
-}
-
-fn field<'a>(parent: &'a mut Value, name: &str) -> Result<&'a mut Value, String> {
-    let mut fields = parent.as_map_mut().into_iter().flatten();
-    let found = fields.find(|(key, _)| key.as_text() == Some(name));
-    found.map(|(_, value)| value).ok_or_else(|| format!("the field `{name}` is missing"))
+        Type::Map | Type::MapIndef => {
+            let mut entries = Vec::new();
+            decoder.map()?;
+            while has_more(&decoder) {
+                entries.push((next(&mut decoder)?, Tree::Packed(next(&mut decoder)?)));
+            }
+            Ok(Tree::Map(entries))
+        }
+        _ => Ok(Tree::Packed(bytes.clone())),
+    }
 }
