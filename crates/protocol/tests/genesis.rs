@@ -37,8 +37,8 @@ fn a_written_file_has_checksums() {
 fn a_bad_file_is_refused_with_the_name_of_its_fault() {
     let coordinator = &SMALLEST[SMALLEST.find("[[").unwrap()..];
     let faults = [
-        (SMALLEST.replace("version = 1", "version = 3"), "version = 1"),
-        (SMALLEST.replace("version = 1", "version = 3\nnovelty = 1"), "version = 1"),
+        (SMALLEST.replace("version = 1", "version = 99"), "version = 1"),
+        (SMALLEST.replace("version = 1", "version = 99\nnovelty = 1"), "version = 1"),
         (SMALLEST.replace("name", "nmae"), "nmae"),
         (SMALLEST.replace("http://", "ftp://"), "rpc_url"),
         (SMALLEST.replace("0x2c7536e", "0x2c7536E"), "checksum"),

@@ -27,9 +27,9 @@ fn a_page_of_the_first_release_has_the_same_digest_and_rows() {
         let (page, mut changes) = (EncodedPage::new(number, page), Vec::new());
         assert_eq!(encode(&page.link()), encode(&Some((number, digest))));
         page.rows(&mut changes);
-        changes.retain(
-            |it| !matches!(it, Change::Put(key, _) if matches!(decode(key), Some(Key::Mirror(..)))),
-        );
+        // Later releases add these rows, also to the pages that they find.
+        let is_added = |key: &[u8]| matches!(decode(key), Some(Key::Mirror(..) | Key::Caller(..)));
+        changes.retain(|it| !matches!(it, Change::Put(key, _) if is_added(key)));
         let puts = Vec::from_iter(rows.into_iter().map(|(key, value)| Change::Put(key, value)));
         assert_eq!(format!("{changes:?}"), format!("{puts:?}"));
     }
