@@ -111,6 +111,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [A network that had lost a proof could not reach the release that mends it](stuck-change-bars-upgrade.md)
 - [One amendment made every coordinator panic, for good](price-cut-with-resume.md)
 - [One prover's `--refuse` stopped every offer](rejected-offer-stops-all.md)
 - [With workers, accepted batches filled every coordinator's disk](workers-space-for-short-proofs.md)

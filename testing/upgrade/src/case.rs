@@ -33,6 +33,8 @@ pub(crate) enum Case {
     Lone,
     /// One node that an entry of its log has stopped for good comes back, and upgrades
     Stopped,
+    /// Three nodes of the first release lack a proof, and can end no change of members
+    Damaged,
     /// As `rolling`, from the first release and through every switch
     RollingFromFirst,
     /// As `killed`, from the first release and through every switch

@@ -39,8 +39,8 @@ impl Case {
             Self::Killed | Self::KilledFromFirst => trial.killed().await,
             Self::Split => trial.split().await,
             Self::Crashed => trial.crashed().await,
-            Self::Lone | Self::LoneFromFirst | Self::Stopped => {
-                unreachable!("a lone node needs no trial")
+            Self::Lone | Self::LoneFromFirst | Self::Stopped | Self::Damaged => {
+                unreachable!("a network with no load needs no trial")
             }
             Self::Benchmark => trial.benchmark().await,
         }

@@ -6,6 +6,7 @@
 
 mod case;
 mod cases;
+mod damaged;
 mod features;
 mod lone;
 mod network;

@@ -162,8 +162,13 @@ impl Node {
     }
 
     pub(crate) async fn start(&mut self, program: &Path) -> Result<()> {
+        self.start_with(program, "").await
+    }
+
+    pub(crate) async fn start_with(&mut self, program: &Path, flags: &str) -> Result<()> {
         assert!(self.process.is_none(), "the node is running already");
-        self.process = Some(self.terminal.start(program, "node --config node.toml").await?);
+        let line = format!("node --config node.toml {flags}");
+        self.process = Some(self.terminal.start(program, &line).await?);
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! `coppice coordinator upgrade`
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -28,6 +29,8 @@ Example:
 
 /// A node in service takes a snapshot at least every 30 s.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_mins(2);
+/// The change that a switch begins needs nobody, and takes seconds unless the nodes lack data.
+const SWITCH_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -68,13 +71,14 @@ pub(crate) async fn run(
     report(&client, &proposal, wait, output).await
 }
 
-/// The membership, once a switch to an earlier release is over. That needs nobody, and takes seconds.
+/// The membership, once a switch to an earlier release is over, or has stuck.
 async fn between_switches(client: &Client, genesis: &GenesisFile) -> Outcome<Membership> {
+    let began = Instant::now();
     loop {
         let membership = client.agreed_membership().await?;
         let [from, to] = [membership.present(), membership.latest()];
         let [from, to] = [from, to].map(|era| genesis.rules_version(era));
-        if from == to || to == VERSION {
+        if from == to || to == VERSION || began.elapsed() > SWITCH_TIMEOUT {
             return Ok(membership);
         }
         sleep(POLL).await;
@@ -98,11 +102,14 @@ fn refusal(code: &str, advice: impl std::fmt::Display) -> Outcome {
     Err(Failure::new(Exit::Refused, code, advice))
 }
 
-/// A consent would take the place of the change, and so cancel it.
+/// A consent takes the place of a change, and so cancels it. That is harmless if the change keeps the
+/// members, as a cancellation or a switch does. Under earlier rules, those never end if a proof is lost.
 fn check_members(membership: &Membership) -> Outcome {
     let advice = "a change of members is under way; let it finish or cancel it, and then upgrade. \
                   See `coppice coordinator list`";
-    if membership.transition.is_some() { refusal("change_under_way", advice) } else { Ok(()) }
+    let [present, latest] =
+        [membership.present(), membership.latest()].map(|it| BTreeSet::from_iter(&it.members));
+    if present == latest { Ok(()) } else { refusal("change_under_way", advice) }
 }
 
 /// Each consent vouches that its own node will pass the switch, so a majority will.
