@@ -8,6 +8,8 @@
 
 **Fix.** A client that has no note writes the founders'. It says whom to dial, and demands no era of any answer. Release 0.2.0 reads it and passes over it.
 At first the note also overruled a URL that answered as another network, and a test of that slip failed. It now stands in only for URLs that are down.
+An independent model, testing this fix, lost the bond again (3 runs of 3) with a daemon that was given no network id, and so read no notes.
+Such a client now turns, after a second, to the one noted network that has had a member at its URL.
 To save every URL in `prover.toml` would have mended only the daemon, and only new files.
 
 **Cost.** One synced file, at a machine's first use of a network.

@@ -1,21 +1,27 @@
 //! The client, and how one is set up.
 
-use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
+use std::{fmt, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use coppice_market::LeaseTime;
 use coppice_protocol::{ApiError, GenesisFile, NetworkId, NodeStatus, RpcUrl};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
-use tokio::{sync::OnceCell, time::Instant};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, timeout},
+};
 
 use crate::upload_line::UploadLine;
 use crate::{
     Dial, Error, Roots,
     electorate::Chains,
+    notes,
     transport::{Connector, Stub, Transport, decode, insist, no_answer, parse_url},
 };
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
+/// The given URLs have this long to name their network, which need not be the one that was noted there.
+const WAIT_FOR_GIVEN_URLS: Duration = Duration::from_secs(1);
 
 /// A handle on one network. Clones share their connections, which are made when first needed.
 #[derive(Clone)]
@@ -30,6 +36,8 @@ pub struct Client {
 
 /// What never changes about a network, and so is fetched at most once.
 struct Known {
+    /// Whom to ask for the id if all the given URLs are down.
+    stand_ins: Vec<RpcUrl>,
     id: OnceCell<NetworkId>,
     genesis: OnceCell<Arc<GenesisFile>>,
 }
@@ -92,7 +100,14 @@ impl Client {
         // A liar could make up a network in which it is the only member.
         let ask = || async {
             let started = Instant::now();
-            let told = self.transport.hedge(0, |_, stub, _| tell(stub)).await?;
+            let mut telling = pin!(self.transport.hedge(0, |_, stub, _| tell(stub)));
+            let told = match timeout(WAIT_FOR_GIVEN_URLS, &mut telling).await {
+                Ok(told) => told?,
+                Err(_) => {
+                    self.transport.enlist(&self.known.stand_ins);
+                    telling.await?
+                }
+            };
             let ids = self.transport.seconded(told, tell).await;
             self.transport.hang_up();
             match ids[..] {
@@ -191,6 +206,8 @@ impl Builder {
         }
         let seed = self.seed.unwrap_or_else(rand::random);
         let order_ids = SmallRng::seed_from_u64(self.order_id_seed.unwrap_or_else(rand::random));
+        let folder = self.anchors.as_ref().filter(|_| self.network.is_none());
+        let stand_ins = folder.and_then(|it| notes::members_beside(it, &urls)).unwrap_or_default();
         let transport = Arc::new(Transport::new(urls, self.connector, self.patience, seed));
         let mut chains = Chains::kept_in(self.anchors);
         if let Some(network) = self.network {
@@ -206,6 +223,7 @@ impl Builder {
             known: Arc::new(Known {
                 id: OnceCell::new_with(self.network),
                 genesis: OnceCell::new(),
+                stand_ins,
             }),
         })
     }

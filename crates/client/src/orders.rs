@@ -51,6 +51,9 @@ impl Signer {
             (Err(Error::Api(_)), &Instruction::AcceptRollup(name)) => {
                 self.client().agreed_rollup(name).await?.operator == self.account()
             }
+            (Err(Error::Api(_)), &Instruction::OfferRollup { rollup, to }) => {
+                Some(self.client().agreed_rollup(rollup).await?.operator) == to
+            }
             (Err(Error::Api(it)), setting) => {
                 refusal_if_in_force(setting).is_some_and(|c| it.is(c))
             }
@@ -96,7 +99,7 @@ impl Signer {
         self.find_order(|order| order.instruction == *instruction)
     }
 
-    pub(crate) fn find_order(&self, is_wanted: impl Fn(&Order) -> bool) -> Option<Order> {
+    fn find_order(&self, is_wanted: impl Fn(&Order) -> bool) -> Option<Order> {
         self.doubts.lock().0.iter().find_map(|(action, _)| match action {
             Action::Order(order) if is_wanted(order) => Some(order.clone()),
             _ => None,

@@ -35,10 +35,9 @@ pub(crate) fn supersedes(later: &Action, earlier: &Action) -> bool {
         return is_after && is_setting(later);
     }
     match earlier.instruction {
-        Faucet | Transfer { .. } | Register(_) => false,
-        Stake(_) => matches!(later, Unbond(_)),
-        Unbond(_) => matches!(later, Stake(_) | Withdraw(_)),
-        Withdraw(_) => matches!(later, Unbond(_)),
+        Faucet | Transfer { .. } | Withdraw(_) | Register(_) => false,
+        Stake(amount) => matches!(*later, Unbond(back) if back >= amount),
+        Unbond(amount) => matches!(*later, Stake(back) if back >= amount),
         Authorize(_) => matches!(later, Authorize(_) | AddHotKey(_) | RevokeHotKey(_)),
         AddHotKey(key) => matches!(later, Authorize(_)) || *later == RevokeHotKey(key),
         RevokeHotKey(key) => matches!(later, Authorize(_)) || *later == AddHotKey(key),

@@ -1,6 +1,6 @@
 //! The terms of a rollup's batches: changing them, and learning which a batch has.
 
-use coppice_market::{BatchTerms, Instruction, Order, TermsChange};
+use coppice_market::{BatchTerms, Instruction, RefusalCode, TermsChange};
 use coppice_proof::{BatchQuery, GuestProgram, Profile, RollupName, Sequence};
 use coppice_protocol::Wire;
 
@@ -74,18 +74,14 @@ impl Signer {
             let nonce = self.client().agreed_nonce(self.account()).await?;
             let agreed = self.client().agreed_rollup(rollup).await?;
             let (from, terms) = decide(&agreed)?;
-            let is_in_force = agreed.versions.last().is_none_or(|last| last.from <= from)
-                && agreed.operator == self.account()
-                && agreed.terms_of_batch(from) == terms;
-            let may_yet_change = |order: &Order| {
-                order.nonce >= nonce
-                    && matches!(&order.instruction, Instruction::SetTerms(it) if it.rollup == rollup)
+            let change = TermsChange { rollup, from, terms };
+            // Terms that are in force are ordered too, since another process's change may be on its way.
+            let is_in_force = agreed.registration.is_in_force(&agreed.versions, &change);
+            let answer = match self.order_at(nonce, Instruction::SetTerms(change)).await {
+                // Release 0.2 refuses a repeat once its first batch is accepted.
+                Err(error) if is_in_force && error.is(RefusalCode::AlreadyAccepted) => Ok(()),
+                answer => answer,
             };
-            if is_in_force && self.find_order(may_yet_change).is_none() {
-                return Ok(());
-            }
-            let change = Instruction::SetTerms(TermsChange { rollup, from, terms });
-            let answer = self.order_at(nonce, change).await;
             if !self.pause_after_clash(&answer, &mut clashes).await {
                 return Ok(answer?);
             }

@@ -139,12 +139,52 @@ async fn money_in_doubt_moves_once_until_its_signer_has_moved_it_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_order_that_moves_only_part_of_the_money_back_ends_no_doubt() {
+    let desk = Desk::new().await;
+    let unbond = Instruction::Unbond(Amount(200));
+    desk.signer.order(Instruction::Stake(Amount(500))).await.unwrap();
+    desk.lose_the_answer(&unbond).await;
+    desk.signer.order(Instruction::Stake(Amount(1))).await.unwrap();
+    sleep(desk.signer.client().rules().await.unwrap().unbonding_delay.into()).await;
+    sleep(Duration::from_secs(5)).await;
+    desk.signer.order(Instruction::Withdraw(Amount(200))).await.unwrap();
+    desk.signer.order(unbond).await.unwrap();
+    let account = desk.signer.client().account(desk.signer.account()).await.unwrap();
+    assert_eq!(account.stake, Amount(301));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_repeat_of_an_offer_that_has_been_accepted_succeeds() {
+    let desk = Desk::new().await;
+    let to = desk.other.account();
+    desk.lose_the_answer(&offer(Some(to))).await;
+    desk.other.order(accept()).await.unwrap();
+    desk.twin.order(Instruction::Transfer { to, amount: Amount(1) }).await.unwrap();
+    desk.signer.order(offer(Some(to))).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn to_keep_the_terms_shuts_out_a_change_that_is_still_on_its_way() {
     let desk = Desk::new().await;
     let (kept, delayed) = (desk.terms().await, desk.cancel(&desk.window(300).await).await);
     desk.signer.set_terms(first_batch().rollup, Sequence(0), kept.clone()).await.unwrap();
     assert!(desk.twin.repeat_order(delayed).await.unwrap_err().is(RefusalCode::NonceConflict));
     assert_eq!(desk.terms().await, kept);
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_terminal_shuts_it_out_too_even_after_the_first_batch() {
+    let desk = Desk::new().await;
+    let (rollup, kept) = (first_batch().rollup, desk.terms().await);
+    let data = Transactions::new([vec![1]]).unwrap();
+    desk.twin.submit(first_batch(), &data, Default::default()).await.unwrap();
+    let terms = BatchTerms { window: Span::seconds(5), ..kept.clone() };
+    let slip = Instruction::SetTerms(TermsChange { rollup, from: Sequence(1), terms });
+    let delayed = desk.cancel(&slip).await;
+    desk.twin.set_terms(rollup, Sequence(0), kept.clone()).await.unwrap();
+    assert!(desk.signer.repeat_order(delayed).await.unwrap_err().is(RefusalCode::NonceConflict));
+    let agreed = desk.twin.client().agreed_rollup(rollup).await.unwrap();
+    assert_eq!(agreed.terms_of_batch(Sequence(1)), kept);
 }
 
 #[tokio::test(start_paused = true)]
@@ -191,15 +231,19 @@ async fn a_signed_batch_of_a_former_operator_is_refused_only_once_it_has_expired
 #[tokio::test(start_paused = true)]
 async fn a_client_with_one_url_finds_the_founders_again_while_that_one_is_down() {
     let (stage, notes) = (Stage::new(3, 0, |_| {}).await, tempfile::tempdir().unwrap());
-    let start = |down: &[usize]| {
+    let start = |down: &[usize], has_id: bool| {
         let line = Line::to(&stage, Duration::ZERO).without(down);
         let builder = Client::builder([member(0).rpc_url]).anchors(notes.path().into());
-        builder
-            .network(stage.nodes[0].genesis().id())
+        if has_id { builder.network(stage.nodes[0].genesis().id()) } else { builder }
             .dialer(std::sync::Arc::new(line))
             .build()
             .unwrap()
     };
-    let nonce = start(&[]).agreed_nonce(stage.operator.address()).await.unwrap();
-    assert_eq!(start(&[0]).agreed_nonce(stage.operator.address()).await.unwrap(), nonce);
+    let nonce = start(&[], false).agreed_nonce(stage.operator.address()).await.unwrap();
+    for has_id in [true, false] {
+        assert_eq!(
+            start(&[0], has_id).agreed_nonce(stage.operator.address()).await.unwrap(),
+            nonce
+        );
+    }
 }

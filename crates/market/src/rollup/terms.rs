@@ -66,6 +66,12 @@ impl Registration {
             .map_or_else(|| self.terms(), |it| it.terms.clone())
     }
 
+    /// Whether the `change` would leave every batch's terms as they are under these `versions`.
+    pub fn is_in_force(&self, versions: &[TermsVersion], change: &TermsChange) -> bool {
+        versions.last().is_none_or(|last| last.from <= change.from)
+            && self.terms_of_batch(versions, change.from) == change.terms
+    }
+
     /// What the scheduler knows of the rollup while it has these `terms`.
     pub(crate) fn for_scheduler(&self, terms: &BatchTerms) -> RollupTerms {
         let &BatchTerms { system, window, backlog_limit, .. } = terms;
@@ -128,6 +134,10 @@ impl Rollup {
 }
 
 impl Rollups {
+    pub(crate) fn is_in_force(&self, change: &TermsChange) -> bool {
+        self.find(change.rollup).is_ok_and(|it| it.registration.is_in_force(&it.versions, change))
+    }
+
     pub(crate) fn set_terms(&mut self, change: TermsChange, declared: Option<Declaration>) {
         let rollup = self.get_mut(change.rollup);
         if rollup.versions.is_empty() {

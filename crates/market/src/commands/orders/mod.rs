@@ -129,6 +129,8 @@ impl Market {
     ) {
         match instruction {
             Instruction::Faucet | Instruction::Transfer { .. } => {}
+            // It only takes the nonce, from any earlier change that is still on its way.
+            Instruction::SetTerms(change) if self.rollups.is_in_force(&change) => {}
             Instruction::SetTerms(change) => {
                 self.pay_for_program(account, change.rollup, &change.terms.settings);
                 let registration = &self.rollups.get(change.rollup).registration;

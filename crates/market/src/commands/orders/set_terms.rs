@@ -38,10 +38,13 @@ impl Market {
     pub(super) fn check_terms_change(
         &self,
         account: Address,
-        &TermsChange { rollup: name, from, ref terms }: &TermsChange,
+        change @ &TermsChange { rollup: name, from, ref terms }: &TermsChange,
     ) -> Result<(), Refusal> {
         let rollup = self.rollups.find(name)?;
         rollup.check_operator(account)?;
+        if self.rollups.is_in_force(change) {
+            return Ok(());
+        }
         if from < rollup.next_sequence {
             return Err(Refusal::AlreadyAccepted { next: rollup.next_sequence });
         }
