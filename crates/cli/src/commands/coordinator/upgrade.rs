@@ -1,5 +1,6 @@
 //! `coppice coordinator upgrade`
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -68,11 +69,14 @@ fn refusal(code: &str, advice: impl std::fmt::Display) -> Outcome {
     Err(Failure::new(Exit::Refused, code, advice))
 }
 
-/// A consent would take the place of the change, and so cancel it.
+/// A consent takes the place of a change, and so cancels it. That is harmless if the change keeps the
+/// members, as a cancellation or a switch does. Under earlier rules, those never end if a proof is lost.
 fn check_members(membership: &Membership) -> Outcome {
     let advice = "a change of members is under way; let it finish or cancel it, and then upgrade. \
                   See `coppice coordinator list`";
-    if membership.transition.is_some() { refusal("change_under_way", advice) } else { Ok(()) }
+    let [present, latest] =
+        [membership.present(), membership.latest()].map(|it| BTreeSet::from_iter(&it.members));
+    if present == latest { Ok(()) } else { refusal("change_under_way", advice) }
 }
 
 /// Each consent vouches that its own node will pass the switch, so a majority will.
