@@ -122,7 +122,9 @@ fn only_the_owner_changes_a_program_and_only_within_bounds() {
 
     let huge = Settings::with_program(Blob { size: u64::MAX, ..blob(2) }, &[]).unwrap();
     assert_eq!(refused(world.order(OPERATOR, change(0, huge))), RefusalCode::OutOfRange);
-    (1..4).for_each(|from| _ = world.order(OPERATOR, change(from, settings(2))).unwrap());
+    for from in 1..4 {
+        world.order(OPERATOR, change(from.into(), settings(from + 2))).unwrap();
+    }
     assert_eq!(
         refused(world.order(OPERATOR, change(4, settings(2)))),
         RefusalCode::TooManyVersions
