@@ -57,8 +57,8 @@ class Answer(collections.namedtuple("Answer", "status out err")):
 class Desk(Council):
     """`backend` is NAME=COMMAND, for every process that is not given another. `founder` is the program that founds the network."""
 
-    def __init__(self, size=3, workers=0, backend=None, founder=STOCK):
-        super().__init__("desk", 18700, size)
+    def __init__(self, size=3, workers=0, backend=None, founder=STOCK, spare=0):
+        super().__init__("desk", 18700, size, spare)
         self.workers, self.binary, self.address, self.machines = workers, founder, {}, {}
         self.extra = dict(HOME=str(self.folder), PATH=os.environ["PATH"]) | (dict(COPPICE_BACKEND=backend) if backend else {})
 
@@ -99,16 +99,9 @@ class Desk(Council):
         newest = self.cli("--version").split()[1]
         while (release := self.status(0)["version"]) != newest:
             for n in self.nodes[: len(self.nodes) // 2 + 1]:
-                await self.consent_to_upgrade(n)
+                await self.must("coordinator", "upgrade", "--config", f"n{n}/node.toml")
             await self.see(90, lambda: all(self.status(n).get("version", release) != release for n in self.nodes), "the switch")
             assert await self.healthy() is not None
-
-    async def consent_to_upgrade(self, n):
-        """Just after a switch, the node's snapshot may still be that of the release before."""
-        end = time.time() + 90
-        while (answer := await self.attempt("coordinator", "upgrade", "--config", f"n{n}/node.toml")).status != 0:
-            assert "snapshot is from another version" in answer.err and time.time() < end, answer
-            await asyncio.sleep(3)
 
     async def attempt(self, *words, program=None, limit=120, machine=()):
         command = list(map(str, [*machine, program or self.binary, *words]))
