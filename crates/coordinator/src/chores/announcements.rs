@@ -1,5 +1,6 @@
 //! Tells the other members of this coordinator's workers, and tells those workers of everybody's.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use bytes::Bytes;
 use coppice_market::Member;
 use coppice_proof::Address;
 use coppice_protocol::codec;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::machine::Tasks;
@@ -27,10 +29,10 @@ pub(crate) struct Announcer {
 }
 
 impl Announcer {
-    /// A coordinator that has never had a remote worker sends nothing.
+    /// A process that has had no remote worker tells each member so just once, since an earlier one may have had some.
     pub(crate) async fn run(self) {
         let Announcer { peers, replica, workers, tasks } = self;
-        let mut has_had_workers = false;
+        let (mut has_had_workers, told) = (false, Arc::new(Mutex::new(BTreeSet::new())));
         loop {
             workers.review();
             let listings = workers.listings();
@@ -39,11 +41,14 @@ impl Announcer {
             workers.directory.set_members(replica.own, members);
             workers.directory.hear(replica.own, listings.clone());
             has_had_workers |= !listings.is_empty();
-            if has_had_workers {
-                let (peers, colleagues) = (peers.clone(), replica.colleagues());
+            let mut due = replica.colleagues();
+            due.retain(|member| has_had_workers || !told.lock().contains(member));
+            if !due.is_empty() {
+                let (peers, told) = (peers.clone(), told.clone());
                 let message = peers.message(Topic::Workers, &listings);
                 tasks.spawn(async move {
-                    _ = peers.ask_each::<()>(colleagues, message, PATIENCE).await
+                    let answers = peers.ask_each::<()>(due, message, PATIENCE).await;
+                    told.lock().extend(answers.into_iter().map(|(member, ())| member));
                 });
             }
             // A market that replays the log may still list a key that has been removed.

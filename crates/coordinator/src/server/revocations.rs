@@ -1,16 +1,26 @@
 //! The names of the workers whose credentials have been revoked, one on each line of a file.
 //!
-//! The file lies beside the trust anchor, because it too must outlive the data directory.
+//! The file lies beside the trust anchor, because it too must outlive the data directory. A line of three
+//! words is another member's [revocation](crate::chores::RevokedWorkers), which is kept for that member.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use coppice_disk::sync_directory;
 use coppice_proof::MachineName;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use super::anchor_file;
+use crate::chores::{Revocation, RevokedWorkers};
 use crate::{Config, NodeError};
+
+/// About how long a revocation is known to its own coordinator alone.
+const SHARING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One coordinator's list of revoked workers. Its methods block.
 #[derive(Clone, Debug)]
@@ -27,19 +37,59 @@ impl Revocations {
 
     /// Whether `name` is on it.
     pub fn contains(&self, name: MachineName) -> io::Result<bool> {
-        match fs::read_to_string(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-            text => Ok(text?.lines().any(|line| line.trim() == name.as_str())),
-        }
+        Ok(self.read()?.lines().any(|line| line.trim() == name.as_str()))
     }
 
     /// Adds `name` for good. A running coordinator drops that worker within about a second.
     pub fn add(&self, name: MachineName) -> io::Result<()> {
+        self.append(name.as_str())
+    }
+
+    /// Keeps the file and the other members in step for ever.
+    pub(super) async fn share(self, members: &RevokedWorkers) -> Infallible {
+        loop {
+            if let Err(error) = self.share_once(members).await {
+                tracing::debug!(%error, "cannot share the revoked workers with the other members");
+            }
+            sleep(SHARING_INTERVAL).await;
+        }
+    }
+
+    async fn share_once(&self, members: &RevokedWorkers) -> io::Result<()> {
+        let (reader, writer) = (self.clone(), self.clone());
+        let text = spawn_blocking(move || reader.read()).await??;
+        let own = text.lines().filter_map(|line| line.trim().parse().ok()).collect();
+        let saved = BTreeSet::from_iter(text.lines().filter_map(of_another_member));
+        members.of_others.lock().extend(&saved);
+
+        let forgotten = members.exchange(&own).await;
+        let mut lines = Vec::from_iter(forgotten.iter().map(MachineName::to_string));
+        let line = |(member, name, stamp): &Revocation| format!("{member} {name} {stamp}");
+        lines.extend(members.of_others.lock().difference(&saved).map(line));
+        if lines.is_empty() {
+            return Ok(());
+        }
+        spawn_blocking(move || writer.append(&lines.join("\n"))).await?
+    }
+
+    fn read(&self) -> io::Result<String> {
+        match fs::read_to_string(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
+            text => text,
+        }
+    }
+
+    fn append(&self, lines: &str) -> io::Result<()> {
         let mut file = File::options().append(true).create(true).open(&self.path)?;
         // The last line may lack its end, if it was written by hand.
         let start = if file.metadata()?.len() > 0 { "\n" } else { "" };
-        file.write_all(format!("{start}{name}\n").as_bytes())?;
+        file.write_all(format!("{start}{lines}\n").as_bytes())?;
         file.sync_all()?;
         self.path.parent().map_or(Ok(()), sync_directory)
     }
+}
+
+fn of_another_member(line: &str) -> Option<Revocation> {
+    let mut words = line.split_whitespace();
+    Some((words.next()?.parse().ok()?, words.next()?.parse().ok()?, words.next()?.parse().ok()?))
 }

@@ -4,6 +4,7 @@
 //! the parcel is on its way, so a verdict still takes one round trip.
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,11 +15,12 @@ use coppice_protocol::codec;
 use coppice_worker::{self as worker, Source, until_sent};
 use futures::FutureExt;
 use futures::future::join_all;
-use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep};
 
 use super::gather::PATIENCE;
 use super::group::Group;
+use super::widening::time_for_bytes;
 use super::{Case, Gatherer, Report, has_majority_copies};
 use crate::machine::Lane;
 use crate::peers::Topic;
@@ -28,6 +30,10 @@ use crate::storage::is_long;
 const CAPACITY_BYTES: u64 = 128 << 20;
 /// What the smallest group counts as, which bounds the number of calls as well.
 const LEAST_BYTES: u64 = CAPACITY_BYTES / 1024;
+/// Proofs that have waited this long for capacity are set aside. A dead peer's are settled sooner.
+const SET_ASIDE_AFTER: Duration = Duration::from_millis(250);
+/// A push that waits for nothing takes at most this long anywhere on Earth, besides the time for its bytes.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(super) struct Courier {
@@ -92,57 +98,90 @@ impl Courier {
         settled: impl Future,
     ) -> Option<Report> {
         let mut settled = pin!(settled);
-        let size = group.bytes().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
-        let _room = tokio::select! {
+        let (_room, is_set_aside) = tokio::select! {
             biased;
-            room = self.capacity.acquire_many(size) => room,
+            room = self.room_for(group) => room,
             _ = &mut settled => return None,
         };
         let call = async {
             match packed {
                 Some(parcel) => self.send(parcel).await,
-                None => self.push_and_send(group).await,
+                None => self.push_and_send(group, is_set_aside).await,
             }
         };
         let (answer, waited) = tokio::time::timeout(PATIENCE, call).await.ok()??;
-        if self.is_for_proofs() && settled.now_or_never().is_none() {
+        if let Some(waited) = waited
+            && self.is_for_proofs()
+            && settled.now_or_never().is_none()
+        {
             self.gatherer.strain.note_link(self.peer, waited);
         }
         codec::decode::<Report>(&answer).filter(|report| report.attestation.fits_a_record())
     }
 
+    /// Waits for capacity, which the peer's checks may hold for long. Says whether the peer has been
+    /// asked to set the group's proofs aside meanwhile.
+    async fn room_for(&self, group: &Group) -> (Option<SemaphorePermit<'_>>, bool) {
+        let size = group.bytes().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
+        let mut is_set_aside = false;
+        let set_aside = async {
+            sleep(SET_ASIDE_AFTER).await;
+            is_set_aside = true;
+            let name = |it: &Arc<Case>| (it.sealed.clone(), it.worker(&self.gatherer.workers));
+            let proofs = Vec::from_iter(group.cases.iter().map(name));
+            Box::pin(self.gatherer.ask_to_set_aside(self.peer, proofs)).await;
+            pending().await
+        };
+        let room = tokio::select! {
+            biased;
+            room = self.capacity.acquire_many(size) => room,
+            never = set_aside, if self.is_for_proofs() => never,
+        };
+        (room.ok(), is_set_aside)
+    }
+
     /// The answer to a `parcel`, and how long the parcel waited for the link.
-    async fn send(&self, mut parcel: Bytes) -> Option<(Bytes, Duration)> {
+    async fn send(&self, mut parcel: Bytes) -> Option<(Bytes, Option<Duration>)> {
         let queued = Instant::now();
         if let Some(limit) = self.gatherer.peers.unsent_limit() {
             let size = parcel.len().min(limit as usize) as u32;
             parcel = until_sent(parcel, self.link.clone().acquire_many_owned(size).await);
         }
         let waited = queued.elapsed();
-        Some((self.call(parcel).await?, waited))
+        Some((self.call(parcel).await?, Some(waited)))
     }
 
     async fn call(&self, parcel: Bytes) -> Option<Bytes> {
         self.gatherer.peers.call(self.peer, self.lane, parcel).await.ok()
     }
 
-    /// The same for a group with long blobs, and the longest wait of their pushes.
-    async fn push_and_send(&self, group: &Group) -> Option<(Bytes, Duration)> {
+    /// The same for a group with long blobs, and the longest wait of their pushes: in the worker's queue, or
+    /// on a line that is full of others' bytes. A group that needs no push says nothing of the link.
+    async fn push_and_send(
+        &self,
+        group: &Group,
+        is_set_aside: bool,
+    ) -> Option<(Bytes, Option<Duration>)> {
         let cases = || group.cases.iter();
-        let targets = cases().zip(&group.has_spread).map(|(case, was)| self.target(case, *was));
+        let targets = cases()
+            .zip(&group.has_spread)
+            .map(|(case, was)| self.target(case, *was || is_set_aside));
         let targets = Vec::from_iter(targets);
         let pushes = cases().zip(&targets).filter_map(|(it, to)| Some(self.push(it, to.clone()?)));
+        let due_at = Instant::now() + LONGEST_ROUND_TRIP + time_for_bytes(group.bytes());
+        let overdue = || targets.iter().any(Option::is_some).then(|| due_at.elapsed());
         let mut call = self.call(self.gatherer.pack(group, &targets)).boxed();
         let waits = tokio::select! {
             biased;
             waits = join_all(pushes) => waits,
-            answer = &mut call => return Some((answer?, Duration::ZERO)),
+            answer = &mut call => return Some((answer?, overdue())),
         };
+        let waited = waits.iter().copied().fold(overdue(), Option::max);
         if waits.contains(&None) {
             // The peer would wait for bytes that are not coming.
             call = self.call(self.gatherer.pack(group, &[])).boxed();
         }
-        Some((call.await?, waits.into_iter().flatten().max().unwrap_or_default()))
+        Some((call.await?, waited))
     }
 
     /// The worker to which a case's bytes are pushed, unless they are short or have gone round by another

@@ -31,6 +31,13 @@ pub(super) enum Carriage<Data> {
     PushedTo(Option<MachineName>),
 }
 
+impl<Data> Carriage<Data> {
+    /// That of bytes which are to be pulled from the worker `at`, one of this coordinator's `workers`.
+    pub(super) fn pulled_from(at: &WorkerHandle, workers: &Workers) -> Self {
+        Carriage::PullFrom(workers.source(at).and_then(|it| it.worker))
+    }
+}
+
 /// Who checks a group.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Duties {
@@ -91,9 +98,7 @@ impl Group {
             let carriage = match (&case.body, pushes.get(place)) {
                 (Body::Here(it), _) if !is_long(it.blob()) => Carriage::Enclosed(it.bytes()),
                 (_, Some(Some(target))) => Carriage::PushedTo(target.worker),
-                _ => Carriage::PullFrom(
-                    workers.source(&case.worker(workers)).and_then(|it| it.worker),
-                ),
+                _ => Carriage::pulled_from(&case.worker(workers), workers),
             };
             (case.sealed.clone(), carriage)
         });

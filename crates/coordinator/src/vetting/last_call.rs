@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use coppice_protocol::log::Request;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 
 use super::widening::INTERVAL;
-use super::{Case, Queues};
+use super::{Budget, Case, Queues};
 use crate::storage::{Body, Content};
 
 const READ_AT_ONCE: usize = 8;
@@ -15,12 +15,19 @@ const READ_AT_ONCE: usize = 8;
 impl Queues {
     /// Offers each proof that this node holds to every member, once, if its last call comes.
     pub(crate) async fn make_last_calls(&self) {
-        let examiner = &*self.examiner;
+        let (examiner, memory) = (&*self.examiner, &Budget::default());
         let offer = |(sealed, request): (_, Request)| async move {
+            let Some(share) = memory.try_take(request.blob()?.size) else {
+                examiner.tasks.spawn(self.gatherer.clone().ask_all_to_set_aside(sealed, request));
+                return Some(());
+            };
             let bytes = examiner.storage.read_own(request.blob()?).await?;
             let body = Body::Here(examiner.quick_pool.run(|| Content::new(bytes)).await);
             (Some(body.blob()) == request.blob()).then_some(())?;
-            self.enqueue(Arc::new(Case { sealed, request, body }), 0, None).await.ok().map(drop)
+            let ruled =
+                self.enqueue(Arc::new(Case { sealed, request, body }), 0, None).await.ok()?;
+            examiner.tasks.spawn(ruled.map(|_| drop(share)));
+            Some(())
         };
         loop {
             sleep(INTERVAL).await;

@@ -16,6 +16,8 @@
 //! the log has not accepted a moment later ([`coppice_worker::Checker`] says how long that is), and what
 //! their own machines' notices wait for.
 //!
+//! A proof that finds no room on its way is [`set_aside`], which saves its bond.
+//!
 //! Clients resend when answers are slow, which is when there is least to spare. So the bytes of a resent
 //! request are not pushed. A coordinator that turns out to lack them pulls them.
 //!
@@ -23,6 +25,7 @@
 //! Its readings tell the market how much it can check ([`coppice_worker::Checker`]), and which slashes must wait
 //! ([`crate::receipts`]).
 
+mod budget;
 mod check;
 mod courier;
 mod dispatch;
@@ -34,6 +37,7 @@ mod last_call;
 mod leftovers;
 mod queues;
 mod room;
+mod set_aside;
 mod tally;
 mod unpack;
 mod vote;
@@ -44,6 +48,7 @@ use coppice_protocol::SignedRequest;
 use coppice_protocol::log::{Attestation, Request, Sealed};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::budget::Budget;
 pub(crate) use self::examine::Examiner;
 pub(crate) use self::gather::{Gatherer, Ruling};
 pub(crate) use self::queues::{Queues, receipt_holders};

@@ -21,7 +21,7 @@ use crate::machine::Lane;
 use crate::replica::Replica;
 
 const QUEUE: usize = 8_192;
-/// A batch's finding lists its every leaf, so only a few fit in one record.
+/// A batch's finding lists its every leaf, so only a few go in one report.
 const MAX_BATCHES: usize = 8;
 /// The longest that a copy waits for the original's check, and then for its commit. The original's
 /// gateway may have died.
@@ -35,7 +35,7 @@ pub(crate) struct Queues {
     uploads: mpsc::Sender<Waiting>,
     /// Each is made when first needed, since an amendment may add a backend.
     backends: parking_lot::Mutex<BTreeMap<SystemName, Arc<Lines>>>,
-    gatherer: Arc<Gatherer>,
+    pub(super) gatherer: Arc<Gatherer>,
 }
 
 struct Lines {
@@ -104,8 +104,17 @@ impl Queues {
         };
         let (ruling, ruled) = oneshot::channel();
         let waiting = Waiting { case, spare, holders, ruling, _turn: turn };
-        queue.try_send(waiting).map_err(|_| ApiError::busy("too much is waiting to be vetted"))?;
+        if let Err(refused) = queue.try_send(waiting) {
+            let reason = ApiError::busy("too much is waiting to be vetted");
+            return Err(self.turn_away(refused.into_inner().case, reason).await);
+        }
         Ok(ruled)
+    }
+
+    /// Gives the `reason` for which a case that has come whole finds no room, once it is set aside.
+    pub(crate) async fn turn_away(&self, case: Arc<Case>, reason: ApiError) -> ApiError {
+        Box::pin(self.gatherer.set_aside(case)).await;
+        reason
     }
 
     /// Waits a while if `request` is a copy of one whose check is queued here, and says if it was.

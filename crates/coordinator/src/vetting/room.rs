@@ -1,6 +1,6 @@
 //! The memory for the uploads that a gateway has in hand while they are vetted.
 //!
-//! Proofs have a room of their own, since one that is turned away may cost a bond. Copies of a request
+//! Proofs have a room of their own, since one that is turned away has to be set aside. Copies of a request
 //! share one place, and no account takes more than it leaves free.
 
 use std::collections::BTreeMap;
@@ -52,7 +52,7 @@ pub(crate) struct Turn {
 
 impl Rooms {
     /// Room is given to bytes that have come. Promises of bytes could take all of it for nothing.
-    pub(crate) fn enter(&self, case: Case) -> Result<Arc<Place>, ApiError> {
+    pub(crate) fn enter(&self, case: Arc<Case>) -> Result<Arc<Place>, ApiError> {
         let shared = match case.request {
             Request::Submit(_) => &self.batches,
             Request::Upload(_) => &self.uploads,
@@ -68,7 +68,7 @@ impl Rooms {
             return Err(ApiError::busy("this coordinator has too many uploads in hand"));
         }
         let turns = Arc::new(Semaphore::new(1));
-        let place = Arc::new(Place { case: Arc::new(case), turns, room: shared.clone() });
+        let place = Arc::new(Place { case, turns, room: shared.clone() });
         room.places.insert(request, Arc::downgrade(&place));
         Ok(place)
     }

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::examine::CATCH_UP;
-use super::group::{Carriage, Parcel};
+use super::group::{Carriage, Duties, Parcel};
 use super::{Case, Examiner, Report, has_majority_copies};
 use crate::replica::Opinion;
 use crate::storage::{Body, Content};
@@ -23,6 +23,19 @@ type Opened = (SignedRequest, Request, Carriage<Content>);
 impl Examiner {
     /// Examines a group that another coordinator, its `gateway`, sent.
     pub(crate) async fn answer_parcel(&self, gateway: Address, encoded: Bytes) -> Option<Bytes> {
+        let (opened, duties) = self.open_parcel(encoded).await?;
+        let arrivals = join_all(opened.into_iter().map(|it| self.receive(gateway, it))).await;
+        let cases = Vec::from_iter(arrivals.iter().flatten().cloned());
+        let Report { opinions, attestation } = self.examine(&cases, &duties).await?;
+        let mut opinions = opinions.into_iter();
+        let opinion =
+            |case: Option<_>| case.and_then(|_| opinions.next()).unwrap_or(Opinion::Abstain);
+        let opinions = arrivals.into_iter().map(opinion).collect();
+        Some(codec::encode(&Report { opinions, attestation }))
+    }
+
+    /// A parcel's requests, once this node has caught up with its gateway.
+    pub(super) async fn open_parcel(&self, encoded: Bytes) -> Option<(Vec<Opened>, Duties)> {
         let Parcel::<&[u8]> { applied, cases, duties } = codec::decode(&encoded)?;
         if cases.len() > MAX_GROUP {
             return None;
@@ -34,18 +47,10 @@ impl Examiner {
         let opened = self.quick_pool.map(cases, move |(sealed, it)| open(sealed, it, &opener));
         let opened: Vec<_> = opened.await.into_iter().collect::<Option<_>>()?;
         timeout(CATCH_UP, self.replica.reached(applied)).await.ok()?;
-
-        let arrivals = join_all(opened.into_iter().map(|it| self.receive(gateway, it))).await;
-        let cases = Vec::from_iter(arrivals.iter().flatten().cloned());
-        let Report { opinions, attestation } = self.examine(&cases, &duties).await?;
-        let mut opinions = opinions.into_iter();
-        let opinion =
-            |case: Option<_>| case.and_then(|_| opinions.next()).unwrap_or(Opinion::Abstain);
-        let opinions = arrivals.into_iter().map(opinion).collect();
-        Some(codec::encode(&Report { opinions, attestation }))
+        Some((opened, duties))
     }
 
-    async fn receive(
+    pub(super) async fn receive(
         &self,
         gateway: Address,
         (sealed, request, carriage): Opened,

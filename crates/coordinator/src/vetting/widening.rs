@@ -50,6 +50,11 @@ pub(crate) fn time_to_last_call(request: &Request, market: &Market) -> Duration 
     }
 }
 
+/// How long a healthy link takes over so many `bytes`, at the most.
+pub(super) fn time_for_bytes(bytes: u64) -> Duration {
+    Duration::from_millis(bytes / BYTES_PER_MILLISECOND)
+}
+
 /// Decides when the members that are not on duty are sent one group.
 pub(super) struct Widening {
     pub(super) token: CancellationToken,
@@ -63,7 +68,7 @@ pub(super) struct Widening {
 
 impl Widening {
     pub(super) fn new(bytes: u64, usual: Duration, at_the_latest: Duration) -> Widening {
-        let for_bytes = Duration::from_millis(bytes / BYTES_PER_MILLISECOND);
+        let for_bytes = time_for_bytes(bytes);
         let (after, token) =
             (at_the_latest.min(MOST_PATIENCE + for_bytes), CancellationToken::new());
         if after.is_zero() {

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coppice_coordinator::Revocations;
 use coppice_market::{Blob, Delivery, Instruction, LeaseId};
 use coppice_proof::{Digest, JobId, Plan, Position, Transactions};
 use coppice_protocol::proto::worker_client::WorkerClient;
@@ -197,6 +198,24 @@ async fn only_a_listed_worker_may_push_and_get_and_a_revoked_one_is_not_listed()
         let probe = async || (is_served(&key, host).await == (false, false)).then_some(());
         eventually("a revoked worker to be refused", probe).await;
     }
+}
+
+#[tokio::test]
+async fn a_coordinator_that_has_lost_its_list_of_revoked_workers_gets_it_back_from_a_peer() {
+    let mut cluster = Cluster::start(3).await;
+    let worker = cluster.add_worker(0).await;
+    let name = cluster.listed(worker).await.name;
+    let [own, peers] = [0, 1].map(|node| Revocations::of(cluster.config(node)).unwrap());
+    cluster.revoke_worker(worker);
+    let probe = async || fs::read_to_string(&peers.path).ok().filter(|it| it.ends_with('\n'));
+    eventually("a peer to save the revocation", probe).await;
+    assert!(!peers.contains(name).unwrap(), "its own worker may have that name");
+
+    (0..3).for_each(|node| cluster.kill(node));
+    fs::remove_file(&own.path).unwrap();
+    (0..2).for_each(|node| cluster.restart(node));
+    eventually("the list to return", async || own.contains(name).unwrap().then_some(())).await;
+    until_probe_says(&mut cluster, worker, "has been revoked").await;
 }
 
 #[tokio::test]

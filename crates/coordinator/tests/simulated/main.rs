@@ -30,6 +30,7 @@ mod lying_holder;
 mod membership;
 mod network;
 mod new_disk;
+mod no_room;
 mod notices;
 mod old_disks;
 mod overload;

@@ -277,3 +277,21 @@ async fn each_coordinator_reserves_space_for_all_the_proofs_of_an_open_batch() {
         assert!(before - after >= jobs * u64::from(PROOF_BYTES), "{} bytes", before - after);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_does_not_return_to_its_restarted_coordinator_is_listed_nowhere() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let is_listed = |stage: &Stage, node: usize| {
+        stage.nodes[node].workers().directory.all().iter().any(|it| it.worker.is_some())
+    };
+    let _host = stage.add_worker(0, "oak").await;
+    sleep(SECOND).await;
+    assert!(is_listed(&stage, 1) && is_listed(&stage, 2));
+
+    stage.behave(2, Manner::CutOff);
+    stage.restart_processes(&[0]).await;
+    sleep(20 * SECOND).await;
+    stage.behave(2, Manner::Sound);
+    sleep(5 * SECOND).await;
+    assert!(!is_listed(&stage, 1) && !is_listed(&stage, 2));
+}
