@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::Market;
 use coppice_proof::Address;
 use coppice_protocol::SignedRequest;
 use coppice_protocol::log::Request;
