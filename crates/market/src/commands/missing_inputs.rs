@@ -84,8 +84,9 @@ impl Market {
     }
 
     /// Whether a majority may have been unable to get the inputs of `job` at any time from `start` on.
-    pub(crate) fn has_missed_inputs_since(&self, job: JobId, start: LeaseTime) -> bool {
-        let missing = self.rollups.batch(job.batch).missing_inputs.get(&job.position);
+    pub fn has_missed_inputs_since(&self, job: JobId, start: LeaseTime) -> bool {
+        let batch = self.rollups.find_batch(job.batch);
+        let missing = batch.and_then(|batch| batch.missing_inputs.get(&job.position));
         missing.is_some_and(|missing| start < missing.excused_until)
     }
 

@@ -57,6 +57,8 @@ struct Lease {
     lapsed_at: Option<Duration>,
     /// Another's proof of the job no longer releases it.
     is_binding: bool,
+    /// A majority reported its job's inputs as missing while it was open, which excuses its expiry.
+    lacked_inputs: bool,
     /// How far past its expiry it was still open, by the lease clock.
     outlived: Duration,
 }
@@ -135,6 +137,7 @@ impl Stakes {
                     held_until: now,
                     lapsed_at: None,
                     is_binding: false,
+                    lacked_inputs: false,
                     outlived,
                 });
                 (lease.last, lease.open.end, lease.outlived) = (last, now, outlived);
@@ -145,6 +148,12 @@ impl Stakes {
                     lease.held_until = now;
                 }
             }
+        }
+        // The report may have come after the last glance at a lease that has ended since.
+        for (id, lease) in self.leases.iter_mut().filter(|it| it.1.open.end >= self.last_seen) {
+            let claim = lease.last.term.map(|term| term.claimed_at);
+            lease.lacked_inputs |=
+                claim.is_some_and(|at| market.has_missed_inputs_since(id.job, at));
         }
         (self.lease_time, self.last_seen) = (market.lease_time(), now);
     }
@@ -222,7 +231,9 @@ impl Stakes {
             let is_void = self.abandoned.get(&id.job.batch).is_some_and(|at| Some(*at) < expiry);
             // The ledger is read to its end only after this.
             let has_ended = audit.is_some_and(|audit| *end + GLANCE < audit.at);
-            if lease.is_binding && has_ended && !is_void {
+            if lease.is_binding && lease.lacked_inputs && !done.is_slashed {
+                log_watch::count("stakes: a lease was excused for missing inputs".into());
+            } else if lease.is_binding && has_ended && !is_void {
                 ensure!(done.is_slashed, "{id}, which was claimed at {start:?}, cost no stake");
                 log_watch::count("stakes: a forger or a staller was slashed".into());
             }
