@@ -23,6 +23,8 @@ const FAUCET: Amount = Amount(1_000);
 const UPGRADE_SERIAL: u64 = 3;
 /// Much shorter than any step of the hand-over.
 const GLANCE: Duration = Duration::from_millis(1);
+/// Many times as long as a node takes to execute another release, once it has listened.
+const WATCH: Duration = Duration::from_secs(3);
 /// What a crash or a bad disk may leave of the state that the carrier saves, as shell commands.
 const MISHAPS: [&str; 3] = ["true", "rm -f data/handover-*", "truncate -cs 100 data/handover-*"];
 /// What a node logs as it goes from the latest release to the carrier, and back.
@@ -66,6 +68,7 @@ pub(crate) async fn play(
         lone.recover_and_crash().await.with_context(|| format!("after a crash at `{stage}`"))?;
     }
     lone.restore_the_founder().await.context("after a restore of the founding release")?;
+    lone.restore_under_the_latest_program().await.context("after a restore of old files")?;
     narrator.say("passed: no crash in the hand-over lost an acknowledged write");
     Ok(())
 }
@@ -106,7 +109,31 @@ impl Lone<'_> {
 
     async fn go_back_to_the_switch(&mut self) -> Result<()> {
         self.funded.truncate(1);
-        self.node.terminal.shell("rm -r data anchor.*; tar -xf switch.tar").await
+        self.node.terminal.shell("rm -r data anchor.*; tar -xf switch.tar").await?;
+        self.give_the_operator_s_word().await
+    }
+
+    async fn give_the_operator_s_word(&self) -> Result<()> {
+        let resume = "coordinator resume --config node.toml";
+        self.node.terminal.run(&self.options.program(LATEST), resume).await.map(drop)
+    }
+
+    /// For all that the node can tell, the network has grown since the backup. So it must not run the
+    /// backup's release, which would serve.
+    async fn restore_under_the_latest_program(&mut self) -> Result<()> {
+        self.node.kill();
+        self.node.terminal.shell("rm -r data anchor.*; tar -xf founding.tar").await?;
+        let logged = self.node.terminal.log().len();
+        self.node.start(&self.options.program(LATEST)).await?;
+        let has_logged = |words| self.node.terminal.log()[logged..].contains(words);
+        wait_for("the node to wait, or to go on", async || {
+            Ok((has_logged("waiting for its operator") || has_logged(STAGES[0])).then_some(()))
+        })
+        .await?;
+        sleep(WATCH).await;
+        ensure!(!has_logged(STAGES[0]), "an earlier release runs on nobody's word");
+        self.give_the_operator_s_word().await?;
+        self.fund_an_account().await
     }
 
     /// The whole machine goes back, with its program. A user who saw the upgrade must not believe it.

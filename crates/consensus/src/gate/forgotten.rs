@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use super::floor_eras::FloorEras;
 use super::survey::Round;
-use super::{PROBE_TIMEOUT, ROUND_PAUSE};
+use super::{Freshness, PROBE_TIMEOUT, ROUND_PAUSE};
 use crate::node::Node;
 use crate::peers::refusal::Refusal;
 use crate::peers::wire::Request;
@@ -27,12 +27,19 @@ use crate::{Eras, Member, Members};
 /// Whether this node needs no assurance, or enough members give one. An attester has its watermark, or has
 /// needed no assurance itself. Half of the members include one of every majority that could make a change.
 pub(super) fn has_assurance(node: &Node, round: &Round) -> bool {
-    let is_backup = node.found_on_disk.roster.is_some() && node.log.watermark().is_proven_old();
     let members = node.peers.transport.eras().present;
     let attesters = members.keys().filter(|id| round.get(id).is_some_and(|it| it.is_attester));
-    node.config.trust_disk
-        || !node.peers.transport.needs_assurance(is_backup)
-        || 2 * attesters.count() >= members.len()
+    !needs_assurance(node) || 2 * attesters.count() >= members.len()
+}
+
+/// Whether this start needs an assurance, and has neither a watermark nor a floor to show for one.
+pub(crate) fn awaits_assurance(node: &Node) -> bool {
+    needs_assurance(node) && node.freshness() != Freshness::Current && node.raft.get().is_none()
+}
+
+fn needs_assurance(node: &Node) -> bool {
+    let is_backup = node.found_on_disk.roster.is_some() && node.log.watermark().is_proven_old();
+    !node.config.trust_disk && node.peers.transport.needs_assurance(is_backup)
 }
 
 /// Whether the other attesters in `round` are a majority of the members that the transport knows.

@@ -91,7 +91,8 @@ impl Succession {
         pending().await
     }
 
-    /// The previous release takes no proof of a later era, so this one listens for that first.
+    /// Earlier releases take silence to mean that the members have not changed, and the first takes no
+    /// proof of a later era. So this one listens for that proof, and waits for its assurance, on their behalf.
     async fn until_previous_is_needed(&self, node: &Node) {
         let found_on_disk = node.core.log.consensus.synced_in_this_run().start;
         loop {
@@ -99,6 +100,7 @@ impl Succession {
             let is_needed = node.core.replica.switch.was_sent_earlier_rules(found_on_disk)
                 || self.seems_earlier && missed.as_ref().is_none_or(|it| it.version < VERSION);
             match missed {
+                _ if node.core.log.consensus.awaits_assurance() => sleep(GLANCE).await,
                 None if is_needed => return,
                 Some(change) if is_needed && cannot_fork(node, &change).await => return,
                 _ => sleep(GLANCE).await,
