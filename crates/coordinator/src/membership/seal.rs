@@ -2,7 +2,8 @@
 //!
 //! Restored machines are, byte for byte, those of a network that has rebooted and never grown. An era
 //! of one or two may be a minority by now, so it needs a word that no backup holds. (Larger eras are
-//! [kept from becoming one](Membership::check_growth).) So does a disk that is proved to be a backup.
+//! [kept from becoming one](Membership::check_growth).) So does a disk that is proved to be a backup,
+//! and an anchor that is seen to be a copy: the members that were not restored may have missed a change.
 //!
 //! A node seals its own anchor while it serves, and its operator does so after a reboot. A member
 //! breaks its seal before it endorses a change. So **the holder of a sealed anchor has endorsed no
@@ -11,11 +12,14 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use coppice_market::{Membership, Stage};
-use coppice_protocol::Anchor;
+use coppice_protocol::{Anchor, codec};
 use tokio::time::sleep;
 
+use super::anchor::ASKING_INTERVAL;
 use super::{POLL_INTERVAL, Reconfigurer};
+use crate::peers::{Doubt, Topic};
 use crate::upgrade::Releases;
 
 impl Reconfigurer {
@@ -27,9 +31,29 @@ impl Reconfigurer {
         let has_served = Releases::follows_previous();
         while !self.is_past_gate() {
             let is_current = has_served || self.anchor.is_sealed().await;
-            *self.peers.doubt.write() = (!is_current).then_some(small_era);
+            let is_copy = !is_current && self.is_copy_beside_an_original(old_disks).await;
+            *self.peers.doubt.write() = (!is_current).then_some(Doubt { small_era, is_copy });
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// A change is forgotten only if a majority is restored, which `old_disks` may rule out. And if
+    /// every member is restored, they are no minority.
+    async fn is_copy_beside_an_original(&self, old_disks: Option<u8>) -> bool {
+        let mut members = self.peers.trusted().present().addresses();
+        if old_disks.is_some_and(|most| 2 * usize::from(most) <= members.len())
+            || self.anchor.is_copy().await.is_ok_and(|is_copy| !is_copy)
+        {
+            return false;
+        }
+        members.remove(&self.replica.own);
+        let (others, question) = (members.len(), self.peers.message(Topic::Origin, &()));
+        let answers = self.peers.ask_each::<bool>(members, question, ASKING_INTERVAL).await;
+        answers.iter().filter(|(_, is_copy)| *is_copy).count() < others
+    }
+
+    pub(crate) async fn answer_origin(&self) -> Option<Bytes> {
+        self.anchor.is_copy().await.ok().map(|is_copy| codec::encode(&is_copy))
     }
 
     /// Seals the anchor, if this node serves with it and can have endorsed nothing beyond it.

@@ -74,6 +74,11 @@ impl AnchorStore for AnchorFile {
         tokio::task::spawn_blocking(move || seal_file::is_sealed(&path)).await.unwrap_or(false)
     }
 
+    async fn is_copy(&self) -> io::Result<bool> {
+        let path = self.path.clone();
+        tokio::task::spawn_blocking(move || seal_file::is_copy(&path)).await?
+    }
+
     async fn seal(&self) -> io::Result<()> {
         let path = self.path.clone();
         tokio::task::spawn_blocking(move || seal_file::seal(&path)).await?

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use coppice_consensus::SimulatedDisk;
 use coppice_coordinator::machine::MemoryAnchors;
 use coppice_market::{Consent, RefusalCode};
+use coppice_protocol::Anchor;
 use coppice_telemetry::Monitored;
 use coppice_testbed::eventually;
 use tokio::time::sleep;
@@ -22,6 +24,11 @@ impl Stage {
             self.anchors[node] = Arc::new(MemoryAnchors::new(self.anchors[node].saved()));
         }
         self.cut_power(nodes).await;
+    }
+
+    async fn restore_files(&mut self, node: usize, (disk, anchor): (SimulatedDisk, Anchor)) {
+        self.anchors[node] = Arc::new(MemoryAnchors::copied(anchor));
+        self.swap_disks(node, Some(disk)).await;
     }
 
     fn waits_for(&self, node: usize, what: &str) -> bool {
@@ -162,4 +169,48 @@ async fn the_members_of_a_larger_era_never_become_a_minority() {
     assert!(refusal.is(RefusalCode::BadMembers), "{refusal}");
 
     stage.change_to(&[0, 1, 2], &[0, 1, 3, 4, 5, 6, 7]).await;
+}
+
+/// Node 0 has not seen the others since their backups, so it cannot prove them old.
+#[tokio::test(start_paused = true)]
+async fn copies_of_two_founders_do_not_start_their_era_with_a_third_that_missed_the_change() {
+    for has_rebooted in [false, true] {
+        let mut stage = Stage::new(3, 0, |_| {}).await;
+        stage.behave(0, CutOff);
+        stage.until_these_serve(&[1, 2]).await;
+        let backups = [1, 2].map(|node| (node, stage.back_up_machine(node)));
+        stage.start(3).await;
+        stage.start(4).await;
+        stage.agree_by(&[1, 2], &[0, 1, 2, 3, 4]).await;
+        stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
+        let payee = stage.pay_through(1, "payee").await;
+
+        stage.all_behave(&[1, 2, 3, 4], CutOff);
+        for (node, backup) in backups {
+            stage.restore_files(node, backup).await;
+        }
+        stage.behave(0, Sound);
+        if has_rebooted {
+            stage.reboot_unattended(&[0]).await;
+        }
+        sleep(LONG_SILENCE).await;
+        stage.assert_stopped(&[0, 1, 2]).await;
+        assert!(stage.waits_for(1, "coppice coordinator resume"));
+        stage.all_behave(&[3, 4], Sound);
+        stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_of_a_minority_or_of_every_member_need_no_operator_after_a_power_cut() {
+    for copies in [1, 3] {
+        let mut stage = Stage::new(3, 0, |_| {}).await;
+        let payee = stage.pay_through(0, "payee").await;
+        for node in 0..3 {
+            let store = if node < copies { MemoryAnchors::copied } else { MemoryAnchors::new };
+            stage.anchors[node] = Arc::new(store(stage.anchors[node].saved()));
+        }
+        stage.cut_power(&[0, 1, 2]).await;
+        stage.assert_paid(&[0, 1, 2], payee).await;
+    }
 }
