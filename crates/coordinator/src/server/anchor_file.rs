@@ -11,7 +11,7 @@ use coppice_protocol::durable::is_machine_fault;
 use coppice_protocol::{Anchor, GenesisFile, Malformed, Promotion, Rollback};
 use parking_lot::Mutex;
 
-use super::seal_file;
+use super::seal_file::SealFile;
 use crate::machine::AnchorStore;
 use crate::{Config, NodeError};
 
@@ -22,6 +22,7 @@ const ROLLBACK: &str = "rollback.toml";
 
 pub(super) struct AnchorFile {
     path: PathBuf,
+    seal: SealFile,
     saved: Mutex<Anchor>,
     overruled: Mutex<BTreeSet<Digest>>,
     promotions: Mutex<Vec<Promotion>>,
@@ -50,7 +51,8 @@ impl AnchorFile {
         match File::create(&draft).and_then(|_| fs::remove_file(&draft)) {
             Err(error) if error.kind() != ErrorKind::StorageFull => Err(failed(&path, error)),
             _ => {
-                Ok(AnchorFile { path, saved: Mutex::new(anchor), overruled, promotions, rollback })
+                let (seal, saved) = (SealFile::of(&path, &config.watermark_dir), anchor.into());
+                Ok(AnchorFile { path, seal, saved, overruled, promotions, rollback })
             }
         }
     }
@@ -63,25 +65,29 @@ impl AnchorStore for AnchorFile {
     }
 
     async fn save(&self, anchor: &Anchor) -> io::Result<()> {
-        let (path, text) = (self.path.clone(), anchor.to_toml());
-        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
+        let (path, seal, text) = (self.path.clone(), self.seal.clone(), anchor.to_toml());
+        let replace = move || {
+            seal.revoke();
+            write(&path, &text)
+        };
+        tokio::task::spawn_blocking(replace).await??;
         self.saved.lock().clone_from(anchor);
         Ok(())
     }
 
     async fn is_sealed(&self) -> bool {
-        let path = self.path.clone();
-        tokio::task::spawn_blocking(move || seal_file::is_sealed(&path)).await.unwrap_or(false)
+        let seal = self.seal.clone();
+        tokio::task::spawn_blocking(move || seal.holds()).await.unwrap_or(false)
     }
 
     async fn is_copy(&self) -> io::Result<bool> {
-        let path = self.path.clone();
-        tokio::task::spawn_blocking(move || seal_file::is_copy(&path)).await?
+        let seal = self.seal.clone();
+        tokio::task::spawn_blocking(move || seal.is_copy()).await?
     }
 
     async fn seal(&self) -> io::Result<()> {
-        let path = self.path.clone();
-        tokio::task::spawn_blocking(move || seal_file::seal(&path)).await?
+        let seal = self.seal.clone();
+        tokio::task::spawn_blocking(move || seal.make()).await?
     }
 
     fn overruled(&self) -> BTreeSet<Digest> {
@@ -163,7 +169,7 @@ pub fn set_anchor(config: &Config, anchor: &Anchor) -> Result<PathBuf, NodeError
 /// members, and gives that anchor. The word holds until the machine reboots or is restored.
 pub fn seal_anchor(config: &Config) -> Result<Anchor, NodeError> {
     let (path, anchor) = (locate(config)?, saved_anchor(config)?);
-    seal_file::seal(&path).map_err(|error| failed(&path, error))?;
+    SealFile::of(&path, &config.watermark_dir).make().map_err(|error| failed(&path, error))?;
     Ok(anchor)
 }
 
