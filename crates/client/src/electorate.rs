@@ -322,6 +322,7 @@ impl Client {
     }
 
     fn hear(&self, index: Index, chain: Membership) {
+        self.transport.note_moves(&chain);
         let chains = &mut *self.transport.chains.lock();
         chains.shown.insert(index, chain);
         for latest in chains.electorates().iter().filter(|it| it.is_latest) {

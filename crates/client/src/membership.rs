@@ -43,6 +43,7 @@ impl Client {
     }
 
     fn take_in(&self, membership: &Membership) {
+        self.transport.note_moves(membership);
         let ever: Vec<_> =
             membership.eras.iter().flat_map(|it| urls_of(&it.agreement.proposal)).collect();
         self.transport.revise(membership.present().serial, &urls_of(membership.present()), &ever);

@@ -5,13 +5,15 @@ use std::{io, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use coppice_proof::MachineName;
 use coppice_protocol::{RpcUrl, Security, tcp};
+use futures::future::{OptionFuture, select_ok};
 use hyper_util::rt::TokioIo;
 use tokio::{
     io::{AsyncRead, AsyncWrite, BufReader},
-    time::timeout,
+    time::{sleep, timeout},
 };
 use tonic::transport::{Channel, Endpoint, Uri};
 
+use super::former_places::FormerPlaces;
 use super::trust::{self, Roots};
 use crate::Error;
 
@@ -25,6 +27,8 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 /// the TLS handshake, and to start again would be to join the back of its queue.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+/// What each of a mover's places has over the next: about one handshake across an ocean.
+const HEAD_START: Duration = Duration::from_millis(250);
 
 /// Pings only clear away dead connections; hedging and pulses notice trouble much sooner. They are
 /// slow because a ping can queue behind a whole batch on a thin link.
@@ -64,11 +68,12 @@ pub(crate) fn parse_url(url: &str) -> Result<RpcUrl, Error> {
 pub(crate) struct Connector {
     pub(crate) dialer: Arc<dyn Dial>,
     pub(crate) roots: Option<Roots>,
+    pub(crate) former_places: FormerPlaces,
 }
 
 impl Default for Connector {
     fn default() -> Self {
-        Self { dialer: Arc::new(Tcp), roots: None }
+        Self { dialer: Arc::new(Tcp), roots: None, former_places: FormerPlaces::default() }
     }
 }
 
@@ -81,9 +86,20 @@ pub(super) fn channel(url: &RpcUrl, worker: Option<MachineName>, connector: &Con
     let connector = tower::service_fn(move |_| {
         let route = Arc::clone(&route);
         async move {
-            let (url, Connector { dialer, roots }) = &*route;
-            let connection = timeout(DIAL_TIMEOUT, dialer.dial(&url.place)).await??;
-            trust::secure(connection, url, worker, roots.as_ref()).await.map(TokioIo::new)
+            let (url, Connector { dialer, roots, former_places }) = &*route;
+            let connect = |(place, turn): (String, u32)| {
+                Box::pin(async move {
+                    OptionFuture::from((turn > 0).then(|| sleep(HEAD_START * turn))).await;
+                    let connection = timeout(DIAL_TIMEOUT, dialer.dial(&place)).await??;
+                    trust::secure(connection, url, worker, roots.as_ref()).await
+                })
+            };
+            let mut places = vec![url.place.clone()];
+            if worker.is_none() {
+                places.extend(former_places.of(url));
+            }
+            let attempts: Vec<_> = places.into_iter().zip(0..).map(connect).collect();
+            select_ok(attempts).await.map(|(connection, _)| TokioIo::new(connection))
         }
     });
     // The connector has the real URL. Told of `https`, tonic might add a TLS of its own.

@@ -123,3 +123,26 @@ async fn an_empty_disk_serves_after_a_move_and_so_do_backups_of_all_from_before_
     (0..3).for_each(|node| cluster.restart(node));
     cluster.ready().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_reach_a_majority_that_has_yet_to_move_to_its_agreed_ports() {
+    let cluster = Cluster::start(3).await;
+    let mut world = World::new(&cluster, 2).await;
+    world.hire(&cluster, 2).await;
+    let mut proposal = cluster.propose(&[0, 1, 2]).await;
+    let stayer = cluster.propose(&[2]).await;
+    // Nothing listens at these ports.
+    for (mover, port) in
+        proposal.members.iter_mut().filter(|it| !stayer.includes(it.address)).zip(1..)
+    {
+        mover.rpc_url = format!("https://127.0.0.1:{port}");
+    }
+    cluster.agree(proposal).await;
+    let is_anchored = async || cluster.status(2).await.filter(|it| it.anchor == 1);
+    eventually("the anchor to be renewed", is_anchored).await;
+
+    let client = cluster.client_of(2);
+    client.discover().await.unwrap();
+    assert_eq!(client.agreed_membership().await.unwrap().present().serial, 1);
+    world.prove().await;
+}
