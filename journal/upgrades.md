@@ -69,6 +69,19 @@ so that 0.1.0 can still come back. `coordinator upgrade` executes the previous r
 Run at once, it then met a snapshot that was still 0.1.1's, and failed. The case `killed-from-first` showed that, and the trial now waits for a later one.
 One consent for both switches would need the node to sign for its operator later, and was not built.
 
+## A switch with 900 open batches
+
+An independent model, testing the operator's tools, saw a pause of 65 s and ten times the memory. We repeated that on one node with release builds and batches of 256 leaves. Each row is one run, on shared cores.
+
+| switch | pause | peak memory, before and after |
+|---|--:|--:|
+| 0.1.1 to 0.2.0 | at least 58 s | |
+| 0.1.1 to 0.2.1, whose comparison of the two trees visits each value once | 7.8 s | |
+| 0.2.1 to 0.3.0, likewise | 7.2 s | 181 MB, 1.7 GB |
+| 0.2.1 to 0.3.0, which unpacks only what a step reaches | 5.0 s | 221 MB, 303 MB |
+
+The comparison had visited each field twice at every level of maps. The memory was two trees with a value for every number and name. Release 0.2.1 keeps those trees, since its steps are 0.2.0's and reach every job.
+
 ## What remains
 
 - Without a watermark, the switch is a reboot of every node, and needs every member. The command refuses if its own node has none and a member is down.

@@ -17,7 +17,11 @@
 **Fix.** `storage/archive/census.rs` and `losses.rs`. A write-off deletes nothing and is undone by any copy that turns up, so it may rest on workers that are down: a coordinator cannot tell those from workers that are gone.
 A dead member would stop the census, and so its own replacement. So one that an agreed change removes is passed over after a minute of silence.
 
-**What is left.** A second dead member, which the change does not remove, stops the census until it is back or is removed too. A remote worker's failed read looks like absence, as its link has no third answer.
+**What is left.** A second dead member, which the change does not remove, stops the census until it is back or is removed too.
 A wiped node that takes up its own store does not learn what its volumes lack, so it names no loss from before and does not look for it. A liar that has the only "copy" of an unnamed, pruned proof is believed, where the true one is lost anyway.
+
+**What the fix broke.** An independent model, testing it, had every worker's reads fail for minutes, and replaced two members meanwhile. They left with the only copies of acknowledged witnesses.
+A worker's reply now tells a failed read from absence, in an attachment that release 0.2.0 ignores (`nothing_is_written_off_while_a_worker_that_may_have_it_cannot_read`).
+The same loss with every worker *switched off* is open. The fix to try is a lasting list of each coordinator's workers, which only a drain or a revocation shortens. Its price is that a person must declare a dead worker gone.
 
 **Tests.** `tests/storage/lost.rs`, `history_is_sealed_past_a_lost_keepsake_also_by_a_wiped_node`, `a_dead_member_is_replaced_though_nobody_abandons_a_batch_whose_proofs_are_lost`.

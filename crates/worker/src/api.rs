@@ -9,6 +9,7 @@ use coppice_proof::{Address, JobId, MachineName, ProofId, Task};
 use coppice_protocol::{ApiError, BackendStatus, JobInputs, SignedRequest};
 use serde::{Deserialize, Serialize};
 
+use crate::blobs::Lookup;
 use crate::blobs::{Content, DiskLoad, Needs};
 use crate::{CheckLoad, Duty};
 
@@ -32,7 +33,7 @@ pub trait Worker: Send + Sync {
     async fn push(&self, blob: Blob, to: Source, lane: Lane) -> Result<Span, Abstention>;
 
     /// As much of `range` as the blob has, if the worker has the blob.
-    async fn read(&self, blob: Blob, range: Range<usize>) -> Option<Bytes>;
+    async fn read(&self, blob: Blob, range: Range<usize>) -> Lookup<Bytes>;
 
     /// Prunes what is not needed. Says for each of [`Needs::blobs`] whether the worker has synced it.
     /// A "no" means that the worker counts as no copy, and not that the blob is absent.

@@ -132,7 +132,7 @@ impl LocalWorker {
 
     /// A blob's bytes, for a reader. Bytes that had to be pulled are not kept.
     pub async fn obtain(&self, blob: Blob, origin: Origin) -> Result<Bytes, Abstention> {
-        let bytes = match self.read(blob, WHOLE).await {
+        let bytes = match self.read(blob, WHOLE).await.held() {
             Some(bytes) => bytes,
             None => self.content(blob, origin).await?.into_bytes(),
         };
@@ -292,15 +292,15 @@ impl Worker for LocalWorker {
     }
 
     async fn push(&self, blob: Blob, to: Source, lane: Lane) -> Result<Span, Abstention> {
-        let bytes = self.read(blob, WHOLE).await.ok_or(Abstention::NoBytes)?;
+        let bytes = self.read(blob, WHOLE).await.held().ok_or(Abstention::NoBytes)?;
         self.transfers.push(bytes, to, lane).await.map(Span::from).ok_or(Abstention::Unreachable)
     }
 
-    async fn read(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
+    async fn read(&self, blob: Blob, range: Range<usize>) -> Lookup<Bytes> {
         let staged = self.staging.lock().get(&blob.digest);
         match staged.map(Content::into_bytes) {
-            Some(bytes) => Some(bytes.slice(clamp(&range, bytes.len()))),
-            None => self.blobs.read(blob.digest, range).await.held(),
+            Some(bytes) => Lookup::Held(bytes.slice(clamp(&range, bytes.len()))),
+            None => self.blobs.read(blob.digest, range).await,
         }
     }
 

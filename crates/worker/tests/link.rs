@@ -10,6 +10,7 @@ use bytes::Bytes;
 use coppice_market::{Blob, FarmSize, LeaseTime, Receipt, Span};
 use coppice_proof::{Address, Digest, JobId, MachineName, Task};
 use coppice_protocol::{ApiError, NetworkId, Signature, SignedRequest};
+use coppice_worker::blobs::Lookup;
 use coppice_worker::blobs::{Content, Needs, clamp};
 use coppice_worker::link::{self, Uplink};
 use coppice_worker::{
@@ -61,9 +62,10 @@ impl Worker for Local {
 
     async fn introduce(&self, _: Vec<Source>) {}
 
-    async fn read(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
+    async fn read(&self, blob: Blob, range: Range<usize>) -> Lookup<Bytes> {
         let bytes = self.latest.lock();
-        (Blob::of(&bytes) == blob).then(|| bytes.slice(clamp(&range, bytes.len())))
+        let found = (Blob::of(&bytes) == blob).then(|| bytes.slice(clamp(&range, bytes.len())));
+        found.map_or(Lookup::Absent, Lookup::Held)
     }
 
     async fn sweep(&self, Sweep { needs, .. }: Sweep) -> Result<Vec<bool>, Abstention> {
@@ -200,11 +202,11 @@ async fn a_remote_worker_stores_reads_sweeps_and_reports_under_its_certified_nam
     let remote = Scene::start(NETWORK).remote().await;
     let bytes = Bytes::from_iter((0..9u32 << 18).flat_map(u32::to_le_bytes));
     let blob = Blob::of(&bytes);
-    assert_eq!(remote.read(blob, 0..1).await, None);
+    assert_eq!(remote.read(blob, 0..1).await, Lookup::Absent);
     let store = |blob| remote.store(blob, Origin::Given(Content::new(bytes.clone())), LeaseTime(0));
     assert_eq!(store(Blob::of(b"other")).await, Err(Abstention::NoBytes));
     assert_eq!(store(blob).await, Ok(()));
-    assert!(remote.read(blob, 7..usize::MAX).await == Some(bytes.slice(7..)));
+    assert!(remote.read(blob, 7..usize::MAX).await == Lookup::Held(bytes.slice(7..)));
     assert_eq!(remote.sweep(needs(vec![Blob::of(b"other"), blob])).await, Ok(vec![false, true]));
     sleep(SECOND).await;
     let status = remote.status();
@@ -218,7 +220,7 @@ async fn a_proof_that_is_longer_than_any_message_can_be_read_from_its_worker() {
     *scene.local.latest.lock() = bytes.clone();
     let remote = scene.remote().await;
     let read = timeout(60 * SECOND, remote.read(Blob::of(&bytes), 0..usize::MAX)).await;
-    assert!(read == Ok(Some(bytes)));
+    assert!(read == Ok(Lookup::Held(bytes)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,7 +17,7 @@ async def prove_without(n, is_enough):
     L.stop(n)
     L.daemon("bob", "--slots", 1)
     await L.see(90, is_enough, "the proofs")
-    L.quit("bob")
+    L.end(["bob"])
     L.start(n)
     assert await L.healthy() is not None
 
@@ -38,7 +38,7 @@ async def main():
     for n in L.founders:
         L.start(n, "--trust-disk")
     L.daemon("bob", "--slots", 1)
-    await L.see(150, lambda: L.is_final("heron/0") or L.read("batches/heron/0").get("failing"), "the batch's fate")
+    await L.see(150, lambda: L.is_final("heron/0") or L.record("heron/0").get("failing"), "the batch's fate")
     if L.is_final("heron/0") and (answer := await L.attempt("batch", "proof", "heron/0")).status != 0:
         return [f"a final batch has no proof: {answer}"]
 

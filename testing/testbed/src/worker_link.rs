@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Span};
 use coppice_proof::Task;
+use coppice_worker::blobs::Lookup;
 use coppice_worker::{
     Abstention, Checked, Lane, LocalWorker, Origin, Source, Sweep, Worker, WorkerStatus,
 };
@@ -66,7 +67,7 @@ impl Worker for WorkerLink {
         self.worker.push(blob, to, lane).await
     }
 
-    async fn read(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
+    async fn read(&self, blob: Blob, range: Range<usize>) -> Lookup<Bytes> {
         self.worker.read(blob, range).await
     }
 

@@ -203,8 +203,8 @@ impl Storage {
 
     /// A blob's bytes, if one of this node's workers has them.
     pub async fn read_own(&self, blob: Blob) -> Option<Bytes> {
-        match self.workers.built_in.read(blob, WHOLE).await {
-            None => self.workers.read_remote(blob, WHOLE).await,
+        match self.workers.built_in.read(blob, WHOLE).await.held() {
+            None => self.workers.read_remote(blob, WHOLE).await.held(),
             found => found,
         }
     }

@@ -67,6 +67,17 @@ async fn a_coordinator_is_repairing_once_a_move_finds_that_reads_fail() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nothing_is_written_off_while_a_worker_that_may_have_it_cannot_read() {
+    let mut farm = Farm::new(1).await;
+    farm.fill_first_worker().await;
+    farm.restart_first_worker().await;
+    farm.hosts[0].disk.with(|platter| platter.fails_to_read = true);
+    assert!(!drains(&farm.hosts[0]).await);
+    sleep(180 * SECOND).await;
+    assert_eq!((farm.is_repairing(), farm.stage.nodes[0].status().lost), (true, None));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_drain_waits_for_a_final_proof_that_a_restarted_coordinator_has_yet_to_archive() {
     let mut farm = Farm::new(1).await;
     while farm.leases.len() > 1 {
@@ -158,7 +169,7 @@ async fn a_worker_stays_unless_a_sweep_names_everything_and_all_of_that_is_absen
         let WorkerHost { worker, disk, .. } = &host;
         worker.store(blob, Origin::Given(content.clone()), LeaseTime(u64::MAX)).await.unwrap();
         disk.with(|platter| platter.fails_to_read = true);
-        assert_eq!(worker.read(blob, 0..1).await, None);
+        assert_eq!(worker.read(blob, 0..1).await.held(), None);
         let sweep = Sweep {
             needs: Needs { now: LeaseTime(0), blobs, vouched },
             retained: Vec::new(),

@@ -121,7 +121,7 @@ impl Transport for WorkerPlug {
     }
 
     async fn get(&self, from: &Source, blob: Blob, _: Lane) -> Option<Bytes> {
-        let bytes = self.reach(from).await?.read(blob, WHOLE).await;
+        let bytes = self.reach(from).await?.read(blob, WHOLE).await.held();
         sleep(ONE_WAY).await;
         bytes
     }

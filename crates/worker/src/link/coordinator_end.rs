@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use super::WORKER_TIMEOUT;
 use super::rpc::{Caller, End, Server};
 use super::{CoordinatorCall, Greeting, Relayed, Whence, WorkerCall, hear, say};
+use crate::blobs::Lookup;
 use crate::{
     Abstention, Checked, Coordinator, Lane, LocatedInputs, LocatedPush, Origin, Source, Sweep,
     Worker, WorkerStatus,
@@ -93,20 +94,23 @@ impl Worker for RemoteWorker {
     }
 
     /// A reply that is longer than a message would be dropped, so a long range is read in pieces.
-    async fn read(&self, blob: Blob, mut range: Range<usize>) -> Option<Bytes> {
+    async fn read(&self, blob: Blob, mut range: Range<usize>) -> Lookup<Bytes> {
         let mut earlier = Vec::new();
         loop {
             let end = range.end.min(range.start.saturating_add(Rules::MOST_PLACED_BYTES as usize));
             let call = WorkerCall::Read(blob, range.start..end);
-            let (is_found, piece) = self.caller.call::<bool>(&call, Bytes::new()).await?;
-            is_found.then_some(())?;
+            let piece = match self.caller.call::<bool>(&call, Bytes::new()).await {
+                Some((true, piece)) => piece,
+                Some((false, failure)) if failure.is_empty() => return Lookup::Absent,
+                _ => return Lookup::Unknown,
+            };
             let is_last = end == range.end || range.start + piece.len() < end;
             if is_last && earlier.is_empty() {
-                return Some(piece);
+                return Lookup::Held(piece);
             }
             earlier.extend_from_slice(&piece);
             if is_last {
-                return Some(earlier.into());
+                return Lookup::Held(earlier.into());
             }
             range.start = end;
         }

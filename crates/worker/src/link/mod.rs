@@ -65,7 +65,7 @@ enum WorkerCall {
     Store(Blob, Whence, LeaseTime),
     Check(Blob, Whence, Box<Task>),
     Push(Blob, Source, Lane),
-    /// The reply says whether its attachment is the bytes.
+    /// The reply says whether its attachment is the bytes. A "no" with an attachment means that the read failed.
     Read(Blob, Range<usize>),
     Sweep(Sweep),
     Introduce(Vec<Source>),

@@ -224,7 +224,7 @@ impl PeerServer {
     async fn get(&self, blob: Blob) -> Option<Bytes> {
         let size = u32::try_from(blob.size).ok().filter(|size| *size <= MAX_WITNESS_BYTES)?;
         let share = self.budget.replies.clone().acquire_many_owned(size).await.ok()?;
-        Some(until_sent(self.worker.read(blob, 0..size as usize).await?, share))
+        Some(until_sent(self.worker.read(blob, 0..size as usize).await.held()?, share))
     }
 }
 

@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use super::rpc::{Caller, End, Server};
 use super::{CONNECT_TIMEOUT, COORDINATOR_TIMEOUT, REDIAL_INTERVAL};
 use super::{CoordinatorCall, Greeting, Relayed, WorkerCall, hear, say};
+use crate::blobs::Lookup;
 use crate::{
     Answer, Coordinator, LocatedInputs, LocatedPush, Screening, Source, Worker, WorkerStatus,
 };
@@ -177,8 +178,11 @@ impl Server for WorkerServer {
             }
             WorkerCall::Push(blob, to, lane) => codec::encode(&worker.push(blob, to, lane).await),
             WorkerCall::Read(blob, range) => {
-                let bytes = worker.read(blob, range).await;
-                return (codec::encode(&bytes.is_some()), bytes.unwrap_or_default());
+                return match worker.read(blob, range).await {
+                    Lookup::Held(bytes) => (codec::encode(&true), bytes),
+                    Lookup::Absent => (codec::encode(&false), Bytes::new()),
+                    Lookup::Unknown => (codec::encode(&false), Bytes::from_static(b"?")),
+                };
             }
             WorkerCall::Sweep(sweep) => codec::encode(&worker.sweep(sweep).await),
             WorkerCall::Introduce(peers) => codec::encode(&worker.introduce(peers).await),

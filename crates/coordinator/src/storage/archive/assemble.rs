@@ -94,7 +94,7 @@ impl Storage {
         let read = |(blob, length): Prefix| async move {
             let holder = self.workers.holder(blob).filter(|_| length <= MAX_PREFIX_BYTES)?;
             let bytes =
-                timeout(POLL_PATIENCE, holder.worker.read(blob, 0..length)).await.ok()??;
+                timeout(POLL_PATIENCE, holder.worker.read(blob, 0..length)).await.ok()?.held()?;
             // A slice would keep the whole blob in memory.
             Some(Bytes::copy_from_slice(&bytes))
         };

@@ -126,10 +126,13 @@ impl Storage {
         blobs: &[Blob],
     ) -> Result<Trace, Unknown> {
         let has = |blob: Blob| async move {
-            match self.blobs.verify(blob.digest).await {
+            let found = match self.blobs.verify(blob.digest).await {
+                Lookup::Absent if is_long(blob) => self.workers.read_remote(blob, 0..1).await,
+                own => own,
+            };
+            match found {
                 Lookup::Held(_) => Ok(true),
-                Lookup::Absent if !is_long(blob) => Ok(false),
-                Lookup::Absent => Ok(self.workers.read_remote(blob, 0..1).await.is_some()),
+                Lookup::Absent => Ok(false),
                 Lookup::Unknown => Err(Unknown),
             }
         };

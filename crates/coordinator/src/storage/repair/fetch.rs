@@ -104,7 +104,7 @@ impl Storage {
     /// A blob's bytes from a remote worker or a peer.
     pub(super) async fn find(&self, blob: Blob) -> Option<Content> {
         let own = async {
-            let content = Content::new(self.workers.read_remote(blob, WHOLE).await?);
+            let content = Content::new(self.workers.read_remote(blob, WHOLE).await.held()?);
             (content.blob() == blob).then_some(content)
         };
         let request = Request::Blob(blob.digest);

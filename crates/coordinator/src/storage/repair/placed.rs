@@ -104,7 +104,7 @@ impl Storage {
     async fn prefetch_here(&self, blob: Blob) {
         let _turn = self.fetching.lock(blob.digest).await;
         if self.workers.holder(blob).is_none()
-            && self.workers.built_in.read(blob, 0..0).await.is_none()
+            && !self.workers.built_in.read(blob, 0..0).await.is_held()
             && let Some(content) = self.download_placed(blob).await
         {
             _ = self.workers.built_in.fetch(blob, Origin::Given(content)).await;

@@ -15,17 +15,16 @@ mod transport;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Rules, Span};
 use coppice_proof::{Digest, MachineName, Task};
+use coppice_worker::blobs::Lookup;
 use coppice_worker::blobs::{Content, WHOLE};
 use coppice_worker::link::MAX_WORKERS;
 use coppice_worker::{Abstention, Checked, LocalWorker, Origin, Source, Worker, WorkerStatus};
-use futures::future::ready;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -362,7 +361,8 @@ impl Workers {
         match body {
             Body::Here(content) => Some(content.clone()),
             Body::At(at, blob) => {
-                let bytes = timeout(DISK_PATIENCE, at.worker.read(*blob, WHOLE)).await.ok()??;
+                let bytes =
+                    timeout(DISK_PATIENCE, at.worker.read(*blob, WHOLE)).await.ok()?.held()?;
                 Some(Content::new(bytes)).filter(|content| content.blob() == *blob)
             }
         }
@@ -370,13 +370,23 @@ impl Workers {
 
     /// As much of `range` as the blob has, if a remote worker has it. After a restart, the place of an
     /// undecided blob is unknown, so every worker is asked. A holder that cannot give it is none.
-    pub(super) async fn read_remote(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
+    pub(super) async fn read_remote(&self, blob: Blob, range: Range<usize>) -> Lookup<Bytes> {
         let known = self.holder(blob).filter(WorkerHandle::is_remote);
         let asked = known.clone().map_or_else(|| self.state.lock().handles(), |known| vec![known]);
         let reads = asked.iter().map(|at| at.worker.read(blob, range.clone()));
-        let mut found = pin!(FuturesUnordered::from_iter(reads).filter_map(ready));
-        let found = timeout(HUNG_DISK.into(), found.next()).await.ok().flatten();
-        if let (None, Some(holder)) = (&found, &known) {
+        let search = async {
+            let (mut reads, mut otherwise) = (FuturesUnordered::from_iter(reads), Lookup::Absent);
+            while let Some(answer) = reads.next().await {
+                match answer {
+                    Lookup::Held(_) => return answer,
+                    Lookup::Absent => {}
+                    Lookup::Unknown => otherwise = answer,
+                }
+            }
+            otherwise
+        };
+        let found = timeout(HUNG_DISK.into(), search).await.unwrap_or(Lookup::Unknown);
+        if let (false, Some(holder)) = (found.is_held(), &known) {
             self.state.lock().forget(holder, blob.digest);
         }
         found
