@@ -25,6 +25,6 @@ The directory of workers uses the place that answered.
 **Cost.** One header in each call between coordinators, which earlier releases ignore. A place that is silent delays a new connection by 250 ms.
 A node whose card names a proxy is dialled directly if that proxy fails, unless `[peers]` names it.
 
-**What is left.** Nodes that all move before any consent cannot find each other, and need `[peers]`. Clients know only a card's own URL.
+**What is left.** Nodes that all move before any consent cannot find each other, and need `[peers]`. Clients [fall back on earlier cards](clients-leave-a-mover-early.md) too.
 
 **Test.** All of `coordinator/tests/cluster/moves.rs`, and `the_latest_change_comes_first_whoever_spoke_last`

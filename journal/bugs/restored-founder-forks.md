@@ -27,7 +27,6 @@
 **Cost.** A network of one or two waits for `coppice coordinator resume` after all its machines reboot or move. So do some nodes after most machines of any network are restored from backups of different times.
 Three founders can grow to six, and further only after one has a new key. Each change writes the anchor once more.
 
-**What remains.** [A member that missed the change](absent-member-and-restores.md). A machine that is [resumed with its memory](../restore-limits.md). A backup from before the upgrade, which runs its own release:
-to hold that back would make every copied data directory of a small 0.2.0 network wait for a person. And a network that 0.2.0 has grown to seven around all of three founders: its old backups are from before the upgrade too.
+**What remains.** [A member that missed the change](absent-member-and-restores.md). A machine that is [resumed with its memory](../restore-limits.md). A backup that [brings back an earlier program](backup-of-an-earlier-release.md). Some [snapshots of volumes](seal-in-a-snapshot.md).
 
 **Test.** `crates/coordinator/tests/simulated/seals.rs`, `crates/cli/tests/binary/restored.rs`, and the planted bug `silence-is-consent`.

@@ -31,3 +31,13 @@ Each machine's backup is from a step of a change of its own. Members sign rollba
 | The eras change and change back | [Reproduced, and fixed](eras-change-back.md). No loss |
 | A large snapshot never arrives on a slow link | No loss: the node stays behind its gate |
 | A gateway's second copy of a bundle applies a request that it reported as refused | No loss, but a wrong answer: one more way to [refused, then applied](refused-then-applied.md). Not reproduced, and not fixed |
+
+## Leads from the tests of operations and stress, and from the review
+
+All are judged by reading, and none was staged.
+
+| lead | verdict |
+|---|---|
+| A long pause at the switch; elections and growing memory under load | No loss. They cost time, and a crash in the hand-over leaves the log as it was |
+| A rollback to backups of 0.1 is not carried out until the network upgrades again | It loses nothing beyond what the rollback gives up |
+| A client takes an unreadable folder of notes for no notes | No loss by itself. That client is like a new one, which only a restore [outside the model](../../docs/outside-the-model.md#old-disks-and-restores) or a former majority's keys can mislead. Not fixed |
