@@ -39,15 +39,45 @@ impl Declined {
 impl Pool {
     pub(crate) fn next_offer(&mut self) -> Option<Offer> {
         while !self.is_settled && self.fleet.has_free_slot() {
-            match self.search()? {
-                // The batch's target may have moved while the race waited.
-                Decision::Offer(job, _, Purpose::Race)
-                    if !matches!(self.review(job), Want::Rescue | Want::Race) => {}
-                Decision::Offer(job, machine, purpose) => {
-                    return Some(self.terms(job, machine, purpose));
-                }
-                Decision::Defer(job) => self.defer(job),
+            let decision = self.search()?;
+            if let Some(offer) = self.carry_out(decision) {
+                return Some(offer);
             }
+        }
+        None
+    }
+
+    /// See [`crate::Scheduler::for_scarce_checks`].
+    pub(crate) fn for_scarce_checks(
+        &mut self,
+        offer: Offer,
+        cost: impl Fn(RollupName) -> u64,
+    ) -> Offer {
+        let load = |name| {
+            let share = self.shares.get(name);
+            (share.held / share.weight()).times(cost(name))
+        };
+        let (first, own) = (self.params.search_limit, load(offer.job.batch.rollup));
+        let rivals = self.shares.in_turn(first).take(first).map(|(_, name)| (load(name), name));
+        let mut rivals = Vec::from_iter(rivals.filter(|(load, _)| *load < own));
+        rivals.sort_by_key(|(load, _)| *load);
+        for (_, name) in rivals {
+            if let Some(offer) = self.ask(name, 0).and_then(|decision| self.carry_out(decision)) {
+                return offer;
+            }
+        }
+        offer
+    }
+
+    fn carry_out(&mut self, decision: Decision) -> Option<Offer> {
+        match decision {
+            // The batch's target may have moved while the race waited.
+            Decision::Offer(job, _, Purpose::Race)
+                if !matches!(self.review(job), Want::Rescue | Want::Race) => {}
+            Decision::Offer(job, machine, purpose) => {
+                return Some(self.terms(job, machine, purpose));
+            }
+            Decision::Defer(job) => self.defer(job),
         }
         None
     }

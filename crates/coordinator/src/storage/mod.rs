@@ -203,8 +203,12 @@ impl Storage {
 
     /// A blob's bytes, if one of this node's workers has them.
     pub async fn read_own(&self, blob: Blob) -> Option<Bytes> {
-        match self.workers.built_in.read(blob, WHOLE).await {
-            None => self.workers.read_remote(blob, WHOLE).await,
+        self.read_own_range(blob, WHOLE).await
+    }
+
+    async fn read_own_range(&self, blob: Blob, range: std::ops::Range<usize>) -> Option<Bytes> {
+        match self.workers.built_in.read(blob, range.clone()).await {
+            None => self.workers.read_remote(blob, range).await,
             found => found,
         }
     }

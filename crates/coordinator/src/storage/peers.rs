@@ -11,15 +11,15 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_market::Blob;
+use coppice_market::{Blob, Rules};
 use coppice_proof::{Address, Digest};
 use coppice_protocol::codec::{decode, encode};
 use coppice_worker::{Lane, Transport};
-use futures::{Stream, StreamExt, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, future::join_all, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Storage, archive::Prefix, history::Search, keepsake::Keepsake};
+use super::{Storage, archive::Prefix, blobs::clamp, history::Search, keepsake::Keepsake};
 
 /// A peer that has not answered a short request by now may be frozen, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
@@ -29,6 +29,9 @@ const PATIENCE: u32 = 50;
 /// so often, and given up on if it stays silent for this long.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_PATIENCE: Duration = Duration::from_secs(4);
+/// A line that carries this much in [`PIECE_PATIENCE`] carries anything in the end: 4 kB a second.
+const PIECE_BYTES: usize = 128 << 10;
+const PIECE_PATIENCE: Duration = Duration::from_secs(30);
 /// A peer may ask about an entry that it has applied a moment sooner. So long its search waits for that entry.
 const CATCH_UP: Duration = Duration::from_millis(500);
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(10);
@@ -96,6 +99,10 @@ pub(super) enum Request {
     Prefixes(Vec<Prefix>),
     /// What the peer has of a keepsake and of some blobs, if all its reads work.
     Trace(Option<Keepsake>, Vec<Blob>),
+    /// As much of a range as a blob has.
+    BlobPiece(Digest, Range<usize>),
+    /// The same of a keepsake.
+    KeepsakePiece(Keepsake, Range<usize>),
 }
 
 impl Storage {
@@ -109,6 +116,12 @@ impl Storage {
         Some(match decode(request)? {
             // A read goes by the digest alone.
             Request::Blob(digest) => encode(&self.read_own(Blob { digest, size: 0 }).await),
+            Request::BlobPiece(digest, range) => {
+                encode(&self.read_own_range(Blob { digest, size: 0 }, range).await)
+            }
+            Request::KeepsakePiece(keepsake, range) => {
+                encode(&self.kept(keepsake).await.ok()?.map(|it| it.slice(clamp(&range, it.len()))))
+            }
             Request::Locate(blobs) => encode(&Some(self.answer_locate(&blobs))),
             Request::Prefixes(prefixes) => encode(&Some(self.own_prefixes(&prefixes).await)),
             Request::Keepsake(keepsake) => encode(&self.kept(keepsake).await.ok()?),
@@ -218,6 +231,58 @@ impl Neighbours {
             }
         }
         None
+    }
+
+    /// The first bytes from `peers` that pass the `check`. `request` names them, and they may have to
+    /// queue behind so many that are `on_the_way`. If they do not come whole in time, they come in pieces.
+    pub(super) async fn download<T, F: Future<Output = Option<T>>>(
+        &self,
+        peers: Vec<Address>,
+        request: &Request,
+        on_the_way: u64,
+        check: impl Fn(Address, Bytes) -> F,
+    ) -> Option<T> {
+        let (began, check) = (Instant::now(), &check);
+        let whole =
+            |peer| async move { check(peer, self.ask_for_bytes(peer, request).await?).await };
+        let found = self.hedge(peers.clone(), on_the_way, whole).await;
+        if found.is_some() || on_the_way <= PIECE_BYTES as u64 || began.elapsed() < PROBE_PATIENCE {
+            return found;
+        }
+        let if_holder = |peer| async move {
+            timeout(PROBE_PATIENCE, self.piece(peer, request, 0..1)).await.ok()?.map(|_| peer)
+        };
+        for peer in join_all(peers.into_iter().map(if_holder)).await {
+            if let Some(peer) = peer
+                && let Some(bytes) = self.in_pieces(peer, request).await
+                && let Some(found) = check(peer, bytes).await
+            {
+                return Some(found);
+            }
+        }
+        None
+    }
+
+    async fn in_pieces(&self, peer: Address, request: &Request) -> Option<Bytes> {
+        let mut bytes = Vec::new();
+        while bytes.len() as u64 <= Rules::MOST_BATCH_BYTES {
+            let piece = self.piece(peer, request, bytes.len()..bytes.len() + PIECE_BYTES);
+            let piece = timeout(PIECE_PATIENCE, piece).await.ok()??;
+            bytes.extend_from_slice(&piece);
+            if piece.len() < PIECE_BYTES {
+                return Some(bytes.into());
+            }
+        }
+        None
+    }
+
+    async fn piece(&self, peer: Address, whole: &Request, range: Range<usize>) -> Option<Bytes> {
+        let request = match *whole {
+            Request::Blob(digest) => Request::BlobPiece(digest, range),
+            Request::Keepsake(keepsake) => Request::KeepsakePiece(keepsake, range),
+            _ => return None,
+        };
+        self.ask_for_bytes(peer, &request).await
     }
 
     /// Gives up on an `attempt` as soon as its peer has fallen silent.

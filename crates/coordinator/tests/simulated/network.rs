@@ -48,6 +48,8 @@ pub(crate) enum Manner {
     CutOff,
     /// The same, but a call to it is never even refused.
     Vanished,
+    /// What a peer fetches from it comes at 100 kB a second.
+    Thin,
 }
 
 /// Stands between a node and the peers that call it.
@@ -202,6 +204,11 @@ impl Plug {
                 let answer = node.answer_peer(self.owner, message).await;
                 sleep(Duration::from_secs(12)).await;
                 answer
+            }
+            (Manner::Thin, Lane::Bulk) => {
+                let answer = node.answer_peer(self.owner, message).await?;
+                sleep(ONE_WAY + Duration::from_micros(10) * answer.len() as u32).await;
+                Ok(answer)
             }
             (Manner::QuickAndFalse, Lane::Proofs) => {
                 let mut report = node.answer_peer(self.owner, message).await?.to_vec();

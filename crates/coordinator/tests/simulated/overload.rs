@@ -11,7 +11,8 @@ use tokio::runtime::Builder;
 use tokio::time::{sleep, timeout};
 
 use crate::network::Manner;
-use crate::stage::{Stage, first_batch, proof_for, transactions};
+use crate::recollection::until_recovered;
+use crate::stage::{Stage, batch_of, first_batch, proof_for, transactions};
 use crate::vetting::has_won;
 
 #[tokio::test(start_paused = true)]
@@ -163,4 +164,18 @@ async fn new_work_waits_while_clients_get_no_turn_and_goes_out_afterwards() {
     stage.hire("latecomer", 256).await;
     eventually("every leaf to be offered", async || (offers() >= 256).then_some(())).await;
     assert!(while_strained < 32, "{while_strained} offers");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_on_a_thin_line_gets_the_batch_that_it_has_missed() {
+    let (stage, bytes) = (Stage::new(3, 0, |_| {}).await, 4 << 20);
+    stage.behave(2, Manner::MissesBatches);
+    stage.submit(&stage.operator, batch_of(bytes as u64, 7)).await.unwrap();
+    (0..3).for_each(|node| stage.behave(node, Manner::Thin));
+    sleep(Duration::from_secs(30)).await;
+    assert!(stage.stored()[2] < bytes);
+
+    sleep(Duration::from_secs(60)).await;
+    assert!(stage.stored()[2] >= bytes);
+    until_recovered(&stage, 2).await;
 }

@@ -127,3 +127,21 @@ fn a_check_that_is_declared_ten_times_as_dear_as_the_measured_ones_books_ten_tim
     world.submit(tern).unwrap();
     assert_eq!(world.assignments(ADA).len(), 11);
 }
+
+#[test]
+fn a_flood_of_costly_checks_keeps_no_offer_from_a_rollup_with_cheap_ones() {
+    let mut world = declaring(Some(Declaration { check_micros: 1_000_000, ..DECLARED }), 8);
+    let tern = BatchId::new("tern".parse().unwrap(), Sequence(0));
+    let cheap = Declaration { check_micros: 100, ..DECLARED };
+    world.apply(register(&world, tern, 6, &[Some(cheap); 3])).unwrap();
+    report(&mut world, u32::MAX);
+    join(&mut world, 128);
+    world.submit(kestrel(0)).unwrap();
+    world.submit(tern).unwrap();
+    world.wait(Span(500));
+
+    let offers = world.assignments(ADA);
+    let of = |batch| offers.iter().filter(|it| it.lease.job.batch == batch).count();
+    assert_eq!(of(tern), 64);
+    assert!(of(kestrel(0)) > 9, "the flood still gets the time that is left");
+}

@@ -1,14 +1,15 @@
 //! Runs checks, and measures how many this node can take on.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coppice_market::{Rules, Workload};
-use coppice_proof::SystemName;
+use coppice_proof::{RollupName, SystemName};
 use coppice_telemetry::Scrape;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -58,6 +59,8 @@ struct Meter {
     /// When each check that waits for a thread was queued, by its ticket.
     waiting: BTreeMap<u64, Instant>,
     next_ticket: u64,
+    /// The places in the pool of each rollup that has work in hand.
+    seats: BTreeMap<RollupName, Weak<Semaphore>>,
     last_queued: Option<Instant>,
     /// What a proof costs this node, counting those that it is spared.
     mean: Duration,
@@ -75,12 +78,32 @@ impl Checker {
 
     /// Does `work` when its turn comes, even if the caller has given up by then.
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.pool.run(self.enqueue(work)).await
+    }
+
+    /// The same, but the pool has only enough of one `rollup`'s work to keep its threads busy. So
+    /// another rollup's waits for two threads to come free, however long this one's backlog is.
+    pub(super) async fn run_for<T: Send + 'static>(
+        &self,
+        rollup: RollupName,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let seats = self.meter.lock().seats_of(rollup, self.pool.threads() + 1);
+        let (pool, work) = (self.pool.clone(), self.enqueue(work));
+        let in_turn = async move {
+            let _seat = seats.acquire().await;
+            pool.run(work).await
+        };
+        tokio::spawn(in_turn).await.ok()
+    }
+
+    /// Counts `work` as waiting, until it begins.
+    fn enqueue<T, Work: FnOnce() -> T>(&self, work: Work) -> impl FnOnce() -> T + use<T, Work> {
         let (meter, ticket) = (self.meter.clone(), self.meter.lock().enqueue());
-        let in_turn = move || {
+        move || {
             meter.lock().waiting.remove(&ticket);
             work()
-        };
-        self.pool.run(in_turn).await
+        }
     }
 
     /// Whether proofs have lately been so quick to check that they need no thread of their own.
@@ -180,6 +203,14 @@ impl Meter {
         self.next_ticket
     }
 
+    fn seats_of(&mut self, rollup: RollupName, count: usize) -> Arc<Semaphore> {
+        self.seats.retain(|_, seats| seats.strong_count() > 0);
+        let known = self.seats.entry(rollup).or_default();
+        let seats = known.upgrade().unwrap_or_else(|| Semaphore::new(count).into());
+        *known = Arc::downgrade(&seats);
+        seats
+    }
+
     fn learn(&mut self, took: Duration) {
         self.samples = MEMORY.min(self.samples + 1);
         self.mean = (self.mean * (self.samples - 1) + took) / self.samples;
@@ -204,6 +235,21 @@ mod tests {
     use super::*;
 
     const LIMIT: Duration = Duration::from_secs(4);
+
+    #[tokio::test(start_paused = true)]
+    async fn one_rollup_s_backlog_holds_up_no_other_and_still_counts() {
+        let checker = Checker::new(ThreadPool::simulated(LIMIT));
+        let check = |rollup: &str| {
+            let meter = checker.clone();
+            checker.run_for(rollup.parse().unwrap(), move || meter.time(|| Ok::<(), ()>(())))
+        };
+        let neighbour = async {
+            tokio::time::sleep(LIMIT / 2).await;
+            tokio::time::timeout(3 * LIMIT, check("light")).await.expect("it passes the backlog");
+            assert!(checker.load(None).backlog >= 3 * LIMIT);
+        };
+        futures::join!(futures::future::join_all((0..20).map(|_| check("heavy"))), neighbour);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn only_a_stream_of_costly_checks_is_pressing() {

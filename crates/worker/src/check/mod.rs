@@ -118,7 +118,7 @@ impl Checkers {
         let checker = backend.as_ref().unwrap_or(&self.built_in);
         let (system, meter) = (self.systems().get(task.profile.system).cloned(), checker.clone());
         let system = system.map_err(|unknown| Abstention::Checker(unknown.to_string()))?;
-        let interest = Arc::new(());
+        let (interest, rollup) = (Arc::new(()), task.statement.job.batch.rollup);
         let caller = Arc::downgrade(&interest);
         let in_turn = move || {
             if caller.strong_count() == 0 {
@@ -136,9 +136,12 @@ impl Checkers {
                 }
             })
         };
-        // A backend may hang, however quick it has been.
-        let is_trivial = backend.is_none() && checker.has_trivial_checks();
-        if is_trivial { in_turn() } else { checker.run(in_turn).await }
+        match backend {
+            // A backend may hang, however quick it has been.
+            Some(_) => checker.run_for(rollup, in_turn).await.ok_or(Abstention::Unreachable)?,
+            None if checker.has_trivial_checks() => in_turn(),
+            None => checker.run(in_turn).await,
+        }
     }
 
     pub(crate) fn loads(&self) -> Vec<CheckLoad> {

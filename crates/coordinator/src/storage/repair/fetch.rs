@@ -164,10 +164,9 @@ impl Storage {
     ) -> Option<T> {
         let share = size.min(DOWNLOAD_BUDGET.into()) as u32;
         let _budget = self.downloads.acquire_many(share).await.ok()?;
-        let attempt = |peer| {
+        let check = |peer: Address, bytes| {
             let check = check.clone();
             async move {
-                let bytes = self.peers.ask_for_bytes(peer, request).await?;
                 let checked = self.quick_pool.run(|| check(bytes)).await;
                 if checked.is_none() {
                     tracing::warn!(%peer, ?request, "a peer sent the wrong bytes");
@@ -177,6 +176,6 @@ impl Storage {
         };
         // An answer may have to queue behind all the others, and a hedge would only add to them.
         let on_the_way = DOWNLOAD_BUDGET as usize - self.downloads.available_permits();
-        self.peers.hedge(peers, on_the_way as u64, attempt).await
+        self.peers.download(peers, request, on_the_way as u64, check).await
     }
 }

@@ -1,0 +1,22 @@
+# A flood of costly checks made another rollup late
+
+**Found by** an independent model, testing overload on real processes.
+
+**How it showed.** One rollup flooded a backend with proofs that took a second to check. Another, with cheap proofs and a window of 30 s, was late beside a fleet that was mostly idle.
+
+**Cause.** Only machines were shared fairly. A backend's offers are paced by its checks, so the flood never came to hold its share of the machines, and always went first.
+The other rollup's proofs then waited behind the flood's backlog, at each level of its tree.
+
+**Fix.** While a backend's checks are booked ahead, the rollup whose leases hold the least declared checking time gets the next offer.
+On a coordinator, one rollup has only enough checks in the backend's pool to keep its threads busy. The rest wait outside it, and still count as backlog.
+
+| option | why not |
+|---|---|
+| The cheapest check goes first | A cheap flood would starve a costly rollup |
+| A clock of checking time for each rollup | It is new state. The leases in hand say nearly the same |
+
+**Cost.** While checks are short, a nearer deadline earns no more than an equal part of them.
+
+**What is left.** A rollup that declares less than its checks take gets more than its part. The built-in systems' checks, whose cost the genesis file caps, are not shared so.
+
+**Tests.** `a_flood_of_costly_checks_keeps_no_offer_from_a_rollup_with_cheap_ones`, `one_rollup_s_backlog_holds_up_no_other_and_still_counts`
