@@ -61,6 +61,8 @@ pub enum Event {
     Slashed(Box<Slash>),
     /// The amendment with this serial has come into force.
     Amended(u64),
+    /// The lease that has just [ended](Event::Ended) as expired was never given back.
+    Stalled(LeaseId),
 }
 
 /// One step in a rollup's story, as its readers follow it.

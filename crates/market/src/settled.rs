@@ -152,9 +152,19 @@ impl LeaseRecord {
         }
     }
 
-    /// The answer to a report on this lease, which has nothing left to change.
-    pub fn answer_give_back(&self, report: &Signed<GiveBack>) -> Result<Receipt, Refusal> {
-        self.check_holder(report.account).map(|()| Receipt::Applied)
+    /// The answer to a report on this lease. A late report can end as an expiry, so the record alone does
+    /// not say whether the lease [has stalled](crate::Event::Stalled).
+    pub fn answer_give_back(
+        &self,
+        report: &Signed<GiveBack>,
+        has_stalled: bool,
+    ) -> Result<Receipt, Refusal> {
+        self.check_holder(report.account)?;
+        match self.outcome {
+            LeaseOutcome::GivenBack => Ok(Receipt::Applied),
+            LeaseOutcome::Expired { .. } if !has_stalled => Ok(Receipt::Applied),
+            outcome => Err(Refusal::LeaseEnded { lease: self.lease, outcome }),
+        }
     }
 
     fn check_holder(&self, account: Address) -> Result<(), Refusal> {

@@ -4,35 +4,26 @@
 //! after a restart. The boot gate's watermark lists them, so a process that restarts knows whether its
 //! disk has lost any. A reboot erases that list. A disk is then known to be old only if the node's own
 //! last reading tells of a longer log than it found.
-//!
-//! A delivery reaches other coordinators by being vetted. A give-back needs no vetting, so its gateway
-//! passes it on for the sake of their receipts alone.
 
 use std::collections::BTreeSet;
 use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{
-    BootId, JournalLoss, LeaseId, LeaseTime, Market, Preview, RequestKind, Rules,
-};
+use coppice_market::{BootId, JournalLoss, LeaseId, LeaseTime, Market, RequestKind, Rules};
 use coppice_proof::{Digest, encode_onto};
 use coppice_protocol::log::Request;
-use coppice_protocol::{Opener, SignedRequest, codec};
+use coppice_protocol::{Opener, SignedRequest};
 use futures::StreamExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 use crate::log::{Identity, Log};
 use crate::machine::Tasks;
-use crate::peers::{Peers, Topic};
+use crate::peers::Peers;
 use crate::replica::{JournalState, Replica};
 use crate::storage::{Content, Storage};
 
-/// How long a peer has to catch up with the gateway, and to answer it.
-const PATIENCE: Duration = Duration::from_secs(2);
 /// A memo is padded to a multiple of this prime, so that few other blobs are read to find the memos.
 const MEMO_UNIT_BYTES: usize = 389;
 /// Enough for the longest signed request.
@@ -76,41 +67,6 @@ pub(crate) struct ReceiptJournal {
 }
 
 impl ReceiptJournal {
-    /// Notes a `request` that this gateway is about to propose, and passes it on, if it gives a lease back.
-    pub(crate) async fn pass_on(&self, sealed: &SignedRequest, request: &Request) {
-        let Some(now) = self.admit_give_back(request).await else { return };
-        let message = self.peers.message(Topic::GiveBack, &(self.replica.applied(), sealed));
-        let (receipts, request) = (self.clone(), request.clone());
-        self.tasks.spawn(async move {
-            let told =
-                receipts.peers.ask_each::<()>(receipts.replica.colleagues(), message, PATIENCE);
-            futures::join!(told, receipts.write_memo(&request, now));
-        });
-    }
-
-    /// Notes a give-back that another gateway has passed on.
-    pub(crate) async fn answer_give_back(&self, encoded: Bytes) -> Option<Bytes> {
-        let (applied, sealed): (u64, SignedRequest) = codec::decode(&encoded)?;
-        let request = Request::open(&sealed, &self.opener).ok()?;
-        timeout(PATIENCE, self.replica.reached(applied)).await.ok()?;
-        if let Some(now) = self.admit_give_back(&request).await {
-            self.write_memo(&request, now).await;
-        }
-        Some(codec::encode(&()))
-    }
-
-    /// Gives the lease clock at which it was held, if it was.
-    async fn admit_give_back(&self, request: &Request) -> Option<LeaseTime> {
-        let Request::GiveBack(signed) = request else { return None };
-        let admit = |market: &Market| {
-            let is_held = self.replica.is_in_service()
-                && is_wanted(request, market)
-                && self.replica.holdings.lock().admit_give_back(signed, market);
-            is_held.then(|| market.lease_time())
-        };
-        self.replica.look(admit).await
-    }
-
     /// Syncs a memo of a request that was held at `held_at`, if it came in time and there is space.
     pub(crate) async fn write_memo(&self, request: &Request, held_at: LeaseTime) {
         let make = |lease, envelope: &Bytes, received_at, serial| {
@@ -173,10 +129,6 @@ impl ReceiptJournal {
             None => JournalState::Incomplete(JournalLoss::Possible),
         }
     }
-}
-
-fn is_wanted(request: &Request, market: &Market) -> bool {
-    matches!(request.preview(market), Ok(Preview::Vet(_)))
 }
 
 #[cfg(test)]

@@ -3,12 +3,14 @@
 //! | module | its part |
 //! |---|---|
 //! | [`journal`] | syncs a memo of each request as it comes, and reads the memos back after a restart |
+//! | [`give_back`] | passes a give-back on, and keeps it behind the proofs that came before it |
 //! | [`logger`] | logs a *receipt* for each request that stays undecided, and withdraws it if the request is void |
 //! | [`watermark`] | says in each reading how far the receipts are complete, and reports a *gap* after a reboot |
 //! | [`stranded`] | finds the requests that nobody is working on any more |
 //!
 //! The market judges leases by those receipts, watermarks and gaps. `docs/receipts.md` has the whole protocol.
 
+mod give_back;
 mod journal;
 mod logger;
 mod stranded;

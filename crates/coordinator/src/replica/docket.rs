@@ -48,6 +48,8 @@ pub(crate) struct Docket {
     pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
     /// Fires when the log has accepted the request, which makes its check needless.
     pub(crate) accepted: CancellationToken,
+    /// Its check waits until then, for a give-back that came first.
+    pub(super) not_before: Mutex<Option<Instant>>,
     /// Whether its check is a backend's, and whether a check has ever come to no opinion.
     is_referred: AtomicBool,
     has_failed: AtomicBool,
@@ -120,6 +122,12 @@ impl Docket {
         // A machine that is suspended loses count of the time, which makes the request seem younger.
         *time = time.and((*time).max(least.min(*reckoned)));
         *time
+    }
+
+    /// Waits while a give-back that came first is on its way into the log. Fails if that ends the lease.
+    pub(crate) async fn give_way(&self) -> Option<()> {
+        let Some(until) = *self.not_before.lock() else { return Some(()) };
+        tokio::time::timeout_at(until, self.accepted.cancelled()).await.err().map(drop)
     }
 
     /// The opinion, if it has been formed. This never blocks.

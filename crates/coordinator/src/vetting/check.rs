@@ -35,6 +35,7 @@ impl Examiner {
         if let Some(opinion) = docket.opinion() {
             return Some(opinion);
         }
+        docket.give_way().await?;
         let backend = self.checkers.backend_for(&terms).inspect(|_| docket.refer_to_backend());
         let checker = backend.as_ref().unwrap_or(&self.checkers.built_in);
         let backlog = || body.check_backlog();

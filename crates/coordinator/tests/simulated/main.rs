@@ -19,6 +19,7 @@ mod expiry;
 mod false_receipts;
 mod forgotten_members;
 mod gaps;
+mod giving_back;
 mod grace;
 mod guises;
 mod interruptions;

@@ -160,3 +160,23 @@ fn abandoning_voids_waiting_slashes_and_makes_later_reports_free() {
         assert_eq!(world.market.supply().escrowed, Amount::ZERO);
     }
 }
+
+#[test]
+fn the_free_quarter_of_the_time_to_due_runs_from_the_claim() {
+    for (eighths, is_free) in [(0, true), (1, true), (3, false)] {
+        let mut world = World::with_program_and_tree(0);
+        world.upload_program(1).unwrap();
+        world.join(ADA, 1);
+        world.submit(kestrel(0)).unwrap();
+        let offer = world.offer_to(ADA);
+        let renewal = Claim { is_renewal: true, extra_time: Some(WINDOW), ..Claim::from(&offer) };
+        world.apply(Command::Claim(signed(ADA, renewal))).unwrap();
+        world.wait(Span::seconds(5));
+        world.claim(&offer).unwrap();
+        let due_at = world.market.attempts(offer.lease.job).unwrap().open[0].due_at;
+        world.wait((due_at - world.market.lease_time()).scaled(eighths, 8));
+        world.announce(ADA, 0).unwrap();
+        give_back(&mut world, &offer).unwrap();
+        assert_eq!(world.outcome(&offer) == Some(LeaseOutcome::GivenBack), is_free, "{eighths}");
+    }
+}

@@ -1,7 +1,7 @@
 //! A rollup's program is a stored blob, which its owner can change from a batch number on.
 
 use coppice_market::*;
-use coppice_proof::{Address, Capabilities, Epoch, Sequence, Settings};
+use coppice_proof::{Address, Capabilities, Epoch, Sequence, Settings, Work};
 
 use crate::witnesses::blob;
 use crate::world::*;
@@ -137,4 +137,23 @@ fn a_program_that_the_rollup_still_has_is_neither_paid_for_nor_uploaded_again() 
     world.order(OPERATOR, change(0, settings(1))).unwrap();
     assert_eq!(before - world.market.account(OPERATOR).balance, Rules::default().order_fee);
     world.submit(kestrel(0)).unwrap();
+}
+
+#[test]
+fn generous_budgets_shorten_no_later_lease() {
+    for (generous_batches, pace) in [(1, 1), (1, 4), (40, 1), (40, 4)] {
+        let mut world = World::with_program();
+        world.upload_program(1).unwrap();
+        world.join(ADA, 1);
+        for batch in 0..=generous_batches {
+            let mut vetted = world.submission(kestrel(batch), "payments");
+            let margin = if batch < generous_batches { 15 } else { 1 };
+            vetted.finding.manifest.leaves[0].work = Work(20_000 * margin);
+            world.apply(Command::Submit(vetted)).unwrap();
+            let (lease, takes) = (world.take(ADA), Span(20_000 * pace));
+            assert!(takes < lease.time_allowed, "{batch} has {:?}", lease.time_allowed);
+            world.wait_in_steps(takes, Span::seconds(1));
+            world.deliver(&lease).unwrap();
+        }
+    }
 }

@@ -175,8 +175,8 @@ impl Stories {
         assert!(
             lease.prover == report.account && (lease.phase != OpenPhase::Expired || is_in_grace)
         );
-        let (elapsed, to_due) =
-            (before.lease_time() - lease.offered_at, lease.due_at - lease.offered_at);
+        let start = lease.term.map_or(lease.offered_at, |term| term.claimed_at);
+        let (elapsed, to_due) = (before.lease_time() - start, lease.due_at - start);
         if report.request.cause == FailureCause::OutOfTime && !self.given_back.contains_key(&id) {
             self.out_of_time.insert(id);
         }

@@ -1,14 +1,16 @@
 //! The deliveries and give-backs that this node received in time. [`crate::receipts`] tells the log of them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abstention, Blob, GiveBack, LeaseOutcome, LeaseRecord, LeaseRequest, LeaseTime, Market, Rules,
-    Signed, is_long,
+    Abstention, Blob, GiveBack, LeaseId, LeaseOutcome, LeaseRecord, LeaseRequest, LeaseTime,
+    Market, Rules, Signed, is_long,
 };
 use coppice_proof::{Address, Digest};
 use coppice_protocol::log::Request;
+use tokio::time::Instant;
 
 use super::{Holding, Holdings};
 use crate::replica::{Docket, Replica};
@@ -116,6 +118,29 @@ impl Holdings {
         let held = taken.and_then(|_| self.find_mut(&request));
         held.map(|it| it.note_received(own, (signed.into(), &signed.envelope), None, market))
             .is_some()
+    }
+
+    /// Whether this node holds no proof of the lease that a verdict may yet call forged. If so, it starts
+    /// no check of one during the `pause`.
+    pub(crate) fn clear_give_back(
+        &mut self,
+        prover: Address,
+        lease: LeaseId,
+        now: LeaseTime,
+        pause: Duration,
+    ) -> bool {
+        let may_be_forged = |held: &Holding| {
+            held.arrived.is_some()
+                && held.expires_at >= now
+                && held.docket.validity() != Some(true)
+                && !held.docket.is_unchecked(false)
+        };
+        let is_clear = self.accounts.get(&prover).is_none_or(|account| {
+            let requests = account.deliveries.get(&lease).into_iter().flat_map(|it| &it.all);
+            !requests.filter_map(|it| account.holdings.get(it)).any(may_be_forged)
+        });
+        self.cleared.extend(is_clear.then(|| (lease, Instant::now() + pause)));
+        is_clear
     }
 
     pub(super) fn find_mut(&mut self, request: &Request) -> Option<&mut Holding> {

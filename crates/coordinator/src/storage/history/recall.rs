@@ -47,7 +47,8 @@ impl Storage {
             }
             Request::GiveBack(signed) => {
                 let record = lease(signed.request.lease).await?;
-                Some(record.map_or(Ok(Receipt::Applied), |it| it.answer_give_back(signed)))
+                let stalled = self.has_stalled(signed.request.lease).await?;
+                Some(record.map_or(Ok(Receipt::Applied), |it| it.answer_give_back(signed, stalled)))
             }
             Request::Deliver(signed) => {
                 let id = signed.request.lease;

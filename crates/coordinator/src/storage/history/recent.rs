@@ -31,7 +31,7 @@ impl Storage {
         }
     }
 
-    /// The same for the entries that took a slash out of stake, of which each slash has one.
+    /// The same for the first entry of each slash.
     pub async fn recent_slashes(
         &self,
         prover: Option<Address>,

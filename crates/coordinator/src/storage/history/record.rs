@@ -36,6 +36,10 @@ pub(super) enum Record {
     LaterLease(LeaseRecordV1),
     /// A final batch's accepted proofs, with the name of the final proof that they make.
     ProvedAndNamed(Box<ProvedBatchV1>, Blob),
+    /// A lease that expired, and was never given back.
+    StalledLease(LeaseRecordV1),
+    /// The only entry of a slash that found nothing but unbonding money.
+    UnbondingSlash(EntryV1),
 }
 
 /// What one abandon did, so that answering it again reads none of its other batches.
@@ -96,11 +100,13 @@ impl Record {
     pub(super) fn topics(&self) -> impl Iterator<Item = (Topic, u64)> + use<> {
         let alone = |topic| [Some((topic, 0)), None, None, None];
         let topics = match self {
-            Record::Entry(entry) => {
+            Record::Entry(entry) | Record::UnbondingSlash(entry) => {
                 let [from, to] =
                     [entry.from, entry.to].map(|pot| pot.account().map(Topic::Account));
-                let [slashes, own_slashes] = match (entry.from, entry.reason) {
-                    (Pot::Stake(prover), Reason::Slash(_)) => {
+                // Each slash is listed once, by its first entry.
+                let [slashes, own_slashes] = match (self, entry.from, entry.reason) {
+                    (_, Pot::Stake(prover), Reason::Slash(_))
+                    | (Record::UnbondingSlash(_), Pot::Unbonding(prover), _) => {
                         [None, Some(prover)].map(|whose| Some(Topic::Slashes(whose)))
                     }
                     _ => [None; 2],
@@ -127,7 +133,11 @@ impl Record {
             }
             Record::Unfinished(view) => alone(Topic::Unfinished(view.record.admission.batch)),
             Record::Lease(record) => alone(Topic::Lease(record.lease)),
-            Record::LaterLease(LeaseRecordV1 { lease, .. }) => {
+            Record::StalledLease(record) if record.lease.attempt < LeaseRecord::PAID_ATTEMPTS => {
+                alone(Topic::Lease(record.lease))
+            }
+            Record::LaterLease(LeaseRecordV1 { lease, .. })
+            | Record::StalledLease(LeaseRecordV1 { lease, .. }) => {
                 let in_series = (Topic::LaterLeases(lease.job), lease.attempt.into());
                 [Some((Topic::Lease(*lease), 0)), Some(in_series), None, None]
             }

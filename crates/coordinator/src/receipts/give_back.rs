@@ -1,0 +1,106 @@
+//! A give-back's way to the other coordinators.
+//!
+//! A give-back needs no vetting, so it could overtake a forgery that is still being checked, and end its
+//! lease for nothing. Its gateway therefore passes it on, and proposes it once a majority has *cleared* it.
+//! A coordinator clears it if it holds no proof of that lease that may be forged, and puts off the check of
+//! any that comes later. Two majorities share a member, so no forgery that a majority had first is lost.
+//!
+//! Each coordinator gives a receipt either way, so the wait makes no give-back late. Silence holds none up
+//! for longer than [`PATIENCE`].
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_market::{Market, Preview};
+use coppice_protocol::log::Request;
+use coppice_protocol::{ApiError, SignedRequest, codec};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::ReceiptJournal;
+use crate::peers::Topic;
+
+/// How long a peer has to catch up with the gateway, and to answer it. A check is put off for as long.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How long a coordinator waits for a check before it says no. The rest of the patience is for the answer.
+const CHECK_PATIENCE: Duration = Duration::from_secs(1);
+/// How often it looks meanwhile. Only a prover that has delivered already waits for this.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl ReceiptJournal {
+    /// Notes a `request` that this gateway is about to propose, and passes it on, if it gives a lease back.
+    /// Fails if it has to wait for a check.
+    pub(crate) async fn pass_on(
+        &self,
+        sealed: &SignedRequest,
+        request: &Request,
+    ) -> Result<(), ApiError> {
+        let Request::GiveBack(_) = request else { return Ok(()) };
+        let message = self.peers.message(Topic::GiveBack, &(self.replica.applied(), sealed));
+        let members = [vec![self.replica.own], self.replica.colleagues()].concat();
+        let (sender, mut answers) = mpsc::channel(members.len());
+        for member in members {
+            let (receipts, request) = (self.clone(), request.clone());
+            let (message, sender) = (message.clone(), sender.clone());
+            // The receipts must not depend on the caller's patience.
+            self.tasks.spawn(async move {
+                let answer = match member == receipts.replica.own {
+                    true => receipts.take_give_back(request).await,
+                    false => receipts.peers.ask(member, message, PATIENCE).await,
+                };
+                _ = sender.send((member, answer)).await;
+            });
+        }
+        drop(sender);
+
+        let quorum = self.replica.membership.lock().quorum();
+        let (mut cleared, mut is_held_up) = (BTreeSet::new(), false);
+        while let Some((member, answer)) = answers.recv().await {
+            cleared.extend((answer == Some(true)).then_some(member));
+            is_held_up |= answer == Some(false);
+            if quorum.is_met(|member| cleared.contains(&member)) {
+                return Ok(());
+            }
+        }
+        match is_held_up {
+            true => Err(ApiError::busy("a proof under this lease is still being checked")),
+            false => Ok(()),
+        }
+    }
+
+    /// Answers a give-back that another gateway has passed on.
+    pub(crate) async fn answer_give_back(&self, encoded: Bytes) -> Option<Bytes> {
+        let (applied, sealed): (u64, SignedRequest) = codec::decode(&encoded)?;
+        let request = Request::open(&sealed, &self.opener).ok()?;
+        timeout(PATIENCE, self.replica.reached(applied)).await.ok()?;
+        Some(codec::encode(&self.take_give_back(request).await?))
+    }
+
+    /// Holds a give-back for the sake of its receipt, and says whether this node clears it.
+    async fn take_give_back(&self, request: Request) -> Option<bool> {
+        let Request::GiveBack(signed) = &request else { return None };
+        let admit = |market: &Market| {
+            matches!(request.preview(market), Ok(Preview::Vet(_))).then(|| {
+                let is_held = self.replica.is_in_service()
+                    && self.replica.holdings.lock().admit_give_back(signed, market);
+                (is_held, market.lease_time())
+            })
+        };
+        // The log will refuse it, or has it already.
+        let Some((is_held, now)) = self.replica.look(admit).await else { return Some(true) };
+        let (prover, lease) = (signed.account, signed.request.lease);
+        if is_held {
+            let receipts = self.clone();
+            self.tasks.spawn(async move { receipts.write_memo(&request, now).await });
+        }
+        let give_up_at = Instant::now() + CHECK_PATIENCE;
+        while !self.replica.holdings.lock().clear_give_back(prover, lease, now, PATIENCE) {
+            if Instant::now() >= give_up_at {
+                return Some(false);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Some(true)
+    }
+}

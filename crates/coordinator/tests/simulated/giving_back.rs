@@ -1,0 +1,59 @@
+//! A give-back undoes no forgery, and is called applied only if it was.
+
+use std::time::Duration;
+
+use coppice_market::{
+    Assignment, FailureCause, GiveBack, LeaseOutcome, Receipt, RefusalCode, Span,
+};
+use tokio::time::sleep;
+
+use crate::recollection::{outcome, until_expiry};
+use crate::stage::{PROOF_BYTES, Stage, proof_for};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn report_on(held: &Assignment) -> GiveBack {
+    GiveBack { lease: held.lease, terms: None, cause: FailureCause::Other, objection: None }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgery_is_slashed_though_its_job_is_given_back_during_the_check() {
+    for (check, gateway) in [SECOND / 2, SECOND * 5].into_iter().cycle().zip(0..5) {
+        let stage = Stage::with_checks_of(check, 5, 0, |_| {}).await;
+        let (prover, leases) = stage.lease_leaves("prover").await;
+        let junk = vec![7; PROOF_BYTES as usize].into();
+        let give_back = async {
+            sleep(SECOND / 4).await;
+            stage.nodes[gateway].writes.send(stage.sign(&prover, report_on(&leases[0]))).await
+        };
+        let (_, answer) = tokio::join!(stage.deliver(0, &prover, leases[0].lease, junk), give_back);
+        let outcome = outcome(&stage, 0, &leases[0]).await;
+        assert!(matches!(outcome, LeaseOutcome::Forged { .. }), "{outcome:?} by node {gateway}");
+        assert!(answer.is_err());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_a_lease_has_ended_only_a_give_back_that_applied_is_called_applied() {
+    let stage = Stage::new(3, 1, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let send = async |key, held| stage.nodes[1].writes.send(stage.sign(key, report_on(held))).await;
+    sleep(3 * SECOND).await;
+    assert_eq!(send(&prover, &leases[0]).await.unwrap(), Receipt::Applied);
+    let rescuer = stage.hire("rescuer", 2).await;
+    let rescue = loop {
+        sleep(SECOND / 4).await;
+        let mut held = stage.lease_offers(&rescuer).await.into_iter();
+        if let Some(rescue) = held.find(|it| it.lease.job == leases[0].lease.job) {
+            break rescue;
+        }
+    };
+    stage.deliver(0, &rescuer, rescue.lease, proof_for(&rescue)).await.unwrap();
+    until_expiry(&stage, 0, &leases[1], Span::ZERO).await;
+    for held in &leases {
+        assert!(matches!(outcome(&stage, 0, held).await, LeaseOutcome::Expired { .. }));
+    }
+    assert_eq!(send(&prover, &leases[0]).await.unwrap(), Receipt::Applied);
+    assert!(send(&prover, &leases[1]).await.unwrap_err().is(RefusalCode::LeaseEnded));
+    assert!(send(&rescuer, &rescue).await.unwrap_err().is(RefusalCode::LeaseEnded));
+}
