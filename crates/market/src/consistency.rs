@@ -28,6 +28,7 @@ impl Market {
             }
             assert!(batch.most_rewards_owed() <= self.ledger.amount(Pot::Escrow(batch.id())));
             assert!(open_leases == 0 || !self.governance.is_suspended(batch.profile.system));
+            assert!(!self.lacks_a_panel(batch), "the objections to {} are forgotten", batch.id());
             assert_eq!(batch.open_leases as usize, open_leases);
             assert!(batch.record.is_open() || open_leases > 0, "it should have closed");
         }

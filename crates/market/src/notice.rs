@@ -45,7 +45,8 @@ impl Market {
         let (left, right, holder) = (left?, right?, self.provers.get(prover));
         // Until the left child is accepted, its lease keeps a slot in which nothing runs.
         let has_slot = batch.needs_proof(positions[0]) && left.task.prover == prover
-            || holder.can_take(index, batch.profile.system, batch.needs());
+            || holder.is_idle(index, batch.profile.system)
+                && self.scheduler.may_take(job, holder.id(index));
         has_slot.then_some(())?;
 
         let statement = batch.manifest.merge_statement(&left.task.statement, &right.task.statement);

@@ -6,10 +6,13 @@
 //!
 //! | while the leaf is | the objector gets no job of |
 //! |---|---|
-//! | unproved | its batch, or the rollup's later batches, which cannot be final without it |
+//! | unproved | its batch, or the rollup's later batches, which cannot be final without it, until it is tried again |
 //! | proved by another account | the rollup, for one lease's length. Each repeat doubles that |
 //!
-//! So a false batch costs each prover one execution, and a prover cannot pick the leaves that it likes.
+//! A machine may have failed by accident, so every objector is tried again. The more often a leaf has
+//! been given back, the later that is.
+//!
+//! So a false batch costs each prover under one execution an hour, and a prover cannot pick the leaves that it likes.
 //! The operator hears of the first objection at once. Only a [panel](crate::panel) makes a job failing.
 
 use coppice_pages::PagedMap;
@@ -17,11 +20,18 @@ use coppice_proof::{Address, BatchId, Digest, JobId, Position};
 use coppice_scheduler::Objector;
 use serde::{Deserialize, Serialize};
 
+use crate::batch::Batch;
 use crate::lease::{Lease, Phase};
 use crate::{BatchChange, FailureCause, LeaseId, LeaseOutcome, Market, Span};
 
 /// How many provers' reasons are kept for one leaf. The most common of them is shown.
 const REASONS_KEPT: usize = 16;
+
+/// A leaf's first objector is tried again after so many lease allowances: 20 s by the default rules.
+const FIRST_RETRY_ALLOWANCES: u64 = 2;
+/// Each report doubles that wait, up to so many times: 85 minutes. Inputs that were rejected are unlikely
+/// to pass later, so their objector waits that long at once.
+const MOST_RETRY_DOUBLINGS: u32 = 8;
 
 /// A backend's words on a failed job: at most [`FailureReason::MAX_BYTES`] of printable ASCII.
 #[derive(Clone, Debug, PartialEq, Eq, derive_more::Display, Serialize, Deserialize)]
@@ -112,32 +122,64 @@ impl Market {
         }
         // Every machine of the account would reject the same inputs. One may have more memory.
         let machine = self.provers.get(prover).id(machine);
-        let index = (cause != FailureCause::InvalidInput).then_some(machine.index);
-        self.scheduler.object(id.job, Objector { prover: machine.prover, index });
+        let reports = &mut self.rollups.contest_mut(id.job).reports;
+        let (index, doublings) = match cause {
+            FailureCause::InvalidInput => (None, MOST_RETRY_DOUBLINGS),
+            _ => (Some(machine.index), MOST_RETRY_DOUBLINGS.min(*reports)),
+        };
+        *reports += 1;
+        let wait = self.rules.lease_allowance.scaled(FIRST_RETRY_ALLOWANCES << doublings, 1);
+        let objector = Objector { prover: machine.prover, index };
+        self.scheduler.object(id.job, objector, self.clock.lease_time() + wait);
 
         let batch = self.rollups.batch_mut(id.job.batch);
         batch.objections.add(id.job.position, prover, cause, reason);
         if !std::mem::replace(&mut batch.objections.is_announced, true) {
             self.tell_readers(id.job.batch, BatchChange::Objected);
         }
-        self.panels.count_objection(id.job, prover, cause, &self.rollups);
+        if self.panels.is_open(id.job.batch) {
+            self.panels.count_objection(id.job, prover, cause, &self.rollups);
+        }
+        self.convene_for_objections(id.job.batch);
         self.job_changed(id.job);
     }
 
     /// The `winner` has proved the job under a lease of `time_allowed`, so the objections to it fall.
     pub(crate) fn overrule_objections(&mut self, job: JobId, winner: Address, time_allowed: Span) {
         let by_leaf = &mut self.rollups.batch_mut(job.batch).objections.by_leaf;
-        let Some(overruled) = by_leaf.remove(&job.position) else { return };
+        let overruled = by_leaf.remove(&job.position).unwrap_or_default();
         for prover in overruled.causes.keys().copied() {
             let suspension = if prover == winner { Span::ZERO } else { time_allowed };
             self.scheduler.overrule(job, self.provers.get(prover).number(), suspension);
+            // The batch's panel may have counted this objection.
+            self.panels.close(job.batch);
         }
-        self.reopen_panel(job.batch);
+        self.convene_for_objections(job.batch);
     }
 
-    /// The batch's panel may have counted objections that have fallen.
-    fn reopen_panel(&mut self, id: BatchId) {
-        self.panels.close(id);
+    /// Whether the batch's objections call for a panel, and it has none. Between commands that is never so.
+    /// One machine's one failure is most likely its own fault, and it is soon tried again.
+    pub(crate) fn lacks_a_panel(&self, batch: &Batch) -> bool {
+        let by_leaf = &batch.objections.by_leaf;
+        by_leaf.iter().next().is_some_and(|(&leaf, first)| {
+            let is_repeated =
+                by_leaf.len() > 1 || batch.contest(leaf).is_some_and(|it| it.reports > 1);
+            (is_repeated || first.causes.values().any(|&it| it == FailureCause::InvalidInput))
+                && batch.may_become_failing(leaf)
+                && !self.governance.is_suspended(batch.profile.system)
+                && !self.panels.is_open(batch.id())
+        })
+    }
+
+    /// Gives the batch a panel that has heard its standing objections, if it lacks one.
+    pub(crate) fn convene_for_objections(&mut self, id: BatchId) {
+        if self.lacks_a_panel(self.rollups.batch(id)) {
+            self.count_objections(id);
+        }
+    }
+
+    /// Tells the batch's panel of every standing objection.
+    pub(crate) fn count_objections(&mut self, id: BatchId) {
         for (&leaf, standing) in &self.rollups.batch(id).objections.by_leaf {
             for (&prover, &cause) in &standing.causes {
                 self.panels.count_objection(id.job(leaf), prover, cause, &self.rollups);

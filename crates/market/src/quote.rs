@@ -1,12 +1,10 @@
 //! What a rollup's next batch would cost, and when it should be final. It reserves nothing.
 
-use coppice_proof::{
-    BatchId, Capabilities, Manifest, Position, RollupName, StandInSettings, Tree, Work,
-};
+use coppice_proof::{BatchId, Manifest, Position, RollupName, StandInSettings, Tree, Work};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::PagedManifest;
-use crate::batch::timed_work;
+use crate::batch::{needs_of, timed_work};
 use crate::commands::{profile_of_batch, seal_time};
 use crate::rollup::Rollup;
 use crate::{Amount, BatchFees, Market, Refusal, Space, Span, Timestamp};
@@ -168,7 +166,7 @@ impl Market {
         let batch = rollup.next_batch();
         let terms = rollup.registration.for_scheduler(&rollup.next_terms());
         let deadline = seal_time(query.sealed_at.unwrap_or(time), time) + terms.window;
-        let needs = Capabilities::UNEVEN_TREES.only_if(tree.is_uneven());
+        let needs = needs_of(&profile, tree, query.witness_bytes > 0);
         let duration =
             self.scheduler.quote(batch, terms, timed_work(rules, tree, needs, work), deadline);
         Ok(Quote {

@@ -2,6 +2,8 @@
 //!
 //! A bar is no part of a machine's record, so it touches no other rollup.
 
+use std::ops::RangeBounds;
+
 use coppice_pages::{PagedMap, PagedSet};
 use coppice_proof::{BatchId, JobId, LeaseTime, Span};
 use serde::{Deserialize, Serialize};
@@ -70,20 +72,17 @@ impl Bars {
         self.objections.entry(objector).or_default().insert(leaf);
     }
 
-    pub(crate) fn remove(&mut self, objector: Objector) {
-        self.objections.remove(&objector);
+    pub(crate) fn leaves_of(&self, objector: Objector) -> Vec<JobId> {
+        self.objections[&objector].iter().copied().collect()
     }
 
-    /// Drops the objections to the leaves that `are_over`, of one `prover` or else of all. Gives
-    /// the objectors that have none left.
+    /// Drops these `objectors`' objections to the leaves that `are_over`. Gives those that have none left.
     pub(crate) fn lift(
         &mut self,
-        prover: Option<u32>,
+        objectors: impl RangeBounds<Objector>,
         are_over: impl Fn(&JobId) -> bool,
     ) -> Vec<Objector> {
-        let first = Objector { prover: prover.unwrap_or(0), index: None };
-        let last = Objector { prover: prover.unwrap_or(u32::MAX), index: Some(u16::MAX) };
-        let affected = self.objections.range(first..=last).filter(|it| it.1.iter().any(&are_over));
+        let affected = self.objections.range(objectors).filter(|it| it.1.iter().any(&are_over));
         let mut freed = Vec::from_iter(affected.map(|(&objector, _)| objector));
         freed.retain(|objector| {
             let leaves = self.objections.get_mut(objector).expect("it has just been found");

@@ -3,12 +3,10 @@
 //! Such work is never offered to it, so its record is not touched.
 
 use coppice_pages::{PagedMap, PagedSet};
-use coppice_proof::{BatchId, RollupName};
+use coppice_proof::RollupName;
 use serde::{Deserialize, Serialize};
 
 use crate::MachineId;
-use crate::batch::Batch;
-use crate::forecast::Forecast;
 
 /// One machine's conditions. The default is to take any work.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,35 +42,16 @@ impl FleetConditions {
         }
     }
 
-    /// Whether the machine declines a batch of this `rollup` and `price`.
-    pub(crate) fn exclude(&self, id: MachineId, rollup: RollupName, price: u64) -> bool {
-        let own = self.by_machine.get(&id);
-        own.is_some_and(|it| it.min_price > price || it.refused_rollups.contains(&rollup))
+    pub(crate) fn get(&self, id: MachineId) -> &MachineConditions {
+        static NONE: MachineConditions =
+            MachineConditions { min_price: 0, refused_rollups: Vec::new() };
+        self.by_machine.get(&id).unwrap_or(&NONE)
     }
 
-    /// Whether any machine does.
+    /// Whether any machine declines a batch of this `rollup` and `price`.
     pub(crate) fn exclude_any(&self, rollup: RollupName, price: u64) -> bool {
         let mut refusals = self.by_rollup.range((rollup, MachineId::default())..);
         self.by_price.last().is_some_and(|&(highest, _)| highest > price)
             || refusals.next().is_some_and(|&(refused, _)| refused == rollup)
-    }
-}
-
-impl Forecast<'_> {
-    /// Whether an objection, or the machine's own conditions, keep the batch from the machine.
-    pub(crate) fn bars(self, machine: MachineId, id: BatchId, batch: &Batch) -> bool {
-        self.rollup.bars.exclude(machine, id, self.now.lease)
-            || self.fleet.conditions.exclude(machine, id.rollup, batch.price())
-    }
-
-    /// Whether that may be so of any machine.
-    pub(crate) fn bars_any(self, id: BatchId, batch: &Batch) -> bool {
-        !self.rollup.bars.is_empty() || self.is_declined(id, batch)
-    }
-
-    /// Whether some machine's conditions exclude the batch.
-    pub(crate) fn is_declined(self, id: BatchId, batch: &Batch) -> bool {
-        let conditions = &self.fleet.conditions;
-        !conditions.is_empty() && conditions.exclude_any(id.rollup, batch.price())
     }
 }

@@ -6,50 +6,86 @@
 //! ```
 //!
 //! The wait is a fluid model of fair sharing. It knows nothing of batches that are yet to come.
+//! Only the machines that are [willing](crate::eligibility) to work on the batch count.
 
-use coppice_proof::{BatchId, RollupName, Span};
+use coppice_proof::{BatchId, Span};
 
-use crate::Ratio;
 use crate::batch::Batch;
+use crate::fleet::speed_at;
 use crate::forecast::Forecast;
 use crate::shares::{Share, Shares};
+use crate::{Ratio, Requirements, Slots};
 
-/// The time until `batch` is final. There is no answer without machines.
+/// The time until `batch` is final. There is no answer without willing machines.
 pub(crate) fn time_to_final(
     forecast: Forecast<'_>,
     shares: &Shares,
     id: BatchId,
     batch: &Batch,
 ) -> Option<Span> {
-    let mut queue = Queue::of(forecast, shares, id.rollup)?;
+    let mut backlog = Backlog::default();
     let earlier = forecast.rollup.open_batches().take_while(|it| it.0 < id);
-    earlier.for_each(|(_, batch)| queue.push(batch));
-    Some(queue.time_to_final(batch))
+    earlier.for_each(|(_, batch)| backlog.push(forecast, batch));
+    Some(Supply::of(forecast, shares, Requirements::of(id, batch))?.time_to_final(backlog, batch))
 }
 
 /// The same for each of a rollup's batches, oldest first, in one pass.
 pub(crate) fn times_to_final<'a>(
     forecast: Forecast<'a>,
-    shares: &Shares,
-    name: RollupName,
+    shares: &'a Shares,
 ) -> impl Iterator<Item = (BatchId, Option<Span>)> + use<'a> {
-    let mut queue = Queue::of(forecast, shares, name);
+    let (mut backlog, mut latest, mut supply) = (Backlog::default(), None, None);
     forecast.rollup.batches.iter().map(move |(&id, batch)| {
-        let time = queue.as_ref().map(|queue| queue.time_to_final(batch));
-        if let Some(queue) = queue.as_mut().filter(|_| batch.lowest_unproved().is_some()) {
-            queue.push(batch);
+        let requirements = Requirements::of(id, batch);
+        if latest.replace(requirements) != Some(requirements) {
+            supply = Supply::of(forecast, shares, requirements);
+        }
+        let time = supply.as_ref().map(|supply| supply.time_to_final(backlog, batch));
+        if batch.lowest_unproved().is_some() {
+            backlog.push(forecast, batch);
         }
         (id, time)
     })
 }
 
-/// What stands in front of a rollup's next batch: its earlier batches, and the other rollups.
-struct Queue<'a> {
-    forecast: Forecast<'a>,
-    /// The work left in the earlier batches, and the time that the oldest of them has to go.
+/// A rollup's earlier batches: the work left in them, and the time that the oldest has to go.
+#[derive(Clone, Copy, Default)]
+struct Backlog {
     ahead: Span,
     oldest: Option<Span>,
-    /// The fleet's capacity, the part that is free, and the part that this rollup holds.
+}
+
+impl Backlog {
+    fn push(&mut self, forecast: Forecast<'_>, batch: &Batch) {
+        self.ahead = self.ahead + forecast.work_left(batch);
+        self.oldest.get_or_insert_with(|| time_in_flight(forecast, batch));
+    }
+}
+
+/// The busy and the free capacity of the willing machines, and the best of their paces if some others
+/// are unwilling. It reads the whole fleet only if there may be such others.
+fn willing_capacity(forecast: Forecast<'_>, requirements: Requirements) -> ([Ratio; 2], Ratio) {
+    let Forecast { fleet, params, .. } = forecast;
+    let is_willing = |&(id, _): &(_, Slots)| fleet.is_willing(id, requirements);
+    if fleet.are_all_willing(requirements) || fleet.in_service().all(|it| is_willing(&it)) {
+        return (fleet.capacity(params), Ratio::ZERO);
+    }
+    let (mut busy, mut free, mut best_pace) = (Ratio::ZERO, Ratio::ZERO, Ratio::MAX);
+    for (id, slots) in fleet.in_service().filter(is_willing) {
+        let speed = speed_at(fleet.score(id, params));
+        (busy, free) =
+            (busy + speed.times(slots.busy.into()), free + speed.times(slots.free.into()));
+        best_pace = best_pace.min(fleet.get(id).record.pace.get().unwrap_or(fleet.ordinary_pace()));
+    }
+    ([busy, free], best_pace)
+}
+
+/// What the willing machines can do for one rollup, beside the other rollups.
+struct Supply<'a> {
+    forecast: Forecast<'a>,
+    /// No willing machine has a better pace.
+    best_pace: Ratio,
+    /// Their capacity, the part that is free, and the part that this rollup holds.
     capacity: Ratio,
     free: Ratio,
     held: Ratio,
@@ -60,20 +96,23 @@ struct Queue<'a> {
     lent: Span,
 }
 
-impl<'a> Queue<'a> {
-    fn of(forecast: Forecast<'a>, shares: &Shares, name: RollupName) -> Option<Queue<'a>> {
-        let ([busy, free], terms) =
-            (forecast.fleet.capacity(forecast.params), forecast.rollup.terms);
+impl<'a> Supply<'a> {
+    fn of(
+        forecast: Forecast<'a>,
+        shares: &Shares,
+        requirements: Requirements,
+    ) -> Option<Supply<'a>> {
+        let ([busy, free], best_pace) = willing_capacity(forecast, requirements);
+        let (name, terms) = (requirements.rollup, forecast.rollup.terms);
         let capacity = Some(busy + free).filter(|&capacity| capacity > Ratio::ZERO)?;
         let others = || shares.iter().filter(|it| it.0 != name).map(|it| it.1);
         let beside =
             |is_rival| capacity_for(shares.get(name).weight(), capacity, others(), is_rival);
         let urgent = others().filter(|it| it.is_urgent() && it.window < terms.window);
         let Share { held, entitled, .. } = shares.get(name);
-        Some(Queue {
+        Some(Supply {
             forecast,
-            ahead: Span::ZERO,
-            oldest: None,
+            best_pace,
             capacity,
             free,
             held,
@@ -83,21 +122,18 @@ impl<'a> Queue<'a> {
         })
     }
 
-    fn push(&mut self, batch: &Batch) {
-        self.ahead = self.ahead + self.forecast.work_left(batch);
-        self.oldest.get_or_insert_with(|| time_in_flight(self.forecast, batch));
-    }
-
-    fn time_to_final(&self, batch: &Batch) -> Span {
+    fn time_to_final(&self, Backlog { ahead, oldest }: Backlog, batch: &Batch) -> Span {
         let forecast @ Forecast { params, rollup, .. } = self.forecast;
+        let rest = batch.lowest_unproved().map_or(Span::ZERO, |it| forecast.path_from(batch, it));
+        let least = rest * (self.best_pace / forecast.best_pace());
         let (in_flight, oldest) =
-            (time_in_flight(forecast, batch), self.oldest.unwrap_or_default());
+            (time_in_flight(forecast, batch).max(least), oldest.unwrap_or_default());
         if batch.queued[0] == 0 {
             return in_flight.max(oldest);
         }
         let leaf = batch.mean_leaf * rollup.timing.correction(0, params);
         let wave = leaf * forecast.usual_pace();
-        let work = self.ahead - wave * self.held + leaf.scaled(batch.queued[0].into(), 1);
+        let work = ahead - wave * self.held + leaf.scaled(batch.queued[0].into(), 1);
         let time = |work: Span, rate: Ratio| in_flight + (work - wave * self.free.min(rate)) / rate;
 
         // It takes equal turns, or borrows while that saves its window, or lends while it has slack.

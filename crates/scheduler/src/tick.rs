@@ -80,6 +80,14 @@ impl Pool {
         let slot = Ratio::ONE / self.fleet.main_score().unwrap_or(Ratio::ONE);
         self.shares.refresh(demands, [busy + free, slot], now, &self.params);
         self.reserve.refresh(self.shares.iter().map(|(_, share)| share.demand));
+        if self
+            .shares
+            .iter()
+            .any(|(name, it)| it.is_waiting && !self.rollups[&name].bars.is_empty())
+        {
+            // A machine that has not objected among many that have is found by lot, so the lots must change.
+            self.fleet.random.draw();
+        }
         let recent = self.shares.iter().filter(|(_, share)| share.is_recent(now, &self.params));
         self.timing.judge_fleet(&Vec::from_iter(recent.map(|it| &self.rollups[&it.0].timing)));
         (self.is_settled, self.declined) = (false, None);

@@ -60,10 +60,14 @@ impl Market {
         self.rederive();
     }
 
-    /// Counts the open batches' space and prices again, under new rules or a new release.
+    /// Works out again what follows from the open batches, under new rules or a new release.
     pub fn rederive(&mut self) {
         self.recount_all_space();
         self.review_floors();
+        self.scheduler.rederive();
+        for batch in Vec::from_iter(self.rollups.batches().map(|batch| batch.id())) {
+            self.convene_for_objections(batch);
+        }
     }
 
     fn carry_out(&mut self, change: &Change) {

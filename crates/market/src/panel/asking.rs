@@ -82,14 +82,22 @@ impl Panels {
                 let panel = self.open.get_mut(&id).expect("a member has a panel");
                 let seat = panel.seats.iter_mut().find(|seat| seat.prover == prover);
                 let seat = seat.expect("a member has a seat");
-                if seat.turn == Turn::Asked || panel.reports.contains_key(&prover) {
+                if matches!(seat.turn, Turn::Asked | Turn::Unwilling)
+                    || panel.reports.contains_key(&prover)
+                {
                     continue;
                 }
                 let (batch, position, overtime) =
                     (rollups.batch(id), panel.position, panel.overtime);
                 // A second search is made only in a farm whose machines differ.
-                let can_take = |&it: &u16| holder.can_take(it, system, batch.needs());
-                let machine = (machine..holder.indexes().end).find(can_take).unwrap_or(machine);
+                let may_take = |&it: &u16| {
+                    holder.is_idle(it, system)
+                        && scheduler.may_take(id.job(position), holder.id(it))
+                };
+                let Some(machine) = (machine..holder.indexes().end).find(may_take) else {
+                    seat.turn = Turn::Barred;
+                    continue;
+                };
                 let contest = batch.contest(position).expect("the job has been reported");
                 let mut own = contest.leases.iter().filter(|lease| lease.prover == prover);
                 let has_the_job = own.any(|lease| {
@@ -102,8 +110,7 @@ impl Panels {
                 if has_the_job {
                     seat.ask();
                     self.job_changed(id.job(position));
-                } else if batch.may_offer(position, prover, machine, provers, policy)
-                    && !scheduler.is_barred(id.job(position), holder.id(machine))
+                } else if batch.may_offer(position, prover, machine, provers, scheduler, policy)
                     && let Some(offer) = terms()
                 {
                     seat.ask();
@@ -122,7 +129,8 @@ impl Panels {
             let panel = self.open.get_mut(&id).expect("a woken panel is open");
             let contest = rollups.batch(id).contest(panel.position).expect("it has been reported");
             if contest.has_room(policy) {
-                for seat in panel.seats.iter_mut().filter(|seat| seat.turn == Turn::NeedsRoom) {
+                let seats = panel.seats.iter_mut();
+                for seat in seats.filter(|it| matches!(it.turn, Turn::NeedsRoom | Turn::Barred)) {
                     seat.turn = Turn::NeedsSlot;
                     self.queue.add(seat.prover, panel.system, id);
                 }

@@ -13,7 +13,8 @@
 //! - Those that reported hold more stake than the silent, or the panel's patience has run out.
 //!   So cheap names do not outvote an absent farm at once, and a rich staller has no veto.
 //!
-//! If nobody is left to draw, the first two are replaced by a plain majority of heads.
+//! If nobody is left to draw, the first two are replaced by a plain majority of heads. A prover that is not
+//! willing to take the job is passed over, as if it had never been drawn.
 //!
 //! A report of running out of a lease that was shorter than the window is only a *plea* for more time.
 //! No verdict rests on one: a panel that would give one counts its pleas as silence from then on. But
@@ -27,7 +28,8 @@
 //! another cause.
 
 use coppice_pages::PagedMap;
-use coppice_proof::{Address, Capabilities, Position, SystemName};
+use coppice_proof::{Address, Position, SystemName};
+use coppice_scheduler::Requirements;
 use serde::{Deserialize, Serialize};
 
 use super::lottery::{Lottery, Weight};
@@ -41,6 +43,8 @@ const SEATS: usize = 16;
 const REPORTS_FOR_SILENCE: usize = 2;
 /// The most members that a panel waits for at once.
 const MOST_AWAITED: usize = 32;
+/// The most members that are drawn at one look. It bounds the cost of passing over those that are unwilling.
+const MOST_DRAWS: usize = 256;
 /// A member has one part in this many of the panel's patience to find a free slot.
 const TURN_DIVISOR: u64 = 8;
 /// Overtime is at most this many times the lease that was too short. An operator chooses the window,
@@ -99,6 +103,10 @@ pub(super) enum Turn {
     NeedsRoom,
     /// It has had an offer of the job.
     Asked,
+    /// None of its idle machines may take the job at present. Its time runs on.
+    Barred,
+    /// None of its machines is willing to take the job. While that lasts it counts for nothing.
+    Unwilling,
 }
 
 pub(super) enum Finding {
@@ -190,6 +198,7 @@ impl Panel {
         now: LeaseTime,
         patience: Span,
         policy: Policy,
+        is_willing: impl Fn(Address) -> bool,
     ) {
         let is_full = !contest.has_room(policy) || self.overtime > Span::ZERO;
         for seat in &mut self.seats {
@@ -199,11 +208,16 @@ impl Panel {
             if seat.turn != Turn::Asked && due_at.is_some() {
                 seat.ask();
             }
-            if seat.turn == Turn::Asked {
+            match seat.turn {
                 // A later lease of the same prover must not buy it more time.
-                seat.awaited_until = seat.awaited_until.min(due_at.unwrap_or_default());
-            } else if seat.turn == Turn::NeedsRoom && is_full {
-                seat.awaited_until = now + turn(patience);
+                Turn::Asked => {
+                    seat.awaited_until = seat.awaited_until.min(due_at.unwrap_or_default())
+                }
+                _ if !is_willing(seat.prover) => seat.pass_over(),
+                // Nor must a change of its conditions.
+                Turn::Unwilling => seat.turn = Turn::Barred,
+                Turn::NeedsRoom if is_full => seat.awaited_until = now + turn(patience),
+                Turn::NeedsSlot | Turn::NeedsRoom | Turn::Barred => {}
             }
         }
     }
@@ -213,7 +227,7 @@ impl Panel {
         &mut self,
         lottery: &mut Lottery,
         provers: &Provers,
-        needs: Capabilities,
+        requirements: Requirements,
         now: LeaseTime,
         patience: Span,
     ) -> Finding {
@@ -224,27 +238,9 @@ impl Panel {
             return Finding::Undecided;
         }
         let patient_until = *self.began_at.get_or_insert(now) + patience;
-        let mut roll = Roll::default();
-        self.seats.iter().for_each(|seat| self.count(seat, now, &mut roll));
-        while let Some(drawn_by) = roll.vacancy().filter(|_| roll.may_await_more())
-            && let Some(number) = lottery.draw(
-                self.system,
-                needs,
-                drawn_by,
-                self.seats.iter().map(|seat| seat.number),
-            )
-        {
-            let seat = Seat {
-                number,
-                prover: provers.address(number).expect("only provers are in the lottery"),
-                stake: lottery.stake(self.system, number),
-                drawn_by,
-                turn: Turn::NeedsSlot,
-                awaited_until: now + turn(patience),
-            };
-            self.count(&seat, now, &mut roll);
-            self.seats.push(seat);
-        }
+        let Some(roll) = self.fill_vacancies(lottery, provers, requirements, now, patience) else {
+            return Finding::NotBefore(now);
+        };
 
         let unanswered = self.seats.iter().filter(|seat| !self.reports.contains_key(&seat.prover));
         if let Some(at) = unanswered.map(|seat| seat.awaited_until).filter(|&at| now < at).min() {
@@ -265,7 +261,7 @@ impl Panel {
                 } else if do_most_plead && self.grant_overtime() {
                     Finding::Undecided
                 } else {
-                    self.deliberate(lottery, provers, needs, now, patience)
+                    self.deliberate(lottery, provers, requirements, now, patience)
                 }
             }
             _ if now < patient_until => Finding::NotBefore(patient_until),
@@ -274,6 +270,40 @@ impl Panel {
                 Finding::Undecided
             }
         }
+    }
+
+    /// Draws members until enough are awaited, and counts them all. Gives nothing if it has yet to finish.
+    fn fill_vacancies(
+        &mut self,
+        lottery: &mut Lottery,
+        provers: &Provers,
+        requirements: Requirements,
+        now: LeaseTime,
+        patience: Span,
+    ) -> Option<Roll> {
+        let mut roll = Roll::default();
+        self.seats.iter().for_each(|seat| self.count(seat, now, &mut roll));
+        for _ in 0..MOST_DRAWS {
+            let seated = self.seats.iter().map(|seat| seat.number);
+            let vacancy = roll.vacancy().filter(|_| roll.may_await_more());
+            let drawn =
+                vacancy.and_then(|by| lottery.draw(self.system, requirements.needs, by, seated));
+            let Some((drawn_by, number)) = vacancy.zip(drawn) else { return Some(roll) };
+            let mut seat = Seat {
+                number,
+                prover: provers.address(number).expect("only provers are in the lottery"),
+                stake: lottery.stake(self.system, number),
+                drawn_by,
+                turn: Turn::NeedsSlot,
+                awaited_until: now + turn(patience),
+            };
+            if !provers.get(seat.prover).is_willing(self.system, requirements) {
+                seat.pass_over();
+            }
+            self.count(&seat, now, &mut roll);
+            self.seats.push(seat);
+        }
+        None
     }
 
     /// A sample needs a `lead`, or a minority would often have half of it by chance.
@@ -308,6 +338,7 @@ impl Panel {
     fn count(&self, seat: &Seat, now: LeaseTime, roll: &mut Roll) {
         match self.report(seat) {
             Some(_) => roll.reported.add(seat),
+            None if seat.turn == Turn::Unwilling => {}
             None if self.is_awaited(seat, now) => roll.awaited.add(seat),
             None => roll.silent.add(seat),
         }
@@ -329,6 +360,10 @@ impl Seat {
     /// It has the job, or is about to. The next roll call finds when its lease is due.
     pub(super) fn ask(&mut self) {
         (self.turn, self.awaited_until) = (Turn::Asked, LeaseTime(u64::MAX));
+    }
+
+    fn pass_over(&mut self) {
+        (self.turn, self.awaited_until) = (Turn::Unwilling, LeaseTime::default());
     }
 }
 

@@ -195,7 +195,7 @@ fn a_restart_lifts_an_objection_for_lack_of_memory_and_none_to_the_inputs() {
         world.submit(kestrel(0)).unwrap();
         let offer = world.offer_to(ADA);
         object(&mut world, &offer, cause).unwrap();
-        world.wait(WINDOW);
+        world.wait(if cause == InvalidInput { WINDOW } else { Span::seconds(15) });
         assert_eq!(offers_to(&world, ADA), 1);
         start(&mut world, ADA, 1);
         world.wait(STEP);
@@ -238,4 +238,50 @@ fn a_proof_that_overrules_an_objection_starts_no_panel_in_an_abandoned_batch() {
     world.deliver(&lease).unwrap();
     world.wait(STEP);
     assert!(matches!(world.outcome(&lease), Some(LeaseOutcome::Won { .. })));
+}
+
+#[test]
+fn a_machine_that_failed_a_sound_leaf_once_is_tried_again_and_nothing_is_shown_as_failing() {
+    for cause in [OutOfMemory, FailureCause::Other] {
+        let mut world = with_a_program(0);
+        join(&mut world, ADA);
+        world.submit(kestrel(0)).unwrap();
+        let offer = world.take(ADA);
+        object(&mut world, &offer, cause).unwrap();
+        play(&mut world, &[], &[ADA], 30);
+        let changes = [BatchChange::Admitted, BatchChange::Objected, BatchChange::Final];
+        assert_eq!(world.story(), changes.map(|change| (change, 0)));
+    }
+}
+
+#[test]
+fn every_objector_is_tried_again_and_ever_more_seldom() {
+    for (cause, offers) in [(OutOfMemory, 8..=9), (InvalidInput, 2..=2)] {
+        let mut world = with_a_program(0);
+        join(&mut world, ADA);
+        world.submit(kestrel(0)).unwrap();
+        for _ in 0..7_200 {
+            for offer in world.assignments(ADA) {
+                object(&mut world, &offer, cause).unwrap();
+            }
+            world.wait_in_steps(Span::seconds(1), Span::seconds(1));
+        }
+        assert!(offers.contains(&offers_to(&world, ADA)), "{}", offers_to(&world, ADA));
+        assert!(world.story().contains(&(BatchChange::Failing, 0)));
+    }
+}
+
+#[test]
+fn a_suspension_forgets_no_objection() {
+    let (mut world, objectors) = (with_a_program(0), [ADA, BEN]);
+    [ADA, BEN, address(4)].into_iter().for_each(|prover| join(&mut world, prover));
+    world.wait(STEP);
+    start(&mut world, address(4), 0);
+    world.submit(kestrel(0)).unwrap();
+    play(&mut world, &objectors, &[], 2);
+    world.amend(&[Change::SuspendSystem(system())]);
+    world.amend(&[Change::ResumeSystem(system())]);
+    assert!(!world.story().contains(&(BatchChange::Failing, 0)));
+    world.wait(WINDOW);
+    assert!(world.story().contains(&(BatchChange::Failing, 0)));
 }

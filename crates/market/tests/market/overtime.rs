@@ -344,3 +344,22 @@ fn an_endless_job_that_had_the_fleet_to_itself_goes_back_to_its_share() {
     let slots = slots_of_an_endless_job(4_000);
     assert!(slots <= 3, "it holds more than its share of two: {slots}");
 }
+
+#[test]
+fn provers_that_refuse_the_rollup_hold_up_no_panel() {
+    let outcomes = [(45, BatchChange::Final), (ENDLESS, BatchChange::Failing)];
+    for (refusers, (times, outcome)) in [1, 9].into_iter().flat_map(|n| outcomes.map(|it| (n, it)))
+    {
+        let mut story = Story::new(6, WINDOW, Some(times));
+        for prover in (50..50 + refusers).map(address) {
+            story.fleet.world.order(prover, Instruction::Stake(STAKE.scaled(90, 1))).unwrap();
+            story.fleet.world.join_on(prover, 0, &["hard".parse().unwrap()]).unwrap();
+        }
+        let batch = story.fleet.submit("hard", 0, LEAF, MERGE);
+        let end = story.fleet.world.market.now() + HOUR.scaled(2, 1);
+        while story.outcome(batch).is_none() && story.fleet.world.market.now() < end {
+            story.step();
+        }
+        assert_eq!(story.outcome(batch), Some(outcome), "beside {refusers}");
+    }
+}

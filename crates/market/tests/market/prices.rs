@@ -1,9 +1,10 @@
 //! An operator caps what it pays, and a prover says what it will not work for.
 
 use coppice_market::*;
-use coppice_proof::{Address, BatchId, RollupName, Sequence};
+use coppice_proof::{Address, BatchId, RollupName, Sequence, Work};
 
 use crate::amendments::set;
+use crate::fleet::Fleet;
 use crate::world::*;
 
 impl World {
@@ -105,4 +106,29 @@ fn the_one_willing_machine_is_found_among_many_idle_ones_that_refuse() {
         world.take(address(willing));
         assert_eq!(world.market.offers_made(), 1);
     }
+}
+
+#[test]
+fn no_job_waits_for_faster_machines_that_refuse_it() {
+    let mut fleet = Fleet::without_rollups(4, Span::ZERO);
+    let (leaf, merge, slow) = (Work(4_000), Work(500), fleet.honest.clone());
+    fleet.register("heron", WINDOW, false);
+    fleet.register("tern", Span::seconds(105), false);
+    fleet.prove("tern", 2, leaf, merge);
+    slow.iter().for_each(|&prover| _ = fleet.world.announce(prover, 0).unwrap());
+    for prover in (20..52).map(address) {
+        fleet.world.join_on(prover, 0, &["tern".parse().unwrap()]).unwrap();
+        fleet.honest.insert(prover);
+        fleet.speeds.insert(prover, 2_000);
+    }
+    for second in 0..105 {
+        fleet.submit("heron", 3, Work(40_000), merge);
+        fleet.wait(Span::seconds(1));
+        if second == 14 {
+            slow.iter().for_each(|&prover| _ = fleet.world.announce(prover, 1).unwrap());
+            fleet.submit("tern", 6, leaf, merge);
+        }
+    }
+    // Its four provers need 72 s, and have had 90.
+    assert_eq!(fleet.world.market.rollup("tern".parse().unwrap()).unwrap().next_final, Sequence(2));
 }

@@ -1,7 +1,7 @@
 //! What an operator is told before it pays.
 
 use coppice_market::*;
-use coppice_proof::{Tree, Work};
+use coppice_proof::{Capabilities, Tree, Work};
 
 use crate::world::*;
 
@@ -81,4 +81,20 @@ fn a_backends_work_is_taken_from_its_latest_final_batch() {
     world.submit(kestrel(0)).unwrap();
     world.prove_everything(ADA);
     assert_eq!(world.market.quote(&unstated), world.market.quote(&usual()));
+}
+
+#[test]
+fn a_quote_counts_only_the_machines_that_would_take_the_batch() {
+    let mut world = World::with_program_and_tree(5);
+    let refusal = Conditions { refused_rollups: vec![kestrel(0).rollup], ..Conditions::default() };
+    let others = [(Capabilities::ALL, refusal), (Capabilities::NONE, Conditions::default())];
+    for (prover, (capabilities, conditions)) in (10..).map(address).zip(others) {
+        world.order(prover, Instruction::Stake(STAKE)).unwrap();
+        let said =
+            Announcement { capabilities, conditions, ..Announcement::new(1, 32, vec![system()]) };
+        world.apply(Command::Announce(signed(prover, said))).unwrap();
+        assert_eq!(world.market.quote(&usual()).unwrap().estimate, None);
+    }
+    world.join(ADA, 1);
+    assert!(time_quoted(&world, &usual()) > Span(32 * LEAF.0));
 }

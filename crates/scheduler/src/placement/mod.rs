@@ -47,7 +47,8 @@ pub(crate) fn decide(
         let batch = &*forecast.rollup.batches[id];
         let idle = forecast.fleet.idle(batch.needs());
         if idle.is_empty()
-            || forecast.bars_any(*id, batch) && any_unbarred(forecast, idle, *id, batch).is_none()
+            || !forecast.may_all_take(*id, batch)
+                && any_eligible(forecast, idle, *id, batch).is_none()
         {
             continue;
         }
@@ -74,16 +75,16 @@ pub(crate) fn decide(
 
 /// An idle machine that may work on the batch, among the best few and a few drawn by lot. Without one
 /// the batch is passed over whole, since deferring each of its jobs at every tick would cost too much.
-fn any_unbarred(
+fn any_eligible(
     forecast: Forecast<'_>,
     idle: Idle<'_>,
     id: BatchId,
     batch: &Batch,
 ) -> Option<Scored> {
     let params = forecast.params;
-    let is_unbarred = |machine| !forecast.bars(machine, id, batch);
-    let by_lot = || idle.by_lot(params).take(params.draws).find(|it| is_unbarred(it.1));
-    idle.best(params, is_unbarred).or_else(by_lot)
+    let may_take = |machine| forecast.may_take(machine, id, batch);
+    let by_lot = || idle.by_lot(params).take(params.draws).find(|it| may_take(it.1));
+    idle.best(params, may_take).or_else(by_lot)
 }
 
 /// Whether the rollup's first waiting job must leave this idle `machine` to other rollups.
@@ -186,13 +187,10 @@ impl<'a> Candidate<'a> {
             fleet.get(machine).record.pace.get().unwrap_or(score).max(score / params.far_slower);
         let should_wait = match self.is_race {
             true => !self.is_useful(score) || self.is_too_slow(machine),
-            // The faster machines for which it would wait may be barred.
-            false if !forecast.rollup.bars.is_empty() => false,
-            false if self.has_waited_enough(best) => false,
             // Whatever the queue, a machine that is too slow is the last resort.
             false => {
                 let rank = if self.is_too_slow(machine) { 1 } else { rank };
-                calendar.is_sooner(forecast, self.work, self.batch.needs(), pace, rank)
+                self.is_worth_waiting(calendar, pace, rank)
             }
         };
         let has_room =
@@ -213,17 +211,9 @@ impl<'a> Candidate<'a> {
         })
     }
 
-    /// If some machines decline the batch, they may be the faster ones. The job then waits only while
-    /// this machine would still be in time, or until the deadline if it never would.
-    fn has_waited_enough(&self, (score, machine): Scored) -> bool {
-        self.forecast.is_declined(self.id.batch, self.batch)
-            && match self.is_too_slow(machine) {
-                true => self.batch.deadline <= self.forecast.now.time,
-                false => {
-                    let lend_until = self.forecast.params.lend_until;
-                    self.path() * score >= self.forecast.time_until(self.batch, lend_until)
-                }
-            }
+    /// Whether the busy machines that may take it do `rank` such jobs before one of this `pace` does one.
+    fn is_worth_waiting(&self, calendar: &Calendar, pace: Ratio, rank: u64) -> bool {
+        calendar.is_sooner(self.forecast, self.work, pace, rank, |it| self.may_take(it))
     }
 
     /// The machine that may have started on it already, if that can take its first offer.
@@ -232,9 +222,9 @@ impl<'a> Candidate<'a> {
         let id = *self.batch.notices.get(&self.id.position)?;
         let machine = (self.job.offers == 0 && fleet.contains(id)).then(|| fleet.get(id))?;
         let scored = (fleet.score(id, params), id);
-        let can_take = machine.slots.free > 0 && machine.capabilities.contains(self.batch.needs());
-        let is_fit = !self.is_barred(id) && !self.forecast.is_slow(scored.0);
-        (can_take && is_fit && self.leaves_room(scored)).then_some(scored)
+        let is_fit =
+            machine.slots.free > 0 && self.may_take(id) && !self.forecast.is_slow(scored.0);
+        (is_fit && self.leaves_room(scored)).then_some(scored)
     }
 
     fn is_too_slow(&self, machine: MachineId) -> bool {
@@ -277,12 +267,12 @@ impl<'a> Candidate<'a> {
             || free > self.reserve && (room == Ratio::ZERO || free >= room + slot)
     }
 
-    fn is_barred(&self, machine: MachineId) -> bool {
-        self.forecast.bars(machine, self.id.batch, self.batch)
+    fn may_take(&self, machine: MachineId) -> bool {
+        self.forecast.may_take(machine, self.id.batch, self.batch)
     }
 
     fn is_free(&self, machine: MachineId) -> bool {
-        !self.is_barred(machine) && self.job.holders().all(|holder| holder != machine)
+        self.may_take(machine) && self.job.holders().all(|holder| holder != machine)
     }
 
     fn is_fresh(&self, machine: MachineId) -> bool {
@@ -291,7 +281,7 @@ impl<'a> Candidate<'a> {
 
     fn is_other_owner(&self, machine: MachineId) -> bool {
         let mut involved = self.job.holders().chain(self.job.failed_by.iter().copied());
-        !self.is_barred(machine) && involved.all(|other| other.prover != machine.prover)
+        self.may_take(machine) && involved.all(|other| other.prover != machine.prover)
     }
 
     fn by_lot(&self, draws: usize) -> impl Iterator<Item = Scored> {
@@ -304,9 +294,9 @@ impl<'a> Candidate<'a> {
     /// faster than the rest, and they would leave no time to fail.
     fn best(&self) -> Option<Scored> {
         let (params, job) = (self.forecast.params, self.job);
-        // All of the best few may be barred.
+        // It may be that none of the best few may take it.
         let draws =
-            if self.forecast.bars_any(self.id.batch, self.batch) { params.draws } else { 0 };
+            if self.forecast.may_all_take(self.id.batch, self.batch) { 0 } else { params.draws };
         let fresh =
             self.idle.best(params, |it| self.is_fresh(it)).or_else(|| self.by_lot(draws).min());
         let any = || self.idle.best(params, |it| self.is_free(it));

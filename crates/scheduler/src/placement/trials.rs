@@ -14,7 +14,7 @@ impl Candidate<'_> {
     fn owed_a_trial(&self) -> Option<MachineId> {
         let Forecast { params, fleet, now, .. } = self.forecast;
         let first = self.idle.owed_a_trial(now.lease)?;
-        if !self.is_barred(first) {
+        if self.may_take(first) {
             return Some(first);
         }
         let turns = self.by_lot(params.draws).map(|(_, id)| (fleet.get(id).trial_at, id));
@@ -44,8 +44,7 @@ impl Candidate<'_> {
         let is_owed = |machine| fleet.get(machine).trial_at <= now.lease && self.is_free(machine);
         let back = were_fast.find(|it| is_owed(it.1)).map(|it| it.1);
         // Its wait and its own time are longer than the trial and its own time.
-        let (needs, pace) = (self.batch.needs(), forecast.trial_pace().times(2));
-        let waits = || !calendar.is_sooner(forecast, self.work, needs, pace, rank);
+        let waits = || !self.is_worth_waiting(calendar, forecast.trial_pace().times(2), rank);
         let new = self.owed_a_trial().filter(|&it| fleet.get(it).record.pace.get().is_none());
         back.or_else(|| new.filter(|_| waits()))
     }
