@@ -25,18 +25,30 @@ use crate::peers::Topic;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long a coordinator waits for a check before it says no. The rest of the patience is for the answer.
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
-/// How often it looks meanwhile. Only a prover that has delivered already waits for this.
+/// How often a gateway asks, before it tells the prover to send the give-back again.
+const MOST_ROUNDS: usize = 5;
+/// How often a coordinator looks at a check. Only a prover that has delivered already waits for this.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl ReceiptJournal {
     /// Notes a `request` that this gateway is about to propose, and passes it on, if it gives a lease back.
-    /// Fails if it has to wait for a check.
+    /// Fails if it has to wait long for a check.
     pub(crate) async fn pass_on(
         &self,
         sealed: &SignedRequest,
         request: &Request,
     ) -> Result<(), ApiError> {
         let Request::GiveBack(_) = request else { return Ok(()) };
+        for _ in 0..MOST_ROUNDS {
+            if self.ask_round(sealed, request).await {
+                return Ok(());
+            }
+        }
+        Err(ApiError::busy("a proof under this lease is still being checked"))
+    }
+
+    /// Whether a majority clears the give-back, or nobody that answers holds it up.
+    async fn ask_round(&self, sealed: &SignedRequest, request: &Request) -> bool {
         let message = self.peers.message(Topic::GiveBack, &(self.replica.applied(), sealed));
         let members = [vec![self.replica.own], self.replica.colleagues()].concat();
         let (sender, mut answers) = mpsc::channel(members.len());
@@ -60,13 +72,10 @@ impl ReceiptJournal {
             cleared.extend((answer == Some(true)).then_some(member));
             is_held_up |= answer == Some(false);
             if quorum.is_met(|member| cleared.contains(&member)) {
-                return Ok(());
+                return true;
             }
         }
-        match is_held_up {
-            true => Err(ApiError::busy("a proof under this lease is still being checked")),
-            false => Ok(()),
-        }
+        !is_held_up
     }
 
     /// Answers a give-back that another gateway has passed on.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use coppice_market::{BootId, JournalLoss, LeaseId, LeaseTime, Market, RequestKind, Rules};
 use coppice_proof::{Digest, encode_onto};
 use coppice_protocol::log::Request;
-use coppice_protocol::{Opener, SignedRequest};
+use coppice_protocol::{Opener, SignedRequest, codec};
 use futures::StreamExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use coppice_market::{Amount, BatchTask, LeaseTime};
 use coppice_protocol::log::Finding;
@@ -11,6 +12,10 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::hindsight::Past;
+
+/// The time for a verdict on a forgery to reach the leader before a give-back does. A verdict that takes
+/// longer has met a fault, or is that of one broken checker.
+const HEAD_START: Duration = Duration::from_millis(1_500);
 
 /// What one coordinator makes of a request's bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +53,8 @@ pub(crate) struct Docket {
     pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
     /// Fires when the log has accepted the request, which makes its check needless.
     pub(crate) accepted: CancellationToken,
+    /// When a give-back first found it to be forged.
+    known_forged_at: Mutex<Option<Instant>>,
     /// Its check waits until then, for a give-back that came first.
     pub(super) not_before: Mutex<Option<Instant>>,
     /// Whether its check is a backend's, and whether a check has ever come to no opinion.
@@ -122,6 +129,17 @@ impl Docket {
         // A machine that is suspended loses count of the time, which makes the request seem younger.
         *time = time.and((*time).max(least.min(*reckoned)));
         *time
+    }
+
+    /// Whether a give-back must wait for this proof: a verdict that calls it forged may still be on its way.
+    pub(super) fn holds_up_give_back(&self) -> bool {
+        match self.validity() {
+            Some(true) => false,
+            Some(false) => {
+                self.known_forged_at.lock().get_or_insert_with(Instant::now).elapsed() < HEAD_START
+            }
+            None => !self.is_unchecked(false),
+        }
     }
 
     /// Waits while a give-back that came first is on its way into the log. Fails if that ends the lease.

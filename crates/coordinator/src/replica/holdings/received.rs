@@ -130,10 +130,7 @@ impl Holdings {
         pause: Duration,
     ) -> bool {
         let may_be_forged = |held: &Holding| {
-            held.arrived.is_some()
-                && held.expires_at >= now
-                && held.docket.validity() != Some(true)
-                && !held.docket.is_unchecked(false)
+            held.arrived.is_some() && held.expires_at >= now && held.docket.holds_up_give_back()
         };
         let is_clear = self.accounts.get(&prover).is_none_or(|account| {
             let requests = account.deliveries.get(&lease).into_iter().flat_map(|it| &it.all);
