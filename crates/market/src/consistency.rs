@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use coppice_proof::{Address, JobId};
+use coppice_proof::{Address, JobId, SystemName};
 
 use crate::batch::Batch;
 use crate::lease::Phase;
@@ -50,6 +50,16 @@ impl Market {
             prover.assert_holds(&leases, stake, &self.rules, &self.rollups);
         }
         assert!(held.is_empty(), "a lease has no prover");
+    }
+
+    /// Whether a suspension or the state of the checkers keeps the system's jobs from a prover that runs it.
+    /// Fuzzers excuse such a wait.
+    pub fn holds_back(&self, system: SystemName, prover: Address) -> bool {
+        let horizon = self.lease_time() + self.rules.check_burst();
+        self.governance.is_suspended(system)
+            || !self.backpressure.has_time(horizon)
+            || !self.backpressure.has_time_for(system, horizon)
+            || self.provers.get(prover).career(system).stuck_leases > 0
     }
 
     /// The scheduler remembers every job that needs a proof, and no other job waits.

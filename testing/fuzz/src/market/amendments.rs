@@ -27,6 +27,38 @@ impl Clients {
         }
     }
 
+    /// Suspends a system, perhaps just as its batches are proved, and resumes it together with other changes.
+    /// One amendment then changes the rules and closes batches.
+    pub(super) fn suspend_and_resume(&mut self, dice: &mut Dice) {
+        let Some(job) = dice.recall(&self.assignments()) else { return };
+        for _ in 0..dice.pick(&[8, 0, 1]) {
+            for lease in self.assignments().iter().take(8) {
+                self.claim(lease);
+                self.referee.apply(Command::Deliver(self.delivery(lease, true)));
+            }
+        }
+        let (system, rulebook) = (job.task.profile.system, self.market().rulebook());
+        let mut changes = Vec::from_iter((0..dice.below(3)).map(|_| change(&rulebook, dice)));
+        changes.retain(|change| !change.is_urgent());
+        let price = self.market().rules().price.scaled(dice.pick(&[1, 4]), 2);
+        let new_price = Change::Set(RuleValue { name: "price".into(), value: price.0 });
+        changes.extend(dice.one_in(2).then_some(new_price));
+        changes.insert(dice.below(changes.len() + 1), Change::ResumeSystem(system));
+        self.agree_to(vec![Change::SuspendSystem(system)]);
+        self.tick(Span::seconds(1));
+        self.agree_to(changes);
+        self.wait_until_due_in(Span::seconds(1));
+        self.take_custody();
+    }
+
+    fn agree_to(&mut self, changes: Vec<Change>) {
+        let amendment = self.market().rulebook().propose(changes);
+        let consent = AmendmentConsent { amendment, signed_at: self.market().lease_time() };
+        for signer in self.coordinators() {
+            self.referee.apply(Command::Amend(signed(signer, consent.clone())));
+        }
+    }
+
     /// The proof systems that the market has, with the stand-in first.
     pub(super) fn systems(&self) -> Vec<SystemName> {
         let added = NewSystem::added_by(self.market().amendments());
@@ -51,11 +83,7 @@ impl Clients {
         };
         for changes in [vec![Change::CancelPending], resumptions(self.market())] {
             self.tick(Span::seconds(1));
-            let amendment = self.market().rulebook().propose(changes);
-            let consent = AmendmentConsent { amendment, signed_at: self.market().lease_time() };
-            for signer in self.coordinators() {
-                self.referee.apply(Command::Amend(signed(signer, consent.clone())));
-            }
+            self.agree_to(changes);
         }
         self.wait_until_due_in(Span::ZERO);
         let is_pending = |it: &AgreedAmendment| it.status == AmendmentStatus::Pending;

@@ -23,6 +23,7 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::hire,
     Clients::announce,
     Clients::set_conditions,
+    Clients::work,
     Clients::give_an_order,
     Clients::give_an_order,
     Clients::register,
@@ -48,6 +49,7 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::report_on_checkers,
     Clients::consent_to_a_change,
     Clients::consent_to_an_amendment,
+    Clients::suspend_and_resume,
     Clients::report_readiness,
     |clients, dice| clients.referee.replay(dice),
     |clients, _| clients.referee.take_a_snapshot(),
@@ -427,16 +429,5 @@ impl Clients {
             let batch = ReceiptBatch { coordinator, signed_at, receipts: vec![receipt] };
             self.referee.apply(Command::Receipts(batch));
         }
-    }
-
-    fn set_conditions(&mut self, dice: &mut Dice) {
-        let (prover, price) = (anyone(dice), self.market().rules().price);
-        let names = self.market().rollups().map(|rollup| rollup.registration.name);
-        let conditions = Conditions {
-            min_price: price.scaled(dice.pick(&[0, 1, 2, 4]), 2),
-            refused_rollups: names.filter(|_| dice.one_in(3)).collect(),
-        };
-        let said = Announcement { conditions, ..self.announcement(prover, 2) };
-        self.referee.apply(Command::Announce(signed(prover, said)));
     }
 }

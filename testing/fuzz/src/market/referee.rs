@@ -6,6 +6,7 @@ use coppice_market::*;
 use coppice_proof::{Address, Digest, RollupName, Sequence};
 
 use super::books::Books;
+use super::idleness::Idleness;
 use super::prices::Prices;
 use super::stories::Stories;
 use super::terms::Terms;
@@ -19,6 +20,7 @@ pub(super) struct Referee {
     pub(super) commands: usize,
     /// Commits to what the market has made of every command.
     pub(super) outcomes: Digest,
+    pub(super) idleness: Idleness,
     books: Books,
     prices: Prices,
     terms: Terms,
@@ -42,6 +44,7 @@ impl Referee {
             stories,
             commands: 0,
             outcomes: Digest::ZERO,
+            idleness: Idleness::default(),
             books,
             prices: Prices::default(),
             terms: Terms::default(),
@@ -128,6 +131,7 @@ impl Referee {
         }
         self.commands += 1;
         self.market.assert_consistent();
+        self.idleness.check(&self.market);
     }
 
     fn follow(&mut self, command: &Command, before: Clocks, events: &[Event]) {
@@ -137,6 +141,7 @@ impl Referee {
         }
         self.check_custody(command, events);
         self.books.follow(events, &self.market);
+        self.idleness.follow(command, events, &self.market);
         self.prices.follow(command, events, &self.market);
         events.iter().for_each(|event| self.terms.follow(event, command, &self.market));
         self.stories.follow(command, events, &self.market);
