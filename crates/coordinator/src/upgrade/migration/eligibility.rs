@@ -2,9 +2,10 @@
 
 use ciborium::Value;
 
-use super::tree::{MARKET, insert, remove};
+use super::edits::{MARKET, insert, remove};
+use super::tree::Tree;
 
-pub(super) fn step(state: &mut Value) -> Result<(), String> {
+pub(super) fn step(state: &mut Tree) -> Result<(), String> {
     let calendar = format!("{MARKET}.scheduler.pools.*.calendar");
     remove(state, &calendar)?;
     insert(state, &calendar, Value::Map(Vec::new()))?;
