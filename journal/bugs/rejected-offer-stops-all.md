@@ -11,6 +11,6 @@ and left its loop. Nothing had changed, so each later command proposed the same 
 **Fix.** The trial asks. And a rejected offer now defers its one job for a tick, as a job with no machine does, so the next such mistake delays only that job.
 A rejection counts towards the offers of one command, which bounds the loop. Debug builds still assert that none is rejected.
 
-**Left.** Who may take a job is still decided in several places. The calendar, panels and quotes have mistakes of their own there: see the known issues.
+Who may take a job is now [decided in one place](waits-for-machines-that-refuse.md).
 
 **Test.** `a_fast_machine_that_refuses_the_rollup_and_has_missed_offers_stops_no_offer`.

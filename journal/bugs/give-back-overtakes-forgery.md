@@ -1,0 +1,19 @@
+# A forger escaped by giving its job back during the check
+
+**Found by** an independent model, checking a record of clients' requests.
+
+**How it showed.** A prover delivered junk, and gave the job back 12 ms later. A majority found the junk bad, and nothing was slashed.
+
+**Cause.** A give-back needs no check, so it reached the log first and ended the lease.
+
+**Fix.** Each coordinator keeps the two in the order in which they came, and a gateway proposes a give-back only once a majority has cleared it: `receipts/give_back.rs`.
+
+**Other options.** A wait at the gateway alone fails if the forger picks one that lacks the proof. A slash after the lease's end would contradict its record.
+
+**Wrong guess.** That a proof which is known to be bad may hold a give-back up for good. Its verdicts may never be gathered, so it has a head start of 1.5 s.
+
+**Cost.** One round trip between coordinators for each give-back.
+
+**Left.** A forger still escapes through a lying gateway, or if a fault delays the verdicts by more than that head start, or silences their authors for 2 s.
+
+**Test.** `a_forgery_is_slashed_though_its_job_is_given_back_during_the_check`.
