@@ -8,7 +8,7 @@ use coppice_market::{QuotedRefusal, RefusalCode, Span};
 use coppice_proof::SystemName;
 use coppice_protocol::durable::is_machine_fault;
 use coppice_protocol::keystore::KeystoreError;
-use coppice_protocol::{GenesisFileError, UnlistedBackend};
+use coppice_protocol::{ErrorCode, GenesisFileError, UnlistedBackend};
 use coppice_prover::DaemonError;
 use coppice_worker::server::WorkerError;
 use serde::Serialize;
@@ -74,6 +74,9 @@ impl Failure {
     /// For a command whose request has applied, so that it must not say that nothing changed.
     pub(crate) fn once_applied(self) -> Self {
         match self.exit {
+            Exit::Refused if self.code == ErrorCode::Abandoned.as_str() => {
+                Self { exit: Exit::Abandoned, ..self }
+            }
             Exit::BadInput | Exit::Refused => Self { exit: Exit::Unreachable, ..self },
             _ => self,
         }

@@ -24,6 +24,8 @@ pub struct Client {
     known: Arc<Known>,
     /// The last lease time on which a majority agreed, and when that was.
     pub(crate) lease_clock: Arc<Mutex<Option<(LeaseTime, Instant)>>>,
+    /// The same for the time by which deadlines are judged.
+    pub(crate) market_time: Arc<Mutex<Option<(coppice_market::Timestamp, Instant)>>>,
     pub(crate) upload_line: Arc<UploadLine>,
     pub(crate) order_ids: Arc<Mutex<SmallRng>>,
 }
@@ -200,6 +202,7 @@ impl Builder {
         *transport.chains.lock() = chains;
         Ok(Client {
             lease_clock: Arc::default(),
+            market_time: Arc::default(),
             upload_line: Arc::default(),
             order_ids: Arc::new(Mutex::new(order_ids)),
             transport,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use coppice_market::{LeaseTime, Span};
+use coppice_market::{LeaseTime, Span, Timestamp};
 use coppice_protocol::MarketStatus;
 use tokio::time::{Instant, timeout};
 
@@ -20,12 +20,13 @@ const TOLERANCE: Span = Span::seconds(10);
 /// How long a prover waits for a majority's clock. It has to work with one coordinator in reach.
 const PROVER_S_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Equal to another that is within [`TOLERANCE`].
-struct Roughly(LeaseTime);
+/// Both of the market's clocks. Equal to others that are within [`TOLERANCE`].
+struct Roughly(LeaseTime, Timestamp);
 
 impl PartialEq for Roughly {
     fn eq(&self, other: &Self) -> bool {
         self.0.max(other.0) - self.0.min(other.0) <= TOLERANCE
+            && self.1.max(other.1) - self.1.min(other.1) <= TOLERANCE
     }
 }
 
@@ -37,13 +38,15 @@ pub(crate) fn expiry(now: LeaseTime, size: usize) -> LeaseTime {
 impl Client {
     /// The lease clock, within ten seconds of what each of a majority says.
     pub async fn agreed_lease_time(&self) -> Result<LeaseTime, Error> {
-        let Roughly(now) = self
+        let Roughly(now, time) = self
             .agreed(0, |mut stub, _| async move {
                 let answer = stub.get_market(()).await.map_err(no_answer)?;
-                Ok(Roughly(decode::<MarketStatus, _>(answer.into_inner())?.lease_time))
+                let MarketStatus { lease_time, time, .. } = decode(answer.into_inner())?;
+                Ok(Roughly(lease_time, time))
             })
             .await?;
         *self.lease_clock.lock() = Some((now, Instant::now()));
+        *self.market_time.lock() = Some((time, Instant::now()));
         Ok(now)
     }
 

@@ -1,6 +1,6 @@
 //! An operator's *look*, taken before its next batch is sealed.
 //!
-//! Whether a batch is refused depends on its size, tree and start, and not on its bytes. So a task keeps asking
+//! Whether a batch of the registered work is refused depends on its size, tree and start. So a task keeps asking
 //! a majority about a draft that is larger than the batch will be. A batch within that *clearance* is signed and
 //! sent at once. Any other takes its own look. The same questions keep the connections open and the members known.
 //!
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coppice_market::{Blob, RefusalCode, Submission};
+use coppice_market::{BatchContents, Blob, RefusalCode, Submission};
 use coppice_proof::{BatchId, Digest, State, Tree};
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
@@ -106,7 +106,8 @@ fn unknown_data(size: u64) -> Blob {
 async fn clear(signer: &Signer, expected: Submission) -> Result<Clearance, Error> {
     let look = |draft: Submission| async move {
         let (asked_at, spending) = (Instant::now(), signer.spending.load(Ordering::Relaxed));
-        let seen = signer.look_and_read_clock(&draft.into()).await?;
+        let seen =
+            signer.look_and_read_clock(&draft.into(), Some(&BatchContents::default())).await?;
         Ok(Clearance { draft, seen, asked_at, spending })
     };
     let data = unknown_data(signer.client().genesis().await?.rules.max_batch_bytes);

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use bytes::Bytes;
 use coppice_market::{
     Abandon, AbandonReceipt, Admission, BatchRecord, BatchTerms, Instruction, Quote, QuoteQuery,
-    Refusal, RefusalCode, Registration, Rewind, Span, Submission, Timestamp,
+    Refusal, RefusalCode, Registration, Rewind, Submission, Timestamp,
 };
 use coppice_proof::{
     BatchId, BatchQuery, Blob, CheckError, Epoch, GuestProgram, Profile, RollupName, Sequence,
@@ -19,6 +18,7 @@ use parking_lot::Mutex;
 
 use crate::finality::{ExpectedProof, in_background};
 use crate::lookahead::Lookahead;
+use crate::own_batches::{Meant, OwnBatches};
 use crate::settle::HeadStart;
 use crate::signer::sealed;
 use crate::trusted_profiles::TrustedProfiles;
@@ -27,8 +27,6 @@ use crate::{AgreedRollup, Error, Signer};
 
 /// So many final batches' proofs are kept for a caller that has yet to check them. The oldest goes first.
 const MOST_PROOFS_KEPT: usize = 16;
-/// So many batches' own trees are remembered: the largest backlog under the default rules. The oldest goes first.
-const MOST_TREES_KEPT: usize = 10_000;
 
 /// The operator of one rollup. Keep it between batches: it asks a majority about the next batch ahead
 /// of time, every 10 s for as long as it lives, so that a sealed batch leaves at once.
@@ -42,8 +40,7 @@ pub struct Operator {
     lookahead: Lookahead,
     /// The final batches that were waited for, and what came with each.
     prefetched: Arc<Mutex<BTreeMap<Sequence, (BatchId, Prefetch)>>>,
-    /// The trees that the caller chose for its latest batches, against which their proofs are checked.
-    trees: Arc<Mutex<BTreeMap<Sequence, Tree>>>,
+    own: Arc<Mutex<OwnBatches>>,
 }
 
 /// What the check of a final proof needs from the network.
@@ -96,8 +93,8 @@ impl Operator {
     fn new(signer: Signer, registration: Registration, next: BatchId) -> Self {
         let trusted = TrustedProfiles::new(&registration.profile, &[]);
         let lookahead = Lookahead::start(signer.clone(), next);
-        let (prefetched, trees) = Default::default();
-        Self { signer, registration, next, trusted, lookahead, prefetched, trees }
+        let (prefetched, own) = (Arc::default(), Arc::new(Mutex::new(OwnBatches::before(next))));
+        Self { signer, registration, next, trusted, lookahead, prefetched, own }
     }
 
     /// Registers a rollup, or carries on with it if this account already did so on these terms.
@@ -207,7 +204,7 @@ impl Operator {
                 return Err(ApiError::digest_mismatch(named).into());
             }
         }
-        let now = Timestamp(0) + Span::from(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        let now = self.signer.client().seal_time().await?;
         let (admission, upload) = self.admit(now, options, transactions, witness).await?;
         upload.stored().await?;
         self.next.sequence = self.next.sequence.next();
@@ -244,18 +241,8 @@ impl Operator {
         let admission = signer.settle_batch(submission, &data, head_start).await?;
         stage.send_replace(Acceptance::Agreed);
         lookahead.expect_successor(submission, admission.end);
-        self.remember_tree(batch.sequence, options.tree);
+        self.own.lock().add(*batch, options.tree);
         Ok((admission, upload))
-    }
-
-    fn remember_tree(&self, sequence: Sequence, tree: Option<Tree>) {
-        let mut trees = self.trees.lock();
-        // An abandoned batch may have had this number.
-        trees.remove(&sequence);
-        trees.extend(tree.map(|tree| (sequence, tree)));
-        if trees.len() > MOST_TREES_KEPT {
-            trees.pop_first();
-        }
     }
 
     /// What `transactions` would cost as the next batch, when they should be final, and whether they
@@ -278,11 +265,7 @@ impl Operator {
         let query = QuoteQuery { tree, ..QuoteQuery::new(self.registration.name, bytes) };
         let (systems, start) = (self.systems(&profile).await?, rewind.map(|it| it.state));
         let quote = client.quote_for(rollup, query, systems, start, transactions).await?;
-        let refusal = client
-            .start_refusal(quote.batch, options)
-            .await?
-            .or(quote.refusal_under(options.max_fee));
-        Ok(Quote { refusal, ..quote })
+        self.signer.rehearse(options, self.next, transactions, quote).await
     }
 
     /// Gives up the batch numbered `from` and every batch after it. The next batch takes that number.
@@ -297,15 +280,27 @@ impl Operator {
         let BatchId { rollup, epoch, .. } = self.next;
         let receipt = self.signer.abandon(Abandon { rollup, from, epoch, data: None }).await?;
         self.next = receipt.next;
+        self.own.lock().abandon(from);
         self.lookahead.expect_replacement(receipt.next);
         Ok(receipt)
     }
 
-    /// Waits until the batch with this number is final, and fails if it is abandoned meanwhile.
+    /// Waits until the batch with this number is final, and fails if it is abandoned meanwhile. It also
+    /// fails if another process has abandoned the batch that this operator knows by the number.
     /// The proof comes with that news, so [`Operator::verified_proof`] then has nothing to fetch.
     pub async fn wait_final(&self, sequence: Sequence) -> Result<BatchRecord, Error> {
         let prefetch = self.prefetch(sequence);
-        let record = self.signer.client().wait_final(self.batch(sequence)).await?;
+        let (client, query) = (self.signer.client(), self.batch(sequence));
+        let meant = self.own.lock().meant_by(sequence);
+        let epoch = match meant {
+            Meant::Exactly(epoch) => Some(epoch),
+            Meant::AsOf(epoch) => match client.agreed_batch(query).await?.admission.batch.epoch {
+                latest if latest <= epoch => Some(latest),
+                _ => return Err(ApiError::abandoned(query.or_epoch(epoch)).into()),
+            },
+            Meant::Any => None,
+        };
+        let record = client.wait_final(BatchQuery { epoch, ..query }).await?;
         self.lookahead.retry();
         let mut prefetched = self.prefetched.lock();
         prefetched.insert(sequence, (record.admission.batch, prefetch));
@@ -377,7 +372,7 @@ impl Operator {
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
-        let chosen = transactions.planned_tree().or(self.trees.lock().get(&sequence).copied());
+        let chosen = transactions.planned_tree().or(self.own.lock().tree(sequence));
         let tree = chosen.unwrap_or(self.registration.profile.depth.tree());
         self.verified_proof_of_tree(systems, tree, sequence, start, transactions).await
     }
@@ -434,9 +429,7 @@ impl Operator {
             // A proof that passes speaks for itself. A failure may be this coordinator's lie.
             Err(Error::BadProof { .. } | Error::Api(_)) => {
                 client.move_on();
-                if self.trusted.pinned(sequence).is_none() {
-                    self.accept(sequence, client.agreed_profile(query.rollup, sequence).await?)?;
-                }
+                self.accept(sequence, client.agreed_profile(query.rollup, sequence).await?)?;
                 let batch = client.agreed_batch(query).await?.admission.batch;
                 check(batch, client.agreed_final_proof(batch).await?).await
             }
@@ -449,7 +442,7 @@ impl Operator {
         Ok(self.signer.client().catalog(&[profile.system]).await?.systems())
     }
 
-    /// The `agreed` profile of a batch that has no pin, unless the caller does not trust it.
+    /// The `agreed` profile of a batch, unless the caller does not trust it.
     fn accept(&self, sequence: Sequence, agreed: Profile) -> Result<Profile, Error> {
         match self.trusted.accepts(sequence, &agreed) {
             true => Ok(agreed),

@@ -1,11 +1,11 @@
 //! What a batch would cost, and when it should be final, before any of it is sent.
 
-use coppice_market::{LeafPlans, Quote, QuoteQuery, RollupView};
-use coppice_proof::{CheckError, State, Systems, Transactions};
+use coppice_market::{BatchContents, LeafPlans, Quote, QuoteQuery, QuotedRefusal, RollupView};
+use coppice_proof::{BatchId, CheckError, State, Systems, Transactions};
 use coppice_protocol::ApiError;
 
 use crate::signer::sealed;
-use crate::{Client, Error, transport::call};
+use crate::{BatchOptions, Client, Error, Signer, transport::call};
 
 impl Client {
     /// The terms that a rollup's next batch would get, with any refusal. Nothing is reserved or paid.
@@ -52,5 +52,36 @@ impl Client {
             Err(CheckError::Unavailable(_)) => self.quote(query).await,
             Err(rejected) => Err(ApiError::from(rejected).into()),
         }
+    }
+}
+
+impl Signer {
+    /// Takes each step of [`Signer::submit_with`] that comes before the signature, and gives the batch's
+    /// `quote` with the refusal that the submission would meet.
+    pub async fn rehearse(
+        &self,
+        options: BatchOptions,
+        batch: BatchId,
+        transactions: &Transactions,
+        quote: Quote,
+    ) -> Result<Quote, Error> {
+        let look = async {
+            let (submission, data) = self.draw_up(options, batch, transactions, quote.time).await?;
+            self.look_and_read_clock(&submission.into(), Some(&BatchContents::of(&data))).await
+        };
+        // Only the quote knows the work that a backend will find, and so the whole price.
+        let once_read = quote.refusal_under(options.max_fee);
+        let refusal = match Box::pin(look).await {
+            Ok(_) => once_read,
+            Err(error @ (Error::Api(_) | Error::StartNeeded { .. })) => {
+                once_read.filter(|it| it.code == error.code()).or(Some(QuotedRefusal {
+                    code: error.code().into(),
+                    message: error.to_string(),
+                    retry_after: error.retry_after(),
+                }))
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(Quote { refusal, ..quote })
     }
 }

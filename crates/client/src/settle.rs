@@ -19,7 +19,8 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AccountView, AmendmentConsent, Consent, LeaseTime, Receipt, RefusalCode, Submission,
+    Abandon, AccountView, AmendmentConsent, BatchContents, Consent, LeaseTime, Receipt,
+    RefusalCode, Submission,
 };
 use coppice_protocol::{AccountQuery, Action, ApiError, Draft, ErrorCode, SignedRequest, Wire};
 use futures::future::try_join;
@@ -45,6 +46,7 @@ const LIGHT_BYTES: usize = 16 << 10;
 #[derive(Clone, Copy)]
 pub(crate) struct Payload<'a> {
     pub(crate) data: &'a Bytes,
+    pub(crate) contents: &'a BatchContents,
     pub(crate) head_start: Option<HeadStart<'a>>,
 }
 
@@ -194,7 +196,9 @@ impl Signer {
     ) -> Result<Receipt, Error> {
         let seen = match payload.and_then(|it| it.head_start) {
             Some(head_start) => head_start.seen,
-            None => Box::pin(self.look_and_read_clock(action)).await?,
+            None => {
+                Box::pin(self.look_and_read_clock(action, payload.map(|it| it.contents))).await?
+            }
         };
         let expiry = expiry(seen.lease_time, payload.map_or(0, |it| it.data.len()));
         let network = self.client().network().await?;
@@ -219,7 +223,7 @@ impl Signer {
         let expiry = self.doubts.lock().expiry(action);
         // Nothing says when an earlier process's copy expires.
         let Some(expiry) = expiry.filter(|_| !self.is_repeating) else { return self.is_repeating };
-        let answer = self.look(action, expiry).await;
+        let answer = self.look(action, None, expiry).await;
         let doubts = &mut *self.doubts.lock();
         // A clone may have signed it again meanwhile.
         let is_over = answer.is_err_and(|error| error.is(RefusalCode::Expired))
@@ -231,17 +235,27 @@ impl Signer {
     }
 
     /// Fails as a majority says that `action` would.
-    pub(crate) async fn look_and_read_clock(&self, action: &Action) -> Result<Seen, Error> {
+    pub(crate) async fn look_and_read_clock(
+        &self,
+        action: &Action,
+        contents: Option<&BatchContents>,
+    ) -> Result<Seen, Error> {
         self.client().know_the_members().await?;
-        let look = self.look(action, LeaseTime(u64::MAX));
+        let look = self.look(action, contents, LeaseTime(u64::MAX));
         let (lease_time, nonce) = try_join(self.client().agreed_lease_time(), look).await?;
         Ok(Seen { lease_time, nonce })
     }
 
     /// Fails as a majority says that `action` would, if it were signed with this `expiry`. Otherwise
     /// gives the account's next nonce.
-    async fn look(&self, action: &Action, expiry: LeaseTime) -> Result<u64, Error> {
+    async fn look(
+        &self,
+        action: &Action,
+        contents: Option<&BatchContents>,
+        expiry: LeaseTime,
+    ) -> Result<u64, Error> {
         let draft = Draft::new(self.key.address(), self.account(), action.clone(), expiry);
+        let draft = Draft { contents: contents.cloned(), ..draft };
         let query = AccountQuery { address: self.account(), draft: Some(draft) };
         self.client().agreed(0, |stub, _| ask(stub, query.clone())).await
     }
@@ -273,7 +287,7 @@ impl Client {
         &self,
         request: &SignedRequest,
         submission: &Submission,
-        Payload { data, head_start }: Payload<'_>,
+        Payload { data, head_start, .. }: Payload<'_>,
         is_alone: bool,
     ) -> Result<Receipt, Error> {
         let sent = if is_alone {

@@ -6,8 +6,9 @@ use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AbandonReceipt, Admission, Announcement, Blob, Claim, Conditions, FailureCause,
-    GiveBack, LeaseOutcome, LeaseTime, Receipt, RefusalCode, Rewind, Submission, Timestamp,
+    Abandon, AbandonReceipt, Admission, Announcement, BatchContents, Blob, Claim, Conditions,
+    FailureCause, GiveBack, LeaseOutcome, LeaseTime, Receipt, RefusalCode, Rewind, Submission,
+    Timestamp,
 };
 use coppice_proof::{
     Address, BatchId, BatchQuery, Capabilities, Digest, Epoch, MachineName, Profile, RollupName,
@@ -304,7 +305,7 @@ impl Signer {
         batch: BatchId,
         transactions: &Transactions,
         sealed_at: Timestamp,
-    ) -> Result<(Submission, Bytes), Error> {
+    ) -> Result<(Submission, Transactions), Error> {
         if options.rewind.is_none() && options.start.is_none() {
             self.allow_implicit_start(batch).await?;
         }
@@ -315,16 +316,18 @@ impl Signer {
         }
         let (data, tree) = (transactions.bytes(), options.tree.or(transactions.planned_tree()));
         let options = BatchOptions { tree, ..options };
-        Ok((options.submission(batch, Blob::of(data), sealed_at), data.clone()))
+        Ok((options.submission(batch, Blob::of(data), sealed_at), transactions))
     }
 
     pub(crate) async fn settle_batch(
         &self,
         submission @ Submission { batch, .. }: Submission,
-        data: &Bytes,
+        data: &Transactions,
         head_start: Option<HeadStart<'_>>,
     ) -> Result<Admission, Error> {
-        match self.settle(submission.into(), Some(Payload { data, head_start })).await? {
+        let payload =
+            Payload { data: data.bytes(), contents: &BatchContents::of(data), head_start };
+        match self.settle(submission.into(), Some(payload)).await? {
             Receipt::Admitted(admission) => {
                 self.admitted_epochs.lock().insert(batch.rollup, batch.epoch);
                 Ok(admission)

@@ -6,13 +6,13 @@
 
 use std::pin::pin;
 
-use coppice_market::{BatchRecord, QuotedRefusal, Refusal, Rewind, RollupView};
+use coppice_market::{BatchRecord, Rewind, RollupView};
 use coppice_proof::{BatchId, BatchQuery, RollupName, Sequence, State};
 use coppice_protocol::{ErrorCode, Wire};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::transport::{Stub, decode};
-use crate::{BatchOptions, Client, Error, Signer};
+use crate::{Client, Error, Signer};
 
 /// So many abandoned batches are read at once, which covers a usual backlog in one round trip.
 const READS_AT_ONCE: usize = 8;
@@ -71,26 +71,6 @@ impl Client {
             (epoch, rewind) = (admission.batch.epoch, admission.rewind.or(rewind));
         }
         Ok(rewind)
-    }
-
-    /// How the rollup's `next` batch would be refused for its start, if it had these `options`.
-    pub async fn start_refusal(
-        &self,
-        next: BatchId,
-        options: BatchOptions,
-    ) -> Result<Option<QuotedRefusal>, Error> {
-        let actual = match (options.rewind, options.start) {
-            (Some(rewind), _) => rewind.state,
-            (None, Some(_)) => self.rollup(next.rollup).await?.state,
-            (None, None) => {
-                return Ok(self.undone_rewind(next).await?.map(|rewind| {
-                    let error = Error::StartNeeded { rewind };
-                    let (code, message) = (error.code().into(), error.to_string());
-                    QuotedRefusal { code, message, retry_after: None }
-                }));
-            }
-        };
-        Ok(Refusal::check_start(options.start, actual).err().map(Into::into))
     }
 
     async fn batch_before(&self, next: BatchId) -> Result<Option<BatchRecord>, Error> {

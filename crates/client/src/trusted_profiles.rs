@@ -38,7 +38,7 @@ impl TrustedProfiles {
         self.pin(from, profile);
     }
 
-    pub(crate) fn pinned(&self, sequence: Sequence) -> Option<&Profile> {
+    fn pinned(&self, sequence: Sequence) -> Option<&Profile> {
         self.pins.range(..=sequence).next_back().map(|(_, profile)| profile)
     }
 
@@ -54,11 +54,14 @@ impl TrustedProfiles {
             .or(self.known(sequence).filter(|own| own.settings.program().is_none()))
     }
 
-    /// Whether the caller accepts the `agreed` profile of a batch that has no pin.
+    /// Whether a batch's `agreed` profile is no change from what the caller accepts. A pinned program
+    /// under another key is no change: its proofs are bad.
     pub(crate) fn accepts(&self, sequence: Sequence, agreed: &Profile) -> bool {
-        self.known(sequence).is_none_or(|own| {
-            let have_programs = own.settings.program().and(agreed.settings.program()).is_some();
-            own.system == agreed.system && (own.settings == agreed.settings || have_programs)
+        let pinned = self.pinned(sequence);
+        pinned.or(self.known(sequence)).is_none_or(|own| {
+            let programs = own.settings.program().zip(agreed.settings.program());
+            let may_run = programs.is_some_and(|(own, agreed)| pinned.is_none() || own == agreed);
+            own.system == agreed.system && (own.settings == agreed.settings || may_run)
         })
     }
 }

@@ -46,9 +46,8 @@ def requests(r, want):
     for name in "order", "submit", "abandon", "claim", "give_back", "deliver":
         for calls in grouped(((c.request.payload, c.request.signature), c) for c in r.calls[name]).values():
             done = min((c for c in calls if c.answer is not None and kind(c.answer) != "not_needed"), key=lambda c: c.end, default=None)
-            revoked = r.names.get(calls[0].request.signer, "").startswith("hot")
             for c in calls if done else []:
-                if c is not done and (c.answer is not None or c.refusal and c.start > done.end and not (revoked and c.refusal == "not_authorized")):
+                if c is not done and (c.answer is not None or c.refusal and c.start > done.end):
                     want(c.answer == done.answer, "P28 a repeat gets the first answer", name, c.op, c.node, c.refusal or kind(c.answer), f"{c.start - done.end:.1f} s later")
     for c in r.calls["order"]:
         if c.who == "impostor" and (name := action(c).order.instruction.register.name): want(c.answer is None, "P59 a look-alike name is refused", name)

@@ -279,3 +279,15 @@ fn a_proof_s_file_is_replaced_whole_or_not_at_all() {
     operator.fails(cramped, BAD_INPUT, "cannot_write");
     operator.run("cmp demo-0.proof good.proof");
 }
+
+#[test]
+fn the_repeat_of_an_abandoned_batch_with_witnesses_says_that_it_was_abandoned() {
+    let network = Network::start(1);
+    let operator = network.newcomer();
+    operator.write("plan.json", r#"{"leaves": [{"witness": "batch.txt"}, {}]}"#);
+    operator.run("coppice rollup register demo --depth 1; seq 10 > batch.txt");
+    let submit = "coppice batch submit --sequence 0 --epoch 0 --plan plan.json batch.txt";
+    operator.run(&format!("{submit}; coppice batch abandon demo/0"));
+    let message = operator.fails(&format!("{submit} --wait"), ABANDONED, "abandoned");
+    assert!(!message.contains("waits for its witnesses"), "{message}");
+}

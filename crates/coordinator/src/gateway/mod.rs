@@ -11,6 +11,7 @@ mod follow;
 mod lists;
 mod reads;
 mod relay;
+mod repeats;
 mod resend;
 mod roll_call;
 mod tree;

@@ -51,6 +51,11 @@ impl Replica {
         self.own_clock.wall.now()
     }
 
+    /// Whether this node's wall clock shows the `market`'s time, and so can date what happens in it.
+    pub(super) fn is_level_with(&self, market: &Market) -> bool {
+        lead_ms(self.wall_time(), market).abs() <= tolerance_ms(market)
+    }
+
     /// Waits until the market's time is current for a request that came at the [`Self::wall_time`]
     /// `asked_at`. That is never, while the log stands still.
     pub(crate) async fn until_time_is_current(&self, asked_at: Timestamp) {

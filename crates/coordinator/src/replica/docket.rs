@@ -19,7 +19,7 @@ pub(crate) enum Opinion {
     Found(Finding),
     /// The proof system turns this batch down, for this reason. That leaves no trace in the log.
     Unprovable(String),
-    /// The batch costs this much, which is more than its operator has.
+    /// The batch costs this much, which is more than its operator has or allows.
     Unpaid(Amount),
     /// The disk has no space for the batch.
     NoSpace,

@@ -69,7 +69,11 @@ impl Examiner {
         market: &Market,
     ) -> Option<Opinion> {
         if let Err(refusal) = market.check_batch_funds(signed, &finding) {
-            let Refusal::InsufficientFunds { needed, .. } = refusal else { return None };
+            let (Refusal::InsufficientFunds { needed, .. } | Refusal::FeeTooHigh { needed, .. }) =
+                refusal
+            else {
+                return None;
+            };
             return Some(Opinion::Unpaid(needed));
         }
         let (Submission { batch, data, .. }, rules) = (signed.request, market.rules());

@@ -5,8 +5,9 @@ use coppice_proof::{Position, Profile, RollupName, StandInSettings, State, Tree,
 use crate::batch::Batch;
 use crate::rollup::Rollup;
 use crate::{
-    Admission, BatchChange, BatchFees, BatchFinding, BatchRecord, BatchTask, Market, Pot, Preview,
-    Reason, Receipt, Refusal, Rewind, Signed, Space, Span, Submission, Timestamp, Vetted,
+    Admission, BatchChange, BatchContents, BatchFees, BatchFinding, BatchRecord, BatchTask, Market,
+    Pot, Preview, Reason, Receipt, Refusal, Rewind, Signed, Space, Span, Submission, Timestamp,
+    Vetted,
 };
 
 /// Majority time trails the operator's clock a little. A seal further ahead than this is pulled
@@ -20,7 +21,7 @@ pub(crate) fn seal_time(sealed_at: Timestamp, now: Timestamp) -> Timestamp {
 
 impl Market {
     /// What this batch's bytes must be vetted against. Only they say what work the batch is. Until
-    /// then the balance must cover the work that the rollup registered, which for a backend is none.
+    /// then the cap and the balance are held against the least that it could cost.
     pub fn preview_submission(
         &self,
         signed: &Signed<Submission>,
@@ -42,9 +43,7 @@ impl Market {
         }
         let (profile, tree) = profile_of_batch(&rollup.next_profile(), tree);
         self.check_size_and_backlog(rollup, data.size)?;
-        let settings = StandInSettings::of(&profile).ok();
-        let registered_work = |position| settings.map_or(Work(0), |it| it.work(position));
-        self.check_fees(signed, &profile, tree, registered_work, 0)?;
+        self.check_stated_funds(signed, &BatchContents::LEAST)?;
         self.backpressure.check_space(Space::Ample)?;
         let start = start_of_next_batch(rollup, rewind)?;
         Refusal::check_start(signed.request.start, start)?;
@@ -91,6 +90,26 @@ impl Market {
         } else {
             Err(Refusal::NotYourRollup(name))
         }
+    }
+
+    /// Refuses a batch that is said to have these `contents`, unless its operator can pay for it now.
+    /// Only a backend knows its own work, so that counts as none.
+    pub fn check_stated_funds(
+        &self,
+        signed: &Signed<Submission>,
+        contents: &BatchContents,
+    ) -> Result<(), Refusal> {
+        let rollup = self.rollups.find(signed.request.batch.rollup)?;
+        let (profile, tree) = profile_of_batch(&rollup.next_profile(), signed.request.tree);
+        let settings = StandInSettings::of(&profile).ok();
+        let work = |job: Position| match settings {
+            Some(_) if job.is_leaf() && contents.declares_work => {
+                contents.leaves.get(usize::from(job.index)).copied().unwrap_or(Work(0))
+            }
+            Some(registered) => registered.work(job),
+            None => Work(0),
+        };
+        self.check_fees(signed, &profile, tree, work, contents.witness_bytes).map(drop)
     }
 
     /// Refuses a batch that was found to be so, unless its operator can pay for it now.

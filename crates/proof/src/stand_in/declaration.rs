@@ -19,6 +19,13 @@ impl Transactions {
         self.after(&declaration)
     }
 
+    /// The work that the first declares for a stand-in batch's leaves, if it is a sound declaration.
+    pub fn leaf_work(&self) -> Option<Vec<Work>> {
+        let (count, _) =
+            postcard::take_from_bytes(self.iter().next()?.strip_prefix(PREFIX)?).ok()?;
+        declared_leaf_work(self, Tree::new(count)?).ok()?
+    }
+
     /// Whether the first that is not empty reads as a declaration, though the operator made none.
     pub fn has_stray_declaration(&self) -> bool {
         let first = self.iter().find(|it| !it.is_empty());

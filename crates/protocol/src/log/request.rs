@@ -109,6 +109,13 @@ impl Request {
         on_signed!(self, signed => signed.account)
     }
 
+    /// The same request as the account's own key would have signed it. That is for a preview alone.
+    #[must_use]
+    pub fn as_if_by_owner(mut self) -> Request {
+        on_signed!(&mut self, signed => signed.signer = signed.account);
+        self
+    }
+
     /// The digest of all that the client signed.
     pub fn digest(&self) -> Digest {
         on_signed!(self, signed => signed.digest)

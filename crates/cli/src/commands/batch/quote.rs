@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use coppice_client::{BatchOptions, Client, Signer};
-use coppice_market::{Admission, Quote, QuoteQuery, Refusal, Timestamp};
-use coppice_proof::{Epoch, Sequence, Transactions};
+use coppice_market::{Admission, Quote, QuoteQuery, Timestamp};
+use coppice_proof::{BatchId, Epoch, Sequence, Transactions};
 
 use crate::failure::{Failure, Outcome};
 use crate::options::BackendOptions;
@@ -39,7 +39,7 @@ impl DryRun<'_> {
             tracing::warn!("without --backend, this quotes the work of {name}'s last final batch");
         }
         let start = self.options.rewind.map(|rewind| rewind.state);
-        let mut quote =
+        let quote =
             client.quote_transactions(self.query, systems, start, self.transactions).await?;
 
         let (next, (sequence, epoch)) = (quote.batch, self.name);
@@ -48,25 +48,9 @@ impl DryRun<'_> {
                 format!("only the next batch, {next}, has a quote; try `coppice batch status`");
             return Err(Failure::bad_input("already_submitted", advice));
         }
-        let refusals = [
-            (rollup.operator != signer.account()).then_some(Refusal::NotYourRollup(name)),
-            epoch.filter(|&it| it != next.epoch).map(|_| Refusal::WrongEpoch(name)),
-            sequence
-                .filter(|&it| it > next.sequence)
-                .map(|_| Refusal::SequenceGap { expected: next.sequence }),
-            self.options
-                .rewind
-                .filter(|it| it.after >= Some(rollup.next_final))
-                .map(|_| Refusal::BadRewind(name)),
-        ];
-        let for_start = client.start_refusal(next, self.options).await?;
-        quote.refusal = refusals
-            .into_iter()
-            .flatten()
-            .next()
-            .map(Into::into)
-            .or(for_start)
-            .or(quote.refusal_under(self.options.max_fee));
+        let (sequence, epoch) = (sequence.unwrap_or(next.sequence), epoch.unwrap_or(next.epoch));
+        let batch = BatchId { sequence, epoch, ..next };
+        let quote = signer.rehearse(self.options, batch, self.transactions, quote).await?;
 
         output.print(&quote, format!("{}\nNothing was sent or paid.", table(&quote)));
         if quote.is_at_risk() {

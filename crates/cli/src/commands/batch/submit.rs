@@ -20,7 +20,7 @@ use crate::options::{
 use crate::output::Output;
 use crate::runtime::unless_stopped;
 use crate::shell;
-use crate::time::{date, now, parse_moment};
+use crate::time::{date, parse_moment};
 
 /// How often the next number is read afresh because another submission took it first.
 const MOST_CLASHES: usize = 16;
@@ -227,7 +227,10 @@ async fn submit(
     transactions: &Transactions,
 ) -> Outcome<Admission> {
     let rollup = next.rollup;
-    let sealed_at = arguments.sealed_at.unwrap_or_else(now);
+    let sealed_at = match arguments.sealed_at {
+        Some(time) => time,
+        None => signer.client().seal_time().await?,
+    };
 
     let is_extended = options.start.is_some()
         || options.max_fee.is_some()

@@ -43,5 +43,7 @@ pub(super) async fn upload(
         batch.sequence, batch.epoch
     );
     let uploaded = unless_stopped(async { upload.await.map_err(Failure::from) }).await.flatten();
-    uploaded.map_err(|failure| failure.once_applied().advising(&advice))
+    uploaded.map_err(|failure| {
+        failure.once_applied().if_unanswered(&advice).if_code("interrupted", &advice)
+    })
 }

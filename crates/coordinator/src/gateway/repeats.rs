@@ -1,0 +1,60 @@
+//! A refusal stands only if the request has not applied before.
+//!
+//! The market refuses a repeat that it has forgotten, and one whose key has since been revoked. A
+//! repeat changes nothing and its record is public, so it is answered whoever has signed it.
+
+use coppice_market::{LeaseOutcome, Preview, Receipt, Refusal};
+use coppice_protocol::ApiError;
+use coppice_protocol::log::Request;
+
+use super::Writes;
+use crate::replica::Outcome;
+
+impl Writes {
+    /// The answer to a request of which the market has made this `outcome`.
+    pub(super) async fn conclude(
+        &self,
+        request: &Request,
+        outcome: Outcome,
+    ) -> Result<Receipt, ApiError> {
+        match outcome {
+            Err(Refusal::Forgotten) => Box::pin(self.storage.recall(request)).await,
+            Err(refusal @ Refusal::NotAuthorized { .. }) => {
+                Ok(Box::pin(self.first_answer(request)).await?.ok_or(refusal)?)
+            }
+            outcome => Ok(outcome?),
+        }
+    }
+
+    /// The receipt of the account's own request, if the market or history shows that it has applied.
+    async fn first_answer(&self, request: &Request) -> Result<Option<Receipt>, ApiError> {
+        // No hot key has ever given an order, and an announcement starts work.
+        if let Request::Order(_) | Request::Announce(_) = request {
+            return Ok(None);
+        }
+        let own = request.clone().as_if_by_owner();
+        let answer = match self.replica.look(|market| own.preview(market)).await {
+            Ok(Preview::Answered(receipt)) => Ok(receipt),
+            Err(Refusal::Forgotten) if self.may_have_applied(&own).await? => {
+                self.storage.recall(&own).await
+            }
+            Ok(Preview::Vet(_)) | Err(_) => return Ok(None),
+        };
+        match answer {
+            Err(unknown) if unknown.retryable => Err(unknown),
+            Ok(Receipt::NotNeeded) | Err(_) => Ok(None),
+            Ok(receipt) => Ok(Some(receipt)),
+        }
+    }
+
+    /// History has a receipt for the give-back of any ended lease, but only some endings follow one.
+    async fn may_have_applied(&self, request: &Request) -> Result<bool, ApiError> {
+        use LeaseOutcome::*;
+        let Request::GiveBack(signed) = request else { return Ok(true) };
+        let record = self.storage.lease(signed.request.lease).await?;
+        Ok(record.is_some_and(|record| match record.outcome {
+            GivenBack | Expired { .. } | Excused => true,
+            Won { .. } | Discharged | Cancelled | Lapsed | Forged { .. } | Unknown => false,
+        }))
+    }
+}

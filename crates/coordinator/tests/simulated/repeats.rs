@@ -1,0 +1,66 @@
+//! A repeat gets the first answer, whatever has become of the key that signed it.
+
+use coppice_market::*;
+use coppice_proof::{BatchId, Sequence};
+use coppice_protocol::{Action, Key, ProofUpload, SignedRequest};
+use futures::stream;
+
+use crate::stage::{Stage, first_batch, proof_for, transactions};
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_hot_key_s_requests_get_their_first_answers_and_its_new_ones_none() {
+    let (stage, hot) = (Stage::new(3, 2, |_| {}).await, Key::from_seed(b"hot"));
+    let (operator, prover) = (&stage.operator, &stage.hire("prover", 4).await);
+    let authorize = async |nonce, key| {
+        for owner in [operator, prover] {
+            let order = Order { nonce, id: None, instruction: Instruction::Authorize(key) };
+            stage.nodes[0].writes.send(stage.sign(owner, order)).await.unwrap();
+        }
+    };
+    let send = async |node: usize, (owner, action, bytes): (&Key, Action, bytes::Bytes)| {
+        let (writes, network) = (&stage.nodes[node].writes, stage.nodes[0].genesis().id());
+        let request = SignedRequest::new(&hot, network, owner.address(), action.clone());
+        match action {
+            Action::Submit(_) => writes.submit_batch(request, stream::iter([Ok(bytes)])).await,
+            Action::Deliver(_) => writes.deliver(ProofUpload { request, proof: bytes }).await,
+            _ => writes.send(request).await,
+        }
+    };
+    authorize(2, Some(hot.address())).await;
+    let (data, none) = (transactions().bytes().clone(), bytes::Bytes::new);
+    let submit = |batch| (operator, stage.submission(batch, &data).into(), data.clone());
+    let mut applied = vec![(submit(first_batch()), send(0, submit(first_batch())).await.unwrap())];
+    let offers = stage.assignments(prover).await;
+    let claim = |it: usize| (prover, Claim::from(offers[it].lease).into(), none());
+    let deliver = |it: usize| {
+        let proof = proof_for(&offers[it]);
+        (prover, Claim::from(offers[it].lease).deliver(Blob::of(&proof)).into(), proof)
+    };
+    let give_back = |it: usize| {
+        let (lease, cause) = (offers[it].lease, FailureCause::Other);
+        (prover, GiveBack { lease, terms: None, cause, objection: None }.into(), none())
+    };
+    for request in [claim(0), deliver(0), claim(1), give_back(2)] {
+        applied.push((request.clone(), send(0, request).await.unwrap()));
+    }
+    let repeat_all = async |applied: &[(_, Receipt)]| {
+        for (node, (request, first)) in (0..3).cycle().zip(applied) {
+            assert_eq!(send(node, Clone::clone(request)).await.as_ref(), Ok(first));
+        }
+    };
+
+    authorize(3, None).await;
+    repeat_all(&applied).await;
+    let BatchId { rollup, sequence: from, epoch } = first_batch();
+    let abandon = (operator, Action::from(Abandon { rollup, from, epoch, data: None }), none());
+    let second = submit(BatchId { sequence: Sequence(1), ..first_batch() });
+    for request in [second, abandon.clone(), claim(2), claim(3), deliver(1), give_back(0)] {
+        let answer = send(0, request.clone()).await;
+        assert!(answer.is_err_and(|it| it.is(RefusalCode::NotAuthorized)), "{:?}", request.1);
+    }
+
+    authorize(4, Some(hot.address())).await;
+    applied.push((abandon.clone(), send(0, abandon).await.unwrap()));
+    authorize(5, None).await;
+    repeat_all(&applied).await;
+}
