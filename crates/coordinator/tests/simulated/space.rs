@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::*;
-use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings, State};
+use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings, State, Tree};
 use coppice_protocol::{ApiError, Key};
 use coppice_testbed::eventually;
 use futures::future::join_all;
@@ -62,8 +62,8 @@ impl Operator {
     }
 
     /// Sends the request for `data`, and panics if the gateway reads on.
-    async fn name(&self, stage: &Stage, data: &Bytes) -> ApiError {
-        let submission = stage.submission(self.batch, data);
+    async fn name(&self, stage: &Stage, data: &Bytes, tree: Option<Tree>) -> ApiError {
+        let submission = Submission { tree, ..stage.submission(self.batch, data) };
         let unread = stream::poll_fn(|_| panic!("the batch was read"));
         let request = stage.sign(&self.key, submission);
         stage.nodes[0].writes.submit_batch(request, unread).await.unwrap_err()
@@ -141,9 +141,9 @@ async fn unpaid_batches_under_many_names_reach_no_disk_and_get_nobody_refused() 
 async fn a_batch_that_cannot_be_paid_for_is_refused_before_it_is_read() {
     let (stage, data) = (Stage::new(3, 0, |_| {}).await, batch_of(MIB, 0));
     let pauper = Operator::register(&stage, "pauper").await;
-    // That covers the bytes, and not the escrow.
+    // That covers the bytes, and not the merge's escrow. Only the bytes can say what the leaves cost.
     pauper.keep_only(&stage, Amount(20_000)).await;
-    assert!(pauper.name(&stage, &data).await.is(RefusalCode::InsufficientFunds));
+    assert!(pauper.name(&stage, &data, Tree::new(2)).await.is(RefusalCode::InsufficientFunds));
 }
 
 #[tokio::test(start_paused = true)]
@@ -226,7 +226,7 @@ async fn a_short_majority_refuses_new_work_finishes_the_open_batch_and_recovers(
     leave_free(&stage, &[1, 2], 3 * MIB).await;
 
     let data = batch_of(100, 0);
-    assert!(is_out_of_space(Err(other.name(&stage, &data).await)));
+    assert!(is_out_of_space(Err(other.name(&stage, &data, None).await)));
     assert!(is_out_of_space(transfer(&stage).await));
     order(&stage, &prover, Instruction::Unbond(Amount(1))).await.unwrap();
     finish(&stage, &prover).await;
