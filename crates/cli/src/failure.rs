@@ -176,6 +176,7 @@ impl From<DaemonError> for Failure {
                 let advice = if left_open > 0 { "; start again before those expire" } else { "" };
                 Self::new(Exit::Failed, "interrupted", format!("{error}{advice}"))
             }
+            DaemonError::Unanswered => Self::new(Exit::Failed, "interrupted", error),
             DaemonError::NameTaken => Self::bad_input(
                 "machine_in_use",
                 format!("{error}; give each its own with --machine"),

@@ -2,7 +2,9 @@
 //! anchor's file for each chain. Every release reads and writes the same format.
 
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use coppice_market::Membership;
 use coppice_proof::Digest;
@@ -12,6 +14,8 @@ use crate::electorate::proposals;
 
 /// A note that an accepted rollback has voided keeps its contents, under this extension.
 const VOIDED: &str = "rolled-back";
+/// How long a client stands still for a note. A daemon's leases must outlast a disk that has stalled.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 fn paths(folder: &Path, network: NetworkId) -> impl Iterator<Item = PathBuf> + use<> {
     let files = fs::read_dir(folder.join(network.to_string())).into_iter().flatten();
@@ -50,8 +54,12 @@ pub(crate) fn read_by_name(folder: &Path, network: NetworkId) -> Vec<Membership>
 pub(crate) fn write(folder: &Path, genesis: &GenesisFile, chain: &Membership) -> io::Result<()> {
     let anchor = Anchor::of_founders(genesis).advanced_to(chain).expect("it has been checked");
     let folder = folder.join(genesis.id().to_string());
-    durable::create_folder(&folder)?;
-    durable::replace(&folder.join(name_of(chain)), anchor.to_toml().as_bytes())
+    let (path, (sender, outcome)) = (folder.join(name_of(chain)), mpsc::channel());
+    thread::Builder::new().spawn(move || {
+        let write = |()| durable::replace(&path, anchor.to_toml().as_bytes());
+        _ = sender.send(durable::create_folder(&folder).and_then(write));
+    })?;
+    outcome.recv_timeout(PATIENCE).map_err(|_| io::Error::other("its disk does not answer"))?
 }
 
 /// Puts every note of `network` out of use.

@@ -83,7 +83,10 @@ impl Daemon {
             Ok(refusal)
         };
         let risk_policy = caution.map(RiskPolicy::new);
-        let input_cache = input_folder.map(|folder| Arc::new(InputCache::open(folder)));
+        let input_cache = match input_folder {
+            Some(folder) => Some(Arc::new(InputCache::open(folder).await)),
+            None => None,
+        };
         let session = Session::new(
             signer,
             executor,

@@ -18,4 +18,6 @@ pub enum DeclineReason {
     Failed,
     #[error("the daemon is leaving")]
     Leaving,
+    #[error("this machine has failed jobs of this kind, at the risk of their bonds")]
+    KeepsFailing,
 }

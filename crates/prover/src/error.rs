@@ -22,4 +22,9 @@ pub enum DaemonError {
         /// The leases that may still bind the prover.
         left_open: usize,
     },
+    /// It was told to stop, and no coordinator has said which leases it holds.
+    #[error(
+        "stopped before the network said whether an earlier run has left leases; start again before any expire"
+    )]
+    Unanswered,
 }

@@ -101,3 +101,27 @@ fn on_two_hosts_a_default_name_gives_way_and_a_chosen_name_is_an_error() {
     let _both = clash("");
     eventually("three are in", || owner.json("coppice prover status")["prover"]["slots"] == 3);
 }
+
+#[test]
+fn a_crashed_daemon_s_lease_is_taken_up_though_a_clone_of_its_host_has_one_too() {
+    let network = Network::with_rules(1, &[HOPELESS]);
+    let owner = owner(&network);
+    let [(_clone, clone_s_name), (mut daemon, name)] = [(); 2].map(|()| start(&owner, ""));
+    let prover = || owner.json("coppice prover status")["prover"].clone();
+    eventually("both are in", || prover()["slots"] == 2);
+    network.newcomer().run(&ONE_LONG_JOB.replace("--depth 0", "--depth 1"));
+    let is_held = |lease: usize| prover()["assignments"][lease]["expires_at"].is_u64();
+    eventually("both hold a lease", || is_held(0) && is_held(1));
+    let file = format!("{}-{clone_s_name}", owner.run("coppice wallet address").trim());
+    std::fs::remove_file(format!("/dev/shm/coppice-{file}.lock")).unwrap();
+
+    // It comes back once with a home of its own, and once with an empty one.
+    for lost in [&file, "*"] {
+        daemon.stop(Signal::SIGKILL);
+        owner.run(&format!("rm -f ${{COPPICE_HOME:-~/.coppice}}/names/{lost}"));
+        let (restarted, same_name) = start(&owner, "");
+        assert_eq!(same_name, name);
+        eventually("it resumes", || restarted.log().contains("took up a lease"));
+        daemon = restarted;
+    }
+}

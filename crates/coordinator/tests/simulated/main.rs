@@ -35,6 +35,7 @@ mod old_disks;
 mod operating;
 mod overload;
 mod overruled;
+mod own_stake;
 mod programs;
 mod punctual;
 mod rates;

@@ -8,6 +8,7 @@
 //! A lapse says nothing of the job. So if this very job cannot fit in its lease, or its bond in the
 //! limit, the daemon also reports that. Its leases then grow, or else its operator is told.
 
+mod failures;
 mod link;
 mod memory;
 mod risk;
@@ -20,6 +21,7 @@ use coppice_market::{Amount, Assignment, Claim, FailureCause, LeaseId, LeaseOutc
 use coppice_proof::SystemName;
 use tokio::time::Instant;
 
+use self::failures::Failures;
 use self::link::Link;
 pub(crate) use self::link::longest_time;
 use self::memory::Memory;
@@ -61,6 +63,7 @@ pub(crate) struct RiskPolicy {
     speed: Speed,
     link: Link,
     memory: Memory,
+    failures: Failures,
     taken: BTreeMap<LeaseId, Taken>,
     /// The least bond that has been asked for.
     least_bond: Amount,
@@ -75,6 +78,7 @@ impl RiskPolicy {
             speed: Speed::new(paces),
             link: Link::default(),
             memory: Memory::default(),
+            failures: Failures::default(),
             taken: BTreeMap::new(),
             least_bond: Amount(u64::MAX),
             rest: SHORTEST_REST,
@@ -103,9 +107,7 @@ impl RiskPolicy {
         if self.taken.contains_key(&offer.lease) {
             return Ok(());
         }
-        if self.memory.rules_out(offer, now) {
-            return Err(DeclineReason::TooLittleMemory);
-        }
+        self.check_kind(offer, now)?;
         self.least_bond = self.least_bond.min(offer.bond);
         let verdict = self.check_risk(offer.bond).and_then(|()| self.speed.check(offer));
         if verdict.is_ok() {
@@ -119,7 +121,17 @@ impl RiskPolicy {
 
     /// Whether the offer that a `notice` foretells would be taken, as things stand.
     pub(crate) fn would_take(&self, notice: &Assignment, now: Instant) -> bool {
-        !self.memory.rules_out(notice, now) && self.check_risk(notice.bond).is_ok()
+        self.check_kind(notice, now).and(self.check_risk(notice.bond)).is_ok()
+    }
+
+    fn check_kind(&self, offer: &Assignment, now: Instant) -> Result<(), DeclineReason> {
+        if self.memory.rules_out(offer, now) {
+            Err(DeclineReason::TooLittleMemory)
+        } else if self.failures.rules_out(offer, now) {
+            Err(DeclineReason::KeepsFailing)
+        } else {
+            Ok(())
+        }
     }
 
     /// What the market should hear of a pass. A guess from earlier jobs is no evidence about this
@@ -132,6 +144,7 @@ impl RiskPolicy {
             DeclineReason::TooLargeToSend { .. } => Some(FailureCause::OutOfTime),
             // If every machine passed in silence, the operator would never be told.
             DeclineReason::TooLittleMemory => Some(FailureCause::OutOfMemory),
+            DeclineReason::KeepsFailing => Some(FailureCause::Other),
             DeclineReason::TooMuchAtRisk { bond, .. } if bond > self.risk.as_ref()?.limit => {
                 Some(FailureCause::BondTooHigh)
             }
@@ -266,6 +279,7 @@ impl RiskPolicy {
     pub(crate) fn has_proof(&mut self, job: &Job, bytes: usize) {
         let Assignment { lease, time_allowed, expires_at, .. } = *job.assignment();
         self.memory.proved(job.assignment(), Instant::now());
+        self.failures.proved(job.assignment(), Instant::now());
         let needed = Span::from(job.age() + longest_time(bytes as u64));
         if let Some(taken) = self.taken.get_mut(&lease) {
             // A lease of an earlier run is older than its job.
@@ -273,8 +287,19 @@ impl RiskPolicy {
         }
     }
 
-    pub(crate) fn ran_out_of_memory(&mut self, job: &Job) {
-        self.memory.ran_out(job.assignment(), Instant::now());
+    /// Learns from a job that gave no proof, for this `cause`.
+    pub(crate) fn has_failed(&mut self, job: &Job, cause: Option<FailureCause>) {
+        let (assignment, now) = (job.assignment(), Instant::now());
+        // A pass is a miss, which a hungry program must not cause. Its leaf gets an objection.
+        if cause == Some(FailureCause::OutOfMemory) && !job.runs_program() {
+            self.memory.ran_out(assignment, now);
+        }
+        let is_signed = self.taken.get(&assignment.lease).is_some_and(|it| it.is_signed);
+        // Inputs that never came say nothing of the machine.
+        if is_signed && !job.is_fetching() {
+            let ran_out_of_time = cause.is_none_or(|cause| cause == FailureCause::OutOfTime);
+            self.failures.failed(assignment, (now - job.age(), now), ran_out_of_time);
+        }
     }
 
     /// Whether the lease was long enough, so that a late proof means that this machine was cut off.
@@ -304,9 +329,12 @@ impl RiskPolicy {
                 _ = self.let_go(lease)
             }
             Step::Ended(_) | Step::Declined(_) | Step::ClaimRefused | Step::Gone => {
-                if let Step::Ended(LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. }) =
-                    step
-                {
+                let is_slashed = matches!(
+                    step,
+                    Step::Ended(LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. })
+                );
+                self.failures.ended(lease, is_slashed);
+                if is_slashed {
                     // The job takes at least this long.
                     let since = self.taken.get(&lease).and_then(|taken| taken.proving_since);
                     self.proved(lease, since.map(|since| now - since));

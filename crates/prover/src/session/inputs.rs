@@ -174,7 +174,7 @@ impl Session<'_> {
         self.kept.retain(|kept| needed.contains(&kept.job) || is_doubted(kept));
         if let Some(input_cache) = &self.input_cache {
             let kept = self.kept.iter().map(|kept| kept.job);
-            input_cache.keep_only(&needed.into_iter().chain(kept).collect());
+            tokio::spawn(input_cache.keep_only(needed.into_iter().chain(kept).collect()));
         }
     }
 

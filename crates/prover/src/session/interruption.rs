@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use coppice_market::FailureCause;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use super::{Session, endings};
 use crate::honest::is_early;
@@ -16,9 +17,20 @@ use crate::{DaemonError, Step};
 /// Enough for an election. A machine that is reclaimed may have only 10 s of notice.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
+/// How long a daemon that is leaving waits to learn of its leases. It outlasts three frozen gateways.
+const WELCOME_PATIENCE: Duration = Duration::from_secs(20);
+
+pub(super) async fn patience_after(draining: &CancellationToken) {
+    draining.cancelled().await;
+    sleep(WELCOME_PATIENCE).await;
+}
+
 impl Session<'_> {
     /// Stops all proving, and gives back each job for which that costs nothing.
     pub(super) async fn interrupt(mut self) -> DaemonError {
+        if !self.is_welcomed {
+            return DaemonError::Unanswered;
+        }
         let (deadline, mut reports) = (Instant::now() + TIMEOUT, JoinSet::new());
         for (lease, (task, job)) in std::mem::take(&mut self.proving) {
             task.abort();

@@ -9,6 +9,7 @@ mod offers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::panic::resume_unwind;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -133,7 +134,9 @@ impl<'a> Session<'a> {
         draining: &CancellationToken,
         interrupted: &CancellationToken,
     ) -> Result<Option<DaemonError>, Error> {
-        while !(self.book.is_drained() && self.promises.are_settled()) {
+        let mut unanswered = pin!(interruption::patience_after(draining));
+        // Until its welcome the book lacks the leases of an earlier run.
+        while !(self.is_welcomed && self.book.is_drained() && self.promises.are_settled()) {
             self.audit();
             let look_at = self.promises.next_look(self.book.is_drained());
             let wake_at = self.rests_until();
@@ -147,6 +150,7 @@ impl<'a> Session<'a> {
                 () = interrupted.cancelled(), if self.book.is_draining() => {
                     return Ok(Some(Box::pin(self.interrupt()).await));
                 }
+                () = &mut unanswered, if !self.is_welcomed => return Ok(Some(DaemonError::Unanswered)),
                 Some(joined) = self.tasks.join_next() => match joined {
                     Ok((lease, done)) => self.finish(lease, done),
                     Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
@@ -180,7 +184,9 @@ impl<'a> Session<'a> {
             self.act();
             self.work.working_on(self.book.in_progress().collect());
         }
-        self.input_cache.iter().for_each(|input_cache| input_cache.keep_only(&BTreeSet::new()));
+        if let Some(input_cache) = &self.input_cache {
+            input_cache.keep_only(BTreeSet::new()).await;
+        }
         Ok(None)
     }
 
@@ -346,13 +352,8 @@ impl<'a> Session<'a> {
             job.iter().for_each(|job| risk_policy.fetched(job));
             match (&job, &proof) {
                 (Some(job), Ok(proof)) => risk_policy.has_proof(job, proof.len()),
-                // A pass is a miss, which a hungry program must not cause. Its leaf gets an objection.
-                (Some(job), Err(GaveUp { cause: Some(FailureCause::OutOfMemory), .. }))
-                    if !job.runs_program() =>
-                {
-                    risk_policy.ran_out_of_memory(job)
-                }
-                _ => {}
+                (Some(job), Err(reason)) => risk_policy.has_failed(job, reason.cause),
+                (None, _) => {}
             }
             let ran_on = |reason: &GaveUp| reason.cause == Some(FailureCause::OutOfTime);
             risk_policy.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestExecutor, until_answered};
 use serde_json::json;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use self::name::Name;
@@ -23,6 +24,8 @@ use crate::runtime::StopSignals;
 /// How often to ask why there is no work: for a probe, and for the log alone.
 const WATCHED_INTERVAL: Duration = Duration::from_secs(2);
 const USUAL_INTERVAL: Duration = Duration::from_secs(20);
+/// How long the start goes on after a signal. It outlasts an election.
+const START_PATIENCE: Duration = Duration::from_secs(5);
 /// With the first, a port for each of 64 daemons on one host.
 const SPARE_METRICS_PORTS: u16 = 63;
 
@@ -76,13 +79,14 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         let catalog = until_answered(|| settings.catalog(&client)).await?;
         Outcome::Ok(match settings.machine {
             Some(machine) => (genesis, catalog, Name::given(account, machine)?),
-            None => (genesis, catalog, Name::at_start(&client, account).await?),
+            None => (genesis, catalog, Name::at_start(&client, account, &home).await?),
         })
     };
-    let (genesis, catalog, mut name) = tokio::select! {
-        started = start => started?,
-        () = signals.next() => return sign_off("before the network answered", &reporter, output),
+    let shutdown = CancellationToken::new();
+    let Some(started) = start_unless_signalled(start, &mut signals, &shutdown).await else {
+        return sign_off("before the network answered", &reporter, output);
     };
+    let (genesis, catalog, mut name) = started?;
 
     if let Some(address) = settings.metrics_listen {
         let listener = metrics::listen(address, spare_ports).await?;
@@ -93,7 +97,6 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let systems = settings.systems(&catalog)?;
     reporter.watch(&systems);
     let executor = Arc::new(HonestExecutor::new(systems));
-    let shutdown = CancellationToken::new();
     loop {
         let (machine, network) = (name.machine, genesis.id());
         let text = format!("Proving for {account} as {machine} on {}. Ctrl-C stops.", genesis.name);
@@ -117,7 +120,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
             {
                 tracing::warn!(%machine, "a daemon on a host like this one has taken the name");
                 tokio::select! {
-                    unused = Name::unused(&client, account) => name = unused?,
+                    other = name.give_way(&client, account, &home) => name = other?,
                     () = signals.next() => break,
                 }
             }
@@ -132,6 +135,23 @@ fn sign_off(how: &str, reporter: &Reporter, output: Output) -> Outcome {
     let text = format!("Stopped {how}. This run earned {earned}, and lost {lost}.");
     output.print_event(&json!({ "earned": earned, "lost": lost }), text);
     Ok(())
+}
+
+/// A signal leaves the `start` a little time, since an earlier run may have left leases to finish.
+async fn start_unless_signalled<T>(
+    start: impl Future<Output = T>,
+    signals: &mut StopSignals,
+    shutdown: &CancellationToken,
+) -> Option<T> {
+    let stop = async {
+        signals.next().await;
+        shutdown.cancel();
+        _ = timeout(START_PATIENCE, signals.next()).await;
+    };
+    tokio::select! {
+        started = start => Some(started),
+        () = stop => None,
+    }
 }
 
 async fn work_until_signalled(

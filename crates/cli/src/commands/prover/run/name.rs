@@ -1,21 +1,34 @@
 //! A daemon's machine name.
 //!
 //! The default is the host's name, a hash of its machine id, and the lowest number that no other
-//! daemon of the account has on this host, as in `oak-3fa9c2-1`. So it needs no set-up and no stored
-//! state, and a daemon that restarts gets the same name again.
+//! daemon of the account has on this host, as in `oak-3fa9c2-1`. So it needs no set-up.
+//!
+//! Leases belong to a name, so a daemon that restarts has to get its own again. Clones of a host have the
+//! same names, and do not see each other's locks. So a daemon notes its name in its home. Where that
+//! is lost too, the market shows which name's leases have no heartbeat.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use coppice_client::Client;
-use coppice_market::MAX_MACHINES;
+use coppice_market::{LeaseId, MAX_MACHINES, OpenPhase};
 use coppice_proof::{Address, Digest, MachineName};
+use coppice_protocol::AttemptsQuery;
 use coppice_prover::until_answered;
+use tokio::time::{sleep, timeout};
 
 use crate::failure::{Failure, Outcome};
 
 /// It leaves room for the hash and the number in a name's 32 bytes.
 const HOST_CHARACTERS: usize = 20;
+/// The folder in a daemon's home that has an empty file for each name that was taken from there.
+const NOTES: &str = "names";
+/// Twice the time in which a lease with no heartbeat shows as silent, under the default rules.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
+/// How often each lease is asked about meanwhile: once in a heartbeat.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A name that no other process of this host has, for as long as this lives.
 pub(super) struct Name {
@@ -36,27 +49,82 @@ impl Name {
         })
     }
 
-    /// A default name. One that has leases comes first, since its daemon has crashed.
-    pub(super) async fn at_start(client: &Client, account: Address) -> Outcome<Name> {
-        let open = until_answered(|| client.prover(account))
-            .await?
-            .map(|it| it.assignments)
-            .unwrap_or_default();
-        let has_leases = |name: &MachineName| open.iter().any(|it| it.machine == Some(*name));
-        Name::first_free(account, defaults().filter(has_leases).chain(defaults()))
+    /// A default name. One whose daemon has crashed comes first.
+    pub(super) async fn at_start(client: &Client, account: Address, home: &Path) -> Outcome<Name> {
+        let leases = leases_of_defaults(client, account).await?;
+        let busy = || defaults().filter(|&name| leases.iter().any(|it| it.0 == name));
+        let is_noted = |&name: &MachineName| note_path(home, account, name).exists();
+        let name = if let Some(own) = Name::first_free(account, busy().filter(is_noted)) {
+            Some(own)
+        } else if let Some(guess) = Name::first_free(account, busy()) {
+            let others = Vec::from_iter(leases.iter().copied().filter(|it| it.0 != guess.machine));
+            Name::orphan(client, account, &others).await.or(Some(guess))
+        } else {
+            Name::first_free(account, defaults().filter(is_noted).chain(defaults()))
+        };
+        Name::note(name, account, home)
     }
 
-    /// A default name that is not in service on any host.
-    pub(super) async fn unused(client: &Client, account: Address) -> Outcome<Name> {
+    /// A default name in place of this one, which another host has taken. That host's daemon may have
+    /// crashed under another name, so a name whose leases are left comes before one that is not in service.
+    pub(super) async fn give_way(
+        &self,
+        client: &Client,
+        account: Address,
+        home: &Path,
+    ) -> Outcome<Name> {
+        _ = fs::remove_file(note_path(home, account, self.machine));
+        let mut leases = leases_of_defaults(client, account).await?;
+        leases.retain(|it| it.0 != self.machine);
+        let orphan = Name::orphan(client, account, &leases).await;
         let machines = until_answered(|| client.prover_report(account)).await?.machines;
         let is_used = |name| machines.iter().any(|it| it.name == Some(name) && it.slots > 0);
-        Name::first_free(account, defaults().filter(|&name| !is_used(name)))
+        let unused = || Name::first_free(account, defaults().filter(|&name| !is_used(name)));
+        Name::note(orphan.or_else(unused), account, home)
     }
 
-    fn first_free(account: Address, mut names: impl Iterator<Item = MachineName>) -> Outcome<Name> {
-        names.find_map(|name| Name::lock(account, name)).ok_or_else(|| {
+    /// The name of one of these `leases` on which nobody works, if that soon shows.
+    async fn orphan(
+        client: &Client,
+        account: Address,
+        leases: &[(MachineName, LeaseId)],
+    ) -> Option<Name> {
+        let search = async {
+            let mut unsettled = VecDeque::from_iter(leases.iter().copied());
+            while let Some((name, lease)) = unsettled.pop_front() {
+                let query = AttemptsQuery { job: lease.job, from: lease.attempt };
+                let page = until_answered(|| client.attempts(query)).await;
+                let mut open = page.into_iter().flat_map(|page| page.open);
+                match open.find(|it| it.lease == lease).map(|it| it.phase) {
+                    Some(OpenPhase::Silent | OpenPhase::Overdue) => {
+                        if let Some(name) = Name::lock(account, name) {
+                            return Some(name);
+                        }
+                    }
+                    Some(OpenPhase::Held) => {
+                        unsettled.push_back((name, lease));
+                        sleep(POLL_INTERVAL / unsettled.len() as u32).await;
+                    }
+                    _ => {}
+                }
+            }
+            None
+        };
+        timeout(SILENCE_PATIENCE, search).await.ok()?
+    }
+
+    /// A note that cannot be made costs only the wait for a silent lease.
+    fn note(name: Option<Name>, account: Address, home: &Path) -> Outcome<Name> {
+        let name = name.ok_or_else(|| {
             Failure::bad_input("machine_in_use", "every default name is taken; use --machine")
-        })
+        })?;
+        _ = fs::create_dir_all(home.join(NOTES));
+        _ = File::create(note_path(home, account, name.machine));
+        Ok(name)
+    }
+
+    fn first_free(account: Address, mut names: impl Iterator<Item = MachineName>) -> Option<Name> {
+        names.find_map(|name| Name::lock(account, name))
     }
 
     /// Gives nothing if another process has the lock. Where no lock can be made the name is taken
@@ -80,6 +148,21 @@ impl Drop for Name {
     fn drop(&mut self) {
         self.lock.iter().for_each(|(path, _)| _ = fs::remove_file(path));
     }
+}
+
+fn note_path(home: &Path, account: Address, machine: MachineName) -> PathBuf {
+    home.join(NOTES).join(format!("{account}-{machine}"))
+}
+
+/// The account's offers and leases under this host's names.
+async fn leases_of_defaults(
+    client: &Client,
+    account: Address,
+) -> Outcome<Vec<(MachineName, LeaseId)>> {
+    let (prover, names) =
+        (until_answered(|| client.prover(account)).await?, BTreeSet::from_iter(defaults()));
+    let open = prover.into_iter().flat_map(|prover| prover.assignments);
+    Ok(open.filter_map(|it| Some((*names.get(&it.machine?)?, it.lease))).collect())
 }
 
 /// This host's names, in order. Hosts that share a name seldom share a machine id.

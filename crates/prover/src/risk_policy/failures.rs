@@ -1,0 +1,199 @@
+//! Which kinds of job this machine fails at the cost of their bonds, whatever the cause. There is no I/O here.
+//!
+//! A claimed job that fails is a *strike* against each of its kinds. The strike goes if its lease ends
+//! with no slash, or if the machine proves a job of that kind with as much work. Two strikes bar the
+//! kind for a time, and then it is tried again.
+//!
+//! Any operator can submit jobs that fail. So it takes jobs of two rollups to bar a whole proof system.
+//! And until their slashes show that others could prove them, the bar is short, and spares all jobs of
+//! a size that the machine has proved.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use coppice_market::{Assignment, LeaseId};
+use coppice_proof::{Blob, RollupName, SystemName, Work};
+use tokio::time::Instant;
+
+/// A first bar outlasts the restart of a backend, and costs a sound machine little.
+const SHORTEST_BAR: Duration = Duration::from_mins(2);
+/// A machine that stays broken then risks one bond a day for each slot.
+const LONGEST_BAR: Duration = Duration::from_hours(24);
+/// A bar lasts so many times as long as its kind has been failing. That makes five tries on the first day.
+const BAR_FACTOR: u32 = 3;
+/// How many kinds are remembered. Anybody can register more rollups.
+const MOST_KINDS: usize = 1_024;
+/// How many strikes are remembered of each. The first stays, since it says how long the kind has failed.
+const MOST_STRIKES: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Failures(BTreeMap<Kind, Record>);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Kind {
+    system: SystemName,
+    /// One rollup with its program, or else all.
+    rollup: Option<(RollupName, Option<Blob>)>,
+    place: Place,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    Leaf,
+    Merge,
+    /// A root is a leaf or a merge too. A backend may wrap its proof, with code that no other job runs.
+    Root,
+}
+
+struct Record {
+    /// The most work in a job that was proved.
+    proved: Work,
+    /// Oldest first, and one for each job, since the market holds one bond for each prover and job.
+    strikes: Vec<Strike>,
+    used_at: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Strike {
+    lease: LeaseId,
+    work: Work,
+    began_at: Instant,
+    failed_at: Instant,
+    ran_out_of_time: bool,
+    is_slashed: bool,
+}
+
+fn kinds_of(Assignment { lease, task, .. }: &Assignment) -> impl Iterator<Item = Kind> + use<> {
+    let (system, position) = (task.profile.system, lease.job.position);
+    let own = (lease.job.batch.rollup, task.profile.settings.program());
+    let place = if position.is_leaf() { Place::Leaf } else { Place::Merge };
+    let root = (position.level == task.profile.depth.get()).then_some(Place::Root);
+    let both = move |place| [Some(own), None].map(|rollup| Kind { system, rollup, place });
+    root.into_iter().chain([place]).flat_map(both)
+}
+
+impl Record {
+    fn bars(&self, kind: Kind, offer: &Assignment, now: Instant) -> bool {
+        // A lease may just have been too short, until its slash shows otherwise.
+        let counts = |it: &&Strike| {
+            it.is_slashed
+                || (!it.ran_out_of_time && (kind.rollup.is_some() || it.work > self.proved))
+        };
+        let strikes = Vec::from_iter(self.strikes.iter().filter(counts));
+        let [first, .., last] = strikes[..] else { return false };
+        // One pause of the machine makes all of its jobs run out of time.
+        let seconds_first = |it: &&Strike| {
+            (!it.ran_out_of_time || it.began_at >= first.failed_at)
+                && (kind.rollup.is_some()
+                    || it.lease.job.batch.rollup != first.lease.job.batch.rollup)
+        };
+        let least = strikes.iter().map(|it| it.work).fold(first.work, Work::min);
+        let may_fit = offer.work < least && offer.work <= self.proved.max(Work(least.0 / 2));
+        let may_grow = kind.rollup.is_some() || first.is_slashed;
+        let longest = if may_grow { LONGEST_BAR } else { SHORTEST_BAR };
+        let bar = ((last.failed_at - first.failed_at) * BAR_FACTOR).clamp(SHORTEST_BAR, longest);
+        strikes[1..].iter().any(seconds_first) && !may_fit && now < last.failed_at + bar
+    }
+
+    /// Whether the job's bond waits already, so that another try risks nothing.
+    fn has_bond_on(&self, offer: &Assignment) -> bool {
+        self.strikes.iter().any(|it| it.lease.job == offer.lease.job && !it.is_slashed)
+    }
+}
+
+impl Failures {
+    pub(super) fn rules_out(&self, offer: &Assignment, now: Instant) -> bool {
+        let records = || kinds_of(offer).filter_map(|kind| Some((kind, self.0.get(&kind)?)));
+        records().any(|(kind, record)| record.bars(kind, offer, now))
+            && !records().any(|(_, record)| record.has_bond_on(offer))
+    }
+
+    pub(super) fn proved(&mut self, job: &Assignment, now: Instant) {
+        for kind in kinds_of(job) {
+            let record = self.record_mut(kind, now);
+            record.proved = record.proved.max(job.work);
+            record.strikes.retain(|strike| strike.work > job.work);
+        }
+    }
+
+    pub(super) fn failed(
+        &mut self,
+        job @ &Assignment { lease, work, .. }: &Assignment,
+        (began_at, failed_at): (Instant, Instant),
+        ran_out_of_time: bool,
+    ) {
+        let strike =
+            Strike { lease, work, began_at, failed_at, ran_out_of_time, is_slashed: false };
+        for kind in kinds_of(job) {
+            let strikes = &mut self.record_mut(kind, failed_at).strikes;
+            strikes.retain(|earlier| earlier.lease.job != lease.job);
+            if strikes.len() == MOST_STRIKES {
+                strikes.remove(1);
+            }
+            strikes.push(strike);
+        }
+    }
+
+    pub(super) fn ended(&mut self, lease: LeaseId, is_slashed: bool) {
+        for record in self.0.values_mut() {
+            record.strikes.retain_mut(|strike| {
+                strike.is_slashed |= strike.lease == lease && is_slashed;
+                strike.is_slashed || strike.lease != lease
+            });
+        }
+    }
+
+    fn record_mut(&mut self, kind: Kind, now: Instant) -> &mut Record {
+        if self.0.len() >= MOST_KINDS && !self.0.contains_key(&kind) {
+            let least_use =
+                self.0.iter().min_by_key(|(_, it)| (!it.strikes.is_empty(), it.used_at));
+            let least_use = *least_use.expect("the map is full").0;
+            self.0.remove(&least_use);
+        }
+        let new = Record { proved: Work(0), strikes: Vec::new(), used_at: now };
+        let record = self.0.entry(kind).or_insert(new);
+        record.used_at = now;
+        record
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn offer(job: &str, work: u64) -> Assignment {
+        let (lease, work) = (format!("{job}/0").parse().unwrap(), Work(work));
+        Assignment { lease, work, ..*crate::book::tests::offer(0) }
+    }
+
+    #[test]
+    fn a_bar_is_on_one_rollup_s_kind_and_size_and_grows_until_a_job_is_proved() {
+        let (mut failures, mut now) = (Failures::default(), Instant::now());
+        let next = offer("heron/9/1.0", 700);
+        failures.failed(&offer("heron/0/1.0", 700), (now, now), false);
+        for (batch, minutes) in [(1, 2), (2, 6), (3, 24)] {
+            assert!(!failures.rules_out(&next, now));
+            failures.failed(&offer(&format!("heron/{batch}/1.0"), 700), (now, now), false);
+            for (job, work) in [("heron/9/0.0", 700), ("heron/9/1.0", 350), ("egret/9/1.0", 700)] {
+                assert!(!failures.rules_out(&offer(job, work), now));
+            }
+            now += Duration::from_mins(minutes);
+            assert!(failures.rules_out(&next, now - Duration::from_secs(1)));
+        }
+        failures.proved(&next, now);
+        assert!(!failures.rules_out(&next, now - Duration::from_secs(1)));
+    }
+
+    #[test]
+    fn neither_free_give_backs_nor_one_pause_bar_anything() {
+        for was_paused in [false, true] {
+            let (mut failures, began) = (Failures::default(), Instant::now());
+            let now = began + Duration::from_secs(30);
+            for job in [offer("heron/0/1.0", 700), offer("heron/0/1.1", 700)] {
+                failures.failed(&job, (began, now), was_paused);
+                failures.ended(job.lease, was_paused);
+            }
+            assert!(!failures.rules_out(&offer("heron/9/1.0", 700), now));
+        }
+    }
+}
