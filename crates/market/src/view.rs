@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use coppice_proof::{
-    Address, BatchId, Declaration, Epoch, Profile, ProofId, Sequence, State, SystemName, Task,
+    Address, BatchId, Capabilities, Declaration, Epoch, Profile, ProofId, Sequence, State,
+    SystemName, Task,
 };
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +85,9 @@ pub struct ProverView {
     pub lapsed_offers: Vec<WaitingBond>,
     /// In the view of one machine, the process that announced it last. Otherwise zero.
     pub instance: u64,
+    /// Those that the network knows, and has from none of these machines.
+    #[serde(skip)]
+    pub unannounced_capabilities: Capabilities,
 }
 
 /// The size of a prover, by which gateways scale their limits for one account.

@@ -68,7 +68,10 @@ impl Upkeep {
     /// Whether the market sees the prover as it should, with these `systems`.
     pub(crate) fn is_announced(&self, prover: Option<&ProverView>, systems: &[SystemName]) -> bool {
         prover.is_some_and(|prover| {
+            // A network drops the capabilities that it does not know, and may have been upgraded since.
+            let unannounced = prover.unannounced_capabilities;
             prover.instance == self.signer.instance()
+                && unannounced.without(self.executor.capabilities()) == unannounced
                 && prover.slots == self.config.slots
                 && prover.systems == systems
                 && prover.standing != Standing::Paused

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod capabilities;
 mod claiming;
 mod clocks;
 mod confirmation;

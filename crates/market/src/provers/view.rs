@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use coppice_proof::MachineName;
+use coppice_proof::{Capabilities, MachineName};
 
 use super::Prover;
 use crate::lease::Phase;
@@ -73,6 +73,8 @@ impl Prover {
             expired_bonds,
             lapsed_offers: lapsed.collect(),
             instance: 0,
+            unannounced_capabilities: machines()
+                .fold(Capabilities::ALL, |rest, it| rest.without(it.capabilities)),
         }
     }
 }
