@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod capabilities;
 mod claiming;
 mod clocks;
 mod confirmation;
@@ -34,14 +35,17 @@ mod new_disk;
 mod no_room;
 mod notices;
 mod old_disks;
+mod operating;
 mod overload;
 mod overruled;
+mod own_stake;
 mod programs;
 mod punctual;
 mod rates;
 mod receipts;
 mod recollection;
 mod removed_keys;
+mod repeats;
 mod rogue;
 mod round_trips;
 mod seals;
