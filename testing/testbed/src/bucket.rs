@@ -57,8 +57,17 @@ impl Bucket {
     /// The catalog, and then every other object.
     pub async fn contents(&self) -> Vec<(Path, Bytes)> {
         let (mut contents, mut listed) = (Vec::new(), self.objects.list(None));
-        while let Some(ObjectMeta { location, .. }) = listed.try_next().await.unwrap() {
-            let bytes = self.objects.get(&location).await.unwrap().bytes().await.unwrap();
+        while let Some(ObjectMeta { location, .. }) =
+            listed.try_next().await.expect("it is in memory")
+        {
+            let bytes = self
+                .objects
+                .get(&location)
+                .await
+                .expect("it is in memory")
+                .bytes()
+                .await
+                .expect("it is in memory");
             contents.push((location, bytes));
         }
         contents
@@ -80,8 +89,10 @@ impl Bucket {
     /// Replaces an object, or deletes it, whatever the mood.
     pub async fn set(&self, path: &Path, bytes: Option<Bytes>) {
         match bytes {
-            Some(bytes) => drop(self.objects.put(path, bytes.into()).await.unwrap()),
-            None => self.objects.delete(path).await.unwrap(),
+            Some(bytes) => {
+                drop(self.objects.put(path, bytes.into()).await.expect("it is in memory"))
+            }
+            None => self.objects.delete(path).await.expect("it is in memory"),
         }
     }
 }

@@ -59,7 +59,7 @@ impl Rollups {
         let ids: Vec<BatchId> = batches.values().map(|batch| batch.id()).collect();
         rollup.abandoned.extend(ids.iter().copied().zip(batches.values().cloned()));
         // An earlier abandon took later batches.
-        let rewind = batches.values().filter_map(|it| it.record.admission.rewind).last();
+        let rewind = batches.values().filter_map(|it| it.record.admission.rewind).next_back();
         rollup.undone = rollup.undone.map(|it| Undone { rewind: it.rewind.or(rewind) });
         let last_open = rollup.batches.range(rollup.next_final..).next_back();
         rollup.state = last_open.map_or(rollup.final_state, |(_, it)| it.record.admission.end);
