@@ -25,6 +25,9 @@ The directory of workers uses the place that answered.
 **Cost.** One header in each call between coordinators, which earlier releases ignore. A place that is silent delays a new connection by 250 ms.
 A node whose card names a proxy is dialled directly if that proxy fails, unless `[peers]` names it.
 
+**Release 0.2.1 has the fix too.** An independent model, testing upgrades, restored disks from before the switch after two members had moved. The nodes fell back to 0.2.1, and none served (2 runs of 2).
+The case `moved` of `cargo xtask upgrade` is its test. Release 0.1.1 is frozen, so a disk from its time needs `[peers]` after a move.
+
 **What is left.** Nodes that all move before any consent cannot find each other, and need `[peers]`. Clients [fall back on earlier cards](clients-leave-a-mover-early.md) too.
 
 **Test.** All of `coordinator/tests/cluster/moves.rs`, and `the_latest_change_comes_first_whoever_spoke_last`

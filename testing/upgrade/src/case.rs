@@ -35,6 +35,8 @@ pub(crate) enum Case {
     Stopped,
     /// Three nodes of the first release lack a proof, and can end no change of members
     Damaged,
+    /// Two of three move after the switch, and all get their disks from before it
+    Moved,
     /// As `rolling`, from the first release and through every switch
     RollingFromFirst,
     /// As `killed`, from the first release and through every switch

@@ -39,7 +39,7 @@ impl Case {
             Self::Killed | Self::KilledFromFirst => trial.killed().await,
             Self::Split => trial.split().await,
             Self::Crashed => trial.crashed().await,
-            Self::Lone | Self::LoneFromFirst | Self::Stopped | Self::Damaged => {
+            Self::Lone | Self::LoneFromFirst | Self::Stopped | Self::Damaged | Self::Moved => {
                 unreachable!("a network with no load needs no trial")
             }
             Self::Benchmark => trial.benchmark().await,

@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use coppice_proof::BatchId;
-use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use crate::Options;
 use crate::case::{FIRST_LEG, LAST_LEG, LATEST};
-use crate::network::{Node, edit};
+use crate::network::Node;
 use crate::steps::UPGRADE;
-use crate::terminal::{Terminal, wait_for};
+use crate::terminal::wait_for;
 use crate::trial::Narrator;
+use crate::trio::{agree, found, ports, wait_until_serving};
 
 /// Longer than the minute for which the nodes keep the parts of a final proof.
 const RETENTION: Duration = Duration::from_secs(75);
@@ -27,24 +27,7 @@ pub(crate) async fn play(
     narrator: Narrator,
 ) -> Result<()> {
     let (founder, latest) = (options.program(FIRST_LEG.founder), options.program(LATEST));
-    let backend = Some(format!("example={} backend example", founder.display()));
-    let init = |number| Node::init(&founder, directory, number, (port + number, port + 4 + number));
-    let mut nodes = try_join_all((0..3).map(init)).await?;
-    let urls = Vec::from_iter(nodes.iter().map(|node| node.terminal.urls.clone())).join(",");
-    let user =
-        Terminal { backend: backend.clone(), ..Terminal::new(directory.join("user"), urls)? };
-    let cards = String::from_iter(nodes.iter().map(|node| format!(" --coordinator {}", node.card)));
-    user.run(&founder, &format!("genesis new --name damaged --faucet 100000000{cards}")).await?;
-    for node in &mut nodes {
-        node.terminal.backend = backend.clone();
-        fs::copy(user.home.join("genesis.toml"), node.terminal.home.join("genesis.toml"))?;
-        edit(&node.terminal.home.join("node.toml"), |it| {
-            _ = it.insert("ballast".into(), false.into())
-        })?;
-        node.terminal.run(&founder, "genesis found --config node.toml").await?;
-        node.start(&founder).await?;
-    }
-
+    let (mut nodes, user) = found(&founder, directory, port).await?;
     fs::write(user.home.join("batch.txt"), "a\nb\nc\nd\n")?;
     user.run(&founder, "prover init --slots 1").await?;
     let prover = user.start(&founder, "prover run").await?;
@@ -63,7 +46,8 @@ pub(crate) async fn play(
         node.start_with(&founder, "--trust-disk").await?;
     }
     wait_until_serving(&nodes, FIRST_LEG.founder).await?;
-    let add = format!("coordinator add {} --keystore key.json", init(3).await?.card);
+    let newcomer = Node::init(&founder, directory, 3, ports(port, 3)).await?;
+    let add = format!("coordinator add {} --keystore key.json", newcomer.card);
     agree(&nodes, &founder, &add).await?;
     for number in 0..nodes.len() {
         nodes[number].stop().await?;
@@ -87,23 +71,5 @@ pub(crate) async fn play(
         ensure!(node.client.final_proof(batch).await? == proof, "a node has another proof");
     }
     narrator.say("passed: a network that could end no change has upgraded twice, and is whole");
-    Ok(())
-}
-
-/// Has a majority run the command in `line`.
-async fn agree(nodes: &[Node], program: &Path, line: &str) -> Result<()> {
-    for node in &nodes[..2] {
-        node.terminal.run(program, line).await?;
-    }
-    Ok(())
-}
-
-async fn wait_until_serving(nodes: &[Node], release: &str) -> Result<()> {
-    for node in nodes {
-        let serves = async || {
-            Ok(node.status().await.filter(|it| it.ready && it.version.starts_with(release)))
-        };
-        wait_for(&format!("service on {release}"), serves).await?;
-    }
     Ok(())
 }

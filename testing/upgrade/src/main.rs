@@ -9,6 +9,7 @@ mod cases;
 mod damaged;
 mod features;
 mod lone;
+mod moved;
 mod network;
 mod old_users;
 mod run;
@@ -16,6 +17,7 @@ mod steps;
 mod stopped;
 mod terminal;
 mod trial;
+mod trio;
 mod verdict;
 
 use std::path::PathBuf;

@@ -44,7 +44,7 @@ pub(crate) struct Node {
     pub(crate) terminal: Terminal,
     /// A client of this node alone.
     pub(crate) client: Client,
-    address: String,
+    pub(crate) address: String,
     pub(crate) card: String,
     process: Option<Process>,
 }
@@ -159,6 +159,23 @@ impl Node {
         terminal.urls = format!("https://{address}@127.0.0.1:{port}");
         let client = Client::builder([&terminal.urls]).patience(PATIENCE).build()?;
         Ok(Self { terminal, client, address, card, process: None })
+    }
+
+    /// Has a node that is stopped listen elsewhere, and gives it a new card.
+    pub(crate) fn change_ports(
+        &mut self,
+        old: (u16, u16),
+        (port, peer_port): (u16, u16),
+    ) -> Result<()> {
+        let config = self.terminal.home.join("node.toml");
+        let change = |text: &str| {
+            let text = text.replace(&format!(":{}", old.0), &format!(":{port}"));
+            text.replace(&format!(":{}", old.1), &format!(":{peer_port}"))
+        };
+        fs::write(&config, change(&fs::read_to_string(&config)?))?;
+        (self.card, self.terminal.urls) = (change(&self.card), change(&self.terminal.urls));
+        self.client = Client::builder([&self.terminal.urls]).patience(PATIENCE).build()?;
+        Ok(())
     }
 
     pub(crate) async fn start(&mut self, program: &Path) -> Result<()> {

@@ -15,7 +15,7 @@ use crate::features::Features;
 use crate::network::{self, MEMBERS, Network};
 use crate::old_users::OldUsers;
 use crate::trial::{Narrator, Proofs, Switch, Trial};
-use crate::{Options, damaged, lone, stopped, verdict};
+use crate::{Options, damaged, lone, moved, stopped, verdict};
 
 const PROVERS_PER_PROCESS: usize = 50;
 /// A case that passes without having been staged is played again. One that fails never is.
@@ -39,6 +39,7 @@ pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) 
             Case::Damaged => {
                 damaged::play(options, folder, first_port, narrator).await.map(|()| true)
             }
+            Case::Moved => moved::play(options, folder, first_port, narrator).await.map(|()| true),
             Case::Stopped => {
                 stopped::play(options, folder, first_port, narrator).await.map(|()| true)
             }
