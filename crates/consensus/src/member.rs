@@ -20,7 +20,8 @@ pub struct Member {
     /// Which node.
     pub id: NodeId,
     /// Whatever the transport needs to dial it. Contacts travel with the membership, so a node
-    /// can reach members that its state machine has not yet heard of.
+    /// can reach members that its state machine has not yet heard of. This one may be older than
+    /// the member's last move, so the transport must not let it displace what it knows.
     pub contact: String,
 }
 

@@ -31,9 +31,10 @@ fn alternate_families(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
     ranked.into_iter().map(|(_, address)| address).collect()
 }
 
-async fn first_to_answer<T: Send + 'static, Attempt>(
-    addresses: Vec<SocketAddr>,
-    dial: impl Fn(SocketAddr) -> Attempt,
+/// Dials `addresses` in order, each as soon as the last has failed or is slow, and gives the first success.
+pub async fn first_to_answer<Address, T: Send + 'static, Attempt>(
+    addresses: Vec<Address>,
+    dial: impl Fn(Address) -> Attempt,
 ) -> io::Result<T>
 where
     Attempt: Future<Output = io::Result<T>> + Send + 'static,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coppice_market::Member;
 use coppice_proof::Address;
 use coppice_protocol::codec;
 use tokio::time::timeout;
@@ -33,7 +34,9 @@ impl Announcer {
         loop {
             workers.review();
             let listings = workers.listings();
-            workers.directory.set_members(replica.own, replica.membership.lock().enrolled());
+            let place = |member: &Member| (member.address, peers.place_of(member));
+            let members = replica.membership.lock().enrolled().map(place).collect();
+            workers.directory.set_members(replica.own, members);
             workers.directory.hear(replica.own, listings.clone());
             has_had_workers |= !listings.is_empty();
             if has_had_workers {

@@ -49,8 +49,14 @@ pub trait Network: Send + Sync {
         None
     }
 
-    /// Learns a peer's `host:port`, which a network without sockets has no use for.
-    fn locate(&self, _peer: Address, _place: &str) {}
+    /// Learns each `host:port` at which a peer may be, best first, in place of those given before.
+    /// A network without sockets has no use for them.
+    fn locate(&self, _peer: Address, _places: Vec<String>) {}
+
+    /// The one of those places at which the peer last proved its key.
+    fn answered_at(&self, _peer: Address) -> Option<String> {
+        None
+    }
 
     /// The coordinators that this one was told of besides those of its trust anchor.
     fn introductions(&self) -> BTreeMap<Address, String> {

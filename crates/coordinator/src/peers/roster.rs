@@ -157,7 +157,7 @@ impl Peers {
 
     /// Admits the voters of `anchor`, and shuts out those whom it shows as removed.
     pub(super) fn admit(&self, anchor: &Anchor) {
-        anchor.voters().for_each(|member| self.introduce(member));
+        self.locate_all(&anchor.membership());
         self.roster.write().update(|roster| {
             roster.anchored = contacts(&anchor.present().members);
             roster.incoming = contacts(anchor.incoming().iter().flat_map(|it| &it.members));
@@ -172,8 +172,7 @@ impl Peers {
         let members = || change.iter().flat_map(|it| &it.members);
         let successors = contacts(members());
         if self.roster.read().successors != successors {
-            let is_new = |member: &&Member| self.id_of(member.address).is_none();
-            members().filter(is_new).for_each(|member| self.introduce(member));
+            change.iter().for_each(|change| self.locate_members(change));
             if !successors.is_empty() {
                 self.set_confirmation(Confirmation::Lacks(successors.keys().copied().collect()));
             }
@@ -188,8 +187,7 @@ impl Peers {
 
     /// Admits `members`, and lets `voters` lead, in place of any who were expected before.
     pub(crate) fn expect(&self, members: &[Member], voters: BTreeSet<Address>) {
-        let is_new = |member: &&Member| self.id_of(member.address).is_none();
-        members.iter().filter(is_new).for_each(|member| self.introduce(member));
+        members.iter().for_each(|member| self.introduce(member));
         self.roster.write().update(|roster| {
             (roster.expected, roster.counted_elsewhere) = (contacts(members), voters);
         });

@@ -9,6 +9,7 @@ mod history_store;
 mod impostors;
 mod isolation;
 mod membership;
+mod moves;
 mod repair;
 mod restarts;
 mod sizes;

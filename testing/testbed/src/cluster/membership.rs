@@ -4,7 +4,7 @@ use coppice_client::Signer;
 use coppice_coordinator::NodeError;
 use coppice_market::{Membership, Proposal};
 
-use super::{Cluster, Seat};
+use super::{Cluster, Port, Seat};
 use crate::eventually;
 
 impl Cluster {
@@ -19,6 +19,13 @@ impl Cluster {
         std::fs::copy(anchor(guide), anchor(&seat)).expect("a running node has an anchor");
         self.seats.push(seat);
         self.seats.len() - 1
+    }
+
+    /// Gives a node's card and config a new peer port, at which it listens from its next start.
+    pub fn give_new_port(&mut self, node: usize) {
+        let (seat, port) = (&mut self.seats[node], Port::reserve());
+        seat.config.peer_listen = port.address();
+        seat.ports.push(port);
     }
 
     /// Who the coordinators are.

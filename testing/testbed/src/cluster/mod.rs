@@ -41,7 +41,8 @@ struct Seat {
     key: Key,
     config: Config,
     host: Option<Host>,
-    _ports: [Port; 2],
+    /// Those that it has left stay reserved, so nothing answers there.
+    ports: Vec<Port>,
 }
 
 impl Seat {
@@ -53,7 +54,7 @@ impl Seat {
         let mut config = Config::new(data_dir, folder.join("key"), genesis, clients, peers);
         // The nodes of all tests share one disk.
         config.ballast = false;
-        Seat { key: Key::random(), config, host: None, _ports: ports }
+        Seat { key: Key::random(), config, host: None, ports: ports.into() }
     }
 
     fn member(&self) -> Member {

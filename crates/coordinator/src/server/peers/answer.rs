@@ -5,7 +5,8 @@
 //! proved to be a coordinator's is moved to the threads of the log, or to those of proofs.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use coppice_protocol::tls::{self, Certificate, Verifier};
 use coppice_worker::server::{LINK_NAME, PEER_NAME, peer_name, seat};
 use http_body_util::Full;
 use hyper::body::{Body, Incoming};
-use hyper::header::CONTENT_LENGTH;
+use hyper::header::{CONTENT_LENGTH, HeaderValue};
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
@@ -31,7 +32,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::room::{Room, Rooms};
 use super::{
-    FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, introduction, read_message,
+    FRAME_BYTES, HEAVY_NAME, LISTENS_AT, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, introduction,
+    read_message,
 };
 use crate::machine::Unreachable;
 use crate::server::workers::{Purpose, WorkerDoor};
@@ -181,8 +183,14 @@ async fn converse(
     visitor: Arc<Visitor>,
     room: Room,
 ) -> Option<()> {
-    let service =
-        service_fn(|call| answer(node.clone(), sender, visitor.clone(), room.clone(), call));
+    let (source, first) = (stream.get_ref().0.get_ref().peer_addr().ok()?.ip(), Once::new());
+    let service = service_fn(|call| {
+        if let Some(stated) = call.headers().get(LISTENS_AT) {
+            let hear = |place: SocketAddr| node.core.peers.hear_place(sender, &place.to_string());
+            first.call_once(|| _ = place_of_caller(stated, source).map(hear));
+        }
+        answer(node.clone(), sender, visitor.clone(), room.clone(), call)
+    });
     let mut http = http2::Builder::new(TokioExecutor::new());
     if node.core.peers.id_of(sender).is_some() {
         // The default ends a connection at its 1,024th reset ever, and a member's lasts for months.
@@ -199,6 +207,15 @@ async fn converse(
         .serve_connection(TokioIo::new(stream), service)
         .await
         .ok()
+}
+
+/// A caller that listens on every interface is looked for on the one that it has called from.
+fn place_of_caller(stated: &HeaderValue, source: IpAddr) -> Option<SocketAddr> {
+    let mut place: SocketAddr = stated.to_str().ok()?.parse().ok()?;
+    if place.ip().is_unspecified() {
+        place.set_ip(source.to_canonical());
+    }
+    Some(place)
 }
 
 async fn answer(
@@ -250,6 +267,15 @@ mod tests {
 
     use super::*;
     use crate::server::listen;
+
+    #[test]
+    fn a_caller_that_listens_on_every_interface_is_looked_for_where_it_called_from() {
+        let source = "::ffff:192.0.2.7".parse().unwrap();
+        let place = |stated| place_of_caller(&HeaderValue::from_static(stated), source);
+        assert_eq!(place("[::]:7514"), "192.0.2.7:7514".parse().ok());
+        assert_eq!(place("192.0.2.8:7514"), "192.0.2.8:7514".parse().ok());
+        assert_eq!(place("nonsense"), None);
+    }
 
     /// A member makes call after call, and neither reads its answers nor lets the calls end.
     #[tokio::test]

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_proof::Address;
+use coppice_protocol::tcp;
 use coppice_protocol::tls::{self, Certificate, SERVER_NAME, Verifier};
 use coppice_worker::Transport;
 use coppice_worker::link::Peers;
@@ -15,7 +17,7 @@ use coppice_worker::server::Dialler as WorkerDialler;
 use futures::TryFutureExt;
 use http_body_util::Full;
 use hyper::Request;
-use hyper::header::CONTENT_LENGTH;
+use hyper::header::{CONTENT_LENGTH, HeaderValue};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
@@ -31,7 +33,8 @@ use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 
 use super::{
-    FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, introduction, read_message,
+    FRAME_BYTES, HEAVY_NAME, LISTENS_AT, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, introduction,
+    read_message,
 };
 use crate::NodeError;
 use crate::machine::{Lane, Network, Unreachable};
@@ -48,7 +51,9 @@ const UNSENT_BYTES: u32 = 4 << 20;
 /// proof after a start waits for no handshakes.
 pub(in crate::server) struct Dialler {
     certificate: Certificate,
-    /// The places that the config gives, which count for more than the membership's.
+    /// This node's [`LISTENS_AT`].
+    listens_at: HeaderValue,
+    /// The places that the config gives. A peer that has one is dialled nowhere else.
     overrides: BTreeMap<Address, String>,
     routes: Mutex<BTreeMap<Address, Route>>,
     urgent: Handle,
@@ -57,14 +62,23 @@ pub(in crate::server) struct Dialler {
     pub(in crate::server) workers: Arc<Peers<WorkerDialler>>,
 }
 
+#[derive(Default)]
 struct Route {
-    place: String,
+    whereabouts: Arc<Mutex<Whereabouts>>,
     lanes: BTreeMap<Lane, Channel>,
+}
+
+/// Each new connection reads these, so a change of places breaks no connection that works.
+#[derive(Default)]
+struct Whereabouts {
+    places: Vec<String>,
+    answered_at: Option<String>,
 }
 
 impl Dialler {
     pub(in crate::server) fn new(
         own: Address,
+        listens_at: SocketAddr,
         certificate: Certificate,
         overrides: BTreeMap<Address, String>,
         heavy: Handle,
@@ -78,6 +92,7 @@ impl Dialler {
         Ok(Dialler {
             workers: Peers::new((own, None), dialler, heavy.clone()),
             certificate,
+            listens_at: listens_at.to_string().try_into().expect("an address is plain text"),
             overrides,
             routes: Mutex::default(),
             urgent: Handle::current(),
@@ -87,9 +102,9 @@ impl Dialler {
 
     fn channel(&self, peer: Address, lane: Lane) -> Option<Channel> {
         let mut routes = self.routes.lock();
-        let Route { place, lanes } = routes.get_mut(&peer)?;
+        let Route { whereabouts, lanes } = routes.get_mut(&peer)?;
         if lanes.is_empty() {
-            let connect = |lane, opens| self.connect(peer, place.clone(), lane, opens);
+            let connect = |lane, opens| self.connect(peer, whereabouts.clone(), lane, opens);
             lanes.extend([Lane::Log, Lane::Proofs, Lane::Bulk].map(|it| (it, connect(it, vec![]))));
             lanes.insert(Lane::Control, connect(Lane::Control, lanes.values().cloned().collect()));
         }
@@ -103,7 +118,13 @@ impl Dialler {
 
     /// After a partition TCP may wait for minutes before it tries again, so a connection that stops
     /// answering pings is replaced. A ping queues behind the data, so busy lanes are given longer.
-    fn connect(&self, peer: Address, place: String, lane: Lane, opens: Vec<Channel>) -> Channel {
+    fn connect(
+        &self,
+        peer: Address,
+        whereabouts: Arc<Mutex<Whereabouts>>,
+        lane: Lane,
+        opens: Vec<Channel>,
+    ) -> Channel {
         let patience = match lane {
             Lane::Control | Lane::Log => Duration::from_secs(2),
             Lane::Proofs => Duration::from_secs(3),
@@ -118,7 +139,7 @@ impl Dialler {
         let tls = self.tls_to(peer);
         let connector = tower::service_fn(move |_| {
             let opens = opens.clone();
-            shake_hands(tls.clone(), place.clone(), name).map_ok(|stream| {
+            shake_hands(tls.clone(), whereabouts.clone(), name).map_ok(|stream| {
                 // A channel connects only for a call. The peer refuses an empty message.
                 for channel in opens {
                     tokio::spawn(timeout(CONNECT_TIMEOUT, channel.oneshot(request(Bytes::new()))));
@@ -143,13 +164,21 @@ fn request(message: Bytes) -> Request<Body> {
     head.body(Body::new(Full::new(message))).expect("a well-formed call")
 }
 
+/// Connects to the first place at which the peer proves its key.
 async fn shake_hands(
     tls: TlsConnector,
-    place: String,
+    whereabouts: Arc<Mutex<Whereabouts>>,
     name: &'static str,
 ) -> io::Result<TlsStream<BufReader<TcpStream>>> {
-    let socket = coppice_protocol::tcp::connect(&place).await?;
-    tls.connect(ServerName::try_from(name).expect("a well-formed name"), buffered(socket)).await
+    let name = ServerName::try_from(name).expect("a well-formed name");
+    let dial = |place: String| {
+        let (tls, name) = (tls.clone(), name.clone());
+        async move { Ok((tls.connect(name, buffered(tcp::connect(&place).await?)).await?, place)) }
+    };
+    let places = whereabouts.lock().places.clone();
+    let (stream, place) = tcp::first_to_answer(places, dial).await?;
+    whereabouts.lock().answered_at = Some(place);
+    Ok(stream)
 }
 
 #[async_trait]
@@ -157,7 +186,9 @@ impl Network for Dialler {
     async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
         let unknown = || Unreachable(format!("no address is known for {peer}"));
         let channel = self.channel(peer, lane).ok_or_else(unknown)?;
-        let reply = channel.oneshot(request(message)).await;
+        let mut request = request(message);
+        request.headers_mut().insert(LISTENS_AT, self.listens_at.clone());
+        let reply = channel.oneshot(request).await;
         let reply = reply
             .map_err(|error| Unreachable(Status::from_error(error.into()).message().into()))?;
         let is_answer = reply.status().is_success();
@@ -169,9 +200,9 @@ impl Network for Dialler {
     }
 
     async fn introduce(&self, peer: Address, message: Bytes) {
-        let place = self.routes.lock().get(&peer).map(|route| route.place.clone());
-        if let Some(place) = place
-            && let Ok(stream) = shake_hands(self.tls_to(peer), place, introduction::NAME).await
+        let known = self.routes.lock().get(&peer).map(|route| route.whereabouts.clone());
+        if let Some(known) = known
+            && let Ok(stream) = shake_hands(self.tls_to(peer), known, introduction::NAME).await
         {
             let _ = introduction::write(stream, &message).await;
         }
@@ -189,12 +220,14 @@ impl Network for Dialler {
         self.overrides.clone()
     }
 
-    fn locate(&self, peer: Address, place: &str) {
-        let place = self.overrides.get(&peer).map_or(place, String::as_str);
-        let mut routes = self.routes.lock();
-        if routes.get(&peer).is_none_or(|route| route.place != place) {
-            routes.insert(peer, Route { place: place.into(), lanes: BTreeMap::new() });
-        }
+    fn locate(&self, peer: Address, places: Vec<String>) {
+        let places = self.overrides.get(&peer).map_or(places, |place| vec![place.clone()]);
+        self.routes.lock().entry(peer).or_default().whereabouts.lock().places = places;
+    }
+
+    fn answered_at(&self, peer: Address) -> Option<String> {
+        let place = self.routes.lock().get(&peer)?.whereabouts.lock().answered_at.clone();
+        place.filter(|_| !self.overrides.contains_key(&peer))
     }
 }
 
@@ -214,9 +247,11 @@ mod tests {
         let acceptor = TlsAcceptor::from(Arc::new(tls::server(Verifier::for_anybody(), key)));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (certificate, peer) = (Certificate::new(&own), peer.address());
+        let place = listener.local_addr().unwrap();
         let dialler =
-            Dialler::new(own.address(), certificate, BTreeMap::new(), Handle::current()).unwrap();
-        dialler.locate(peer, &listener.local_addr().unwrap().to_string());
+            Dialler::new(own.address(), place, certificate, BTreeMap::new(), Handle::current())
+                .unwrap();
+        dialler.locate(peer, vec![place.to_string()]);
 
         tokio::spawn(async move { dialler.call(peer, Lane::Control, Bytes::new()).await });
 

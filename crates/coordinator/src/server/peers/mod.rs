@@ -23,6 +23,8 @@ pub(super) use self::dial::Dialler;
 /// The server name by which a dialler says that a connection will carry proofs or bulk. Both ends
 /// keep those on the [heavy runtime](crate::Machine::heavy_runtime).
 const HEAVY_NAME: &str = "heavy.coordinator.coppice.invalid";
+/// The header in which a caller gives the address that its own peer port is bound to.
+const LISTENS_AT: &str = "coppice-listens-at";
 /// Room for the largest batch that any genesis file allows, and the rest of its group.
 const MAX_MESSAGE_BYTES: usize = MAX_RESPONSE_BYTES + (8 << 20);
 /// Enough to keep a fast link between distant sites full.

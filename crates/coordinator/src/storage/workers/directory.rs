@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use coppice_market::Member;
 use coppice_proof::{Address, MachineName};
 use coppice_worker::Source;
 use parking_lot::Mutex;
@@ -56,14 +55,14 @@ impl Entry {
 }
 
 impl Directory {
-    /// Lists just these `members`. The workers of a member that has left lose their rights with it.
-    pub(crate) fn set_members<'a>(&self, own: Address, members: impl Iterator<Item = &'a Member>) {
+    /// Lists just these `members`, each at its peer port. The workers of a member that has left lose
+    /// their rights with it.
+    pub(crate) fn set_members(&self, own: Address, members: BTreeMap<Address, String>) {
         let known = &mut *self.0.lock();
-        let members = BTreeMap::from_iter(members.map(|member| (member.address, &member.peer)));
         known.own = Some(own);
         known.entries.retain(|address, _| members.contains_key(address));
         for (address, peer) in members {
-            known.entries.entry(address).or_default().peer.clone_from(peer);
+            known.entries.entry(address).or_default().peer = peer;
         }
     }
 
