@@ -103,6 +103,8 @@ pub(super) enum Request {
     BlobPiece(Digest, Range<usize>),
     /// The same of a keepsake.
     KeepsakePiece(Keepsake, Range<usize>),
+    /// Nothing, if no worker that the peer cannot reach may have a blob that the peer has lost.
+    AwaitsNoWorker,
 }
 
 impl Storage {
@@ -122,6 +124,7 @@ impl Storage {
             Request::KeepsakePiece(keepsake, range) => {
                 encode(&self.kept(keepsake).await.ok()?.map(|it| it.slice(clamp(&range, it.len()))))
             }
+            Request::AwaitsNoWorker => encode(&(!self.workers.may_get_blobs_back()).then_some(())),
             Request::Locate(blobs) => encode(&Some(self.answer_locate(&blobs))),
             Request::Prefixes(prefixes) => encode(&Some(self.own_prefixes(&prefixes).await)),
             Request::Keepsake(keepsake) => encode(&self.kept(keepsake).await.ok()?),

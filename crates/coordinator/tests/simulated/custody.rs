@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use coppice_market::{Abandon, BatchRecord, FailureCause, Instruction, Order, Registration};
+use coppice_market::{
+    Abandon, BatchRecord, FailureCause, Instruction, LeaseOutcome, Order, Registration,
+};
 use coppice_proof::{BatchId, Sequence};
 use coppice_testbed::eventually;
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::network::Manner;
+use crate::recollection::outcome;
 use crate::stage::{Stage, first_batch, proof_for, transactions};
 use crate::vetting::has_won;
 use crate::worker_host::WorkerHost;
@@ -142,4 +145,39 @@ async fn a_leaf_s_prover_keeps_its_bond_if_no_coordinator_can_read_the_batch() {
     sleep(Duration::from(leases[0].time_allowed) + 80 * SECOND).await;
     assert!(stage.assignments(&prover).await.iter().all(|it| it.lease != leases[0].lease));
     assert_eq!(stake().await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leaf_s_prover_keeps_its_bond_if_every_read_of_the_batch_hangs() {
+    let mut stage = Stage::new(3, 0, |rules| rules.speedup = 10).await;
+    let (_, leases) = stage.lease_leaves("prover").await;
+    stage.restart_processes(&[0, 1, 2]).await;
+    sleep(10 * SECOND).await;
+    stage.disks.iter().for_each(|disk| disk.with(|platter| platter.read_delay = 9_000 * SECOND));
+    let reads = stage.nodes.iter().map(|node| node.reads.inputs(leases[0].lease.job));
+    timeout(3 * SECOND, join_all(reads)).await.unwrap_err();
+    let outcome = outcome(&stage, 0, &leases[0]).await;
+    assert_eq!(outcome, LeaseOutcome::Excused);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_member_leaves_while_its_absent_worker_may_have_the_only_copy() {
+    let (mut stage, mut hosts) = staffed(1).await;
+    let (prover, leaves) = stage.lease_leaves("prover").await;
+    for held in &leaves {
+        assert!(has_won(&stage.deliver_at(&hosts[0], &prover, held.lease, proof_for(held)).await));
+    }
+    let (root, disk) = (stage.assignments(&prover).await[0].lease.job, hosts[0].disk.clone());
+    hosts.clear();
+    sleep(90 * SECOND).await;
+    stage.start(3).await;
+    stage.agree_by(&[1, 2], &[1, 2, 3]).await;
+    sleep(120 * SECOND).await;
+    assert_eq!(stage.nodes[1].reads.local_membership().eras.len(), 1);
+
+    let _host = stage.start_worker(0, "oak", disk).await;
+    sleep(40 * SECOND).await;
+    assert_eq!(stage.nodes[1].reads.local_membership().eras.len(), 2);
+    stage.behave(0, Manner::CutOff);
+    stage.nodes[3].reads.inputs(root).await.unwrap();
 }

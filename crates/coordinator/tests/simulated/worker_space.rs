@@ -9,11 +9,15 @@ use coppice_proof::{
     BatchId, Depth, GuestProgram, Plan, Sequence, Settings, StandInSettings, Work,
 };
 use coppice_protocol::Key;
+use coppice_worker::Watermark;
 use tokio::time::{sleep, timeout};
 
 use crate::daemon::Line;
-use crate::stage::{PROOF_BYTES, SHORT_PROOF_BYTES, Stage, batch_of, first_batch, transactions};
+use crate::stage::{
+    PROOF_BYTES, SHORT_PROOF_BYTES, Stage, batch_of, first_batch, proof_for, transactions,
+};
 use crate::worker_host::WorkerHost;
+use crate::workers::Farm;
 
 const MIB: u64 = 1 << 20;
 /// Three quarters of it lie above the watermark for new work.
@@ -102,4 +106,25 @@ async fn a_program_must_fit_the_coordinators_own_disk() {
         let answer = timeout(Duration::from_secs(20), upload).await;
         assert_eq!((matches!(answer, Ok(Ok(_))), stage.stored()[0] as u64 >= bytes), (fits, fits));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_blobs_of_an_absent_worker_leave_what_open_batches_need_of_the_coordinators_own_disk() {
+    let mut farm = Farm::with(3, 1).await;
+    let later = farm.leases.split_off(12);
+    let mut proofs = farm.prove_leaves().await;
+    sleep(Duration::from_secs(10)).await;
+    let (stage, node) = (&farm.stage, &farm.stage.nodes[0]);
+    let needed = node.inspect(|market, _| market.space_reserved().own);
+    stage.disks[0].with(|platter| platter.leave_free(DISK / 8 + needed * 3 / 4, DISK));
+    sleep(Duration::from_secs(2)).await;
+
+    farm.hosts.remove(0);
+    let proof = proof_for(&later[0]);
+    proofs.push(Blob::of(&proof));
+    stage.deliver(0, &farm.prover, later[0].lease, proof).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    let own = &node.workers().built_in;
+    assert_eq!(own.blobs.doubtful(&proofs).len(), proofs.len());
+    assert!(own.gauge.free_above(Watermark::Blobs) > PROOF_BYTES.into(), "one would have fitted");
 }

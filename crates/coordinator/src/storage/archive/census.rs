@@ -11,7 +11,7 @@ use coppice_proof::{Address, Digest};
 use coppice_worker::blobs::Lookup;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Keepsake;
 use super::assemble::{MAX_PREFIXES, PARTS_READ_AT_ONCE};
@@ -67,6 +67,28 @@ impl Storage {
     /// census waits for them, or a dead member could never be replaced.
     pub fn note_dead_leavers(&self, members: BTreeSet<Address>) {
         self.losses.lock().dead_leavers = members;
+    }
+
+    /// Whether the `leavers` would take nothing with them that this node has written off. A write-off may
+    /// rest on a worker that is only away, since it deletes nothing. A change of members cannot be undone.
+    pub(crate) async fn can_do_without(&self, leavers: BTreeSet<Address>) -> bool {
+        let (blobs, leavers) = {
+            let losses = self.losses.lock();
+            (Vec::from_iter(losses.blobs()), &leavers - &losses.dead_leavers)
+        };
+        if blobs.is_empty() {
+            return true;
+        }
+        for leaver in leavers {
+            let answer = timeout(PATIENCE, self.peers.ask::<()>(leaver, &Request::AwaitsNoWorker));
+            if answer.await != Ok(Some(())) {
+                tracing::warn!(%leaver, "the change of members waits for a worker that may have the only copy of a blob; mend that worker, or stop its coordinator to give the blob up");
+                sleep(PATIENCE).await;
+                return false;
+            }
+        }
+        // In this order, a worker that has just come back is not missed.
+        !self.are_somewhere(&blobs).await.contains(&Ok(true))
     }
 
     /// A final proof comes with what its batch had `proved`.

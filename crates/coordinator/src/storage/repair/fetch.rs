@@ -1,6 +1,6 @@
 //! Reading a blob wherever it is.
 
-use std::{future::ready, ops::Range, time::Duration};
+use std::{collections::BTreeSet, future::ready, ops::Range, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime};
@@ -27,6 +27,8 @@ const MOST_IN_BULK: usize = MENDING_BUDGET as usize / MAX_PREFIX_BYTES;
 const LEAST_IN_BULK: usize = 32;
 /// Enough to hear from two more peers after a frozen one.
 const BULK_PATIENCE: Duration = Duration::from_secs(2);
+/// A read that takes this long is reported. That leaves time for a majority's reports within the shortest lease.
+const HUNG_READ: Duration = Duration::from_secs(2);
 
 impl Storage {
     /// A blob's bytes. If this node lacks them, it fetches them, and keeps them if it has space.
@@ -36,7 +38,7 @@ impl Storage {
 
     /// As much of `range` as the blob has, at about the cost of those bytes if the blob is here.
     pub async fn read_range(&self, blob: Blob, range: Range<usize>) -> Result<Bytes, Unavailable> {
-        if let Lookup::Held(bytes) = self.blobs.read(blob.digest, range.clone()).await {
+        if let Lookup::Held(bytes) = self.read_watched(blob, range.clone()).await {
             return Ok(bytes);
         }
         let _turn = self.fetching.lock(blob.digest).await;
@@ -53,6 +55,26 @@ impl Storage {
     /// The same, if that takes neither the disk nor a peer.
     pub(crate) fn at_hand(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
         self.blobs.cached(blob.digest, &range)
+    }
+
+    /// Reads from this node's own disk, and notes it if that hangs.
+    async fn read_watched(&self, blob: Blob, range: Range<usize>) -> Lookup<Bytes> {
+        let mut read = pin!(self.blobs.read(blob.digest, range));
+        if let Ok(found) = timeout(HUNG_READ, &mut read).await {
+            return found;
+        }
+        self.repair.lock().hung.insert(blob);
+        let found = read.await;
+        self.repair.lock().hung.remove(&blob);
+        found
+    }
+
+    /// The blobs that a reader has waited for in vain, for as long as the disk hangs.
+    pub(super) fn hung_blobs(&self) -> BTreeSet<Blob> {
+        let (still_hangs, mut repair) =
+            (self.blobs.disk_delay() >= HUNG_READ / 2, self.repair.lock());
+        repair.hung.retain(|_| still_hangs);
+        repair.hung.clone()
     }
 
     /// Fetches the tiny ones of `blobs` that this node lacks, many to a request and to a sync. It
@@ -93,9 +115,22 @@ impl Storage {
 
     /// Makes sure that a blob is on this node's disk, and intact.
     pub(super) async fn mend(&self, blob: Blob) -> Result<(), Unavailable> {
+        self.mend_within(blob, || u64::MAX).await
+    }
+
+    /// The same, if the blob and those that are being mended beside it fit the `room`.
+    pub(super) async fn mend_within(
+        &self,
+        blob: Blob,
+        room: impl Fn() -> u64,
+    ) -> Result<(), Unavailable> {
         let _budget = self.mends.acquire_many(blob.size.min(MENDING_BUDGET.into()) as u32).await;
         let _turn = self.fetching.lock(blob.digest).await;
-        let has_space = || blob.size <= self.gauge.free_above(Watermark::Blobs);
+        let mended = || u64::from(MENDING_BUDGET) - self.mends.available_permits() as u64;
+        let has_space = || {
+            blob.size <= self.gauge.free_above(Watermark::Blobs)
+                && blob.size.max(mended()) <= room()
+        };
         let is_here = self.blobs.verify(blob.digest).await.is_held()
             || (has_space() && self.fetch(blob).await?.1);
         is_here.then_some(()).ok_or(Unavailable::Blob(blob.digest))

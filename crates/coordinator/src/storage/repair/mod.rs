@@ -67,6 +67,8 @@ pub(super) struct Progress {
     missing_chapters: u64,
     /// The latest read of the history's scrub failed.
     is_unreadable: bool,
+    /// See [`Storage::hung_blobs`].
+    hung: BTreeSet<Blob>,
 }
 
 impl Storage {

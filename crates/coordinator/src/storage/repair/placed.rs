@@ -80,12 +80,13 @@ impl Storage {
         _ = if is_found { not_found.remove(&blob) } else { not_found.insert(blob, Instant::now()) };
     }
 
-    /// The blobs that this node lacks, and has just failed to get from anybody.
+    /// The blobs that this node lacks, and has just failed to get from anybody, and those whose reads hang.
     pub(crate) fn unobtainable(&self) -> BTreeSet<Blob> {
+        let hung = self.hung_blobs();
         let mut not_found = self.not_found.lock();
         not_found
             .retain(|it, at| at.elapsed() < FAILURE_MEMORY && self.workers.holder(*it).is_none());
-        not_found.keys().copied().collect()
+        not_found.keys().copied().chain(hung).collect()
     }
 
     /// Brings placed `blobs` into the memory of the worker `at`, from which a prover will read them.
@@ -137,7 +138,11 @@ impl Storage {
     async fn restore_one(&self, blob: Blob, sources: Vec<Source>) -> bool {
         let at = self.workers.next();
         if !at.is_remote() || blob.size > Rules::MOST_PLACED_BYTES {
-            return self.mend(blob).await.is_ok();
+            let room = || match blob.size > Rules::MOST_PLACED_BYTES {
+                true => u64::MAX,
+                false => self.workers.room_for_placed(),
+            };
+            return self.mend_within(blob, room).await.is_ok();
         }
         let _budget =
             self.restores.acquire_many(blob.size.min(RESTORING_BUDGET.into()) as u32).await;

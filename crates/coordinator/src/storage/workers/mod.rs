@@ -91,6 +91,10 @@ struct State {
     places: BTreeMap<Digest, Place>,
     /// The blobs of workers that are gone, until each is stored again or is not needed.
     lost: BTreeSet<Blob>,
+    /// What each worker that is gone took with it. It may yet come back with that.
+    away: BTreeMap<MachineName, BTreeSet<Blob>>,
+    /// Those of the lost blobs that their worker has failed to give. Its reads may work again.
+    unread: BTreeSet<Blob>,
     /// The latest list of all workers, and the last number of those that were given it.
     introduced: (Vec<Source>, u64),
 }
@@ -126,8 +130,11 @@ impl Drop for Attachment {
     fn drop(&mut self) {
         let (mut state, number) = (self.workers.state.lock(), self.handle.number);
         let number = number.expect("only a remote worker is attached");
-        state.remote.remove(&number);
-        state.lose_blobs_of(number);
+        let (name, blobs) =
+            (state.remote.remove(&number).map(|it| it.name), state.lose_blobs_of(number));
+        let State { away, lost, .. } = &mut *state;
+        name.into_iter().for_each(|name| away.entry(name).or_default().extend(&blobs));
+        away.retain(|_, blobs| !blobs.is_disjoint(lost));
         self.workers.changed.notify_one();
     }
 }
@@ -175,9 +182,11 @@ impl State {
         self.remote.keys().filter_map(|number| self.handle(*number)).collect()
     }
 
-    fn lose_blobs_of(&mut self, number: u64) {
+    fn lose_blobs_of(&mut self, number: u64) -> BTreeSet<Blob> {
         let places = self.places.extract_if(.., |_, place| place.number == number);
-        self.lost.extend(places.map(|(digest, Place { size, .. })| Blob { digest, size }));
+        let blobs = BTreeSet::from_iter(places.map(|(digest, it)| Blob { digest, size: it.size }));
+        self.lost.extend(&blobs);
+        blobs
     }
 
     /// Forgets that `blob` is with the worker `at`. If it was synced there, it is now lost.
@@ -187,6 +196,7 @@ impl State {
         {
             let (digest, Place { size, is_synced, .. }) = place.remove_entry();
             self.lost.extend(is_synced.then_some(Blob { digest, size }));
+            self.unread.extend(is_synced.then_some(Blob { digest, size }));
         }
     }
 
@@ -200,9 +210,14 @@ impl State {
             }
         }
         if is_synced {
-            self.lost.remove(&blob);
+            self.stop_missing(blob);
         }
         Ok(())
+    }
+
+    fn stop_missing(&mut self, blob: Blob) {
+        self.lost.remove(&blob);
+        self.unread.remove(&blob);
     }
 }
 
@@ -247,6 +262,13 @@ impl Workers {
     /// The remote workers that take new blobs.
     pub fn open(&self) -> Vec<(WorkerHandle, WorkerStatus)> {
         self.remote().filter(|(_, status)| is_open(status)).collect()
+    }
+
+    /// Whether a blob that this coordinator has lost may be on a worker that is away, hangs or cannot read.
+    pub(super) fn may_get_blobs_back(&self) -> bool {
+        let has_hung_disk = self.has_hung_disk();
+        let State { away, lost, unread, .. } = &*self.state.lock();
+        has_hung_disk || !unread.is_empty() || away.values().any(|blobs| !blobs.is_disjoint(lost))
     }
 
     /// Whether a remote worker's disk hangs.

@@ -5,14 +5,14 @@
 use coppice_market::Footprint;
 use coppice_worker::{Duty, Watermark};
 
-use super::Workers;
+use super::{Body, Workers};
 
 #[derive(Default)]
 pub(super) struct Pool {
     /// What the open remote workers have for new work.
     pub(super) remote_bytes: u64,
-    /// What the open batches have yet to store on all the disks.
-    reserved_bytes: u64,
+    /// What the open batches have yet to store.
+    reserved: Footprint,
 }
 
 impl Workers {
@@ -32,9 +32,26 @@ impl Workers {
         }
     }
 
+    /// How many bytes of placed blobs the coordinator's own disk can take in a worker's stead. They never
+    /// move back, so they must leave what the open batches can store nowhere else.
+    pub(crate) fn room_for_placed(&self) -> u64 {
+        let needed = self.pool.lock().reserved.own;
+        self.built_in.gauge.free_above(Watermark::Blobs).saturating_sub(needed)
+    }
+
+    /// Whether a new placed `body` would take more than that. A coordinator that has had no worker has
+    /// reserved its own disk for it.
+    pub(crate) fn would_crowd_out(&self, body: &Body) -> bool {
+        let has_had_workers = self.state.lock().last_number > 0;
+        has_had_workers
+            && matches!(body, Body::Here(_))
+            && body.blob().size > self.room_for_placed()
+            && !self.built_in.blobs.doubtful(&[body.blob()]).is_empty()
+    }
+
     /// Takes in what the market expects of this coordinator.
     pub(crate) fn note_reserved(&self, reserved: Footprint, is_majority_short: bool) {
-        self.pool.lock().reserved_bytes = reserved.all;
+        self.pool.lock().reserved = reserved;
         self.built_in
             .gauge
             .note_duty(Duty { reserved: self.own_part(reserved), is_majority_short });
@@ -43,6 +60,6 @@ impl Workers {
     /// Each open worker keeps an equal part of the reserved space from other programs.
     pub(super) fn duty_of_each(&self) -> Option<Duty> {
         let (duty, workers) = (self.built_in.gauge.duty()?, self.open().len().max(1));
-        Some(Duty { reserved: self.pool.lock().reserved_bytes / workers as u64, ..duty })
+        Some(Duty { reserved: self.pool.lock().reserved.all / workers as u64, ..duty })
     }
 }

@@ -103,7 +103,9 @@ impl Workers {
         (at.worker.status().disk_delay < HUNG_DISK).then_some(())?;
 
         let state = &mut *self.state.lock();
-        state.remote.get_mut(&number)?.told.skips = Some(memory.skips);
+        let remote = state.remote.get_mut(&number)?;
+        remote.told.skips = Some(memory.skips);
+        state.away.remove(&remote.name);
         for (blob, is_held) in blobs.into_iter().zip(held) {
             match state.places.get(&blob.digest).filter(|place| place.is_synced) {
                 None if is_held => state.note(&at, blob, true).ok()?,
@@ -128,7 +130,7 @@ impl Workers {
 
     /// Stops counting these blobs as lost, because nothing needs them or they have another copy.
     pub(in crate::storage) fn write_off(&self, blobs: impl Iterator<Item = Blob>) {
-        let lost = &mut self.state.lock().lost;
-        blobs.for_each(|blob| _ = lost.remove(&blob));
+        let state = &mut self.state.lock();
+        blobs.for_each(|blob| state.stop_missing(blob));
     }
 }
