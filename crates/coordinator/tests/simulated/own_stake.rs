@@ -1,14 +1,14 @@
 //! An honest daemon keeps its stake, though it is stopped at a bad moment or its machine is flawed.
 
 use std::future::pending;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Signer;
 use coppice_market::{Amount, Assignment, FailureCause, Instruction};
-use coppice_proof::{StandIn, SystemName};
+use coppice_proof::{Address, StandIn, SystemName};
 use coppice_protocol::Key;
 use coppice_prover::{Caution, Config, Daemon, Executor, GaveUp, Job};
 use coppice_testbed::{FUNDS, eventually};
@@ -18,8 +18,22 @@ use tokio_util::sync::CancellationToken;
 use crate::daemon::{Line, submit_to};
 use crate::stage::{Stage, proof_for, transactions};
 
-/// Takes a job's usual time, which is too long for a free give-back, and then fails the jobs that it picks.
-struct Flawed(fn(&Assignment) -> bool);
+/// Takes a job's usual time, which is too long for a free give-back, and then may fail it.
+struct Flawed {
+    is_of_kind: fn(&Assignment) -> bool,
+    /// The prover that fails all jobs of the kind. It is the first to get one, whomever the scheduler prefers.
+    victim: OnceLock<Address>,
+}
+
+impl Flawed {
+    fn on(is_of_kind: fn(&Assignment) -> bool) -> Arc<Self> {
+        Arc::new(Self { is_of_kind, victim: OnceLock::new() })
+    }
+
+    fn fails(&self, job: &Assignment) -> bool {
+        (self.is_of_kind)(job) && *self.victim.get_or_init(|| job.prover()) == job.prover()
+    }
+}
 
 #[async_trait]
 impl Executor for Flawed {
@@ -31,7 +45,7 @@ impl Executor for Flawed {
         job.inputs().await?;
         let Some(times) = job.times().await else { return pending().await };
         sleep((times.due_at - times.offered_at).scaled(2, 3).into()).await;
-        match self.0(job.assignment()) {
+        match self.fails(job.assignment()) {
             true => Err(GaveUp::failed(FailureCause::Other, "the flaw")),
             false => Ok(proof_for(job.assignment())),
         }
@@ -44,17 +58,18 @@ async fn staked(stage: &Stage, name: &str) -> Key {
     key
 }
 
-fn daemon(line: Line, key: &Key, fails: fn(&Assignment) -> bool) -> Daemon {
+fn daemon(line: Line, key: &Key, executor: Arc<Flawed>) -> Daemon {
     let (signer, config) =
         (Signer::new(line.client(), key.clone()), Config { slots: 1, stake_target: None });
-    Daemon::new(signer, Arc::new(Flawed(fails)), config).with_caution(Caution::default())
+    Daemon::new(signer, executor, config).with_caution(Caution::default())
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_daemon_that_is_stopped_as_it_restarts_finishes_its_lease_or_says_that_it_could_not() {
     let stage = Stage::new(3, 0, |_| {}).await;
     let (key, stopped) = (staked(&stage, "prover").await, CancellationToken::new());
-    let start = |down| daemon(Line::to(&stage, Duration::ZERO).without(down), &key, |_| false);
+    let start =
+        |down| daemon(Line::to(&stage, Duration::ZERO).without(down), &key, Flawed::on(|_| false));
     let crashed = tokio::spawn(start(&[]).run(CancellationToken::new()));
     submit_to(&stage, "heron", (0, 1_000), transactions().bytes().clone()).await;
     let view = async || stage.nodes[0].reads.prover(key.address()).await.ok();
@@ -77,9 +92,10 @@ async fn a_machine_that_fails_one_kind_of_job_soon_leaves_that_kind_to_others() 
     ];
     for flaw in flaws {
         let stage = Stage::new(3, 0, |_| {}).await;
-        let (flawed, sound) = (staked(&stage, "flawed").await, staked(&stage, "sound").await);
-        for (key, fails) in [(&flawed, flaw), (&sound, |_| false)] {
-            let daemon = daemon(Line::to(&stage, Duration::ZERO), key, fails);
+        let executor = Flawed::on(flaw);
+        for name in ["one", "other"] {
+            let key = staked(&stage, name).await;
+            let daemon = daemon(Line::to(&stage, Duration::ZERO), &key, executor.clone());
             tokio::spawn(daemon.run(CancellationToken::new()));
         }
         let mut batches = Vec::new();
@@ -94,7 +110,11 @@ async fn a_machine_that_fails_one_kind_of_job_soon_leaves_that_kind_to_others() 
                 sleep(Duration::from_secs(5)).await;
             }
         }
-        let tally = reads.prover(flawed.address()).await.unwrap().tally;
+        let victim = *executor.victim.get().unwrap();
+        let has_settled =
+            async || (reads.account(victim).await.unwrap().bonded == Amount::ZERO).then_some(());
+        eventually("its bonds to settle", has_settled).await;
+        let tally = reads.prover(victim).await.unwrap().tally;
         assert!(tally.slashed > Amount::ZERO && tally.expired <= 3 && tally.won > 5, "{tally:?}");
     }
 }
