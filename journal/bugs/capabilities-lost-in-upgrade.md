@@ -7,6 +7,8 @@
 **Fix.** The view lists the capabilities that the network knows and the machine has not announced. A daemon that has one of them announces itself again.
 Listing those that it *has* announced would make a later daemon announce for ever to an earlier network.
 
-**Cost.** One field. A daemon of 0.2.0 does not read it, and still needs a restart.
+That was not enough on real processes: a network that goes from 0.1 only as far as 0.2 lists nothing. So a daemon also announces itself once more when its client first confirms later rules than those of 0.1.
 
-**Test.** `crates/coordinator/tests/simulated/capabilities.rs`.
+**Cost.** One field, and at most one needless announcement in a run. A daemon of 0.2.0 does not read it, and still needs a restart.
+
+**Test.** `crates/coordinator/tests/simulated/capabilities.rs`, and with earlier releases the case `upgraded_daemon_gets_no_new_jobs`.

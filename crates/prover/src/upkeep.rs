@@ -38,6 +38,9 @@ const CLASH_PAUSE: Duration = Duration::from_millis(50);
 /// How often a second coordinator is asked whether offers reach this machine. Each time costs a connection.
 const CHECKUP_INTERVAL: Duration = Duration::from_secs(60);
 
+/// How often the client is asked whether it has learnt of an upgrade. That costs no call.
+const UPGRADE_INTERVAL: Duration = Duration::from_secs(2);
+
 pub(crate) struct Upkeep {
     signer: Signer,
     config: Config,
@@ -47,12 +50,14 @@ pub(crate) struct Upkeep {
     neglect: Notify,
     /// Whether the market has had this process's announcement.
     had_name: AtomicBool,
+    /// Whether the latest announcement is known not to have gone to release 0.1.
+    was_understood: AtomicBool,
 }
 
 impl Upkeep {
     pub(crate) fn new(signer: Signer, config: Config, executor: Arc<dyn Executor>) -> Self {
-        let (doubt, income, neglect, had_name) = Default::default();
-        Self { signer, config, executor, doubt, income, neglect, had_name }
+        let (doubt, income, neglect, had_name, was_understood) = Default::default();
+        Self { signer, config, executor, doubt, income, neglect, had_name, was_understood }
     }
 
     /// Asks for a look, because something may be amiss.
@@ -72,10 +77,26 @@ impl Upkeep {
             let unannounced = prover.unannounced_capabilities;
             prover.instance == self.signer.instance()
                 && unannounced.without(self.executor.capabilities()) == unannounced
+                && !self.may_predate_upgrade()
                 && prover.slots == self.config.slots
                 && prover.systems == systems
                 && prover.standing != Standing::Paused
         })
+    }
+
+    /// Release 0.1 drops all capabilities, and release 0.2 does not say which it lacks.
+    fn may_predate_upgrade(&self) -> bool {
+        !self.was_understood.load(Relaxed) && self.signer.client().knows_of_an_upgrade()
+    }
+
+    async fn review_after_upgrade(&self) -> Infallible {
+        while !(self.had_name.load(Relaxed) && self.signer.client().knows_of_an_upgrade()) {
+            sleep(UPGRADE_INTERVAL).await;
+        }
+        if self.may_predate_upgrade() {
+            self.review();
+        }
+        std::future::pending().await
     }
 
     /// Whether another process has announced itself as this machine since this one did. A machine
@@ -92,6 +113,7 @@ impl Upkeep {
             biased;
             error = self.keep_fit() => error,
             never = self.check_up() => match never {},
+            never = self.review_after_upgrade() => match never {},
         }
     }
 
@@ -216,6 +238,7 @@ impl Upkeep {
         if !self.is_announced(prover.as_ref(), systems) {
             let slots = self.config.slots;
             let latest = prover.as_ref().map_or(0, |view| view.announcement_serial);
+            let is_understood = self.signer.client().knows_of_an_upgrade();
             let took_effect = match self.announce(latest, slots, systems.to_vec()).await {
                 // A farm's names are forgotten while its stake is away.
                 Err(error) if error.is(RefusalCode::InsufficientStake) && prover.is_some() => {
@@ -228,6 +251,7 @@ impl Upkeep {
                 self.review();
                 return Ok(Some(shortfall));
             }
+            self.was_understood.store(is_understood, Relaxed);
             tracing::info!(slots, ?systems, "announced");
         }
         self.had_name.store(true, Relaxed);
