@@ -110,7 +110,11 @@ async fn a_machine_that_fails_one_kind_of_job_soon_leaves_that_kind_to_others() 
                 sleep(Duration::from_secs(5)).await;
             }
         }
-        let tally = reads.prover(*executor.victim.get().unwrap()).await.unwrap().tally;
+        let victim = *executor.victim.get().unwrap();
+        let has_settled =
+            async || (reads.account(victim).await.unwrap().bonded == Amount::ZERO).then_some(());
+        eventually("its bonds to settle", has_settled).await;
+        let tally = reads.prover(victim).await.unwrap().tally;
         assert!(tally.slashed > Amount::ZERO && tally.expired <= 3 && tally.won > 5, "{tally:?}");
     }
 }
