@@ -6,6 +6,10 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Lost data, and damage that lasts
 
+- [A backup from before the upgrade still forked the network](backup-of-an-earlier-release.md)
+- [A snapshot of a volume brought its seal back](seal-in-a-snapshot.md)
+- [Members left with the only copies of witnesses](leaver-with-an-absent-worker.md)
+- [Leads to lost data in storage, and what became of each](leads-to-lost-data.md)
 - [One restored founder of three forked the network](restored-founder-forks.md)
 - [A restored node kept only the first of two changes, and forked](second-proof-dropped.md)
 - [A member that missed a change can start the old era with restored machines](absent-member-and-restores.md)
@@ -57,6 +61,15 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [A repeat of a request that had applied got `not_authorized`](repeat-refused-for-its-key.md)
+- [A batch passed `--dry-run`, and was then refused](dry-run-and-submission-differ.md)
+- [An abandoned batch was not told as abandoned](abandoned-batch-not-told.md)
+- [After `Operator::set_terms`, a good proof was called `bad_proof`](good-proof-called-bad.md)
+- [One machine's clock, or its pause, was taken for a batch's time](own-clock-dates-a-batch.md)
+- [A refused give-back was later called applied](give-back-called-applied.md)
+- [A slash was in the ledger, and in no page of `ListSlashes`](slash-missing-from-list.md)
+- [Quotes counted machines that would never take the batch](quotes-count-unwilling-machines.md)
+- [A suspension forgot objections](suspension-forgets-objections.md)
 - [The SDK said `Ok` for an order that it never made](old-answer-to-a-new-order.md)
 - [A batch was "refused", and then admitted and paid for](refusals-that-no-longer-last.md)
 - [Two `rollup set-terms` both succeeded, and one was undone](terms-lost-update.md)
@@ -111,6 +124,15 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [A consent to move a majority cut the clients off](clients-leave-a-mover-early.md)
+- [An account's large batches kept one another out](gateways-at-one-limit.md)
+- [Sound batches failed as too large for the log](group-too-long-for-the-log.md)
+- [A revoked worker was still served, and a restore revived it](revoked-worker-still-served.md)
+- [A node on a thin line never finished its repair](repair-on-a-thin-line.md)
+- [Restarts of workers filled every coordinator's own disk](absent-worker-fills-the-disk.md)
+- [A stalled cache disk kept a daemon from proving](stalled-cache-idles-daemon.md)
+- [A daemon that was upgraded before its network got none of the new jobs](capabilities-lost-in-upgrade.md)
+- [One crash barred a machine from a sound batch for good](objection-bars-for-good.md)
 - [A network that had lost a proof could not reach the release that mends it](stuck-change-bars-upgrade.md)
 - [One amendment made every coordinator panic, for good](price-cut-with-resume.md)
 - [One prover's `--refuse` stopped every offer](rejected-offer-stops-all.md)
@@ -218,6 +240,14 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
+- [A daemon that was stopped just after a restart left its lease](stop-before-the-welcome.md)
+- [A restarted daemon took a live clone's name, and its own lease expired](restart-takes-a-clones-name.md)
+- [A machine that failed every merge went on claiming merges](one-kind-of-job-always-fails.md)
+- [A give-back at once after a late claim was slashed](give-back-after-late-claim.md)
+- [A generous budget had an honest prover slashed on another rollup](generous-budget-shortens-leases.md)
+- [A forger escaped by giving its job back during the check](give-back-overtakes-forgery.md)
+- [Honest provers were slashed for proofs that coordinators had no room for](slashed-for-lack-of-room.md)
+- [Honest provers were slashed when every read of their batch hung](hung-batch-slash.md)
 - [Honest provers were slashed when no coordinator could read their batch](unreadable-batch-slash.md)
 - [A daemon with one URL could not restart while that coordinator was down](founders-never-noted.md)
 - [One prover could put off everybody's slashes](slashes-put-off.md)
@@ -277,6 +307,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [A batch waited for fast machines that refuse it](waits-for-machines-that-refuse.md)
+- [One prover that refuses a rollup hung its panels](refusal-hangs-panel.md)
+- [A flood of costly checks made another rollup late](costly-neighbour.md)
 - [A job that takes far longer than declared is shown as failing, though it is sound](slow-fleet-fails-sound-batches.md)
 - [A fast minority that held its proofs back made most batches late](sandbaggers-taught-longer-leases.md)
 - [One minimum stake kept every job from an idle fleet](fast-record-outweighed-misses.md)
@@ -322,6 +355,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Tests and tools
 
+- [The simulation demanded a slash that the rules excuse](check-forgot-missing-inputs.md)
 - [The case `lost_change` failed when one founder had not joined the fork](founder-missed-the-fork.md)
 - [Tests could hang with no limit, or fail for starting too early](tests-hang-or-race.md)
 - [The check could fail on a newer Rust](unpinned-toolchain.md)
