@@ -58,12 +58,11 @@ impl Places {
         true
     }
 
-    /// Best first. The places that the peer had before the one where it last `answered` are left out.
-    fn in_order(&self, answered: Option<&str>) -> Vec<String> {
-        let agreed = || self.agreed.iter().map(|it| &it.1);
-        let current =
-            agreed().position(|it| Some(&**it) == answered).map_or(MOST_AGREED, |it| it + 1);
-        let mut places = Vec::from_iter(agreed().take(current).chain(&self.rumoured).cloned());
+    /// Best first. A place that the peer has left stays in the list: its old machine may be started
+    /// again, and must then be told of the changes that it has missed.
+    fn in_order(&self) -> Vec<String> {
+        let agreed = self.agreed.iter().map(|it| &it.1);
+        let mut places = Vec::from_iter(agreed.chain(&self.rumoured).cloned());
         places.extend(self.stated.clone().filter(|it| !places.contains(it)));
         places
     }
@@ -89,11 +88,10 @@ impl Peers {
         }
     }
 
-    /// The same for every change of a `chain`. It also gives up the places that movers have left.
+    /// The same for every change of a `chain`.
     pub(super) fn locate_all(&self, chain: &Membership) {
         let changes = Vec::from_iter(chain.agreements());
         changes.iter().rev().for_each(|agreed| self.locate_members(&agreed.proposal));
-        self.places.lock().iter().for_each(|(peer, places)| self.route(*peer, places));
     }
 
     /// Takes a member's own word for where it listens. Without that, one that has moved before the
@@ -118,7 +116,7 @@ impl Peers {
     }
 
     fn route(&self, peer: Address, places: &Places) {
-        self.links.locate(peer, places.in_order(self.links.answered_at(peer).as_deref()));
+        self.links.locate(peer, places.in_order());
     }
 }
 
@@ -133,20 +131,20 @@ mod tests {
         for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
             let mut places = Places::default();
             order.map(|it| words[it]).iter().for_each(|word| _ = places.learn(word.0, word.1));
-            assert_eq!(places.in_order(None), ["new", "old"]);
+            assert_eq!(places.in_order(), ["new", "old"]);
         }
     }
 
     #[test]
-    fn the_old_place_is_kept_until_the_new_one_answers_and_is_first_after_a_move_back() {
+    fn the_old_place_is_kept_behind_the_new_one_and_is_first_after_a_move_back() {
         let mut places = Places::default();
         places.learn("old", Witness::Change(0));
         places.learn("new", Witness::Change(1));
-        assert_eq!(places.in_order(Some("old")), ["new", "old"]);
+        assert_eq!(places.in_order(), ["new", "old"]);
         places.learn("old", Witness::Rumour);
-        assert_eq!(places.in_order(Some("new")), ["new"]);
+        assert_eq!(places.in_order(), ["new", "old"]);
         places.learn("old", Witness::Change(2));
-        assert_eq!(places.in_order(Some("new")), ["old", "new"]);
+        assert_eq!(places.in_order(), ["old", "new"]);
     }
 
     #[test]
@@ -155,6 +153,6 @@ mod tests {
         places.learn("agreed", Witness::Change(0));
         places.learn("stated", Witness::Itself);
         (0..100).for_each(|lie| _ = places.learn(&lie.to_string(), Witness::Rumour));
-        assert_eq!(places.in_order(None), ["agreed", "99", "98", "stated"]);
+        assert_eq!(places.in_order(), ["agreed", "99", "98", "stated"]);
     }
 }

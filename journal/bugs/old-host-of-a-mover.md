@@ -1,0 +1,16 @@
+# The old machine of a founder that had moved forked the network
+
+**Who found it.** An independent model, testing moves and restores on real processes.
+
+**How it showed.** A sole founder moved, and grew to three. Its new machine died, and the old one, which had never rebooted, was started again. It acknowledged a payment that the network lacks, with no link cut. 3 runs of 3.
+
+**Cause.** The old machine had its watermark and its seal, so only a call from the others could stop it. They had [given up its place](moved-member.md) once the new one answered.
+
+**Fix.** A peer's last four agreed places stay in its list. So the members' introductions reach the old machine while it listens.
+
+**Cost.** A node that is down is also dialled at its old places.
+
+**What remains.** If that machine is cut off too, or its key still answers at the new place, nobody calls it, and it serves. It was stopped when its files were read, so nothing on it differs from a network of one that
+was stopped for a backup. That one must restart with no person. So the old machine's data must be deleted after a move.
+
+**Test.** `the_old_place_is_kept_behind_the_new_one_and_is_first_after_a_move_back`. It used to demand that the place be given up.
