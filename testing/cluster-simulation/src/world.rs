@@ -256,11 +256,13 @@ impl World {
     /// No larger network gets any.
     fn resume_small_eras(&self) {
         let is_gated = |host: &RefMut<Host>| host.node().is_some_and(|it| !it.is_past_gate());
-        let gated: Vec<_> = self.hosts().filter(is_gated).map(|it| it.anchor.clone()).collect();
-        for store in gated {
-            let own = store.saved().latest().clone();
-            if own.members.len() <= Membership::SMALL_ERA
-                && self.hosts().all(|it| it.anchor.saved().latest().serial <= own.serial)
+        let gated = self.hosts().filter(is_gated).map(|it| (it.anchor.clone(), it.has_old_disk));
+        for (store, has_old_disk) in Vec::from_iter(gated) {
+            let eras = self.hosts().map(|it| it.anchor.saved().latest().clone());
+            let latest = eras.max_by_key(|it| it.serial).expect("there are members");
+            // A machine that has only rebooted may have done so before it saved the latest change.
+            if latest.members.len() <= Membership::SMALL_ERA
+                && (!has_old_disk || store.saved().latest().serial == latest.serial)
             {
                 store.seal().now_or_never();
             }
