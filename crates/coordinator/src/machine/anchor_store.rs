@@ -19,6 +19,9 @@ pub trait AnchorStore: Send + Sync {
     /// Replaces it, atomically and durably. That breaks its seal.
     async fn save(&self, anchor: &Anchor) -> io::Result<()>;
 
+    /// Replaces it and seals it, with no moment between at which a crash would lose the seal.
+    async fn save_sealed(&self, anchor: &Anchor) -> io::Result<()>;
+
     /// Whether the saved anchor has been sealed since the machine booted. No copy of it ever is.
     async fn is_sealed(&self) -> bool;
 
@@ -88,6 +91,11 @@ impl AnchorStore for MemoryAnchors {
         self.anchor.lock().clone_from(anchor);
         self.is_sealed.store(false, Ordering::Relaxed);
         Ok(())
+    }
+
+    async fn save_sealed(&self, anchor: &Anchor) -> io::Result<()> {
+        self.save(anchor).await?;
+        self.seal().await
     }
 
     async fn is_sealed(&self) -> bool {

@@ -28,7 +28,10 @@ impl Reconfigurer {
             overruled.extend(dropped.iter().map(Proposal::digest));
             self.anchor.save_overruled(&overruled).await?;
         }
-        self.anchor.save(renewed).await
+        match self.may_seal(renewed) {
+            true => self.anchor.save_sealed(renewed).await,
+            false => self.anchor.save(renewed).await,
+        }
     }
 
     /// While its serial is unused, `change` can be made again with the same digest. Its proof must count then.

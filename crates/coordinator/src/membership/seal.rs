@@ -13,7 +13,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppice_market::{Membership, Stage};
+use coppice_market::{Membership, Proposal, Stage};
 use coppice_protocol::{Anchor, codec};
 use tokio::time::sleep;
 
@@ -56,24 +56,32 @@ impl Reconfigurer {
         self.anchor.is_copy().await.ok().map(|is_copy| codec::encode(&is_copy))
     }
 
-    /// Seals the anchor, if this node serves with it and can have endorsed nothing beyond it.
-    /// `sealed` is the anchor for which that was last done.
+    /// Whether this node serves, and can have endorsed nothing beyond `anchor`.
+    pub(super) fn may_seal(&self, anchor: &Anchor) -> bool {
+        let known = self.replica.membership();
+        self.replica.is_in_service()
+            && anchor.covers(&known)
+            && (known.stage() != Some(Stage::Joint) || anchor.incoming() == Some(known.latest()))
+    }
+
+    /// Seals the anchor if it may. `sealed` is the anchor for which that was last done.
     pub(super) async fn keep_sealed(&self, sealed: &mut Option<Anchor>) {
-        let (saved, known) = (self.anchor.saved(), self.replica.membership());
-        if known.stage() == Some(Stage::Joint) {
+        let _saving = self.saving_anchor.lock().await;
+        let saved = self.anchor.saved();
+        if !self.may_seal(&saved) {
             *sealed = None;
         } else if sealed.as_ref() != Some(&saved)
-            && self.replica.is_in_service()
-            && saved.covers(&known)
             && (self.anchor.is_sealed().await || self.anchor.seal().await.is_ok())
         {
             *sealed = Some(saved);
         }
     }
 
-    /// A backup may hold the seal's file, so it is the anchor's that is replaced.
-    pub(super) async fn break_seal(&self) -> io::Result<()> {
+    /// Breaks the seal, unless the anchor has `change` already. A backup may hold the seal's file, so
+    /// it is the anchor's that is replaced.
+    pub(super) async fn break_seal(&self, change: &Proposal) -> io::Result<()> {
         let _saving = self.saving_anchor.lock().await;
-        self.anchor.save(&self.anchor.saved()).await
+        let saved = self.anchor.saved();
+        if saved.latest() == change { Ok(()) } else { self.anchor.save(&saved).await }
     }
 }

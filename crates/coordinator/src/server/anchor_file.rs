@@ -75,6 +75,17 @@ impl AnchorStore for AnchorFile {
         Ok(())
     }
 
+    async fn save_sealed(&self, anchor: &Anchor) -> io::Result<()> {
+        let (path, seal, text) = (self.path.clone(), self.seal.clone(), anchor.to_toml());
+        let replace = move || {
+            write_draft(&path, &text)?;
+            seal.pass_to(&draft(&path), || put_draft(&path))
+        };
+        tokio::task::spawn_blocking(replace).await??;
+        self.saved.lock().clone_from(anchor);
+        Ok(())
+    }
+
     async fn is_sealed(&self) -> bool {
         let seal = self.seal.clone();
         tokio::task::spawn_blocking(move || seal.holds()).await.unwrap_or(false)
@@ -203,13 +214,24 @@ fn read(path: &Path, genesis: &GenesisFile) -> Result<Option<Anchor>, NodeError>
 }
 
 fn write(path: &Path, text: &str) -> io::Result<()> {
-    let folder = path.parent().expect("an absolute path to a file has a folder");
-    fs::create_dir_all(folder)?;
+    write_draft(path, text)?;
+    put_draft(path)
+}
+
+fn write_draft(path: &Path, text: &str) -> io::Result<()> {
+    fs::create_dir_all(folder(path))?;
     let mut file = File::create(draft(path))?;
     file.write_all(text.as_bytes())?;
-    file.sync_all()?;
+    file.sync_all()
+}
+
+fn put_draft(path: &Path) -> io::Result<()> {
     fs::rename(draft(path), path)?;
-    File::open(folder)?.sync_all()
+    File::open(folder(path))?.sync_all()
+}
+
+fn folder(path: &Path) -> &Path {
+    path.parent().expect("an absolute path to a file has a folder")
 }
 
 fn draft(path: &Path) -> PathBuf {

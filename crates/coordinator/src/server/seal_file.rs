@@ -41,29 +41,48 @@ impl SealFile {
     }
 
     pub(super) fn make(&self) -> io::Result<()> {
-        let imprint = self.imprint()?;
-        durable::replace(&self.path, format!("{imprint}\n").as_bytes())?;
+        let imprint = imprint(&self.anchor)?;
+        self.write(&[imprint])?;
+        _ = fs::remove_file(self.revocation(imprint));
+        Ok(())
+    }
+
+    /// Seals `draft`, and has it `put` in the anchor's place. A seal that holds does so throughout.
+    pub(super) fn pass_to(
+        &self,
+        draft: &Path,
+        put: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let held = self.held();
+        self.write(&Vec::from_iter(held.into_iter().chain([imprint(draft)?])))?;
+        put()?;
+        held.inspect(|it| _ = File::create_new(self.revocation(*it)));
+        Ok(())
+    }
+
+    fn write(&self, imprints: &[Digest]) -> io::Result<()> {
+        let line = Vec::from_iter(imprints.iter().map(Digest::to_string)).join(" ") + "\n";
+        durable::replace(&self.path, line.as_bytes())?;
         let mut file = File::options().append(true).open(&self.path)?;
         file.write_all(self.origin()?.as_bytes())?;
         file.sync_all()?;
-        _ = fs::remove_file(self.revocation(imprint));
         // The operator may be another user than the node.
         fs::set_permissions(&self.path, Permissions::from_mode(0o644))
     }
 
     /// When in doubt there is no seal, which is always safe.
     pub(super) fn holds(&self) -> bool {
-        let (Ok(found), Ok(due)) = (fs::read_to_string(&self.path), self.imprint()) else {
-            return false;
-        };
-        found.starts_with(&format!("{due}\n")) && !self.revocation(due).exists()
+        self.held().is_some()
+    }
+
+    fn held(&self) -> Option<Digest> {
+        let (found, due) = (fs::read_to_string(&self.path).ok()?, imprint(&self.anchor).ok()?);
+        (found.contains(&due.to_string()) && !self.revocation(due).exists()).then_some(due)
     }
 
     /// Call it before the anchor is replaced. A machine may have no tmpfs, and goes on without.
     pub(super) fn revoke(&self) {
-        if self.holds() {
-            _ = self.imprint().and_then(|imprint| File::create_new(self.revocation(imprint)));
-        }
+        self.held().inspect(|it| _ = File::create_new(self.revocation(*it)));
     }
 
     /// A crash may cut the second line short, and that is no sign of a copy.
@@ -76,16 +95,6 @@ impl SealFile {
         Ok(named.is_some_and(|line| line.ends_with(b"\n") && line != due.as_bytes()))
     }
 
-    fn imprint(&self) -> io::Result<Digest> {
-        let (mut file, mut text) = (File::open(&self.anchor)?, Vec::new());
-        file.read_to_end(&mut text)?;
-        let facts = file.metadata()?;
-        // Where a file has no time of birth, a change of its owner breaks the seal too.
-        let birth = facts.created().map_err(|_| (facts.ctime(), facts.ctime_nsec()));
-        let (boot, mounting) = (fs::read(KERNEL_BOOT_ID)?, mounting(SYSFS.as_ref(), facts.dev()));
-        Ok(Digest::of_value("seal", &(boot, mounting, facts.ino(), birth, text)))
-    }
-
     fn origin(&self) -> io::Result<String> {
         let facts = fs::metadata(&self.path)?;
         Ok(format!("{}\n", Digest::of_value("origin", &(facts.ino(), facts.created().ok()))))
@@ -94,6 +103,16 @@ impl SealFile {
     fn revocation(&self, imprint: Digest) -> PathBuf {
         self.memory.join(format!("broken-coppice-seal-{imprint}"))
     }
+}
+
+fn imprint(anchor: &Path) -> io::Result<Digest> {
+    let (mut file, mut text) = (File::open(anchor)?, Vec::new());
+    file.read_to_end(&mut text)?;
+    let facts = file.metadata()?;
+    // Where a file has no time of birth, a change of its owner breaks the seal too.
+    let birth = facts.created().map_err(|_| (facts.ctime(), facts.ctime_nsec()));
+    let (boot, mounting) = (fs::read(KERNEL_BOOT_ID)?, mounting(SYSFS.as_ref(), facts.dev()));
+    Ok(Digest::of_value("seal", &(boot, mounting, facts.ino(), birth, text)))
 }
 
 /// While ext4 or XFS is mounted from `device`, sysfs has a folder for it, with a new inode each time.
@@ -167,6 +186,22 @@ mod tests {
         assert!(!seal.holds());
         seal.make().unwrap();
         assert!(seal.holds(), "the operator's word still counts");
+    }
+
+    #[test]
+    fn a_seal_holds_at_every_step_of_a_renewal() {
+        let folder = tempfile::tempdir().unwrap();
+        let [anchor, draft] = ["anchor.toml", "draft"].map(|name| folder.path().join(name));
+        let seal = SealFile::of(&anchor, folder.path());
+        fs::write(&anchor, "era 0").unwrap();
+        fs::write(&draft, "era 1").unwrap();
+        seal.make().unwrap();
+        let put = || {
+            assert!(seal.holds());
+            fs::rename(&draft, &anchor)
+        };
+        seal.pass_to(&draft, put).unwrap();
+        assert!(seal.holds());
     }
 
     #[test]

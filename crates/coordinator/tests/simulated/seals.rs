@@ -214,3 +214,15 @@ async fn copies_of_a_minority_or_of_every_member_need_no_operator_after_a_power_
         stage.assert_paid(&[0, 1, 2], payee).await;
     }
 }
+
+/// A container that is killed then has no watermark, and must not need a person.
+#[tokio::test(start_paused = true)]
+async fn a_founder_s_anchor_has_its_seal_from_the_moment_that_it_has_the_change() {
+    let stage = Stage::new(1, 0, |_| {}).await;
+    stage.agree_by(&[0], &[0]).await;
+    while stage.anchors[0].saved().present().serial == 0 {
+        sleep(Duration::from_millis(1)).await;
+        let lacks_change = stage.anchors[0].saved().latest().serial == 0;
+        assert!(lacks_change || stage.anchors[0].is_sealed().await);
+    }
+}
