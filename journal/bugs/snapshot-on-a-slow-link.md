@@ -15,5 +15,6 @@ a failed attempt only if an empty piece gets no answer either.
 and so did the wait after the cut. Six existing tests caught that.
 
 **Cost.** The first pieces are sent several times. Below 3.5 kB a second a snapshot still fails.
+That held only on the simulated network, with an idle log. Real nodes failed at 50 kB a second, until [a later fix](catching-up-on-a-thin-line.md).
 
 **Test.** `a_large_snapshot_crosses_a_slow_link_in_under_twice_the_time_that_its_bytes_take`

@@ -119,6 +119,7 @@ fn publish(node: &Node, figures: &RaftMetrics<Types>) -> Result<(), Fatal> {
 /// Raft's own policy counts entries, which vary too much in size. Here a snapshot is taken when the
 /// log has grown heavy, or else by the clock. Some log is kept behind it, so that a follower that
 /// was briefly away does without a snapshot: back to the last one, or to an older one if it is light.
+/// None is let go while a follower on a thin line has a reprieve.
 async fn compact(node: &Node, raft: &Raft) -> Result<Infallible, openraft::errors::Fatal<Types>> {
     let mut earlier = VecDeque::new();
     loop {
@@ -128,7 +129,9 @@ async fn compact(node: &Node, raft: &Raft) -> Result<Infallible, openraft::error
         }
         earlier.extend(node.snapshots.latest().and_then(|meta| meta.last_log_id));
         let spared = if is_heavy { 0 } else { LIGHT_INTERVALS_KEPT - 1 };
-        if let Some(through) = earlier.drain(..earlier.len().saturating_sub(spared)).next_back() {
+        if let Some(through) = earlier.drain(..earlier.len().saturating_sub(spared)).next_back()
+            && node.snapshots.reprieve().claim_purge(through)
+        {
             raft.trigger().purge_log(through.index).await?;
         }
         raft.trigger().snapshot().await?;

@@ -48,6 +48,12 @@ pub trait Transport: Send + Sync + 'static {
     /// Sends one request and waits for its response.
     async fn call(&self, to: &Member, lane: Lane, request: Bytes) -> io::Result<Bytes>;
 
+    /// Whether a call fails by itself soon after its line falls silent, and so is never just lost.
+    /// Entries and snapshots are then given the time that their bytes take on the thinnest line.
+    fn notices_silence(&self) -> bool {
+        false
+    }
+
     /// While the transport cannot tell members from keys that were removed, the nodes whose word
     /// it waits for. The boot gate believes nobody until this is `None`. A node `counts_itself`
     /// only where the gate, too, settles for a majority that includes it.

@@ -5,6 +5,7 @@ pub(crate) mod election;
 mod log;
 mod machine;
 mod network;
+mod reprieve;
 mod snapshots;
 pub(crate) mod start;
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -20,7 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::election::{SeenVotes, Truce};
-use super::{LogId, Snapshot, SnapshotData, Types, Vote, transfer};
+use super::{LogId, Snapshot, SnapshotData, Snapshots, Types, Vote, transfer, weigh};
 use crate::fork::Lineage;
 use crate::gate::Report;
 use crate::member::Seat;
@@ -37,6 +38,8 @@ const APPEND_WINDOW: usize = 40;
 /// this keeps a round trip of 200 ms full.
 const APPEND_SPACING: Duration = Duration::from_millis(5);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
+/// What an append may take beyond that for each byte, while its line is not silent: 4 kB a second.
+const TIME_PER_BYTE: Duration = Duration::from_micros(250);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A voter answers once its disk has synced. Nothing waits for this call, and Raft counts a late vote
 /// until its next election, so this only bounds the calls that are open.
@@ -62,6 +65,7 @@ pub(super) struct Network {
     pub(super) seen_votes: Arc<Mutex<SeenVotes>>,
     pub(super) lineage: Arc<Mutex<Lineage>>,
     pub(super) status: watch::Receiver<Status>,
+    pub(super) snapshots: Snapshots,
     /// Those who left the last append to them unanswered.
     pub(super) silent: Arc<Mutex<BTreeSet<NodeId>>>,
 }
@@ -71,7 +75,8 @@ impl RaftNetworkFactory<Types> for Network {
 
     async fn new_client(&mut self, id: NodeId, seat: &String) -> Link {
         let committed = self.peers.log.watermark().applied().max(self.lineage.lock().last());
-        Link { to: Member::new(id, Seat::read(seat).contact), committed, network: self.clone() }
+        let to = Member::new(id, Seat::read(seat).contact);
+        Link { to, committed, is_thin: false.into(), network: self.clone() }
     }
 }
 
@@ -80,6 +85,9 @@ pub(super) struct Link {
     /// What this node had applied when the link was made, in this run or before. What it applies
     /// later may be from its successor's log, and would commit the wrong entries of this one.
     committed: Option<LogId>,
+    /// Whether an append was overdue, and none has been on time since. They then go one at a time,
+    /// for they would overtake each other by more than the follower waits.
+    is_thin: AtomicBool,
     network: Network,
 }
 
@@ -167,6 +175,33 @@ impl Link {
         }
     }
 
+    /// Runs beside a call, and keeps the log once that is overdue. Returns if it is let go even so.
+    async fn keep_log_after(&self, entry: Option<LogId>) {
+        sleep(APPEND_TIMEOUT).await;
+        self.network.snapshots.reprieve().keep_after(entry).await;
+    }
+
+    /// An overdue append is given up once the log that follows it is, for Raft drops none meanwhile.
+    async fn carry(&self, append: AppendEntriesRequest<Types>, pipelined: bool) -> Sent<Appended> {
+        let (previous, weight) =
+            (append.prev_log_id, append.entries.iter().map(weigh).sum::<usize>());
+        let request = Request::Append { append, pipelined };
+        if !self.network.peers.transport.notices_silence() {
+            return self.ask_as_leader(request, APPEND_TIMEOUT).await;
+        }
+        let (began, patience) = (Instant::now(), APPEND_TIMEOUT + TIME_PER_BYTE * weight as u32);
+        let answer = tokio::select! {
+            biased;
+            answer = self.ask_as_leader(request, patience) => answer,
+            () = self.keep_log_after(previous) => sent(Err(Refusal::Unreachable)),
+        };
+        let is_overdue = began.elapsed() > APPEND_TIMEOUT;
+        if is_overdue || answer.is_ok() {
+            self.is_thin.store(is_overdue, Ordering::Relaxed);
+        }
+        answer
+    }
+
     async fn append(
         &self,
         mut append: AppendEntriesRequest<Types>,
@@ -184,7 +219,7 @@ impl Link {
         let answer = if append.entries.is_empty() && !pipelined {
             self.heartbeat(append).await?
         } else {
-            self.ask_as_leader(Request::Append { append, pipelined }, APPEND_TIMEOUT).await?
+            self.carry(append, pipelined).await?
         };
         if has_membership {
             self.share_incarnations().await?;
@@ -228,7 +263,8 @@ impl RaftNetworkV2<Types> for Link {
         self.append(append, false).await
     }
 
-    /// Answers come back in the order of their requests, and end with the first failure.
+    /// Answers come back in the order of their requests, and end with the first failure, or when
+    /// the line is no longer thin.
     fn stream_append<'s, S>(
         &'s mut self,
         appends: S,
@@ -240,11 +276,13 @@ impl RaftNetworkV2<Types> for Link {
         let link = &*self;
         let answers =
             paced(appends).enumerate().map(|(place, append)| link.append(append, place > 0));
-        let answers = Some(answers.buffered(APPEND_WINDOW).boxed());
-        let until_failure = futures::stream::unfold(answers, async |answers| {
+        let was_thin = link.is_thin.load(Ordering::Relaxed);
+        let answers = Some(answers.buffered(if was_thin { 1 } else { APPEND_WINDOW }).boxed());
+        let until_failure = futures::stream::unfold(answers, move |answers| async move {
             let mut answers = answers?;
             let answer = answers.next().await?;
-            let rest = matches!(answer, Ok(Ok(_))).then_some(answers);
+            let has_widened = was_thin && !link.is_thin.load(Ordering::Relaxed);
+            let rest = (matches!(answer, Ok(Ok(_))) && !has_widened).then_some(answers);
             Some((answer, rest))
         });
         futures::future::ready(Ok(until_failure.boxed())).boxed()
@@ -290,7 +328,12 @@ impl RaftNetworkV2<Types> for Link {
         let send = async {
             self.share_incarnations().await.map_err(|error| Unreachable::new(&error))?;
             let saved = snapshot.read(&meta).await.map_err(|error| Unreachable::new(&error))?;
-            let installed = transfer::send(&self.network.peers, &self.to, vote, saved).await;
+            let keep_log = self.keep_log_after(meta.last_log_id);
+            let installed = tokio::select! {
+                biased;
+                installed = transfer::send(&self.network.peers, &self.to, vote, saved) => installed,
+                never = keep_log.then(|()| std::future::pending()) => never,
+            };
             let installed = installed.and_then(|mut response| {
                 if response.vote.leader_id > vote.leader_id {
                     response.vote = self.network.terms.check_deposal(self.to.id, response.vote)?;

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::SnapshotMeta;
+use super::reprieve::Reprieve;
 use crate::disk::{SavedSnapshot, SnapshotStore};
 use crate::error::Alarm;
 
@@ -40,6 +41,7 @@ struct Shared {
     /// Locked across a whole save, so that an older snapshot cannot replace a newer one.
     store: tokio::sync::Mutex<Option<Box<dyn SnapshotStore>>>,
     progress: Mutex<Progress>,
+    reprieve: Reprieve,
     interval: u64,
     wanted: Notify,
     alarm: Alarm,
@@ -59,6 +61,7 @@ impl Snapshots {
         Self(Arc::new(Shared {
             store,
             progress: Mutex::default(),
+            reprieve: Reprieve::default(),
             interval,
             wanted: Notify::new(),
             alarm,
@@ -67,6 +70,10 @@ impl Snapshots {
 
     pub(crate) fn latest(&self) -> Option<SnapshotMeta> {
         self.0.progress.lock().latest.clone()
+    }
+
+    pub(crate) fn reprieve(&self) -> &Reprieve {
+        &self.0.reprieve
     }
 
     /// Waits until a new snapshot should be taken.
@@ -89,6 +96,7 @@ impl Snapshots {
     }
 
     pub(super) fn note_applied(&self, weight: usize) {
+        self.0.reprieve.note_applied(weight);
         let mut progress = self.0.progress.lock();
         progress.weight_since += weight as u64;
         if progress.weight_since >= self.0.interval.max(progress.latest_bytes) {

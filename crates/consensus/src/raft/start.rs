@@ -19,6 +19,7 @@ pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> 
         seen_votes: node.seen_votes.clone(),
         lineage: node.lineage.clone(),
         status: node.status.subscribe(),
+        snapshots: node.snapshots.clone(),
         silent: Arc::default(),
     };
     let raft = Raft::new(node.config.id, Arc::new(settings), network, node.log.clone(), machine);

@@ -33,7 +33,7 @@ pub(super) async fn send(
     SavedSnapshot { meta, lineage, state }: SavedSnapshot,
 ) -> Answer<SnapshotResponse<Types>> {
     let pieces = state.len().div_ceil(PIECE_BYTES).max(1);
-    let timeout = Mutex::new(PIECE_TIMEOUT);
+    let timeout = Mutex::new(least_timeout(peers));
     let sent = futures::stream::iter(0..pieces).map(|number| {
         let bytes = state.slice(number * PIECE_BYTES..state.len().min((number + 1) * PIECE_BYTES));
         send_piece(
@@ -45,7 +45,7 @@ pub(super) async fn send(
     });
     sent.buffered(PIECES_IN_FLIGHT).try_collect::<()>().await?;
     // The receiver must save and decode it all: allow for as little as 10 MB a second.
-    let patience = PIECE_TIMEOUT + Duration::from_millis(100) * pieces as u32;
+    let patience = least_timeout(peers) + Duration::from_millis(100) * pieces as u32;
     peers
         .ask(
             to,
@@ -53,6 +53,11 @@ pub(super) async fn send(
             patience,
         )
         .await
+}
+
+/// A call needs a short limit only if nothing else would show that it is lost.
+fn least_timeout(peers: &Peers) -> Duration {
+    if peers.transport.notices_silence() { LONGEST_PIECE_TIMEOUT } else { PIECE_TIMEOUT }
 }
 
 /// The `timeout` is shared by all pieces, so that only the first few have to find it out.
@@ -69,7 +74,8 @@ async fn send_piece(
         let (patience, began) = (*timeout.lock(), Instant::now());
         let answer = peers.ask(to, &request, patience).await;
         let took = began.elapsed();
-        let adapt = || *timeout.lock() = (took * 3).clamp(PIECE_TIMEOUT, LONGEST_PIECE_TIMEOUT);
+        let adapt =
+            || *timeout.lock() = (took * 3).clamp(least_timeout(peers), LONGEST_PIECE_TIMEOUT);
         if !matches!(answer, Err(Refusal::Unreachable)) {
             adapt();
             return answer;

@@ -15,3 +15,4 @@ mod replication;
 mod restarts;
 mod restored_memory;
 mod slow_disks;
+mod thin_lines;

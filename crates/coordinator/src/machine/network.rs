@@ -39,6 +39,11 @@ pub trait Network: Send + Sync {
         let _ = self.call(peer, Lane::Control, message).await;
     }
 
+    /// Whether a call fails by itself soon after its line falls silent, and so is never just lost.
+    fn notices_silence(&self) -> bool {
+        false
+    }
+
     /// How many unsent bytes keep a lane full, if this network drops each message once it is sent.
     fn unsent_limit(&self) -> Option<u32> {
         None

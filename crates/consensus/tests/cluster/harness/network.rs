@@ -29,6 +29,8 @@ pub(crate) struct Network {
     pub(crate) snapshot_bytes_per_second: Option<u32>,
     /// The one node to which those apply, if not to all.
     pub(crate) narrow_node: Option<NodeId>,
+    /// If set, a call that is lost fails after so long, as it does on a real connection.
+    pub(crate) longest_silence: Option<Duration>,
     inlets: BTreeMap<NodeId, Arc<tokio::sync::Mutex<()>>>,
     pub(crate) censor: Option<Censor>,
     pub(crate) round_trip: Duration,
@@ -50,6 +52,7 @@ impl Network {
             bytes_per_second: None,
             snapshot_bytes_per_second: None,
             narrow_node: None,
+            longest_silence: None,
             inlets: BTreeMap::new(),
             censor: None,
             round_trip,
@@ -146,7 +149,15 @@ impl Transport for Socket {
         {
             return response;
         }
-        std::future::pending().await
+        let Some(silence) = self.network.lock().longest_silence else {
+            return std::future::pending().await;
+        };
+        tokio::time::sleep(silence).await;
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    fn notices_silence(&self) -> bool {
+        self.network.lock().longest_silence.is_some()
     }
 
     fn is_voter(&self, peer: NodeId) -> bool {

@@ -30,6 +30,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::line::{Line, PING_TIMEOUT};
 use super::room::{Room, Rooms};
 use super::{
     FRAME_BYTES, HEAVY_NAME, LISTENS_AT, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, introduction,
@@ -42,6 +43,8 @@ use coppice_admission::{self as admission, CALL, Role, Visitor, move_socket};
 
 const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 const PING_INTERVAL: Duration = Duration::from_secs(30);
+/// How long a caller may stay silent after a ping. It only holds a seat meanwhile.
+const PATIENCE: Duration = Duration::from_secs(20);
 /// One that has been removed, or has yet to join, has only short questions, and few of them.
 const MAX_QUESTION_BYTES: usize = 1 << 10;
 const QUESTION_COST: u64 = 8 * CALL;
@@ -204,7 +207,8 @@ async fn converse(
         // Callers give up on slow answers as a matter of course, which is not an attack.
         .max_pending_accept_reset_streams(MAX_CALLS_PER_CONNECTION as usize)
         .keep_alive_interval(PING_INTERVAL)
-        .serve_connection(TokioIo::new(stream), service)
+        .keep_alive_timeout(PING_TIMEOUT)
+        .serve_connection(TokioIo::new(Line::new(stream.into(), PING_INTERVAL, PATIENCE)), service)
         .await
         .ok()
 }

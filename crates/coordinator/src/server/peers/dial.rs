@@ -32,6 +32,7 @@ use tonic::body::Body;
 use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 
+use super::line::{Line, PING_TIMEOUT};
 use super::{
     FRAME_BYTES, HEAVY_NAME, LISTENS_AT, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, introduction,
     read_message,
@@ -116,8 +117,8 @@ impl Dialler {
         TlsConnector::from(Arc::new(tls::client(verifier, Some(&self.certificate))))
     }
 
-    /// After a partition TCP may wait for minutes before it tries again, so a connection that stops
-    /// answering pings is replaced. A ping queues behind the data, so busy lanes are given longer.
+    /// After a partition TCP may wait for minutes before it tries again, so a connection that falls
+    /// silent is replaced. Releases before 0.3 send no receipts, so busy lanes are given longer.
     fn connect(
         &self,
         peer: Address,
@@ -139,18 +140,18 @@ impl Dialler {
         let tls = self.tls_to(peer);
         let connector = tower::service_fn(move |_| {
             let opens = opens.clone();
-            shake_hands(tls.clone(), whereabouts.clone(), name).map_ok(|stream| {
+            shake_hands(tls.clone(), whereabouts.clone(), name).map_ok(move |stream| {
                 // A channel connects only for a call. The peer refuses an empty message.
                 for channel in opens {
                     tokio::spawn(timeout(CONNECT_TIMEOUT, channel.oneshot(request(Bytes::new()))));
                 }
-                TokioIo::new(stream)
+                TokioIo::new(Line::new(stream.into(), PING_INTERVAL, patience))
             })
         });
         Endpoint::from_static("http://peer")
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(PING_INTERVAL)
-            .keep_alive_timeout(patience)
+            .keep_alive_timeout(PING_TIMEOUT)
             .keep_alive_while_idle(true)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
@@ -206,6 +207,10 @@ impl Network for Dialler {
         {
             let _ = introduction::write(stream, &message).await;
         }
+    }
+
+    fn notices_silence(&self) -> bool {
+        true
     }
 
     fn unsent_limit(&self) -> Option<u32> {

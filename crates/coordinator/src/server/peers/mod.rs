@@ -8,6 +8,7 @@
 mod answer;
 mod dial;
 mod introduction;
+mod line;
 mod room;
 
 use bytes::{BufMut, Bytes, BytesMut};
