@@ -9,9 +9,12 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::BytesMut;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 use tokio_rustls::TlsStream;
+
+use super::WINDOW_BYTES;
 
 /// For HTTP/2, whose own limit on a ping cannot be turned off.
 pub(super) const PING_TIMEOUT: Duration = Duration::from_hours(24);
@@ -19,9 +22,12 @@ pub(super) const PING_TIMEOUT: Duration = Duration::from_hours(24);
 const RECEIPT: [u8; 9] = [0, 0, 0, 0xf0, 0, 0, 0, 0, 0];
 /// Several fit into the shortest patience of any lane.
 const RECEIPT_INTERVAL: Duration = Duration::from_millis(250);
+/// An honest end sends no more than its window, and the heads of its frames.
+const MOST_READ_AHEAD_BYTES: usize = WINDOW_BYTES as usize + (1 << 20);
 
 pub(super) struct Line<Socket> {
     stream: TlsStream<Socket>,
+    read_ahead: BytesMut,
     ping_interval: Duration,
     patience: Duration,
     heard_at: Instant,
@@ -43,6 +49,7 @@ impl<Socket: AsyncBufRead + AsyncWrite + Unpin> Line<Socket> {
     ) -> Self {
         Line {
             stream,
+            read_ahead: BytesMut::new(),
             ping_interval,
             patience,
             heard_at: Instant::now(),
@@ -53,12 +60,49 @@ impl<Socket: AsyncBufRead + AsyncWrite + Unpin> Line<Socket> {
         }
     }
 
+    fn poll_stream(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        // This looks beneath TLS, which shows nothing until a whole record has come.
+        if let Poll::Ready([_, ..]) = Pin::new(self.stream.get_mut().0).poll_fill_buf(context)? {
+            self.hear(context)?;
+        }
+        let filled = buffer.filled().len();
+        if Pin::new(&mut self.stream).poll_read(context, buffer)?.is_pending() {
+            return self.poll_silence(context).map(Err);
+        }
+        // Bytes may have come since that look.
+        Poll::Ready(if buffer.filled().len() > filled { self.hear(context) } else { Ok(()) })
+    }
+
+    /// HTTP/2 may read nothing while a `write` is stuck, so this listens in its place.
+    fn unless_silent<T>(
+        &mut self,
+        context: &mut Context,
+        write: Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        if write.is_ready() {
+            return write;
+        }
+        let mut bytes = [0; 4 << 10];
+        while self.read_ahead.len() < MOST_READ_AHEAD_BYTES {
+            let mut buffer = ReadBuf::new(&mut bytes);
+            ready!(self.poll_stream(context, &mut buffer))?;
+            if buffer.filled().is_empty() {
+                break;
+            }
+            self.read_ahead.extend_from_slice(buffer.filled());
+            // The reader is this same task, and the socket will not wake it for these bytes.
+            context.waker().wake_by_ref();
+        }
+        self.poll_silence(context).map(Err)
+    }
+
     fn hear(&mut self, context: &mut Context) -> io::Result<()> {
         let now = Instant::now();
         (self.heard_at, self.pinged_at) = (now, None);
         if now >= *self.owed_since.get_or_insert(now) + RECEIPT_INTERVAL && self.is_flushed {
-            _ = Pin::new(&mut *self).poll_write(context, &RECEIPT)?;
-            _ = Pin::new(&mut *self).poll_flush(context)?;
+            self.owed_since = None;
+            _ = Pin::new(&mut self.stream).poll_write(context, &RECEIPT)?;
+            self.is_flushed = Pin::new(&mut self.stream).poll_flush(context)?.is_ready();
         }
         Ok(())
     }
@@ -86,16 +130,15 @@ impl<Socket: AsyncBufRead + AsyncWrite + Unpin> AsyncRead for Line<Socket> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        // This looks beneath TLS, which shows nothing until a whole record has come.
-        if let Poll::Ready([_, ..]) = Pin::new(self.stream.get_mut().0).poll_fill_buf(context)? {
-            self.hear(context)?;
+        if self.read_ahead.is_empty() {
+            return self.poll_stream(context, buffer);
         }
-        let filled = buffer.filled().len();
-        if Pin::new(&mut self.stream).poll_read(context, buffer)?.is_pending() {
-            return self.poll_silence(context).map(Err);
+        let count = self.read_ahead.len().min(buffer.remaining());
+        buffer.put_slice(&self.read_ahead.split_to(count));
+        if self.read_ahead.is_empty() {
+            self.read_ahead = BytesMut::new();
         }
-        // Bytes may have come since that look.
-        Poll::Ready(if buffer.filled().len() > filled { self.hear(context) } else { Ok(()) })
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -114,7 +157,8 @@ impl<Socket: AsyncBufRead + AsyncWrite + Unpin> AsyncWrite for Line<Socket> {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         (self.owed_since, self.is_flushed) = (None, false);
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        let write = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        self.unless_silent(context, write)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -122,11 +166,13 @@ impl<Socket: AsyncBufRead + AsyncWrite + Unpin> AsyncWrite for Line<Socket> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context).map_ok(|()| self.is_flushed = true)
+        let flush = Pin::new(&mut self.stream).poll_flush(context);
+        self.unless_silent(context, flush).map_ok(|()| self.is_flushed = true)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+        let shutdown = Pin::new(&mut self.stream).poll_shutdown(context);
+        self.unless_silent(context, shutdown)
     }
 }
 
@@ -149,12 +195,12 @@ mod tests {
     use tonic::transport::Endpoint;
     use tower::ServiceExt;
 
-    use super::super::{FRAME_BYTES, WINDOW_BYTES};
+    use super::super::FRAME_BYTES;
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    /// Has `message` echoed over a line of 4 kB a second, which loses everything after `cut_at`.
+    /// Has `message` echoed over a line of 4 kB a second, which takes nothing after `cut_at`.
     async fn echo(message: Bytes, cut_at: Instant) -> Option<Bytes> {
         let ((near, one), (far, other)) = (duplex(64 << 10), duplex(64 << 10));
         let (one, other) = (split(one), split(other));
@@ -163,9 +209,10 @@ mod tests {
                 let mut packet = [0; 1_000];
                 while let Ok(count @ 1..) = from.read(&mut packet).await {
                     sleep(SECOND * count as u32 / 4_000).await;
-                    if Instant::now() < cut_at {
-                        _ = to.write_all(&packet[..count]).await;
+                    if Instant::now() >= cut_at {
+                        return sleep(60 * SECOND).await;
                     }
+                    _ = to.write_all(&packet[..count]).await;
                 }
             });
         }
@@ -188,9 +235,11 @@ mod tests {
         let channel = Endpoint::from_static("http://peer")
             .http2_keep_alive_interval(SECOND)
             .keep_alive_timeout(PING_TIMEOUT)
+            .keep_alive_while_idle(true)
+            .initial_stream_window_size(WINDOW_BYTES)
             .connect_with_connector_lazy(connector);
         let call = Request::post("/").body(Body::new(Full::new(message))).unwrap();
-        Some(channel.oneshot(call).await.ok()?.collect().await.ok()?.to_bytes())
+        Some(channel.clone().oneshot(call).await.ok()?.collect().await.ok()?.to_bytes())
     }
 
     #[tokio::test(start_paused = true)]
@@ -198,7 +247,7 @@ mod tests {
         let message = Bytes::from_iter((0..600_000).map(|place| (place % 251) as u8));
         let echoed = echo(message.clone(), Instant::now() + 330 * SECOND).await;
         assert!(echoed.is_some_and(|it| it == message));
-        for seconds in [60, 200] {
+        for seconds in (10..290).step_by(20) {
             let cut_at = Instant::now() + seconds * SECOND;
             assert!(echo(message.clone(), cut_at).await.is_none());
             assert!((2 * SECOND..=3 * SECOND).contains(&cut_at.elapsed()));
