@@ -21,21 +21,21 @@ pub(crate) async fn found(
     port: u16,
 ) -> Result<(Vec<Node>, Terminal)> {
     let backend = Some(format!("example={} backend example", founder.display()));
-    let init = |number| Node::init(&founder, directory, number, ports(port, number));
+    let init = |number| Node::init(founder, directory, number, ports(port, number));
     let mut nodes = try_join_all((0..3).map(init)).await?;
     let urls = Vec::from_iter(nodes.iter().map(|node| node.terminal.urls.clone())).join(",");
     let user =
         Terminal { backend: backend.clone(), ..Terminal::new(directory.join("user"), urls)? };
     let cards = String::from_iter(nodes.iter().map(|node| format!(" --coordinator {}", node.card)));
-    user.run(&founder, &format!("genesis new --name trio --faucet 100000000{cards}")).await?;
+    user.run(founder, &format!("genesis new --name trio --faucet 100000000{cards}")).await?;
     for node in &mut nodes {
         node.terminal.backend = backend.clone();
         fs::copy(user.home.join("genesis.toml"), node.terminal.home.join("genesis.toml"))?;
         edit(&node.terminal.home.join("node.toml"), |it| {
             _ = it.insert("ballast".into(), false.into())
         })?;
-        node.terminal.run(&founder, "genesis found --config node.toml").await?;
-        node.start(&founder).await?;
+        node.terminal.run(founder, "genesis found --config node.toml").await?;
+        node.start(founder).await?;
     }
     Ok((nodes, user))
 }
