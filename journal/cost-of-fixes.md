@@ -64,3 +64,22 @@ turns, of which the last was the quietest. Those up to `7eebc49` cost 22% at the
 | availability | A follower that is behind takes a list of members only once it has applied the agreement to it | [removed keys](bugs/keys-named-by-a-removed-key.md) |
 | memory | Each backend has 3 to 9 checking processes, not 2. On a full disk up to 64 MiB of history waits in memory | [poison](bugs/new-accounts-restart-checkers.md), [other programs](bugs/others-fill-disks.md) |
 | memory | Up to 512 MiB more for uploads | [room for proofs](bugs/batches-crowd-out-proofs.md) |
+
+## Release 0.3.0
+
+`coppice bench` ran on 0.2.0 and on `8656326c` in turn, three times each, on a fresh machine of 32 cores. The differences are within the spread of the runs.
+
+| proofs | jobs a second, 0.2.0 | `8656326c` | p99 acknowledgement in ms, 0.2.0 | `8656326c` |
+|---|---|---|---|---|
+| tiny, for 10 s | 7,210, 5,951, 6,614 | 6,432, 6,221, 6,316 | 183, 237, 210 | 204, 207, 203 |
+| 250 kB, for 8 s | 1,250, 819, 746 | 1,310, 1,261, 760 | 2,110, 2,379, 2,118 | 2,102, 2,172, 1,935 |
+
+The runs with 1.3 MB were cut off by too short a time limit on both commits, and `one-block.toml` was not run.
+
+| kind | cost | for |
+|---|---|---|
+| availability | A network of one or two waits for its operator after a reboot. Three founders grow to six at most | [restored founders](bugs/restored-founder-forks.md) |
+| availability | A frozen leader is replaced after 1.2 s, and not 0.3 s | [slow disks](bugs/elections-on-slow-disks.md) |
+| availability | A drain, or a change of members, waits for a repair, an absent worker or the history store | [drains](bugs/drain-without-evidence.md), [leavers](bugs/leaver-with-an-absent-worker.md), [stores](bugs/whole-before-seeing-the-store.md) |
+| time | Finality takes one more sync and commit | [custody](bugs/final-before-safe.md) |
+| time | A give-back takes one more round trip | [forgeries](bugs/give-back-overtakes-forgery.md) |

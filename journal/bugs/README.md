@@ -6,6 +6,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Lost data, and damage that lasts
 
+- [The old machine of a founder that had moved forked the network](old-host-of-a-mover.md)
 - [A backup from before the upgrade still forked the network](backup-of-an-earlier-release.md)
 - [A snapshot of a volume brought its seal back](seal-in-a-snapshot.md)
 - [Members left with the only copies of witnesses](leaver-with-an-absent-worker.md)
@@ -61,6 +62,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [Two alerts stay silent, and the explorer miscounts](alerts-that-stay-silent.md)
 - [A repeat of a request that had applied got `not_authorized`](repeat-refused-for-its-key.md)
 - [A batch passed `--dry-run`, and was then refused](dry-run-and-submission-differ.md)
 - [An abandoned batch was not told as abandoned](abandoned-batch-not-told.md)
@@ -124,6 +126,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [A small network that restarted during a change waited for its operator](no-seal-after-a-change.md)
+- [A node on a thin line never caught up](catching-up-on-a-thin-line.md)
 - [A consent to move a majority cut the clients off](clients-leave-a-mover-early.md)
 - [An account's large batches kept one another out](gateways-at-one-limit.md)
 - [Sound batches failed as too large for the log](group-too-long-for-the-log.md)
