@@ -1,6 +1,8 @@
-# What the fixes since 48445ee cost
+# What the fixes cost
 
 [Each bug's own file](bugs/README.md) has its cost. These are the ones that users will notice.
+
+## From 48445ee to release 0.1.0
 
 **Speed.** `coppice bench` ran on the old and a newer commit in turn, three times each, on one busy host of 32 cores. The fixes up to
 `dc32253` cost nothing beyond the noise. Those up to `a598ca6` cost about a quarter of the throughput: 31%, 22% and 18% in the three

@@ -170,12 +170,6 @@ class Desk(Council):
     def worker_port(self, name):
         return int(re.search(r'(?m)^advertise = ".*:(\d+)"', (self.folder / name / "worker.toml").read_text())[1])
 
-    def faulty_machine(self, **faults):
-        """The words to put before a command, so that it suffers faults. faulty_machine.c names them."""
-        library = self.folder / "faulty_machine.so"
-        subprocess.run([needed("cc", "install a C compiler"), "-shared", "-fPIC", "-o", library, HERE / "faulty_machine.c"], check=True)
-        return ["env", f"LD_PRELOAD={library}", *(f"{name}={value}" for name, value in faults.items())]
-
     def watch_alerts(self, provers=()):
         """Runs Prometheus with the shipped rules, on the coordinators and on daemons with these ports."""
         jobs = dict(coordinator=self.ports, prover=provers)
@@ -199,39 +193,6 @@ class Desk(Council):
         """The arguments for a batch of one leaf with the transaction `pay`, for the mock zkVM's program `transactions`."""
         leaf = dict(transactions=1, after=f"0x{after.hex()}", budget=budget)
         return "--plan", self.file("plan.json", [json.dumps(dict(leaves=[leaf]))]), self.file("pay.txt", ["pay"])
-
-    async def register_program(self, rollup, *flags):
-        self.put("guest", "transactions")
-        await self.must("rollup", "register", rollup, "--system", "example-vm", "--program", "guest", "--depth", 0, *flags)
-
-
-def after_pay(state):
-    """The true end of a batch of `Desk.plan`."""
-    return tagged(b"example-vm state", state + blob(pack([b"pay"])).digest)
-
-
-async def next_offer(prover):
-    async with asyncio.timeout(60):
-        while not (offers := (await prover.call("GetProver", pb.AccountQuery(address=prover.address))).answer.assignments):
-            await asyncio.sleep(0.01)
-    return offers[0]
-
-
-def announce(prover, slots, system="stand-in"):
-    return prover.call("Send", prover.sign(announce=dict(serial=int(time.time() * 1000), slots=slots, systems=[system])))
-
-
-class Honest(actors.Prover):
-    """Claims each offer, and delivers after `pace` times the job's declared work."""
-
-    def __init__(self, desk, name, slots, pace=1, **conditions):
-        super().__init__(desk.client(f"honest/{name}"), desk, [], slots)
-        self.speed, self.conditions = pace, conditions
-
-    async def announce(self):
-        said = dict(serial=int(time.time() * 1000), slots=self.slots, systems=["stand-in"], capabilities=["uneven_trees", "witnesses"])
-        action = dict(announce_conditional=dict(announcement=said, **self.conditions)) if self.conditions else dict(announce=said)
-        await self.me.call("Send", self.me.sign(**action))
 
 
 class Witnessed:

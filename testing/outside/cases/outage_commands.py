@@ -17,7 +17,7 @@ async def main():
     for _ in range(2): await must("batch submit batch")
     await must("batch abandon kestrel/2")
     await bulk.age()
-    if not CONTROL: lab.s3(errors=[["*", "bucket", 503, -1]])
+    if "control" not in sys.argv: lab.s3(errors=[["*", "bucket", 503, -1]])
     for n in lab.nodes:
         lab.stop(n), lab.start(n)
         assert await lab.healthy() is not None, lab.brief()

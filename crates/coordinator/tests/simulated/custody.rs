@@ -162,6 +162,17 @@ async fn a_leaf_s_prover_keeps_its_bond_if_every_read_of_the_batch_hangs() {
 
 #[tokio::test(start_paused = true)]
 async fn no_member_leaves_while_its_absent_worker_may_have_the_only_copy() {
+    remove_a_member_whose_worker_is_away(&[]).await;
+}
+
+// Known issue: a coordinator that restarts forgets its absent workers.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has left")]
+async fn no_member_leaves_after_a_restart_while_its_absent_worker_may_have_the_only_copy() {
+    remove_a_member_whose_worker_is_away(&[0]).await;
+}
+
+async fn remove_a_member_whose_worker_is_away(restarted: &[usize]) {
     let (mut stage, mut hosts) = staffed(1).await;
     let (prover, leaves) = stage.lease_leaves("prover").await;
     for held in &leaves {
@@ -169,11 +180,14 @@ async fn no_member_leaves_while_its_absent_worker_may_have_the_only_copy() {
     }
     let (root, disk) = (stage.assignments(&prover).await[0].lease.job, hosts[0].disk.clone());
     hosts.clear();
+    for &node in restarted {
+        stage.restart_processes(&[node]).await;
+    }
     sleep(90 * SECOND).await;
     stage.start(3).await;
     stage.agree_by(&[1, 2], &[1, 2, 3]).await;
     sleep(120 * SECOND).await;
-    assert_eq!(stage.nodes[1].reads.local_membership().eras.len(), 1);
+    assert_eq!(stage.nodes[1].reads.local_membership().eras.len(), 1, "it has left");
 
     let _host = stage.start_worker(0, "oak", disk).await;
     sleep(40 * SECOND).await;
