@@ -20,3 +20,16 @@ On a coordinator, one rollup has only enough checks in the backend's pool to kee
 **What is left.** A rollup that declares less than its checks take gets more than its part. The built-in systems' checks, whose cost the genesis file caps, are not shared so.
 
 **Tests.** `a_flood_of_costly_checks_keeps_no_offer_from_a_rollup_with_cheap_ones`, `one_rollup_s_backlog_holds_up_no_other_and_still_counts`
+
+## The fix let short jobs make long ones late
+
+**Found by** an independent model, testing the fix on real processes. Beside a flood of jobs of 0.2 s, a batch with jobs of 20 s took 272 to 278 s of a window of 240 s. Before the fix it took 210 s.
+
+**Cause.** A wrong guess, in the table above. Leases in hand say the same as a clock only if jobs are equally long.
+
+**Fix.** Rollups are ranked by the checking time that their leases call for per second. A job counts as no longer than an eighth of the shortest waiting window,
+or else a rollup that starts very long jobs would take every check for minutes.
+
+**Left.** A job's length is the mean of what is left of its rollup's newest batch. A rollup that overstates its work gets more than its part.
+
+**Test.** `neither_short_jobs_nor_long_ones_take_the_other_s_checks`.

@@ -1,7 +1,7 @@
 //! A backend's declared costs: who decides them, and what follows from them.
 
 use coppice_market::*;
-use coppice_proof::{BatchId, Declaration, Digest, Sequence};
+use coppice_proof::{BatchId, Declaration, Digest, Sequence, Work};
 
 use crate::world::*;
 
@@ -12,7 +12,10 @@ const DECLARED: Declaration =
 
 /// The order to register the rollup of `batch`, with the first coordinators' `votes`.
 fn register(world: &World, batch: BatchId, levels: u8, votes: &[Option<Declaration>]) -> Command {
-    let mut terms = registration(batch.rollup, levels);
+    register_on(world, registration(batch.rollup, levels), votes)
+}
+
+fn register_on(world: &World, mut terms: Registration, votes: &[Option<Declaration>]) -> Command {
     terms.profile.system = other_system();
     let instruction = Instruction::Register(terms);
     let nonce = world.market.account(OPERATOR).next_nonce;
@@ -144,4 +147,48 @@ fn a_flood_of_costly_checks_keeps_no_offer_from_a_rollup_with_cheap_ones() {
     let of = |batch| offers.iter().filter(|it| it.lease.job.batch == batch).count();
     assert_eq!(of(tern), 64);
     assert!(of(kestrel(0)) > 9, "the flood still gets the time that is left");
+}
+
+/// The offers of ten seconds to two rollups that both want more checks than the four threads can do.
+/// One has jobs of `long_work` and checks of 1 s. The other has jobs of 0.2 s and checks of 0.3 s.
+fn offers_of_long_and_short_jobs(long_work: Work, short_window: Span) -> [usize; 2] {
+    let mut world = World::without_rollups(&genesis(Policy::Timeout));
+    let tern = BatchId::new("tern".parse().unwrap(), Sequence(0));
+    let rollups =
+        [(kestrel(0), long_work, 1_000_000, WINDOW), (tern, Work(200), 300_000, short_window)];
+    for (batch, work, check_micros, window) in rollups {
+        let terms = Registration { window, ..registration(batch.rollup, 8) };
+        let declaration = Some(Declaration { check_micros, ..DECLARED });
+        world.apply(register_on(&world, terms, &[declaration; 3])).unwrap();
+        let mut vetted = world.submission(batch, "payments");
+        vetted.finding.manifest.leaves.iter_mut().for_each(|leaf| leaf.work = work);
+        vetted.finding.manifest.merge_work = work;
+        world.apply(Command::Submit(vetted)).unwrap();
+    }
+    report(&mut world, u32::MAX);
+    world.order(ADA, Instruction::Stake(STAKE.scaled(90, 1))).unwrap();
+    join(&mut world, 256);
+    for _ in 0..40 {
+        let offers = world.assignments(ADA);
+        offers.iter().for_each(|offer| _ = world.claim(offer));
+        world.wait(Span(250));
+        for lease in offers.iter().filter(|it| it.lease.job.batch == tern) {
+            world.deliver(lease).unwrap();
+        }
+    }
+    [kestrel(0), tern].map(|batch| {
+        let is_own = |it: &&Event| matches!(it, Event::Offered(it) if it.lease.job.batch == batch);
+        world.events.iter().filter(is_own).count()
+    })
+}
+
+#[test]
+fn neither_short_jobs_nor_long_ones_take_the_other_s_checks() {
+    for (long_work, short_window) in [(Work(20_000), WINDOW), (Work(300_000), Span::seconds(30))] {
+        let [long, short] = offers_of_long_and_short_jobs(long_work, short_window);
+        assert!(
+            long >= 15 && short >= 30,
+            "{long} offers of {long_work:?}, and {short} short ones"
+        );
+    }
 }

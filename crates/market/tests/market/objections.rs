@@ -285,3 +285,25 @@ fn a_suspension_forgets_no_objection() {
     world.wait(WINDOW);
     assert!(world.story().contains(&(BatchChange::Failing, 0)));
 }
+
+#[test]
+fn a_farm_whose_willing_machine_has_stopped_is_silent_though_its_others_run() {
+    let refusal = Conditions { refused_rollups: vec![kestrel(0).rollup], ..Default::default() };
+    let (mut world, farms) = (with_a_program(0), [4, 5, 6].map(address));
+    for farm in farms {
+        join(&mut world, farm);
+        let (machine, conditions) = (Some("other".parse().unwrap()), refusal.clone());
+        let plain = Announcement::new(1, 1, vec![system()]);
+        let other = Announcement { machine, conditions, capabilities: Capabilities::ALL, ..plain };
+        world.apply(Command::Announce(signed(farm, other))).unwrap();
+        world.wait(STEP);
+        start(&mut world, farm, 0);
+    }
+    join(&mut world, ADA);
+    world.submit(kestrel(0)).unwrap();
+    play(&mut world, &[ADA], &[], 400);
+    farms.into_iter().for_each(|farm| start(&mut world, farm, 1));
+    play(&mut world, &[ADA], &farms, 30);
+    let changes = [BatchChange::Admitted, BatchChange::Objected, BatchChange::Final];
+    assert_eq!(world.story(), changes.map(|change| (change, 0)));
+}

@@ -22,7 +22,11 @@ impl World {
     }
 
     pub(crate) fn with_program_and_tree(levels: u8) -> World {
-        let mut world = World::without_rollups(&genesis(Policy::Race));
+        World::with_program_under(Policy::Race, levels)
+    }
+
+    fn with_program_under(policy: Policy, levels: u8) -> World {
+        let mut world = World::without_rollups(&genesis(policy));
         let mut terms = registration(kestrel(0).rollup, levels);
         terms.profile.settings = settings(1);
         world.order(OPERATOR, Instruction::Register(terms)).unwrap();
@@ -154,6 +158,25 @@ fn generous_budgets_shorten_no_later_lease() {
             world.apply(Command::Submit(vetted)).unwrap();
             let (lease, takes) = (world.take(ADA), Span(20_000 * pace));
             assert!(takes < lease.time_allowed, "{batch} has {:?}", lease.time_allowed);
+            world.wait_in_steps(takes, Span::seconds(1));
+            world.deliver(&lease).unwrap();
+        }
+    }
+}
+
+#[test]
+fn where_only_expiry_rescues_a_job_a_generous_budget_leaves_time_for_another_lease() {
+    for policy in [Policy::Timeout, Policy::Duplicate] {
+        let (mut world, takes) = (World::with_program_under(policy, 0), Span::seconds(20));
+        world.upload_program(1).unwrap();
+        world.join(ADA, 1);
+        for batch in 0..9 {
+            let mut vetted = world.submission(kestrel(batch), "payments");
+            vetted.finding.manifest.leaves[0].work = Work(20 * takes.0);
+            world.apply(Command::Submit(vetted)).unwrap();
+            let lease = world.take(ADA);
+            let fair = takes.scaled(10, 1)..WINDOW.scaled(1, 2);
+            assert!(batch < 8 || fair.contains(&lease.time_allowed), "{:?}", lease.time_allowed);
             world.wait_in_steps(takes, Span::seconds(1));
             world.deliver(&lease).unwrap();
         }

@@ -32,7 +32,10 @@ fn a_rollup_changes_its_proof_system_and_the_proofs_of_both_verify_offline() {
     assert_eq!(operator.json(change)["versions"][1]["terms"]["window"], 7_200_000);
     let paid = operator.run("coppice ledger list default");
     assert_eq!(paid.lines().count(), ledger.lines().count() + 1);
-    assert!(paid.starts_with(ledger.trim_end()) && paid.trim_end().ends_with("order fee"), "{paid}");
+    assert!(
+        paid.starts_with(ledger.trim_end()) && paid.trim_end().ends_with("order fee"),
+        "{paid}"
+    );
 
     let provers = (network.prover(), prover(&network));
     let [second, first] = ["", "--sequence 0"].map(|flag| {
