@@ -46,6 +46,11 @@ fn lose(cluster: &mut Cluster, id: u64, attempt: u64) {
     if attempt.is_multiple_of(2) { cluster.kill(id) } else { cluster.isolate(id) }
 }
 
+/// The longest that the death of a leader may stop acknowledgements.
+fn failover_bound(round_trip: Duration) -> Duration {
+    SECOND * 7 / 20 + 7 * round_trip
+}
+
 #[test]
 fn killing_the_leader_costs_a_third_of_a_second_and_seven_round_trips() {
     simulate(async {
@@ -54,7 +59,7 @@ fn killing_the_leader_costs_a_third_of_a_second_and_seven_round_trips() {
                 let leader = cluster.leader().await;
                 cluster.kill(leader);
             });
-            assert!(gap.await < SECOND * 7 / 20 + 7 * round_trip);
+            assert!(gap.await < failover_bound(round_trip));
         }
     });
 }
@@ -66,7 +71,7 @@ fn freezing_the_leader_costs_under_two_seconds() {
             let gap = worst_gap(round_trip, async |cluster, _| {
                 cluster.isolate(cluster.leader().await);
             });
-            assert!(gap.await < 2 * SECOND);
+            assert!(gap.await < SECOND * 5 / 4 + 4 * round_trip);
         }
     });
 }
@@ -136,12 +141,14 @@ fn a_leader_that_is_isolated_for_three_quarters_of_a_second_keeps_the_lead() {
         for seed in 0..tries() {
             let cluster = busy(LAN, seed).await;
             let leader = cluster.leader().await;
-            let term = cluster.status(leader).term;
+            let (term, start) = (cluster.status(leader).term, Instant::now());
             cluster.isolate(leader);
             sleep(SECOND * 3 / 4).await;
             cluster.heal();
             sleep(3 * SECOND).await;
 
+            let gap = cluster.record.lock().longest_gap(start);
+            assert!(gap < SECOND * 3 / 4 + failover_bound(LAN), "try {seed}: {gap:?}");
             let terms = Vec::from_iter((1..=5).map(|id| cluster.status(id).term));
             assert_eq!((cluster.leader().await, terms), (leader, vec![term; 5]), "try {seed}");
             cluster.settle().await;
