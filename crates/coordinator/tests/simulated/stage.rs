@@ -204,21 +204,44 @@ impl Stage {
         self.nodes.push(node);
     }
 
-    /// The nodes lose what they had not synced, and start again. Their anchors keep their seals, as
-    /// if the operators had given their word at once.
+    /// The nodes lose what they had not synced, and start again. No seal outlasts that. Only in a
+    /// small era do the operators give their word, at once, and only for an anchor that had a seal.
     pub(crate) async fn cut_power(&mut self, numbers: &[usize]) {
         numbers.iter().for_each(|number| self.memories[*number] = SimulatedMemory::default());
-        self.restart_processes(numbers).await;
+        self.crash(numbers).await;
+        for &number in numbers {
+            let store = &self.anchors[number];
+            let gets_word = store.is_sealed().await && self.is_in_small_era(number);
+            store.save(&store.saved()).await.unwrap();
+            if gets_word {
+                store.seal().await.unwrap();
+            }
+        }
+        self.boot_each(numbers).await;
     }
 
-    /// The same, but their machines keep their watermarks.
+    /// The same, but their machines keep their watermarks and their seals.
     pub(crate) async fn restart_processes(&mut self, numbers: &[usize]) {
+        self.crash(numbers).await;
+        self.boot_each(numbers).await;
+    }
+
+    /// Whether the era of the node's anchor is small, or the one that it changes to.
+    fn is_in_small_era(&self, number: usize) -> bool {
+        let anchor = self.anchors[number].saved();
+        anchor.present().members.len().min(anchor.latest().members.len()) <= Membership::SMALL_ERA
+    }
+
+    async fn crash(&self, numbers: &[usize]) {
         numbers.iter().for_each(|number| self.behave(*number, Manner::CutOff));
         for &number in numbers {
             self.log_disks[number].cut_power();
             self.nodes[number].stop().await;
             self.disks[number].with(|platter| platter.cut_power());
         }
+    }
+
+    async fn boot_each(&mut self, numbers: &[usize]) {
         for &number in numbers {
             self.nodes[number] = self.boot(number).await;
         }
