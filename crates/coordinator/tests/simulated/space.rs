@@ -144,6 +144,13 @@ async fn a_batch_that_cannot_be_paid_for_is_refused_before_it_is_read() {
     // That covers the bytes, and not the merge's escrow. Only the bytes can say what the leaves cost.
     pauper.keep_only(&stage, Amount(20_000)).await;
     assert!(pauper.name(&stage, &data, Tree::new(2)).await.is(RefusalCode::InsufficientFunds));
+
+    // A batch of one leaf has no merge, so it is read. It still reaches no disk.
+    let refusal = stage.submit_as(pauper.batch, &pauper.key, data).await.unwrap_err();
+    assert!(refusal.is(RefusalCode::InsufficientFunds), "{refusal:?}");
+    assert_eq!(stage.stored(), [0; 3]);
+    sleep(MOMENT).await;
+    assert_eq!(stage.stored(), [0; 3]);
 }
 
 #[tokio::test(start_paused = true)]
