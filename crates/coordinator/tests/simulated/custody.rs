@@ -6,7 +6,7 @@ use coppice_market::{
     Abandon, BatchRecord, FailureCause, Instruction, LeaseOutcome, Order, Registration,
 };
 use coppice_proof::{BatchId, Sequence};
-use coppice_testbed::eventually;
+use coppice_testbed::{MemoryDisk, eventually};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -49,28 +49,57 @@ async fn a_final_proof_outlives_every_worker_and_a_power_cut_from_the_moment_of_
     }
 }
 
+/// Two batches are proved. The second's root is only on these disks, whose workers are gone.
+async fn with_lost_root() -> (Stage, [BatchId; 2], Vec<MemoryDisk>) {
+    let (stage, mut hosts) = staffed(0).await;
+    let usual = stage.nodes[0].reads.rollup(first_batch().rollup).await.unwrap().registration;
+    let terms = Registration { name: "heron".parse().unwrap(), backlog_limit: 2, ..usual };
+    let [first, second] = [0, 1].map(|number| BatchId::new(terms.name, Sequence(number)));
+    let order = Order { nonce: 2, id: None, instruction: Instruction::Register(terms) };
+    stage.nodes[0].writes.send(stage.sign(&stage.operator, order)).await.unwrap();
+    let prover = stage.hire("prover", 2).await;
+    for batch in [first, second] {
+        stage.submit_as(batch, &stage.operator, transactions().bytes().clone()).await.unwrap();
+    }
+    let leases = stage.lease_offers(&prover).await;
+    let root_of = |batch| leases.iter().find(|it| it.lease.job.batch == batch).unwrap();
+    let (early, late) = (root_of(second), root_of(first));
+    assert!(has_won(&stage.deliver_at(&hosts[0], &prover, early.lease, proof_for(early)).await));
+    let disks = Vec::from_iter(hosts.drain(..).map(|host| host.disk.clone()));
+    assert!(has_won(&stage.deliver(0, &prover, late.lease, proof_for(late)).await));
+    (stage, [first, second], disks)
+}
+
+/// The workers of all nodes but the first start again.
+async fn bring_back(stage: &Stage, disks: Vec<MemoryDisk>) -> Vec<WorkerHost> {
+    let mut hosts = Vec::new();
+    for (node, disk) in disks.into_iter().enumerate().skip(1) {
+        hosts.push(stage.start_worker(node, "oak", disk).await);
+    }
+    hosts
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_final_soon_after_its_lost_root_returns_during_the_repair() {
+    let (stage, [_, second], disks) = with_lost_root().await;
+    for _ in 0..200 {
+        assert!(stage.nodes[0].status().repairing.is_some());
+        sleep(SECOND / 10).await;
+    }
+    assert_eq!(record(&stage, second).await.finality, None);
+
+    let hosts = bring_back(&stage, disks).await;
+    sleep(30 * SECOND).await;
+    assert!(are_whole(&stage));
+    assert!(record(&stage, second).await.finality.is_some());
+    drop(hosts);
+    stage.nodes[0].reads.final_proof(second).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_loses_its_root_while_it_waits_its_turn_is_failing_and_never_final() {
     for do_disks_return in [false, true] {
-        let (stage, mut hosts) = staffed(0).await;
-        let usual = stage.nodes[0].reads.rollup(first_batch().rollup).await.unwrap().registration;
-        let terms = Registration { name: "heron".parse().unwrap(), backlog_limit: 2, ..usual };
-        let [first, second] = [0, 1].map(|number| BatchId::new(terms.name, Sequence(number)));
-        let order = Order { nonce: 2, id: None, instruction: Instruction::Register(terms) };
-        stage.nodes[0].writes.send(stage.sign(&stage.operator, order)).await.unwrap();
-        let prover = stage.hire("prover", 2).await;
-        for batch in [first, second] {
-            stage.submit_as(batch, &stage.operator, transactions().bytes().clone()).await.unwrap();
-        }
-        let leases = stage.lease_offers(&prover).await;
-        let root_of = |batch| leases.iter().find(|it| it.lease.job.batch == batch).unwrap();
-        let (early, late) = (root_of(second), root_of(first));
-        assert!(has_won(
-            &stage.deliver_at(&hosts[0], &prover, early.lease, proof_for(early)).await
-        ));
-        let disks = Vec::from_iter(hosts.drain(..).map(|host| host.disk.clone()));
-        assert!(has_won(&stage.deliver(0, &prover, late.lease, proof_for(late)).await));
-
+        let (stage, [first, second], disks) = with_lost_root().await;
         for _ in 0..500 {
             assert!(stage.nodes[0].status().repairing.is_some());
             sleep(SECOND / 10).await;
@@ -82,11 +111,9 @@ async fn a_batch_that_loses_its_root_while_it_waits_its_turn_is_failing_and_neve
         assert_eq!((finality, failing.map(|it| it.cause)), (None, Some(FailureCause::InputsLost)));
 
         if do_disks_return {
-            for (node, disk) in disks.into_iter().enumerate().skip(1) {
-                hosts.push(stage.start_worker(node, "oak", disk).await);
-            }
+            let hosts = bring_back(&stage, disks).await;
             eventually("finality", async || record(&stage, second).await.finality).await;
-            hosts.clear();
+            drop(hosts);
             stage.nodes[0].reads.final_proof(second).await.unwrap();
         } else {
             let BatchId { rollup, sequence: from, epoch } = second;
