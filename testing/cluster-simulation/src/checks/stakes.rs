@@ -26,6 +26,9 @@ const TO_SLASH: Duration = Duration::from_secs(5);
 const TO_JUDGE: Duration = Duration::from_secs(8);
 /// More than an outage of the coordinators may take from a lease.
 const LOST_TO_AN_OUTAGE: Span = Span::seconds(3);
+/// How long before a claim trouble may excuse the lease: the market's excuse lasts 15 s, and the
+/// reports that it rests on may be 15 s old.
+const EXCUSED_AFTER_TROUBLE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Stakes {
@@ -57,7 +60,8 @@ struct Lease {
     lapsed_at: Option<Duration>,
     /// Another's proof of the job no longer releases it.
     is_binding: bool,
-    /// A majority reported its job's inputs as missing while it was open, which excuses its expiry.
+    /// The market says that its job's inputs were missing while it was open. That excuses its expiry
+    /// only if there was trouble to account for it.
     lacked_inputs: bool,
     /// How far past its expiry it was still open, by the lease clock.
     outlived: Duration,
@@ -231,7 +235,9 @@ impl Stakes {
             let is_void = self.abandoned.get(&id.job.batch).is_some_and(|at| Some(*at) < expiry);
             // The ledger is read to its end only after this.
             let has_ended = audit.is_some_and(|audit| *end + GLANCE < audit.at);
-            if lease.is_binding && lease.lacked_inputs && !done.is_slashed {
+            let is_excused = lease.lacked_inputs
+                && !self.was_calm(start.saturating_sub(EXCUSED_AFTER_TROUBLE)..*end);
+            if lease.is_binding && is_excused && !done.is_slashed {
                 log_watch::count("stakes: a lease was excused for missing inputs".into());
             } else if lease.is_binding && has_ended && !is_void {
                 ensure!(done.is_slashed, "{id}, which was claimed at {start:?}, cost no stake");
