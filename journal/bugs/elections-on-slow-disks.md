@@ -22,6 +22,8 @@ was overtaken. A fence of the boot gate waited for a new sync at every repeat, u
 - That doubling alone would do. With `old_disks`, a voter votes only once in a campaign, and all truces ended together. Two candidates then set out
   within one sync of each other, and split the votes 14 times in 60 s. The random wait ended that.
 - That the gate's calls should wait for as long as the peer answers pings. A round waits for every member, so one hung disk would have slowed each start. Not built.
+- That the random wait was enough. In seed 9000096, five of six nodes with `old_disks` split their votes in four terms running, and the longer truces kept them idle for 8 s.
+  Each later candidate had already granted the first one's pre-vote. So after a failed election a node now gives way to such a rival, for 300 ms and once in a term.
 
 **Measured,** on the simulated clock, from the fault to the next acknowledged write. Each is the worst of 30 tries, over which disks are slow, kills and freezes.
 

@@ -40,7 +40,11 @@ pub(crate) async fn pre_vote(
     node.truce.check_granting()?;
     let response = judge_pre_vote(node, raft, ballot).await?;
     // Raft may have been asked for a real vote first, and have waited for the disk since.
-    node.truce.check_granting().map(|()| response)
+    node.truce.check_granting()?;
+    if response.vote_granted {
+        node.truce.give_way();
+    }
+    Ok(response)
 }
 
 async fn judge_pre_vote(node: &Node, raft: &Raft, ballot: Ballot) -> Answer<VoteResponse<Types>> {

@@ -42,6 +42,8 @@ struct TruceState {
     term: u64,
     /// The terms in which this node has voted since one had a leader that committed an entry.
     elections: u32,
+    /// When it first granted a pre-vote after the latest of those.
+    gave_way: Option<Instant>,
 }
 
 impl TruceState {
@@ -77,6 +79,7 @@ impl Truce {
         let mut state = self.0.lock();
         if state.term < term {
             (state.term, state.elections) = (term, state.elections.saturating_add(1));
+            state.gave_way = None;
         }
     }
 
@@ -94,9 +97,21 @@ impl Truce {
         state.check(state.length())
     }
 
-    /// Whether it may count those of others.
+    /// Lets a rival that has this node's pre-vote go first, if an election has just failed. That holds
+    /// once in each term, so a rival that hears no answers holds nobody back for long.
+    pub(super) fn give_way(&self) {
+        let mut state = self.0.lock();
+        if state.elections > 0 {
+            state.gave_way.get_or_insert_with(Instant::now);
+        }
+    }
+
+    /// Whether it may ask for pre-votes, and count them.
     pub(crate) fn check_standing(&self) -> Answer<()> {
         let state = self.0.lock();
+        if state.gave_way.is_some_and(|it| it.elapsed() < state.first_length) {
+            return Err(Refusal::Electing);
+        }
         let spread = match state.elections {
             0 | 1 => Duration::ZERO,
             _ => state.length() - state.first_length + state.last_sync * SPREAD_SYNCS,
@@ -155,6 +170,18 @@ mod tests {
             sleep(Duration::from_millis(100)).await;
         }
         start.elapsed().as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn after_a_failed_election_a_node_gives_way_once_to_the_first_rival() {
+        let truce = Truce::new(&Config::new(NodeId(1), [].into(), 0));
+        for (term, gives_way) in [(0, false), (1, true), (1, false), (2, true)] {
+            truce.note_vote(term);
+            truce.give_way();
+            assert_eq!(truce.check_standing().is_err(), gives_way);
+            sleep(Duration::from_millis(300)).await;
+            assert!(truce.check_standing().is_ok());
+        }
     }
 
     #[tokio::test(start_paused = true)]

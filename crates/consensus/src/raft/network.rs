@@ -303,6 +303,8 @@ impl RaftNetworkV2<Types> for Link {
         ballot: VoteRequest<Types>,
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
+        // Others give way to a node that asks, so it asks only if it would stand.
+        sent(self.network.truce.check_standing())?;
         let applied = self.network.lineage.lock().clone();
         let response = self.canvass(Request::PreVote(ballot, applied), CONTROL_TIMEOUT).await?;
         self.network.seen_votes.lock().note(self.to.id, response.vote.leader_id);
