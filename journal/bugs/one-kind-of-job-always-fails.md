@@ -8,8 +8,15 @@
 The machine goes on with the other kinds.
 
 A first version barred a whole proof system only on settled slashes, so that no operator could cause that. But a slash settles at its lease's expiry. With one batch from each of 26 rollups, it lost 6 bonds, as many as with no guard.
-Waiting bonds now count too, but only for more work than the machine has proved, and only for 2 minutes.
+A second version counted waiting bonds too, and reported each decline as a failure. An independent model, testing it, had two rollups with one unprovable leaf each
+make every daemon decline a sound third, which was then shown as failing. One's own bad batch did the same.
 
-**Cost.** A declined offer lapses, which holds its job up and counts as a miss. A sound machine that meets two of a rollup's unprovable jobs declines their like until the bar ends or the batch is abandoned. A restart forgets the bars.
+Now every bar rests on a job that another machine has proved. The daemon asks about that (`session/verdicts.rs`), and so need not wait for the slash.
+Other waiting bonds count only for 2 minutes after such a failure. A decline is not reported, so no panel counts it as a failure.
+That alone lost 7, 17 and 5 bonds on leaves, merges and roots, since a job that is given back queues behind others. So after two failures the machine also waits 25 s for a verdict, at most once an hour for each kind.
+
+**Cost.** A declined offer lapses, which holds its job up and counts as a miss. So unprovable jobs can still hold up sound ones of their kind for those 25 s, which a very short window may not have.
+Each failed job, up to 8 at once, costs two reads a second for at most a lease's length. A restart forgets the bars.
 
 **Test.** `a_machine_that_fails_one_kind_of_job_soon_leaves_that_kind_to_others`, for leaves, merges and roots.
+`jobs_that_nobody_proves_keep_no_daemon_from_sound_work`, `jobs_that_nobody_has_proved_cause_one_short_wait_and_no_bar`.

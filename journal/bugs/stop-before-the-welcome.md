@@ -4,8 +4,11 @@
 
 **Cause.** An empty book counted as drained, though no coordinator had yet listed the leases. A signal a moment earlier, during the start, ended the process likewise.
 
-**Fix.** A session ends only after its welcome. If none comes within 20 s of the signal, it fails and says so. A signal during the start leaves that 5 s to finish, and then drains.
+**Fix.** A session ends only after its welcome. If none comes within 20 s of the signal, it fails and says so. A signal during the start leaves that 20 s to finish, and then drains.
+At first it left 5 s, and then exited with 0. An independent model, testing the fix, paused all coordinators for 7 s and lost the bond.
+An unanswered start now exits with 1, unless the daemon's home shows no earlier run.
 
 **Cost.** A daemon that has never reached the network takes up to 20 s to stop. A second signal ends that.
 
 **Test.** `a_daemon_that_is_stopped_as_it_restarts_finishes_its_lease_or_says_that_it_could_not`.
+`a_restarted_daemon_finds_its_network_without_its_url_or_says_that_leases_may_be_left`.

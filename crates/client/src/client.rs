@@ -55,6 +55,7 @@ impl Client {
         Builder {
             urls: urls.into_iter().map(|url| url.as_ref().into()).collect(),
             network: None,
+            resumed: None,
             connector: Connector::default(),
             patience: DEFAULT_PATIENCE,
             anchors: None,
@@ -153,6 +154,7 @@ impl fmt::Debug for Client {
 pub struct Builder {
     urls: Vec<String>,
     network: Option<NetworkId>,
+    resumed: Option<NetworkId>,
     connector: Connector,
     patience: Duration,
     anchors: Option<PathBuf>,
@@ -171,6 +173,12 @@ impl Builder {
     /// Without it, a new process can be told by former members that they never left.
     pub fn anchors(self, folder: PathBuf) -> Self {
         Self { anchors: Some(folder), ..self }
+    }
+
+    /// If the URLs are all down, asks the members of `network` that [`Builder::anchors`] has noted.
+    /// The URLs may serve another network by now, so this suits only work that was begun on this one.
+    pub fn resuming(self, network: NetworkId) -> Self {
+        Self { resumed: Some(network), ..self }
     }
 
     /// Connects through `dialer` instead of plain TCP.
@@ -208,8 +216,8 @@ impl Builder {
         }
         let seed = self.seed.unwrap_or_else(rand::random);
         let order_ids = SmallRng::seed_from_u64(self.order_id_seed.unwrap_or_else(rand::random));
-        let folder = self.anchors.as_ref().filter(|_| self.network.is_none());
-        let stand_ins = folder.and_then(|it| notes::members_beside(it, &urls)).unwrap_or_default();
+        let noted = |network| notes::members(self.anchors.as_ref()?, network);
+        let stand_ins = self.resumed.and_then(noted).unwrap_or_default();
         let transport = Arc::new(Transport::new(urls, self.connector, self.patience, seed));
         let mut chains = Chains::kept_in(self.anchors);
         if let Some(network) = self.network {

@@ -52,16 +52,10 @@ pub(crate) fn read_by_name(folder: &Path, network: NetworkId) -> Vec<Membership>
     paths(folder, network).filter_map(intact).collect()
 }
 
-/// The latest members of the network that has had a member at one of `urls`. None, if several have.
-pub(crate) fn members_beside(folder: &Path, urls: &[RpcUrl]) -> Option<Vec<RpcUrl>> {
-    let is_given = |member: &RpcUrl| urls.iter().any(|url| url.reaches(member));
-    let mut networks = fs::read_dir(folder).ok()?.flatten().filter_map(|network| {
-        let chains = read_by_name(folder, network.file_name().to_str()?.parse().ok()?);
-        let chain = chains.into_iter().max_by_key(|it| it.present().serial)?;
-        let has_url = proposals(&chain).into_iter().any(|era| urls_of(era).iter().any(is_given));
-        has_url.then(|| urls_of(chain.present()))
-    });
-    networks.next().filter(|_| networks.next().is_none())
+/// The members in the latest note of `network`.
+pub(crate) fn members(folder: &Path, network: NetworkId) -> Option<Vec<RpcUrl>> {
+    let chain = read_by_name(folder, network).into_iter().max_by_key(|it| it.present().serial)?;
+    Some(urls_of(chain.present()))
 }
 
 pub(crate) fn write(folder: &Path, genesis: &GenesisFile, chain: &Membership) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use coppice_client::Signer;
 use tokio_util::sync::CancellationToken;
@@ -27,6 +28,9 @@ pub struct Daemon {
 }
 
 impl Daemon {
+    /// How long a daemon that is leaving waits to learn of its leases. It outlasts three frozen gateways.
+    pub const STOP_PATIENCE: Duration = Duration::from_secs(20);
+
     /// A daemon that works for `signer`'s account, with its own key or its hot key. Daemons
     /// that share an account each need a name: see [`Signer::on_machine`].
     pub fn new(signer: Signer, executor: Arc<dyn Executor>, config: Config) -> Self {

@@ -32,6 +32,8 @@ pub(crate) struct NetworkOptions {
     #[arg(long, env = "COPPICE_TIMEOUT", value_name = "TIME", help_heading = "Network")]
     #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    #[arg(skip)]
+    resumed: Option<NetworkId>,
 }
 
 impl NetworkOptions {
@@ -46,6 +48,11 @@ impl NetworkOptions {
             self.rpc_url = urls.to_vec();
         }
         self.network = self.network.or(network);
+    }
+
+    /// See [`coppice_client::Builder::resuming`].
+    pub(crate) fn resume(&mut self, network: Option<NetworkId>) {
+        self.resumed = network;
     }
 
     pub(crate) fn urls(&self) -> Vec<String> {
@@ -71,6 +78,9 @@ impl NetworkOptions {
         builder = builder.anchors(self.notes_home().join("anchors"));
         if let Some(network) = self.network {
             builder = builder.network(network);
+        }
+        if let Some(network) = self.resumed {
+            builder = builder.resuming(network);
         }
         if let Some(roots) = &self.tls_roots {
             builder = builder.roots(roots.clone());

@@ -78,6 +78,24 @@ fn a_daemon_that_waits_at_its_start_heeds_a_signal() {
     assert_eq!(prover.stop(Signal::SIGTERM), Some(0));
 }
 
+#[test]
+fn a_restarted_daemon_finds_its_network_without_its_url_or_says_that_leases_may_be_left() {
+    let mut network = Network::start(3);
+    let owner = network.newcomer();
+    let run = format!("coppice prover run --stake 1000000 --rpc-url {}", network.urls[2]);
+    let first = owner.start(&run);
+    first.read_until("Proving for");
+    let notes = "ls ${COPPICE_HOME:-~/.coppice}/last-networks | grep -x '[0-9a-fx]*' || true";
+    eventually("its network is noted", || !owner.run(notes).is_empty());
+    drop((first, network.nodes.pop()));
+    owner.start(&run).read_until("Proving for");
+
+    network.nodes.clear();
+    let mut prover = owner.start(&format!("{run} --timeout 1s"));
+    eventually("its patience has run out", || prover.log().contains("still trying"));
+    assert_eq!(prover.stop(Signal::SIGTERM), Some(FAILED));
+}
+
 /// Makes a second of declared work into minutes of real hashing, so that no job gets finished.
 pub(crate) const HOPELESS: (&str, u64) = ("hashes_per_second", 10_000_000_000);
 

@@ -234,7 +234,8 @@ async fn a_client_with_one_url_finds_the_founders_again_while_that_one_is_down()
     let start = |down: &[usize], has_id: bool| {
         let line = Line::to(&stage, Duration::ZERO).without(down);
         let builder = Client::builder([member(0).rpc_url]).anchors(notes.path().into());
-        if has_id { builder.network(stage.nodes[0].genesis().id()) } else { builder }
+        let id = stage.nodes[0].genesis().id();
+        if has_id { builder.network(id) } else { builder.resuming(id) }
             .dialer(std::sync::Arc::new(line))
             .build()
             .unwrap()
@@ -246,4 +247,16 @@ async fn a_client_with_one_url_finds_the_founders_again_while_that_one_is_down()
             nonce
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_with_no_id_does_not_guess_which_network_a_silent_url_serves() {
+    let (stage, notes) = (Stage::new(3, 0, |_| {}).await, tempfile::tempdir().unwrap());
+    let start = |down: &[usize]| {
+        let line = std::sync::Arc::new(Line::to(&stage, Duration::ZERO).without(down));
+        let builder = Client::builder([member(0).rpc_url]).anchors(notes.path().into());
+        builder.dialer(line).build().unwrap()
+    };
+    start(&[]).agreed_nonce(stage.operator.address()).await.unwrap();
+    start(&[0]).network().await.unwrap_err();
 }

@@ -118,3 +118,22 @@ async fn a_machine_that_fails_one_kind_of_job_soon_leaves_that_kind_to_others() 
         assert!(tally.slashed > Amount::ZERO && tally.expired <= 3 && tally.won > 5, "{tally:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn jobs_that_nobody_proves_keep_no_daemon_from_sound_work() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    for name in ["one", "other"] {
+        let executor = Flawed::on(|job| job.lease.job.batch.rollup.to_string() != "sound");
+        let key = staked(&stage, name).await;
+        let daemon = daemon(Line::to(&stage, Duration::ZERO), &key, executor);
+        tokio::spawn(daemon.run(CancellationToken::new()));
+    }
+    let submit = |name| submit_to(&stage, name, (0, 1_000), transactions().bytes().clone());
+    for name in ["heron", "egret"] {
+        submit(name).await;
+    }
+    sleep(Duration::from_secs(60)).await;
+    let sound = submit("sound").await;
+    sleep(Duration::from_secs(50)).await;
+    assert!(!stage.nodes[0].reads.batch(sound).await.unwrap().record.is_open());
+}

@@ -4,9 +4,9 @@
 //! with no slash, or if the machine proves a job of that kind with as much work. Two strikes bar the
 //! kind for a time, and then it is tried again.
 //!
-//! Any operator can submit jobs that fail. So it takes jobs of two rollups to bar a whole proof system.
-//! And until their slashes show that others could prove them, the bar is short, and spares all jobs of
-//! a size that the machine has proved.
+//! Any operator can submit jobs that fail. So every bar rests on a job that another machine has proved,
+//! and it takes jobs of two rollups to bar a whole proof system. Without that evidence the machine only
+//! waits for it, briefly and seldom.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +21,10 @@ const SHORTEST_BAR: Duration = Duration::from_mins(2);
 const LONGEST_BAR: Duration = Duration::from_hours(24);
 /// A bar lasts so many times as long as its kind has been failing. That makes five tries on the first day.
 const BAR_FACTOR: u32 = 3;
+/// How long a kind is left alone on no evidence. Another machine has a turn at the failed jobs meanwhile.
+const WAIT_FOR_VERDICT: Duration = Duration::from_secs(25);
+/// So jobs that nobody can prove keep a machine from a kind for less than 1% of its time.
+const TIME_BETWEEN_WAITS: Duration = Duration::from_hours(1);
 /// How many kinds are remembered. Anybody can register more rollups.
 const MOST_KINDS: usize = 1_024;
 /// How many strikes are remembered of each. The first stays, since it says how long the kind has failed.
@@ -51,6 +55,8 @@ struct Record {
     /// Oldest first, and one for each job, since the market holds one bond for each prover and job.
     strikes: Vec<Strike>,
     used_at: Instant,
+    /// When the last wait for a verdict began.
+    waited_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +67,8 @@ struct Strike {
     failed_at: Instant,
     ran_out_of_time: bool,
     is_slashed: bool,
+    /// Whether the failure was this machine's own, since another has proved the job.
+    is_own_fault: bool,
 }
 
 fn kinds_of(Assignment { lease, task, .. }: &Assignment) -> impl Iterator<Item = Kind> + use<> {
@@ -73,11 +81,19 @@ fn kinds_of(Assignment { lease, task, .. }: &Assignment) -> impl Iterator<Item =
 }
 
 impl Record {
-    fn bars(&self, kind: Kind, offer: &Assignment, now: Instant) -> bool {
-        // A lease may just have been too short, until its slash shows otherwise.
+    /// Whether strikes count now though nobody has proved their jobs. Verdicts queue behind other work.
+    fn is_wary(&self, now: Instant) -> bool {
+        let is_fresh_fault = |it: &Strike| {
+            it.is_own_fault && !it.ran_out_of_time && now < it.failed_at + SHORTEST_BAR
+        };
+        self.waited_at.is_some_and(|at| now < at + WAIT_FOR_VERDICT)
+            || self.strikes.iter().any(is_fresh_fault)
+    }
+
+    fn bars(&self, kind: Kind, offer: &Assignment, now: Instant, is_wary: bool) -> bool {
         let counts = |it: &&Strike| {
-            it.is_slashed
-                || (!it.ran_out_of_time && (kind.rollup.is_some() || it.work > self.proved))
+            let is_alike = kind.rollup.is_some() || it.work > self.proved;
+            it.is_own_fault || (is_wary && !it.ran_out_of_time && is_alike)
         };
         let strikes = Vec::from_iter(self.strikes.iter().filter(counts));
         let [first, .., last] = strikes[..] else { return false };
@@ -89,9 +105,8 @@ impl Record {
         };
         let least = strikes.iter().map(|it| it.work).fold(first.work, Work::min);
         let may_fit = offer.work < least && offer.work <= self.proved.max(Work(least.0 / 2));
-        let may_grow = kind.rollup.is_some() || first.is_slashed;
-        let longest = if may_grow { LONGEST_BAR } else { SHORTEST_BAR };
-        let bar = ((last.failed_at - first.failed_at) * BAR_FACTOR).clamp(SHORTEST_BAR, longest);
+        let bar =
+            ((last.failed_at - first.failed_at) * BAR_FACTOR).clamp(SHORTEST_BAR, LONGEST_BAR);
         strikes[1..].iter().any(seconds_first) && !may_fit && now < last.failed_at + bar
     }
 
@@ -104,7 +119,7 @@ impl Record {
 impl Failures {
     pub(super) fn rules_out(&self, offer: &Assignment, now: Instant) -> bool {
         let records = || kinds_of(offer).filter_map(|kind| Some((kind, self.0.get(&kind)?)));
-        records().any(|(kind, record)| record.bars(kind, offer, now))
+        records().any(|(kind, record)| record.bars(kind, offer, now, record.is_wary(now)))
             && !records().any(|(_, record)| record.has_bond_on(offer))
     }
 
@@ -122,15 +137,35 @@ impl Failures {
         (began_at, failed_at): (Instant, Instant),
         ran_out_of_time: bool,
     ) {
-        let strike =
-            Strike { lease, work, began_at, failed_at, ran_out_of_time, is_slashed: false };
+        let strike = Strike {
+            lease,
+            work,
+            began_at,
+            failed_at,
+            ran_out_of_time,
+            is_slashed: false,
+            is_own_fault: false,
+        };
         for kind in kinds_of(job) {
-            let strikes = &mut self.record_mut(kind, failed_at).strikes;
+            let record = self.record_mut(kind, failed_at);
+            let strikes = &mut record.strikes;
             strikes.retain(|earlier| earlier.lease.job != lease.job);
             if strikes.len() == MOST_STRIKES {
                 strikes.remove(1);
             }
             strikes.push(strike);
+            if record.waited_at.is_none_or(|at| at + TIME_BETWEEN_WAITS <= failed_at)
+                && record.bars(kind, job, failed_at, true)
+            {
+                record.waited_at = Some(failed_at);
+            }
+        }
+    }
+
+    pub(super) fn proved_by_another(&mut self, lease: LeaseId) {
+        for strike in self.0.values_mut().flat_map(|record| &mut record.strikes) {
+            // A lease may just have been too short, until its slash shows otherwise.
+            strike.is_own_fault |= strike.lease == lease && !strike.ran_out_of_time;
         }
     }
 
@@ -138,6 +173,7 @@ impl Failures {
         for record in self.0.values_mut() {
             record.strikes.retain_mut(|strike| {
                 strike.is_slashed |= strike.lease == lease && is_slashed;
+                strike.is_own_fault |= strike.is_slashed;
                 strike.is_slashed || strike.lease != lease
             });
         }
@@ -150,7 +186,7 @@ impl Failures {
             let least_use = *least_use.expect("the map is full").0;
             self.0.remove(&least_use);
         }
-        let new = Record { proved: Work(0), strikes: Vec::new(), used_at: now };
+        let new = Record { proved: Work(0), strikes: Vec::new(), used_at: now, waited_at: None };
         let record = self.0.entry(kind).or_insert(new);
         record.used_at = now;
         record
@@ -166,14 +202,38 @@ mod tests {
         Assignment { lease, work, ..*crate::book::tests::offer(0) }
     }
 
+    fn fail_alone(failures: &mut Failures, job: &str, now: Instant) {
+        let job = offer(job, 700);
+        failures.failed(&job, (now, now), false);
+        failures.proved_by_another(job.lease);
+    }
+
+    #[test]
+    fn jobs_that_nobody_has_proved_cause_one_short_wait_and_no_bar() {
+        let (mut failures, now) = (Failures::default(), Instant::now());
+        let next = offer("heron/9/1.0", 700);
+        for job in ["heron/0/1.0", "heron/0/1.1", "egret/0/1.0"] {
+            failures.failed(&offer(job, 700), (now, now), false);
+        }
+        let now = now + WAIT_FOR_VERDICT;
+        for at in [now, now + SHORTEST_BAR] {
+            for job in ["heron/0/1.0", "heron/0/1.1", "egret/0/1.0"] {
+                failures.failed(&offer(job, 700), (at, at), false);
+            }
+            assert!(!failures.rules_out(&next, at));
+            fail_alone(&mut failures, "heron/1/1.0", at);
+            assert!(failures.rules_out(&next, at));
+        }
+    }
+
     #[test]
     fn a_bar_is_on_one_rollup_s_kind_and_size_and_grows_until_a_job_is_proved() {
         let (mut failures, mut now) = (Failures::default(), Instant::now());
         let next = offer("heron/9/1.0", 700);
-        failures.failed(&offer("heron/0/1.0", 700), (now, now), false);
+        fail_alone(&mut failures, "heron/0/1.0", now);
         for (batch, minutes) in [(1, 2), (2, 6), (3, 24)] {
             assert!(!failures.rules_out(&next, now));
-            failures.failed(&offer(&format!("heron/{batch}/1.0"), 700), (now, now), false);
+            fail_alone(&mut failures, &format!("heron/{batch}/1.0"), now);
             for (job, work) in [("heron/9/0.0", 700), ("heron/9/1.0", 350), ("egret/9/1.0", 700)] {
                 assert!(!failures.rules_out(&offer(job, work), now));
             }

@@ -144,7 +144,6 @@ impl RiskPolicy {
             DeclineReason::TooLargeToSend { .. } => Some(FailureCause::OutOfTime),
             // If every machine passed in silence, the operator would never be told.
             DeclineReason::TooLittleMemory => Some(FailureCause::OutOfMemory),
-            DeclineReason::KeepsFailing => Some(FailureCause::Other),
             DeclineReason::TooMuchAtRisk { bond, .. } if bond > self.risk.as_ref()?.limit => {
                 Some(FailureCause::BondTooHigh)
             }
@@ -300,6 +299,11 @@ impl RiskPolicy {
             let ran_out_of_time = cause.is_none_or(|cause| cause == FailureCause::OutOfTime);
             self.failures.failed(assignment, (now - job.age(), now), ran_out_of_time);
         }
+    }
+
+    /// Learns that another machine has proved the job which this one failed under `lease`.
+    pub(crate) fn proved_by_another(&mut self, lease: LeaseId) {
+        self.failures.proved_by_another(lease);
     }
 
     /// Whether the lease was long enough, so that a late proof means that this machine was cut off.

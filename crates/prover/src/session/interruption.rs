@@ -12,17 +12,14 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Session, endings};
 use crate::honest::is_early;
-use crate::{DaemonError, Step};
+use crate::{Daemon, DaemonError, Step};
 
 /// Enough for an election. A machine that is reclaimed may have only 10 s of notice.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// How long a daemon that is leaving waits to learn of its leases. It outlasts three frozen gateways.
-const WELCOME_PATIENCE: Duration = Duration::from_secs(20);
-
 pub(super) async fn patience_after(draining: &CancellationToken) {
     draining.cancelled().await;
-    sleep(WELCOME_PATIENCE).await;
+    sleep(Daemon::STOP_PATIENCE).await;
 }
 
 impl Session<'_> {

@@ -5,6 +5,7 @@ mod inputs;
 mod interruption;
 mod notices;
 mod offers;
+mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
@@ -71,6 +72,8 @@ pub(crate) struct Session<'a> {
     promises: Promises,
     looks: JoinSet<Finding>,
     audits: JoinSet<(Audit, Option<Statement>)>,
+    /// Each gives a failed lease, if another machine proves its job.
+    verdicts: JoinSet<Option<LeaseId>>,
     /// Only proving is ever aborted. A request runs until it is answered, even if a notice has
     /// ended its lease, because cutting it off would save the coordinator nothing.
     tasks: JoinSet<(LeaseId, Done)>,
@@ -113,6 +116,7 @@ impl<'a> Session<'a> {
             promises: Promises::default(),
             looks: JoinSet::new(),
             audits: JoinSet::new(),
+            verdicts: JoinSet::new(),
             tasks: JoinSet::new(),
             proving: BTreeMap::new(),
             unclaimed: BTreeSet::new(),
@@ -159,6 +163,11 @@ impl<'a> Session<'a> {
                 Some(Ok(finding)) = self.looks.join_next() => self.take_up_again(finding),
                 Some(Ok((audit, agreed))) = self.audits.join_next() => {
                     self.risk_policy.as_mut().expect("it began the audit").audited(audit, agreed);
+                }
+                Some(verdict) = self.verdicts.join_next() => {
+                    if let (Ok(Some(lease)), Some(risk_policy)) = (verdict, &mut self.risk_policy) {
+                        risk_policy.proved_by_another(lease);
+                    }
                 }
                 () = until(look_at) => {
                     let (signer, is_leaving) = (self.signer.clone(), self.book.is_drained());
@@ -357,6 +366,9 @@ impl<'a> Session<'a> {
             }
             let ran_on = |reason: &GaveUp| reason.cause == Some(FailureCause::OutOfTime);
             risk_policy.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));
+        }
+        if let (Some(job), Err(_)) = (&job, &proof) {
+            self.await_verdict(job.assignment());
         }
         match proof {
             Ok(proof) => {

@@ -1,5 +1,6 @@
 //! `coppice prover run`
 
+mod last_network;
 mod name;
 mod reporter;
 
@@ -12,6 +13,7 @@ use serde_json::json;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use self::last_network::LastNetwork;
 use self::name::Name;
 use self::reporter::Reporter;
 use super::settings::{FileOption, Settings, WorkOptions};
@@ -24,8 +26,8 @@ use crate::runtime::StopSignals;
 /// How often to ask why there is no work: for a probe, and for the log alone.
 const WATCHED_INTERVAL: Duration = Duration::from_secs(2);
 const USUAL_INTERVAL: Duration = Duration::from_secs(20);
-/// How long the start goes on after a signal. It outlasts an election.
-const START_PATIENCE: Duration = Duration::from_secs(5);
+/// The folder in a daemon's home for the inputs of its leases.
+const INPUTS: &str = "inputs";
 /// With the first, a port for each of 64 daemons on one host.
 const SPARE_METRICS_PORTS: u16 = 63;
 
@@ -69,12 +71,16 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     signing.network.fall_back_on(rpc_url, *network);
     let key = signing.keystore.unlock_at(&signing.keystore.path_or(keystore.as_deref())?)?;
     let home = signing.network.notes_home();
+    let has_run_before = [last_network::NOTES, INPUTS].iter().any(|it| home.join(it).exists());
+    let last_network = LastNetwork::at(&home, signing.network.urls());
+    signing.network.resume(last_network.read());
     let signer = signing.signer_with(key, *owner)?.with_conditions(settings.conditions()?);
     let (account, client) = (signer.account(), signer.client().clone());
     let (mut signals, slots) = (StopSignals::listen_as_daemon()?, settings.slots.unwrap_or(1));
     let (reporter, mut interval) = (Arc::new(Reporter::default()), USUAL_INTERVAL);
     let start = async {
         let genesis = until_answered(|| client.genesis()).await?;
+        last_network.note(genesis.id());
         tokio::spawn(client.clone().follow_membership());
         let catalog = until_answered(|| settings.catalog(&client)).await?;
         Outcome::Ok(match settings.machine {
@@ -84,6 +90,9 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     };
     let shutdown = CancellationToken::new();
     let Some(started) = start_unless_signalled(start, &mut signals, &shutdown).await else {
+        if has_run_before {
+            return Err(DaemonError::Unanswered.into());
+        }
         return sign_off("before the network answered", &reporter, output);
     };
     let (genesis, catalog, mut name) = started?;
@@ -105,7 +114,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         output.print_event(&start, text);
         let signer = signer.clone().on_machine(machine);
         let watch = reporter.keep_up(&client, signer.machine(), interval);
-        let inputs = format!("inputs/{network}/{account}-{machine}");
+        let inputs = format!("{INPUTS}/{network}/{account}-{machine}");
         let daemon = Daemon::new(signer, executor.clone(), Config { slots, stake_target: *stake })
             .with_caution(Caution { max_at_risk: *max_at_risk, paces: settings.paces.clone() })
             .keeping_inputs_in(home.join(inputs))
@@ -146,7 +155,7 @@ async fn start_unless_signalled<T>(
     let stop = async {
         signals.next().await;
         shutdown.cancel();
-        _ = timeout(START_PATIENCE, signals.next()).await;
+        _ = timeout(Daemon::STOP_PATIENCE, signals.next()).await;
     };
     tokio::select! {
         started = start => Some(started),
