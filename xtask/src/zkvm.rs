@@ -54,7 +54,8 @@ pub(crate) fn check(root: &Path, chosen: &[&str]) -> Result<()> {
 
 /// The backends' lock files also list the dependencies of Coppice's own crates, and must follow them.
 pub(crate) fn refresh_locks(root: &Path) -> Result<()> {
-    ["backends/plonky2", SHARED, OPENVM, EVM].into_iter().try_for_each(|home| {
+    let homes = ["backends/plonky2", SHARED, MERGE, COUNTER, OPENVM, EVM, EVM_GUEST, HOSTILE_GUEST];
+    homes.into_iter().try_for_each(|home| {
         run(cargo(root, home, "metadata --format-version 1").stdout(Stdio::null()))
     })
 }
