@@ -17,3 +17,16 @@
 **Left.** A forger still escapes through a lying gateway, or if a fault delays the verdicts by more than that head start, or silences their authors for 2 s.
 
 **Test.** `a_forgery_is_slashed_though_its_job_is_given_back_during_the_check`.
+
+## Two escapes needed no fault
+
+**Found by** an independent model, testing the fix on real processes.
+
+| how it showed | cause | fix |
+|---|---|---|
+| With one quick checker and two slow ones, 8 of 8 forgeries escaped | After its head start the quick one cleared the give-back. With a member that lacked the proof, that was a majority | One that has found a forgery falls silent, and never clears |
+| With three forgeries at once and checks of 2.5 s, 17 of 24 escaped | A backend's group is reported after 2 s, and only the prover's resend gathered the verdicts | A holder sends such a proof round itself once it finds it forged |
+
+**Cost.** Each holder may send a slowly checked forgery round once more.
+
+**Tests.** `a_quick_checker_that_has_found_a_forgery_does_not_outvote_a_slow_one`. The simulated stage has no backends, so the second escape has only the outside case `forgeries_given_back pair`.

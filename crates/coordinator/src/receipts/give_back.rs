@@ -4,6 +4,7 @@
 //! lease for nothing. Its gateway therefore passes it on, and proposes it once a majority has *cleared* it.
 //! A coordinator clears it if it holds no proof of that lease that may be forged, and puts off the check of
 //! any that comes later. Two majorities share a member, so no forgery that a majority had first is lost.
+//! One that has found a forgery never clears it, but falls silent once its verdict has had a head start.
 //!
 //! Each coordinator gives a receipt either way, so the wait makes no give-back late. Silence holds none up
 //! for longer than [`PATIENCE`].
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::ReceiptJournal;
 use crate::peers::Topic;
+use crate::replica::Clearance;
 
 /// How long a peer has to catch up with the gateway, and to answer it. A check is put off for as long.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -104,12 +106,15 @@ impl ReceiptJournal {
             self.tasks.spawn(async move { receipts.write_memo(&request, now).await });
         }
         let give_up_at = Instant::now() + CHECK_PATIENCE;
-        while !self.replica.holdings.lock().clear_give_back(prover, lease, now, PATIENCE) {
-            if Instant::now() >= give_up_at {
-                return Some(false);
+        loop {
+            let clearance =
+                self.replica.holdings.lock().clear_give_back(prover, lease, now, PATIENCE);
+            match clearance {
+                Clearance::Given => return Some(true),
+                Clearance::LeftToOthers => return None,
+                Clearance::HeldUp if Instant::now() >= give_up_at => return Some(false),
+                Clearance::HeldUp => sleep(POLL_INTERVAL).await,
             }
-            sleep(POLL_INTERVAL).await;
         }
-        Some(true)
     }
 }

@@ -39,6 +39,16 @@ impl Opinion {
     }
 }
 
+/// What one coordinator says to a give-back. Of several proofs, the one that is last in this list decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Clearance {
+    Given,
+    /// It knows of a forgery, whose head start is over. Slower checkers may still agree.
+    LeftToOthers,
+    /// A verdict that calls a proof forged may still be on its way.
+    HeldUp,
+}
+
 /// What this node remembers of a request that may be sent to it again.
 #[derive(Debug, Default)]
 pub(crate) struct Docket {
@@ -131,14 +141,14 @@ impl Docket {
         *time
     }
 
-    /// Whether a give-back must wait for this proof: a verdict that calls it forged may still be on its way.
-    pub(super) fn holds_up_give_back(&self) -> bool {
+    /// What this proof means for a give-back of its lease.
+    pub(super) fn clearance(&self) -> Clearance {
+        let known_for = || self.known_forged_at.lock().get_or_insert_with(Instant::now).elapsed();
         match self.validity() {
-            Some(true) => false,
-            Some(false) => {
-                self.known_forged_at.lock().get_or_insert_with(Instant::now).elapsed() < HEAD_START
-            }
-            None => !self.is_unchecked(false),
+            Some(false) if known_for() < HEAD_START => Clearance::HeldUp,
+            Some(false) => Clearance::LeftToOthers,
+            None if !self.is_unchecked(false) => Clearance::HeldUp,
+            Some(true) | None => Clearance::Given,
         }
     }
 

@@ -13,7 +13,7 @@ use crate::storage::{Body, Content};
 const READ_AT_ONCE: usize = 8;
 
 impl Queues {
-    /// Offers each proof that this node holds to every member, once, if its last call comes.
+    /// Offers each proof that this node holds to every member, once, if its [occasion](super::widening::Occasion) comes.
     pub(crate) async fn make_last_calls(&self) {
         let (examiner, memory) = (&*self.examiner, &Budget::default());
         let offer = |(sealed, request): (_, Request)| async move {

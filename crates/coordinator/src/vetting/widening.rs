@@ -98,9 +98,18 @@ impl Widening {
     }
 }
 
-/// The placed proofs that this node has taken in and the log has not decided, by their requests' digests.
+/// The proofs that this node may have to send round, until the log decides them. By their requests' digests.
 #[derive(Default)]
-pub(crate) struct Undecided(Mutex<BTreeMap<Digest, Held>>);
+pub(crate) struct Undecided(Mutex<BTreeMap<(Digest, Occasion), Held>>);
+
+/// When a holder sends a proof round.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Occasion {
+    /// It is a placed proof.
+    LastCall,
+    /// Its group did not wait for its check. A forger will not send it again.
+    FoundForged,
+}
 
 struct Held {
     /// Nothing once this node has offered the proof to every member.
@@ -110,8 +119,13 @@ struct Held {
 }
 
 impl Undecided {
-    pub(super) fn note(&self, Case { sealed, request, .. }: &Case, docket: &Arc<Docket>) {
-        self.0.lock().entry(request.digest()).or_insert_with(|| Held {
+    pub(super) fn note(
+        &self,
+        Case { sealed, request, .. }: &Case,
+        docket: &Arc<Docket>,
+        occasion: Occasion,
+    ) {
+        self.0.lock().entry((request.digest(), occasion)).or_insert_with(|| Held {
             request: Some((sealed.clone(), request.clone())),
             docket: Arc::downgrade(docket),
             since: Instant::now(),
@@ -124,10 +138,12 @@ impl Undecided {
 
     pub(super) fn take_due(&self, market: &Market) -> Vec<(SignedRequest, Request)> {
         let mut due = Vec::new();
-        self.0.lock().retain(|_, held| {
+        self.0.lock().retain(|&(_, occasion), held| {
             let docket = held.docket.upgrade().filter(|docket| !docket.accepted.is_cancelled());
             let Some(docket) = docket else { return false };
-            if held.since.elapsed() >= INTERVAL && docket.validity() != Some(false) {
+            if occasion == Occasion::FoundForged {
+                due.extend(held.request.take_if(|_| docket.validity() == Some(false)));
+            } else if held.since.elapsed() >= INTERVAL && docket.validity() != Some(false) {
                 due.extend(held.request.take_if(|(_, it)| time_to_last_call(it, market).is_zero()));
             }
             true

@@ -16,20 +16,36 @@ fn report_on(held: &Assignment) -> GiveBack {
     GiveBack { lease: held.lease, terms: None, cause: FailureCause::Other, objection: None }
 }
 
+/// Delivers junk to the first node, gives the job back at the `gateway`, and expects a slash.
+async fn forge_and_give_back(stage: &Stage, gateway: usize) {
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let junk = vec![7; PROOF_BYTES as usize].into();
+    let give_back = async {
+        sleep(SECOND / 4).await;
+        stage.nodes[gateway].writes.send(stage.sign(&prover, report_on(&leases[0]))).await
+    };
+    let (_, answer) = tokio::join!(stage.deliver(0, &prover, leases[0].lease, junk), give_back);
+    let outcome = outcome(&stage, 0, &leases[0]).await;
+    assert!(matches!(outcome, LeaseOutcome::Forged { .. }), "{outcome:?} by node {gateway}");
+    assert!(answer.is_err());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_forgery_is_slashed_though_its_job_is_given_back_during_the_check() {
     for (check, gateway) in [SECOND / 2, SECOND * 5].into_iter().cycle().zip(0..5) {
         let stage = Stage::with_checks_of(check, 5, 0, |_| {}).await;
-        let (prover, leases) = stage.lease_leaves("prover").await;
-        let junk = vec![7; PROOF_BYTES as usize].into();
-        let give_back = async {
-            sleep(SECOND / 4).await;
-            stage.nodes[gateway].writes.send(stage.sign(&prover, report_on(&leases[0]))).await
-        };
-        let (_, answer) = tokio::join!(stage.deliver(0, &prover, leases[0].lease, junk), give_back);
-        let outcome = outcome(&stage, 0, &leases[0]).await;
-        assert!(matches!(outcome, LeaseOutcome::Forged { .. }), "{outcome:?} by node {gateway}");
-        assert!(answer.is_err());
+        forge_and_give_back(&stage, gateway).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quick_checker_that_has_found_a_forgery_does_not_outvote_a_slow_one() {
+    for gateway in 0..3 {
+        let mut stage = Stage::with_checks_of(SECOND * 5, 3, 0, |_| {}).await;
+        stage.check_time = SECOND;
+        stage.restart(0, false).await;
+        sleep(SECOND * 20).await;
+        forge_and_give_back(&stage, gateway).await;
     }
 }
 

@@ -13,7 +13,7 @@ use coppice_protocol::log::Request;
 use tokio::time::Instant;
 
 use super::{Holding, Holdings};
-use crate::replica::{Docket, Replica};
+use crate::replica::{Clearance, Docket, Replica};
 
 /// A request that was here before its deadline, or seemed so when it came.
 pub(crate) struct Received {
@@ -128,16 +128,17 @@ impl Holdings {
         lease: LeaseId,
         now: LeaseTime,
         pause: Duration,
-    ) -> bool {
-        let may_be_forged = |held: &Holding| {
-            held.arrived.is_some() && held.expires_at >= now && held.docket.holds_up_give_back()
-        };
-        let is_clear = self.accounts.get(&prover).is_none_or(|account| {
+    ) -> Clearance {
+        let strictest = self.accounts.get(&prover).and_then(|account| {
             let requests = account.deliveries.get(&lease).into_iter().flat_map(|it| &it.all);
-            !requests.filter_map(|it| account.holdings.get(it)).any(may_be_forged)
+            let proofs = requests.filter_map(|it| account.holdings.get(it));
+            let held = proofs.filter(|it| it.arrived.is_some() && it.expires_at >= now);
+            held.map(|it| it.docket.clearance()).max()
         });
-        self.cleared.extend(is_clear.then(|| (lease, Instant::now() + pause)));
-        is_clear
+        let clearance = strictest.unwrap_or(Clearance::Given);
+        self.cleared
+            .extend((clearance == Clearance::Given).then(|| (lease, Instant::now() + pause)));
+        clearance
     }
 
     pub(super) fn find_mut(&mut self, request: &Request) -> Option<&mut Holding> {
