@@ -1,6 +1,6 @@
 # A member that missed a change can start the old era with restored machines
 
-**This is fixed for restored files, and open for restored images of disks.** It was known, but its test had been changed to assert the fork. An independent model, reading the tests, noticed that.
+**This is open for restored images of disks, and for the restored files of a removed member.** It was known, but its test had been changed to assert the fork. An independent model, reading the tests, noticed that.
 
 **How it shows.** Three founders grow to five while node 0 is away. The other two are restored, the newcomers are cut off, and node 0 returns. All three founders answer each other, and serve old state.
 Only two of five disks are old, though all five nodes have failed in some way.
@@ -11,6 +11,9 @@ Only two of five disks are old, though all five nodes have failed in some way.
 A node whose seal is a copy needs [an assurance](../../docs/recovery.md#assurances), unless every other member says that its own is a copy too. All the members of an era of three or more are never a minority.
 
 **Cost.** If most members are restored or moved with their anchors, but not all, and no half of the members is running, they wait for `coppice coordinator resume`. Each seal takes one more sync.
+
+**A gap in the fix.** An independent model, testing it, replaced one of three founders, grew to five, and restored all three founders' files. They forked in 4 runs of 4: with a new key, the limit on growth no longer holds.
+To demand an assurance of every copy would close that. But the runbook's restore of a whole network would then need a person, so it is not built. `copies_of_two_founders_do_not_start_their_era_with_a_copy_of_a_removed_one` is expected to fail.
 
 ## Why no fix covers an image
 

@@ -13,3 +13,5 @@ This is [the limit of a node that is cut off](thief-outlasts-the-cut.md), one st
 At first the test replayed the seed. Every change to a node deals the seeds anew, and that seed soon stopped showing the bug. So the test now stages each step:
 a node on an empty disk gets its gate's answers but no entries, is cut off while another member is removed, and then hears only the thief of that member's key.
 The node itself need not be removed, as it was in the seed.
+
+At `c9f83217`, seed 32000219 broke `one_history`. A node that had missed two changes followed a stolen, removed key, and then called its own log a fork. It looks like this bug, but was not traced further.

@@ -201,6 +201,26 @@ async fn copies_of_two_founders_do_not_start_their_era_with_a_third_that_missed_
     }
 }
 
+// Known issue: all the members of an era start it again when they are restored, though one has been removed and the rest are a minority.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves")]
+async fn copies_of_two_founders_do_not_start_their_era_with_a_copy_of_a_removed_one() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = [0, 1, 2].map(|node| (node, stage.back_up_machine(node)));
+    for node in 3..6 {
+        stage.start(node).await;
+    }
+    stage.agree_by(&[0, 1], &[0, 1, 3, 4, 5]).await;
+    stage.until_anchored_at(1, &[0, 1, 3, 4, 5]).await;
+
+    stage.all_behave(&[0, 1, 2, 3, 4, 5], CutOff);
+    for (node, backup) in backups {
+        stage.restore_files(node, backup).await;
+    }
+    sleep(LONG_SILENCE).await;
+    stage.assert_stopped(&[0, 1, 2]).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn copies_of_a_minority_or_of_every_member_need_no_operator_after_a_power_cut() {
     for copies in [1, 3] {
