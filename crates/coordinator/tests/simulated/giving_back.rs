@@ -25,7 +25,7 @@ async fn forge_and_give_back(stage: &Stage, gateway: usize) {
         stage.nodes[gateway].writes.send(stage.sign(&prover, report_on(&leases[0]))).await
     };
     let (_, answer) = tokio::join!(stage.deliver(0, &prover, leases[0].lease, junk), give_back);
-    let outcome = outcome(&stage, 0, &leases[0]).await;
+    let outcome = outcome(stage, 0, &leases[0]).await;
     assert!(matches!(outcome, LeaseOutcome::Forged { .. }), "{outcome:?} by node {gateway}");
     assert!(answer.is_err());
 }

@@ -77,7 +77,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let signer = signing.signer_with(key, *owner)?.with_conditions(settings.conditions()?);
     let (account, client) = (signer.account(), signer.client().clone());
     let (mut signals, slots) = (StopSignals::listen_as_daemon()?, settings.slots.unwrap_or(1));
-    let (reporter, mut interval) = (Arc::new(Reporter::default()), USUAL_INTERVAL);
+    let reporter = Arc::new(Reporter::default());
     let start = async {
         let genesis = until_answered(|| client.genesis()).await?;
         last_network.note(genesis.id());
@@ -96,12 +96,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         return sign_off("before the network answered", &reporter, output);
     };
     let (genesis, catalog, mut name) = started?;
-
-    if let Some(address) = settings.metrics_listen {
-        let listener = metrics::listen(address, spare_ports).await?;
-        tokio::spawn(coppice_telemetry::serve(listener, reporter.clone()));
-        interval = WATCHED_INTERVAL;
-    }
+    let interval = serve_metrics(&settings, spare_ports, &reporter).await?;
 
     let systems = settings.systems(&catalog)?;
     reporter.watch(&systems);
@@ -137,6 +132,18 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         }
     }
     sign_off("with no lease open", &reporter, output)
+}
+
+/// Serves the metrics, if the `settings` name a port. Gives the interval at which to refresh the report.
+async fn serve_metrics(
+    settings: &Settings,
+    spare_ports: u16,
+    reporter: &Arc<Reporter>,
+) -> Outcome<Duration> {
+    let Some(address) = settings.metrics_listen else { return Ok(USUAL_INTERVAL) };
+    let listener = metrics::listen(address, spare_ports).await?;
+    tokio::spawn(coppice_telemetry::serve(listener, reporter.clone()));
+    Ok(WATCHED_INTERVAL)
 }
 
 fn sign_off(how: &str, reporter: &Reporter, output: Output) -> Outcome {
