@@ -20,3 +20,5 @@ Each failed job, up to 8 at once, costs two reads a second for at most a lease's
 
 **Test.** `a_machine_that_fails_one_kind_of_job_soon_leaves_that_kind_to_others`, for leaves, merges and roots.
 `jobs_that_nobody_proves_keep_no_daemon_from_sound_work`, `jobs_that_nobody_has_proved_cause_one_short_wait_and_no_bar`.
+
+The demand for evidence has a price. Six daemons that shared a backend's bug for 100 s lost 40 and 44 bonds in two runs, and 17 and 16 without it.

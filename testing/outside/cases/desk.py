@@ -195,6 +195,17 @@ class Desk(Council):
         return "--plan", self.file("plan.json", [json.dumps(dict(leaves=[leaf]))]), self.file("pay.txt", ["pay"])
 
 
+async def next_offer(prover):
+    async with asyncio.timeout(60):
+        while not (offers := (await prover.call("GetProver", pb.AccountQuery(address=prover.address))).answer.assignments):
+            await asyncio.sleep(0.01)
+    return offers[0]
+
+
+def announce(prover, slots, system="stand-in"):
+    return prover.call("Send", prover.sign(announce=dict(serial=int(time.time() * 1000), slots=slots, systems=[system])))
+
+
 class Witnessed:
     """The rollup osprey, whose leaves have witnesses. Make it before the network is up."""
 

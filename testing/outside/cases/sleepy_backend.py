@@ -24,6 +24,7 @@ def seal(task):
 
 def describe(batch):
     data, ends, leaves, work = batch.transactions, [0], 2**batch.profile.depth, costs(batch.profile)[1]
+    work = 20000 if b"HEAVYHEAVY" in data else work
     while (at := ends[-1]) < len(data):
         ends.append(at + 4 + int.from_bytes(data[at : at + 4], "big"))
     manifest = pb.Manifest(start=batch.start, transaction_count=len(ends) - 1, leaf_work_ms=work, merge_work_ms=max(1, work // 2))
@@ -58,6 +59,7 @@ def handle(kind, call, cancel):
             return dict(manifest=describe(call))
         case "prove_leaf" | "merge":
             size, work, _ = costs(call.task.profile)
+            work = 20000 if b"HEAVYHEAVY" in call.SerializeToString() else work
             is_cancelled = cancel.wait(work / (1000 if kind == "prove_leaf" else 2000) * random.uniform(0.85, 1))
             return dict(cancelled={}) if is_cancelled else dict(proof=seal(call.task).ljust(size, b"\1"))
         case "check":
