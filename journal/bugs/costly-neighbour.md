@@ -34,5 +34,5 @@ or else a rollup that starts very long jobs would take every check for minutes. 
 
 **Test.** `neither_short_jobs_nor_long_ones_take_the_other_s_checks`.
 
-**Open.** A second tester, an independent model too, made the other rollup late again in 2 runs of 2 (`flood_with_a_heavy_tail`). Release 0.2.0 was only just late, in one run.
+**Open.** A second tester, an independent model too, made the other rollup late again in 2 runs of 2 (`flood_with_a_heavy_tail`). Release 0.2.0 was only just late, in one run. The case held in a third run, on idler cores.
 By reading, the job time comes from a rollup's newest batch, while its leases belong to the oldest.
