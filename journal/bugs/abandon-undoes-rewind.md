@@ -20,7 +20,7 @@ Looking only at the first abandoned batch is not enough: a later one may have re
 **Cost.** A signer makes one or two more reads for its first batch of each epoch after the first. In a debug build against one node, `batch abandon`
 took 0.35 s for one batch and 0.65 s for 100. The refusal took 0.35 s and 0.50 s. A plain submission takes 0.35 s.
 
-**Limit.** A client that calls the API itself is protected only if it names its starts, as the Python example does. `AbandonReceipt` has no start: `Rollup.state` has it.
+**Limit.** A client that calls the API itself was not protected until [the market took the guard over](raw-client-on-the-dead-fork.md). `AbandonReceipt` has no start: `Rollup.state` has it.
 
 **Test.** `after_a_rewind_is_abandoned_the_next_batch_must_name_its_start`, `a_batch_is_admitted_only_on_the_start_that_it_expects`,
 `an_expected_start_is_an_action_that_an_older_coordinator_cannot_take_for_a_submission`.

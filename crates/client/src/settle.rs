@@ -128,7 +128,7 @@ fn lasts(refusal: RefusalCode) -> bool {
         EmptyBatch | BadMembers | OwnerOnly => true,
         // Its chance has gone for good.
         NonceConflict | OrderAltered | BatchConflict | WrongEpoch | AlreadyFinal => true,
-        RollupExists | StaleConsent | StaleAbandon | Retired => true,
+        RollupExists | StaleConsent | StaleAbandon | Retired | StartNeeded => true,
         // The reason has always held, so no look has ever let the request be signed.
         NonceGap | SequenceGap | NothingToAbandon | UnknownRollup | BadRewind => true,
         NotCoordinator => true,

@@ -160,6 +160,11 @@ pub enum Refusal {
     UnknownHotKey(Address),
     #[error("{0} has not been offered to this account; ask its operator to offer it")]
     NotOffered(RollupName),
+    #[error(
+        "an abandon has undone a rewind, so the batch would start from the state {state}, on the fork \
+         that you had left; rewind again, or name that state as the batch's start"
+    )]
+    StartNeeded { state: State },
 }
 
 /// How bonds keep stake from leaving.

@@ -26,7 +26,7 @@ impl Market {
         &self,
         signed: &Signed<Submission>,
     ) -> Result<Preview<BatchTask>, Refusal> {
-        let Submission { batch: id, data, rewind, tree, .. } = signed.request;
+        let Submission { batch: id, data, tree, .. } = signed.request;
         let rollup = self.find_own_rollup(signed, id.rollup)?;
         if rollup.has_passed(id) {
             let batch = rollup.find_batch(id).ok_or(Refusal::Forgotten)?;
@@ -45,7 +45,7 @@ impl Market {
         self.check_size_and_backlog(rollup, data.size)?;
         self.check_stated_funds(signed, &BatchContents::LEAST)?;
         self.backpressure.check_space(Space::Ample)?;
-        let start = start_of_next_batch(rollup, rewind)?;
+        let start = start_of_next_batch(rollup, &signed.request)?;
         Refusal::check_start(signed.request.start, start)?;
         Ok(Preview::Vet(BatchTask { rollup: id.rollup, profile, tree, start }))
     }
@@ -223,8 +223,13 @@ pub(crate) fn profile_of_batch(registered: &Profile, chosen: Option<Tree>) -> (P
 }
 
 /// The end state of a final batch is in history, so the verdicts vouch for it: see [`Rewind`].
-fn start_of_next_batch(rollup: &Rollup, rewind: Option<Rewind>) -> Result<State, Refusal> {
-    match rewind {
+/// Once an abandon has undone a rewind, only the operator knows which fork it means.
+fn start_of_next_batch(rollup: &Rollup, submission: &Submission) -> Result<State, Refusal> {
+    let is_in_doubt = rollup.undone.is_some_and(|undone| undone.rewind.is_some());
+    match submission.rewind {
+        None if is_in_doubt && submission.start.is_none() => {
+            Err(Refusal::StartNeeded { state: rollup.state })
+        }
         None => Ok(rollup.state),
         Some(Rewind { after: None, state }) if state == rollup.registration.start => Ok(state),
         Some(Rewind { after: Some(batch), state }) if batch < rollup.next_final => Ok(state),

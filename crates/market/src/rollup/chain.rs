@@ -60,7 +60,9 @@ impl Rollups {
         rollup.abandoned.extend(ids.iter().copied().zip(batches.values().cloned()));
         // An earlier abandon took later batches.
         let rewind = batches.values().filter_map(|it| it.record.admission.rewind).next_back();
-        rollup.undone = rollup.undone.map(|it| Undone { rewind: it.rewind.or(rewind) });
+        if rewind.is_some() && rollup.undone.is_none_or(|earlier| earlier.rewind.is_none()) {
+            rollup.undone = Some(Undone { rewind });
+        }
         let last_open = rollup.batches.range(rollup.next_final..).next_back();
         rollup.state = last_open.map_or(rollup.final_state, |(_, it)| it.record.admission.end);
         (rollup.next_sequence, rollup.epoch) = (from, Epoch(rollup.epoch.0 + 1));

@@ -26,6 +26,12 @@ impl World {
         self.market.rollup(kestrel(0).rollup).expect("it is registered")
     }
 
+    fn submit_on(&mut self, start: State) -> Answer {
+        let mut submission = self.submission(self.kestrel().next_batch(), "on a named fork");
+        submission.signed.request.start = Some(start);
+        self.apply(Command::Submit(submission))
+    }
+
     fn submit_from(&mut self, after: Option<u64>, state: State) -> Answer {
         let mut submission = self.submission(self.kestrel().next_batch(), "after a reorganisation");
         submission.signed.request.rewind = Some(Rewind { after: after.map(Sequence), state });
@@ -208,7 +214,7 @@ fn a_rollup_knows_the_undone_rewind_until_its_next_batch() {
         world.abandon(from).unwrap();
         assert_eq!(world.kestrel().undone, Some(Undone { rewind }));
     }
-    admission(world.submit(in_epoch(3, 0)));
+    assert_eq!(admission(world.submit_on(State(Digest::ZERO))).batch, in_epoch(3, 0));
     assert_eq!(world.kestrel().undone, Some(Undone { rewind: None }));
 }
 
@@ -227,4 +233,25 @@ fn a_batch_is_admitted_only_on_the_start_that_it_expects() {
     let second = admission(submit(Some(first.end)));
     assert_eq!([Some(first.end), None].map(|start| admission(submit(start))), [second; 2]);
     assert_eq!(refused(submit(Some(first.start))), RefusalCode::BatchConflict);
+}
+
+#[test]
+fn after_an_undone_rewind_no_batch_is_admitted_until_it_names_its_fork() {
+    for (stays, later_batches) in [(true, 0), (false, 0), (true, 1), (false, 1)] {
+        let mut world = World::new(Policy::Timeout, 0);
+        world.join(ADA, 1);
+        let orphan = admission(world.submit(kestrel(0)));
+        world.prove_everything(ADA);
+        admission(world.submit_from(None, orphan.start));
+        (0..later_batches).for_each(|_| _ = admission(world.submit(kestrel(2))));
+        (1..=1 + later_batches).rev().for_each(|from| _ = world.abandon(from).unwrap());
+
+        let answer = world.submit(world.kestrel().next_batch());
+        assert_eq!(<&str>::from(refused(answer)), "start_needed");
+        match stays {
+            true => admission(world.submit_on(orphan.end)),
+            false => admission(world.submit_from(None, orphan.start)),
+        };
+        admission(world.submit(world.kestrel().next_batch()));
+    }
 }

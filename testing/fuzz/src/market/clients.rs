@@ -147,7 +147,7 @@ impl Clients {
             data,
             sealed_at: self.market().now(),
             rewind: None,
-            start: None,
+            start: rollup.undone.and_then(|it| it.rewind).map(|_| rollup.state),
             tree: None,
             max_fee: None,
         };
