@@ -9,7 +9,7 @@
 //! | who reports it | what follows |
 //! |---|---|
 //! | one member | every member becomes a holder of the inputs, and so tries to get them |
-//! | a majority | the inputs are *missing*: no lease that is held while those reports count is slashed for its time |
+//! | a majority | the inputs are *missing*: no lease that they may have kept from its proof is slashed for its time |
 //! | a majority, for [`SLASH_DELAYS_TO_LOSE`] slash delays without a break | they are *lost*: the batch is failing |
 //!
 //! Leases stay open, and the job is still offered. A prover may have read the inputs already, and a
@@ -20,7 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use coppice_proof::{Address, JobId};
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchChange, Blob, Failing, FailureCause, LeaseTime, Market, Span};
+use crate::lease::Phase;
+use crate::{BatchChange, Blob, Failing, FailureCause, LeaseId, LeaseTime, Market, Span, Term};
 
 /// A member repeats its report this often.
 const REPORT_INTERVAL: Span = Span::seconds(5);
@@ -88,6 +89,18 @@ impl Market {
         let batch = self.rollups.find_batch(job.batch);
         let missing = batch.and_then(|batch| batch.missing_inputs.get(&job.position));
         missing.is_some_and(|missing| start < missing.excused_until)
+    }
+
+    /// Whether missing inputs excuse a lease that has brought no proof. Nobody knows how much time they
+    /// took from a prover that says that it lacked some. A silent one is excused only if they came back
+    /// too late for the job. Otherwise it had the time to deliver, or else to give the job back.
+    pub(crate) fn is_excused_by_missing_inputs(&self, id: LeaseId, term: Term) -> bool {
+        let (_, lease) = self.rollups.find_lease(id).expect("the lease is being settled");
+        let to_spare = match lease.phase {
+            Phase::GivenBack { .. } => Span::ZERO,
+            _ => lease.time_allowed - lease.time_to_due() - self.rules.lease_allowance,
+        };
+        self.has_missed_inputs_since(id.job, term.claimed_at + to_spare)
     }
 
     pub(super) fn note_missing_inputs(

@@ -50,7 +50,7 @@ fn holders(world: &World) -> Vec<Address> {
     COORDINATORS.into_iter().filter(holds).collect()
 }
 
-fn report_missing(world: &mut World, members: &[Address], job: JobId) {
+pub(crate) fn report_missing(world: &mut World, members: &[Address], job: JobId) {
     for &coordinator in members {
         let (signed_at, rates, abstentions) = (world.market.lease_time(), Vec::new(), Vec::new());
         let checkup =

@@ -3,6 +3,7 @@
 use coppice_market::*;
 use coppice_proof::{Position, Settings};
 
+use crate::long_proofs::report_missing;
 use crate::punctual::is_slashed;
 use crate::world::*;
 
@@ -68,4 +69,39 @@ fn a_merge_is_excused_for_a_short_child_and_not_for_its_batch_s_data() {
     assert_eq!(children[0].task.statement.job.position, Position::leaf(0));
     assert!(!is_slashed_without(world, &merge, children[0].blob));
     assert!(is_slashed_without(held_at(1).0, &merge, Blob::of(b"transactions")));
+}
+
+/// Ada has a lease of ten times its job. Her inputs are missing at one moment, so long `before` it expires.
+fn with_a_moment_s_outage(before: Span) -> (World, Assignment) {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    world.announce(ADA, 0).unwrap();
+    assert!(before < lease.time_allowed);
+    world.wait(lease.time_allowed - before);
+    report_missing(&mut world, &COORDINATORS, lease.lease.job);
+    world.wait(before - Span::seconds(3));
+    (world, lease)
+}
+
+#[test]
+fn missing_inputs_excuse_no_silence_if_they_were_back_in_time_for_the_job() {
+    for (before, is_excused) in [(120, false), (60, false), (30, true), (4, true)] {
+        let (mut world, lease) = with_a_moment_s_outage(Span::seconds(before));
+        world.wait(Span::seconds(20));
+        assert_eq!(is_slashed(&world, &lease), !is_excused, "{before} s before the expiry");
+    }
+}
+
+#[test]
+fn they_excuse_a_prover_that_says_that_it_ran_out_of_time_whenever_they_came_back() {
+    let (mut world, lease) = with_a_moment_s_outage(Span::seconds(120));
+    let cause = FailureCause::OutOfTime;
+    let report = GiveBack { lease: lease.lease, terms: None, cause, objection: None };
+    world.apply(Command::GiveBack(signed(ADA, report))).unwrap();
+    world.join(BEN, 1);
+    world.prove_everything(BEN);
+    world.wait(Span::seconds(20));
+    assert_eq!(world.outcome(&lease), Some(LeaseOutcome::GivenBack));
 }
