@@ -1,8 +1,8 @@
 //! *Objections*: a prover has run a leaf of a rollup's own program, and says why it cannot be proved.
 //!
 //! Coordinators run no program, so an operator can state anything, and can write a program that runs
-//! only for a friend. An objection therefore costs no stake and no miss, even if another prover then
-//! proves the leaf. It costs only offers of that one rollup:
+//! only for a friend. An objection therefore costs no stake, even if another prover then
+//! proves the leaf. It is a miss only on a lease that is overdue. Otherwise it costs only offers of that one rollup:
 //!
 //! | while the leaf is | the objector gets no job of |
 //! |---|---|
@@ -111,13 +111,14 @@ impl Objections {
 impl Market {
     /// Ends a lease whose prover has objected in time.
     pub(crate) fn object(&mut self, id: LeaseId, cause: FailureCause, reason: FailureReason) {
-        let &mut Lease { prover, machine, phase, .. } = self.rollups.lease_mut(id);
+        let &mut Lease { prover, machine, phase, time_allowed, .. } = self.rollups.lease_mut(id);
         if phase == Phase::Lapsed {
             self.unpause(prover, machine);
         }
         self.end_lease(id, LeaseOutcome::GivenBack, None);
-        // A rival may have won while the objection was kept out of the log.
-        if !self.rollups.batch(id.job.batch).needs_proof(id.job.position) {
+        // An overdue lease outlasts a rival's win. Its objection is overruled as it comes.
+        if let Some(proof) = self.rollups.batch(id.job.batch).proof(id.job.position) {
+            self.overrule(id.job, prover, proof.prover, time_allowed);
             return self.job_changed(id.job);
         }
         // Every machine of the account would reject the same inputs. One may have more memory.
@@ -149,12 +150,16 @@ impl Market {
         let by_leaf = &mut self.rollups.batch_mut(job.batch).objections.by_leaf;
         let overruled = by_leaf.remove(&job.position).unwrap_or_default();
         for prover in overruled.causes.keys().copied() {
-            let suspension = if prover == winner { Span::ZERO } else { time_allowed };
-            self.scheduler.overrule(job, self.provers.get(prover).number(), suspension);
+            self.overrule(job, prover, winner, time_allowed);
             // The batch's panel may have counted this objection.
             self.panels.close(job.batch);
         }
         self.convene_for_objections(job.batch);
+    }
+
+    fn overrule(&mut self, job: JobId, objector: Address, winner: Address, time_allowed: Span) {
+        let suspension = if objector == winner { Span::ZERO } else { time_allowed };
+        self.scheduler.overrule(job, self.provers.get(objector).number(), suspension);
     }
 
     /// Whether the batch's objections call for a panel, and it has none. Between commands that is never so.

@@ -180,3 +180,22 @@ fn the_free_quarter_of_the_time_to_due_runs_from_the_claim() {
         assert_eq!(world.outcome(&offer) == Some(LeaseOutcome::GivenBack), is_free, "{eighths}");
     }
 }
+
+#[test]
+fn a_claim_around_the_due_time_has_its_free_quarter_too() {
+    for after_due in [Span::ZERO, Span::seconds(5)] {
+        let mut world = World::with_program_and_tree(0);
+        world.upload_program(1).unwrap();
+        world.join(ADA, 1);
+        world.submit(kestrel(0)).unwrap();
+        let offer = world.offer_to(ADA);
+        let renewal = Claim { is_renewal: true, extra_time: Some(WINDOW), ..Claim::from(&offer) };
+        world.apply(Command::Claim(signed(ADA, renewal))).unwrap();
+        let due_at = world.market.attempts(offer.lease.job).unwrap().open[0].due_at;
+        world.wait(due_at - offer.offered_at + after_due - Span(250));
+        world.claim(&offer).unwrap();
+        world.wait(Span::seconds(1));
+        give_back(&mut world, &offer).unwrap();
+        assert_eq!(world.outcome(&offer), Some(LeaseOutcome::GivenBack));
+    }
+}

@@ -114,7 +114,7 @@ fn an_objector_still_works_for_earlier_batches_and_other_rollups() {
 }
 
 #[test]
-fn an_objection_is_free_though_a_friend_proves_the_leaf_unless_a_claimed_lease_is_overdue() {
+fn an_objection_is_free_though_a_friend_proves_the_leaf_but_for_a_miss_on_an_overdue_lease() {
     for (is_claimed, is_overdue) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut world = with_a_program(0);
         join(&mut world, ADA);
@@ -135,7 +135,7 @@ fn an_objection_is_free_though_a_friend_proves_the_leaf_unless_a_claimed_lease_i
         let is_free = !(is_claimed && is_overdue);
         assert_eq!(
             (world.slashes().is_empty(), reliability(&world, ADA) == 1_000),
-            (is_free, is_free)
+            (true, is_free)
         );
     }
 }
@@ -306,4 +306,24 @@ fn a_farm_whose_willing_machine_has_stopped_is_silent_though_its_others_run() {
     play(&mut world, &[ADA], &farms, 30);
     let changes = [BatchChange::Admitted, BatchChange::Objected, BatchChange::Final];
     assert_eq!(world.story(), changes.map(|change| (change, 0)));
+}
+
+#[test]
+fn an_objection_at_the_last_moment_saves_the_bond_and_suspends_its_prover_though_a_rival_has_won() {
+    let mut world = with_a_program(0);
+    join(&mut world, ADA);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    join(&mut world, BEN);
+    play(&mut world, &[], &[BEN], lease.time_allowed.0 / 1_000 - 1);
+    assert!(world.story().contains(&(BatchChange::Final, 0)));
+    object(&mut world, &lease, OutOfMemory).unwrap();
+
+    start(&mut world, BEN, 0);
+    world.submit(kestrel(1)).unwrap();
+    play(&mut world, &[], &[ADA], lease.time_allowed.0 / 1_000 - 1);
+    assert!(world.slashes().is_empty());
+    assert!(offers_to(&world, ADA) == 1 && reliability(&world, ADA) < 1_000);
+    play(&mut world, &[], &[ADA], 5);
+    assert!(world.story().contains(&(BatchChange::Final, 1)));
 }

@@ -67,6 +67,8 @@ struct Stream {
     /// The batches that are open or final, by number.
     chain: Vec<Admission>,
     finalized: u64,
+    /// Whether a batch that rewound has been abandoned since the last admission.
+    is_fork_in_doubt: bool,
 }
 
 impl Stories {
@@ -159,7 +161,9 @@ impl Stories {
         let stream = self.rollups.get_mut(&rollup).expect("it had a batch");
         assert!(from.0 >= stream.finalized && epoch == stream.epoch);
         let is_abandoned = |it: &Admission| self.abandoned.contains_key(&it.batch);
-        assert!(stream.chain.split_off(from.0 as usize).iter().all(is_abandoned));
+        let cut = stream.chain.split_off(from.0 as usize);
+        assert!(cut.iter().all(is_abandoned));
+        stream.is_fork_in_doubt |= cut.iter().any(|it| it.rewind.is_some());
         assert!(!stream.chain.iter().any(is_abandoned));
         stream.epoch.0 += 1;
     }
@@ -177,6 +181,7 @@ impl Stories {
         );
         let start = lease.term.map_or(lease.offered_at, |term| term.claimed_at);
         let (elapsed, to_due) = (before.lease_time() - start, lease.due_at - start);
+        let to_due = to_due.max((lease.due_at - lease.offered_at).scaled(1, 2));
         if report.request.cause == FailureCause::OutOfTime && !self.given_back.contains_key(&id) {
             self.out_of_time.insert(id);
         }
@@ -184,7 +189,7 @@ impl Stories {
         let objects = report.request.objection.is_some()
             && has_program
             && id.job.position.is_leaf()
-            && elapsed < to_due;
+            && lease.term.is_none_or(|term| before.lease_time() < term.expires_at);
         self.given_back
             .entry(id)
             .or_insert(objects || lease.term.is_none() || elapsed.0 <= to_due.0 / 4);
@@ -378,6 +383,8 @@ impl Stories {
                 };
                 assert!(is_sound, "{batch} starts from neither the last state nor a final one");
                 assert!(vetted.signed.request.start.is_none_or(|expected| expected == start));
+                let names_its_fork = rewind.is_some() || vetted.signed.request.start.is_some();
+                assert!(!std::mem::take(&mut stream.is_fork_in_doubt) || names_its_fork);
                 stream.chain.push(event.batch.admission);
                 self.deadlines.insert(batch, deadline);
             }
