@@ -185,3 +185,32 @@ fn a_batch_that_was_signed_under_other_terms_has_expired() {
     let admitted = submit(&mut world, seen + 1).unwrap();
     assert_eq!(submit(&mut world, seen), Ok(admitted), "a repeat is answered");
 }
+
+#[test]
+fn estimates_wait_for_the_open_batches_of_the_former_proof_system() {
+    let (mut world, long) = (World::new(Policy::Race, 0), coppice_proof::Work(300_000));
+    world.join_only(BEN, other_system());
+    let mut first = world.submission(kestrel(0), "a long job");
+    first.finding.manifest.leaves[0].work = long;
+    world.apply(Command::Submit(first)).unwrap();
+    world.set_terms(1, moved()).unwrap();
+    world.admit(kestrel(1));
+    let query = QuoteQuery::new(kestrel(0).rollup, 10);
+    let query = QuoteQuery { leaf_work: Some(LEAF), merge_work: Some(MERGE), ..query };
+    let estimates = |World { market, .. }: &World| {
+        let [first, second] = [0, 1].map(|it| market.batch(kestrel(it)).unwrap().estimate);
+        [first, second, market.quote(&query).unwrap().estimate]
+    };
+    assert_eq!(estimates(&world), [None; 3], "nobody runs the former system");
+
+    world.join_only(ADA, system());
+    assert!(estimates(&world)[0] > Some(world.market.now() + Span(long.0 / 2)));
+    assert!(estimates(&world).is_sorted(), "{:?}", estimates(&world));
+
+    let amendment = world.market.rulebook().propose(vec![Change::SuspendSystem(system())]);
+    let consent = AmendmentConsent { amendment, signed_at: world.market.lease_time() };
+    for &member in &COORDINATORS[..3] {
+        world.apply(Command::Amend(signed(member, consent.clone()))).unwrap();
+    }
+    assert_eq!(estimates(&world), [None; 3], "the former system is suspended");
+}
