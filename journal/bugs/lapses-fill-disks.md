@@ -22,8 +22,7 @@ A run of them is a gap in the job's attempts, which a reader skips by one search
 | A ration that never refills | It would in the end idle that prover |
 | One record for each run | The numbers on both sides of the gap say as much. Offers end out of order, so the market would have to keep every open run |
 
-**What is open.** A lease that is claimed and given back at once is free too, and an acknowledged claim is promised to be in history. So only the ration bounds those.
-This is a known issue, and `so_does_one_that_claims_each_offer_and_gives_it_back_at_once` is expected to fail.
+**What it left open.** A lease that is claimed and given back at once was free too: see [a later entry](wasted-claims-fill-disks.md).
 
 **Test.** `a_prover_that_lets_offers_lapse_day_and_night_pays_or_leaves_no_more_records`, `a_run_of_unclaimed_offers_is_a_gap_beyond_the_paid_attempts`,
 `offers_that_lapse_again_and_again_are_rationed_and_the_rest_ends` and `so_are_offers_that_are_given_back_at_once`.

@@ -19,6 +19,9 @@ A start can take minutes, so a crowd of accounts could still keep every process 
 for a start. Those that wait never take a node's last thread: a further call is told to try again. With a bounded number of processes this cannot
 be avoided, since only a checker can tell a newcomer's poison from a newcomer's good proof.
 
+Nor can a crash be priced. A slash needs a verdict, and a checker that dies of a valid proof leaves the same abstentions as one that dies of junk. To hold the stake longer instead
+would only slow a crowd's turnover, and would break `unbonding_delay` for the honest prover whose proof met the backend's bug.
+
 A batch's sender is [its rollup](batch-held-for-another-rollup.md).
 
 **Cost.** A coordinator runs three processes for each backend instead of two, and up to nine under load. At most eight provers' proofs are checked at once.

@@ -40,3 +40,6 @@ bytes are the same even if the owner signs anew, and every node sees the same in
 can always leave, and a batch is refused for the backlog only while that is full. So the second does too. To remember
 refusals would also let a key with no money take memory on every node, without end. An abandon differs on both counts,
 and [is remembered](refused-abandon.md). `a_refused_order_with_no_expiry_cannot_be_sent_again_by_somebody_else` shows the limit.
+
+Two more remedies were weighed for release 0.3.0. To demand an expiry would refuse every request of release 0.1.0, and of each program that leaves that optional field out, as the manual allows.
+To imply one from the first refusal needs that memory, and would bar the owner for good: its next try has the same bytes, and such a program can sign no others under that nonce.

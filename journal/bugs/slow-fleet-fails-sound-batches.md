@@ -35,19 +35,8 @@ In a fleet of one slot, overtime keeps other rollups waiting.
 - In an idle fleet one endless job got three quarters of the slots for hours, and a newcomer that needed under half was late.
   Now it gets about half. `endless_jobs_that_had_the_fleet_to_themselves_make_no_newcomer_late`
 
-**What is still open.** Where there are few slots for overtime, a minority of stallers can hold them all, window after window, for a bond each time. That is so in a small fleet
-that serves another rollup too, and under `timeout` and `duplicate`. An operator's endless jobs can hold them as well. The slow job is then late, and is not shown as failing.
-`no_minority_keeps_a_hard_job_from_its_overtime_beside_another_rollup` is expected to fail. Giving each member only one turn would bound the wait, but the job would still be late.
-
-Under `timeout` and `duplicate` a job has only one or two leases at a time, so a panel's members take their whole windows in turn. With a window of ten minutes and 100 provers,
-an endless job is reported after 8 hours under `timeout` and 5 under `duplicate`, against 70 minutes under `race`. With 30 stallers it takes 22 and 11 hours, against 75 minutes.
-It is reported in the end, but its batch is long late by then. A fix would let the members' overtime run side by side, which those policies forbid.
-`an_endless_job_is_failing_within_ten_windows_under_every_policy`, `stallers_do_not_hide_an_endless_job_for_long_under_timeout` and
-`stallers_do_not_hide_an_endless_job_for_long_under_duplicate` are expected to fail.
-
-Overtime is capped by the size of the fleet and not by its rollup's share, and a lease that was granted is never cut short. Beside seven busy rollups, one endless job holds 4 of 16 slots
-where its share is 2. If it had the fleet to itself at first it holds 9, for up to its own window. Capping it at the share would leave a sound slow job fewer slots still.
-`an_endless_job_holds_only_its_share_of_a_busy_fleet` and `an_endless_job_that_had_the_fleet_to_itself_goes_back_to_its_share` are expected to fail.
+**What it left open.** Stallers could hold all the slots for overtime, an endless job could hold more than its share, and without races a panel's members took their windows in turn:
+8 hours under `timeout` and 5 under `duplicate`, or 22 and 11 beside 30 stallers. [A later entry](overtime-by-share.md) has those.
 
 **Limits beside it.** A job that needs more than 16 times its time to due, and more than a whole window too, is shown as failing. Nothing else could ever show an endless one.
 

@@ -6,7 +6,7 @@
 //! A member that cannot get the parts says so, which is a report of the root's
 //! [missing inputs](super::missing_inputs).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_proof::{Address, BatchId, JobId, RollupName};
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,13 @@ impl Market {
             if !self.custodians.contains_key(&batch.id()) {
                 self.custodians.insert(batch.id(), Custodians::default());
             }
+        }
+    }
+
+    /// Under a new quorum, verdicts that were too few may be a majority's.
+    pub(crate) fn recount_custody(&mut self) {
+        for rollup in BTreeSet::from_iter(self.custodians.keys().map(|batch| batch.rollup)) {
+            self.finalize_agreed(rollup);
         }
     }
 

@@ -73,7 +73,7 @@ impl Panels {
         scheduler: &Scheduler,
         policy: Policy,
     ) -> Option<(Offer, Address)> {
-        self.requeue_where_there_is_room(rollups, policy);
+        self.requeue_where_there_is_room(rollups);
         while let Some(&(prover, system)) = self.queue.woken.first() {
             let holder = provers.get(prover);
             let idle = holder.indexes().find(|&machine| holder.is_idle(machine, system));
@@ -110,8 +110,9 @@ impl Panels {
                 if has_the_job {
                     seat.ask();
                     self.job_changed(id.job(position));
-                } else if batch.may_offer(position, prover, machine, provers, scheduler, policy)
-                    && let Some(offer) = terms()
+                } else if let Some(offer) = terms()
+                    && let policy = policy.for_lease(offer.is_longest)
+                    && batch.may_offer(position, prover, machine, provers, scheduler, policy)
                 {
                     seat.ask();
                     return Some((offer, prover));
@@ -124,11 +125,11 @@ impl Panels {
         None
     }
 
-    fn requeue_where_there_is_room(&mut self, rollups: &Rollups, policy: Policy) {
+    fn requeue_where_there_is_room(&mut self, rollups: &Rollups) {
         while let Some(id) = self.queue.woken_panels.pop_first() {
             let panel = self.open.get_mut(&id).expect("a woken panel is open");
             let contest = rollups.batch(id).contest(panel.position).expect("it has been reported");
-            if contest.has_room(policy) {
+            if contest.has_room(Policy::Race) {
                 let seats = panel.seats.iter_mut();
                 for seat in seats.filter(|it| matches!(it.turn, Turn::NeedsRoom | Turn::Barred)) {
                     seat.turn = Turn::NeedsSlot;
@@ -170,7 +171,8 @@ mod tests {
             let announce = |prover: &mut Prover, scheduler: &mut Scheduler| {
                 Some(prover.announce(said, Digest::ZERO, Voice::Owner, scheduler))
             };
-            let prover = provers.update(ada, |_| true, &mut scheduler, announce);
+            let prover =
+                provers.update(ada, Default::default(), |_| true, &mut scheduler, announce);
             panels.prover_changed(ada, prover, Amount(1));
             assert_eq!((panels.queue.woken.len(), panels.queue.woken_panels.len()), (1, 0));
             assert_eq!(panels.next_offer(&rollups, &provers, &scheduler, policy), None);

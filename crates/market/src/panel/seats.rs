@@ -25,7 +25,7 @@
 //! - or the panel's patience has run out, and only its pleas keep it from a verdict.
 //!
 //! So a minority can neither put a verdict off by pleading, nor keep the time from a job by giving
-//! another cause.
+//! another cause. A member that another job keeps in overtime is silent only as to the verdict.
 
 use coppice_pages::PagedMap;
 use coppice_proof::{Address, Position, SystemName};
@@ -35,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use super::lottery::{Lottery, Weight};
 use crate::batch::Contest;
 use crate::provers::Provers;
+use crate::rollup::Rollups;
 use crate::{Amount, FailureCause, LeaseTime, Policy, Span};
 
 /// The reports that are needed from members drawn by stake, and from members drawn by head.
@@ -107,6 +108,27 @@ pub(super) enum Turn {
     Barred,
     /// None of its machines is willing to take the job. While that lasts it counts for nothing.
     Unwilling,
+}
+
+/// The provers, as far as they could be asked about one batch.
+#[derive(Clone, Copy)]
+pub(super) struct Candidates<'a> {
+    pub provers: &'a Provers,
+    pub rollups: &'a Rollups,
+    pub system: SystemName,
+    pub requirements: Requirements,
+    /// A machine that has been out of service from before this time has gone for good.
+    pub since: LeaseTime,
+}
+
+impl Candidates<'_> {
+    fn is_willing(self, prover: Address) -> bool {
+        self.provers.get(prover).is_willing(self.system, self.requirements, self.since)
+    }
+
+    fn is_in_overtime(self, prover: Address) -> bool {
+        self.provers.get(prover).works_only_overtime(self.rollups)
+    }
 }
 
 pub(super) enum Finding {
@@ -198,7 +220,7 @@ impl Panel {
         now: LeaseTime,
         patience: Span,
         policy: Policy,
-        is_willing: impl Fn(Address) -> bool,
+        candidates: Candidates<'_>,
     ) {
         let is_full = !contest.has_room(policy) || self.overtime > Span::ZERO;
         for seat in &mut self.seats {
@@ -213,7 +235,7 @@ impl Panel {
                 Turn::Asked => {
                     seat.awaited_until = seat.awaited_until.min(due_at.unwrap_or_default())
                 }
-                _ if !is_willing(seat.prover) => seat.pass_over(),
+                _ if !candidates.is_willing(seat.prover) => seat.pass_over(),
                 // Nor must a change of its conditions.
                 Turn::Unwilling => seat.turn = Turn::Barred,
                 Turn::NeedsRoom if is_full => seat.awaited_until = now + turn(patience),
@@ -226,8 +248,7 @@ impl Panel {
     pub(super) fn deliberate(
         &mut self,
         lottery: &mut Lottery,
-        provers: &Provers,
-        requirements: Requirements,
+        candidates: Candidates<'_>,
         now: LeaseTime,
         patience: Span,
     ) -> Finding {
@@ -238,7 +259,7 @@ impl Panel {
             return Finding::Undecided;
         }
         let patient_until = *self.began_at.get_or_insert(now) + patience;
-        let Some(roll) = self.fill_vacancies(lottery, provers, requirements, now, patience) else {
+        let Some(roll) = self.fill_vacancies(lottery, candidates, now, patience) else {
             return Finding::NotBefore(now);
         };
 
@@ -261,7 +282,7 @@ impl Panel {
                 } else if do_most_plead && self.grant_overtime() {
                     Finding::Undecided
                 } else {
-                    self.deliberate(lottery, provers, requirements, now, patience)
+                    self.deliberate(lottery, candidates, now, patience)
                 }
             }
             _ if now < patient_until => Finding::NotBefore(patient_until),
@@ -276,31 +297,34 @@ impl Panel {
     fn fill_vacancies(
         &mut self,
         lottery: &mut Lottery,
-        provers: &Provers,
-        requirements: Requirements,
+        candidates: Candidates<'_>,
         now: LeaseTime,
         patience: Span,
     ) -> Option<Roll> {
         let mut roll = Roll::default();
-        self.seats.iter().for_each(|seat| self.count(seat, now, &mut roll));
+        self.seats.iter().for_each(|seat| self.count(seat, candidates, now, &mut roll));
         for _ in 0..MOST_DRAWS {
             let seated = self.seats.iter().map(|seat| seat.number);
             let vacancy = roll.vacancy().filter(|_| roll.may_await_more());
-            let drawn =
-                vacancy.and_then(|by| lottery.draw(self.system, requirements.needs, by, seated));
+            let drawn = vacancy.and_then(|by| {
+                lottery.draw(self.system, candidates.requirements.needs, by, seated)
+            });
             let Some((drawn_by, number)) = vacancy.zip(drawn) else { return Some(roll) };
             let mut seat = Seat {
                 number,
-                prover: provers.address(number).expect("only provers are in the lottery"),
+                prover: candidates
+                    .provers
+                    .address(number)
+                    .expect("only provers are in the lottery"),
                 stake: lottery.stake(self.system, number),
                 drawn_by,
                 turn: Turn::NeedsSlot,
                 awaited_until: now + turn(patience),
             };
-            if !provers.get(seat.prover).is_willing(self.system, requirements) {
+            if !candidates.is_willing(seat.prover) {
                 seat.pass_over();
             }
-            self.count(&seat, now, &mut roll);
+            self.count(&seat, candidates, now, &mut roll);
             self.seats.push(seat);
         }
         None
@@ -335,11 +359,12 @@ impl Panel {
         self.reports.get(&seat.prover).filter(counts)
     }
 
-    fn count(&self, seat: &Seat, now: LeaseTime, roll: &mut Roll) {
+    fn count(&self, seat: &Seat, candidates: Candidates<'_>, now: LeaseTime, roll: &mut Roll) {
         match self.report(seat) {
             Some(_) => roll.reported.add(seat),
             None if seat.turn == Turn::Unwilling => {}
             None if self.is_awaited(seat, now) => roll.awaited.add(seat),
+            None if !self.has_heard_enough && candidates.is_in_overtime(seat.prover) => {}
             None => roll.silent.add(seat),
         }
     }

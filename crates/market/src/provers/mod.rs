@@ -92,6 +92,7 @@ impl Provers {
     pub(crate) fn update(
         &mut self,
         address: Address,
+        now: LeaseTime,
         bondable: impl Fn(&Prover) -> bool,
         scheduler: &mut Scheduler,
         change: impl FnOnce(&mut Prover, &mut Scheduler) -> Option<u16>,
@@ -104,6 +105,7 @@ impl Provers {
             |prover: &Prover| (prover.solvent, prover.stuck_leases(), prover.waste.is_resting);
         let before = gates(prover);
         let machine = change(prover, scheduler);
+        machine.into_iter().for_each(|index| prover.machine_mut(index).note_service(now));
         prover.solvent = bondable(prover);
 
         let all = if gates(prover) == before { 0 } else { prover.machines.len() as u16 };

@@ -10,9 +10,16 @@ use crate::rollup::Rollups;
 use crate::{Amount, FarmSize, LeaseTime, ProverView, Rules, WaitingBond};
 
 impl Prover {
-    /// When the oldest of the leases that lock its bonds was offered.
+    /// When its oldest open offer or lease was made. Even for one that has lapsed, a forgery may be under a check.
     pub(crate) fn oldest_offer(&self, rollups: &Rollups) -> Option<LeaseTime> {
-        self.bonds.iter().filter_map(|&id| Some(rollups.find_lease(id).ok()?.1.offered_at)).min()
+        let open = self.bonds.iter().chain(self.machines.iter().flat_map(|it| &it.lapsed));
+        open.filter_map(|&id| Some(rollups.find_lease(id).ok()?.1.offered_at)).min()
+    }
+
+    /// Whether it holds a job, and all that it holds are on overtime.
+    pub(crate) fn works_only_overtime(&self, rollups: &Rollups) -> bool {
+        let leases = self.bonds.iter().filter_map(|&id| Some(rollups.find_lease(id).ok()?.1));
+        self.slots.busy > 0 && leases.filter(|it| it.phase.takes_a_slot()).all(|it| it.is_overtime)
     }
 
     /// What it would lose if every offer and lease that locks a bond ended in a forgery.

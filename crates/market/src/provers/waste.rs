@@ -3,7 +3,8 @@
 //! An offer that lapses or is given back costs its prover nothing. A batch's handling fee pays for
 //! the records of the first attempts at each job. The rest are rationed by stake: a prover that goes
 //! over its ration *rests*, and none of its machines gets an offer meanwhile. Of those later
-//! attempts, history keeps only the ones that were claimed or that ended in another way.
+//! attempts, history keeps only the ones that were claimed or that ended in another way. An account
+//! has a number of records for wasted claims. Beyond that it is as if it had not claimed.
 
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
@@ -14,12 +15,17 @@ use crate::{Amount, LeaseOutcome, LeaseRecord, LeaseTime, Market, Pot, Rules, Sp
 const OFFERS_PER_LIFETIME: u64 = 20;
 /// For how many lifetimes of an offer a ration is saved up.
 const LIFETIMES_SAVED: u64 = 30;
+/// How many of an account's wasted claims history keeps, and one more for each job that it has won.
+/// They take 64 KiB, for which the fee of the transfer that opened the account pays.
+const RECORDED_CLAIMS: u64 = 1_024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Waste {
     /// When its ration will have made up for all that it has wasted.
     even_at: LeaseTime,
     pub(super) is_resting: bool,
+    /// How many of its wasted claims history has.
+    recorded_claims: u64,
 }
 
 impl Waste {
@@ -60,11 +66,14 @@ impl LeaseRecord {
 
 impl Market {
     /// Counts a lease that has ended against its prover's ration, if nobody has paid for its record.
-    pub(crate) fn count_waste(&mut self, record: &LeaseRecord) {
+    pub(crate) fn count_waste(&mut self, record: &mut LeaseRecord) {
         let prover = record.prover;
         if record.is_waste() {
             let mut waste = self.provers.get(prover).waste;
             waste.add(self.ledger.amount(Pot::Stake(prover)), self.clock.lease_time(), &self.rules);
+            let allowed = RECORDED_CLAIMS + self.provers.tally(prover).won;
+            record.term.take_if(|_| waste.recorded_claims >= allowed);
+            waste.recorded_claims += u64::from(record.is_kept());
             self.set_waste(prover, waste);
         }
     }

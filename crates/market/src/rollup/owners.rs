@@ -3,21 +3,20 @@
 //! So a mistyped address loses no rollup, and nobody is given one unasked. Open batches go on, and
 //! what is left of each one's escrow goes back to the account that paid it.
 
+use coppice_pages::PagedSet;
 use coppice_proof::{Address, RollupName};
 use serde::{Deserialize, Serialize};
 
 use super::{Rollup, Rollups};
 use crate::Refusal;
 
-/// How many former operators a rollup remembers. It bounds the rollup's state.
-const MAX_FORMER: usize = 8;
-
 /// A rollup's operators, other than the present one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Succession {
     pub offered_to: Option<Address>,
-    /// The latest first. They may repeat their requests, and upload what those have named.
-    former: Vec<Address>,
+    /// They may repeat their requests, and upload what those have named. Each has burnt an order's fee
+    /// for its offer, as much as a new account does.
+    former: PagedSet<Address>,
     /// The operator's next nonce after it last accepted the rollup, or changed its terms.
     terms_nonce: u64,
 }
@@ -57,8 +56,6 @@ impl Rollups {
     pub(crate) fn hand_over(&mut self, name: RollupName, to: Address) {
         let Rollup { operator, succession, .. } = self.get_mut(name);
         succession.offered_to = None;
-        succession.former.retain(|former| former != operator);
-        succession.former.insert(0, std::mem::replace(operator, to));
-        succession.former.truncate(MAX_FORMER);
+        succession.former.insert(std::mem::replace(operator, to));
     }
 }

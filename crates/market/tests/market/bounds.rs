@@ -155,9 +155,7 @@ fn a_prover_that_lets_offers_lapse_day_and_night_pays_or_leaves_no_more_records(
     assert_pays_or_leaves_no_more_records(|world| _ = announce(world, ADA, 0, 64).unwrap());
 }
 
-// Known issue: a claim is always recorded. The ration bounds how fast such records come, but not how many.
 #[test]
-#[should_panic(expected = "records are kept for good, and nobody has paid")]
 fn so_does_one_that_claims_each_offer_and_gives_it_back_at_once() {
     assert_pays_or_leaves_no_more_records(|world| {
         announce(world, ADA, 0, 4).unwrap();

@@ -156,3 +156,17 @@ fn a_forgery_that_no_majority_had_before_the_revocation_costs_the_owner_nothing(
     world.wait(offer.time_allowed + Span::seconds(60));
     assert_eq!(world.market.account(ADA).stake, STAKE);
 }
+
+#[test]
+fn a_forger_is_slashed_however_slow_the_check_and_however_often_it_changes_its_keys() {
+    let (mut world, offer, mut forgery) = forged_by_a_hot_key();
+    world.wait(Span::seconds(5));
+    for key in [None, Some(BEN), None] {
+        world.order(ADA, Instruction::Authorize(key)).unwrap();
+        world.wait(RequestReceipt::LIFETIME + Span::seconds(1));
+    }
+    let expires_at = world.verdicts()[0].expires_at;
+    forgery.verdicts.iter_mut().for_each(|verdict| verdict.expires_at = expires_at);
+    let forged = LeaseOutcome::Forged { slashed: offer.bond };
+    assert_eq!(world.apply(Command::Deliver(forgery)), Ok(Receipt::Delivered(forged)));
+}

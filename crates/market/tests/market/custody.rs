@@ -6,7 +6,7 @@ use coppice_proof::{Address, BatchId};
 use crate::world::*;
 
 /// So many batches are proved, and no coordinator has spoken of their final proofs.
-fn proved(batches: u64) -> World {
+pub(crate) fn proved(batches: u64) -> World {
     let mut world = World::new(Policy::Timeout, 1);
     world.takes_custody = false;
     world.join(ADA, 4);
@@ -15,7 +15,7 @@ fn proved(batches: u64) -> World {
     world
 }
 
-fn testify(world: &mut World, members: &[Address], batch: BatchId, proof: Option<&str>) {
+pub(crate) fn testify(world: &mut World, members: &[Address], batch: BatchId, proof: Option<&str>) {
     for &coordinator in members {
         let verdict = Verdict { coordinator, ..world.verdicts()[0] };
         let final_proof = proof.map(|it| Blob::of(it.as_bytes()));

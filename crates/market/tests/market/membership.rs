@@ -3,6 +3,7 @@
 use coppice_market::*;
 use coppice_proof::Address;
 
+use crate::custody::{proved, testify};
 use crate::world::*;
 
 const NEWCOMERS: [Address; 2] = [address(211), address(212)];
@@ -275,4 +276,16 @@ fn a_removal_waits_for_each_member_that_the_removed_keys_could_still_mislead() {
         world.apply(word(sleeper, serial)).unwrap();
         assert!(world.market.membership().is_shut_out(second));
     }
+}
+
+#[test]
+fn a_batch_that_the_new_members_have_in_custody_is_final_as_their_era_begins() {
+    let mut world = proved(1);
+    world.agree(&SUCCESSORS);
+    NEWCOMERS.into_iter().for_each(|it| world.clock_reads(it, world.market.now()));
+    world.get_ready(&NEWCOMERS);
+    testify(&mut world, &SUCCESSORS, kestrel(0), Some("the proof"));
+    assert!(!world.story().contains(&(BatchChange::Final, 0)));
+    world.get_ready(&NEWCOMERS);
+    assert!(world.story().contains(&(BatchChange::Final, 0)));
 }

@@ -61,10 +61,12 @@ impl Story {
     /// When the prover ends its lease, and with which report, unless it is with a proof.
     fn plan(&self, offer: &Assignment) -> Option<(Span, Option<FailureCause>)> {
         let (job, out_of_time) = (offer.lease.job, Some(FailureCause::OutOfTime));
-        if job.batch.rollup.as_str() != "hard" || !job.position.is_leaf() {
+        let last_moment = offer.time_allowed - Span::seconds(3);
+        if job.batch.rollup.as_str() == "endless" {
+            return Some((last_moment, out_of_time));
+        } else if job.batch.rollup.as_str() != "hard" || !job.position.is_leaf() {
             return Some((Span(offer.work.0), None));
         }
-        let last_moment = offer.time_allowed - Span::seconds(3);
         match (self.gang.get(&offer.prover()), self.times.map(|it| Span(it * offer.work.0))) {
             (Some(Trick::Stall), _) => None,
             (Some(&Trick::Report(cause)), _) => Some((Span::ZERO, Some(cause))),
@@ -253,9 +255,7 @@ fn under_every_policy_a_hard_job_is_proved_and_an_endless_one_is_reported() {
     }
 }
 
-// Known issue: beside another rollup a small fleet has few slots for overtime, and stallers can hold them all.
 #[test]
-#[should_panic(expected = "the hard job is late")]
 fn no_minority_keeps_a_hard_job_from_its_overtime_beside_another_rollup() {
     for (provers, gang) in [(7, 3), (5, 2), (9, 4), (11, 5), (6, 2), (3, 1)] {
         let mut story = Story::new(provers, HOUR, Some(50)).with_gang(gang, Trick::PleadAndStall);
@@ -269,7 +269,17 @@ fn no_minority_keeps_a_hard_job_from_its_overtime_beside_another_rollup() {
     }
 }
 
-/// It takes 75 minutes under `race`, 11 hours under `duplicate` and 22 under `timeout`. The story gives it ten.
+#[test]
+fn another_rollup_s_endless_job_does_not_keep_a_hard_one_from_its_overtime() {
+    let mut story = Story::new(16, HOUR, Some(50));
+    story.fleet.register("endless", HOUR.scaled(24, 1), false);
+    story.fleet.submit("endless", 0, LEAF, MERGE);
+    (0..4_000).for_each(|_| story.step());
+    assert!(story.longest_lease > HOUR);
+    let (outcome, took) = story.tell(0, None);
+    assert!(outcome == BatchChange::Final && took < HOUR, "it took {took}");
+}
+
 fn report_beside_stallers(policy: Policy) {
     let mut story = Story::under(policy, 100, WINDOW, Some(ENDLESS)).with_gang(30, Trick::Stall);
     assert_eq!(story.tell(0, None).0, BatchChange::Failing);
@@ -280,23 +290,17 @@ fn stallers_do_not_hide_an_endless_job_for_long_under_race() {
     report_beside_stallers(Policy::Race);
 }
 
-// Known issue: a panel's members get their whole windows one after another, and a staller's counts for nothing.
 #[test]
-#[should_panic(expected = "it is neither final nor failing")]
 fn stallers_do_not_hide_an_endless_job_for_long_under_timeout() {
     report_beside_stallers(Policy::Timeout);
 }
 
-// Known issue: the same, with two at a time.
 #[test]
-#[should_panic(expected = "it is neither final nor failing")]
 fn stallers_do_not_hide_an_endless_job_for_long_under_duplicate() {
     report_beside_stallers(Policy::Duplicate);
 }
 
-// Known issue: the same wait, with no staller. The bound is the one that `race` keeps.
 #[test]
-#[should_panic(expected = "it took too long")]
 fn an_endless_job_is_failing_within_ten_windows_under_every_policy() {
     for policy in POLICIES {
         let (outcome, took) = Story::under(policy, 100, WINDOW, Some(ENDLESS)).tell(0, None);
@@ -329,9 +333,7 @@ fn slots_of_an_endless_job(steps: usize) -> usize {
     held[360..].iter().sum::<usize>().div_ceil(360)
 }
 
-// Known issue: overtime is capped at a quarter of the fleet, and not at its rollup's share.
 #[test]
-#[should_panic(expected = "it holds more than its share")]
 fn an_endless_job_holds_only_its_share_of_a_busy_fleet() {
     let slots = slots_of_an_endless_job(0);
     assert!(slots <= 3, "it holds more than its share of two: {slots}");

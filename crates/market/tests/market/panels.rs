@@ -1,7 +1,7 @@
 //! Whose word makes a job *failing*, and whose silence cannot hide one.
 
 use coppice_market::*;
-use coppice_proof::Address;
+use coppice_proof::{Address, Capabilities};
 
 use crate::world::*;
 
@@ -124,4 +124,48 @@ fn a_failing_batch_has_no_estimate_and_is_listed_as_at_risk() {
     let view = world.market.batch(kestrel(0)).unwrap();
     assert!(is_failing(&world) && !view.record.late && view.estimate.is_none(), "{view:?}");
     assert_eq!(world.market.batches_at_risk(None).batches, [view]);
+}
+
+fn announce(world: &mut World, farm: Address, name: &str, said: Announcement) {
+    let serial = world.market.prover(farm).map_or(1, |view| view.announcement_serial + 1);
+    let said = Announcement { serial, machine: name.parse().ok(), ..said };
+    world.apply(Command::Announce(signed(farm, said))).unwrap();
+}
+
+/// Six farms have just stopped their only machines for Kestrel's program. Each has another, which
+/// `refuses` Kestrel or else runs no program. Gives two provers besides.
+fn with_farms_that_have_stopped_one_machine(refuses: bool) -> (World, Vec<Address>) {
+    let mut world = World::with_program_and_tree(0);
+    world.upload_program(1).unwrap();
+    let plain = Announcement::new(0, 1, vec![system()]);
+    let capable = Announcement { capabilities: Capabilities::ALL, ..plain.clone() };
+    let mut refusing = capable.clone();
+    refusing.conditions.refused_rollups.push(kestrel(0).rollup);
+    for farm in (2..8).map(address) {
+        world.order(farm, Instruction::Stake(STAKE)).unwrap();
+        announce(&mut world, farm, "other", if refuses { &refusing } else { &plain }.clone());
+        announce(&mut world, farm, "capable", capable.clone());
+        announce(&mut world, farm, "capable", Announcement { slots: 0, ..capable.clone() });
+    }
+    let rest = join(&mut world, 50, 2, 1);
+    world.submit(kestrel(0)).unwrap();
+    (world, rest)
+}
+
+#[test]
+fn a_farm_is_awaited_while_its_only_machine_for_the_job_restarts() {
+    for refuses in [false, true] {
+        let (mut world, liars) = with_farms_that_have_stopped_one_machine(refuses);
+        play(&mut world, &liars, &[], Span::seconds(400));
+        assert!(!is_failing(&world));
+    }
+}
+
+#[test]
+fn and_stops_counting_once_that_machine_has_gone_for_good() {
+    for refuses in [false, true] {
+        let (mut world, rest) = with_farms_that_have_stopped_one_machine(refuses);
+        play(&mut world, &rest, &[], WINDOW.scaled(2, 1));
+        assert!(is_failing(&world));
+    }
 }

@@ -175,8 +175,40 @@ fn where_only_expiry_rescues_a_job_a_generous_budget_leaves_time_for_another_lea
             vetted.finding.manifest.leaves[0].work = Work(20 * takes.0);
             world.apply(Command::Submit(vetted)).unwrap();
             let lease = world.take(ADA);
-            let fair = takes.scaled(10, 1)..WINDOW.scaled(1, 2);
-            assert!(batch < 8 || fair.contains(&lease.time_allowed), "{:?}", lease.time_allowed);
+            if batch == 8 {
+                world.join(BEN, 1);
+                world.assignments(BEN).iter().for_each(|copy| _ = world.claim(copy));
+                world.join(address(4), 1);
+                let is_reissued = |world: &World| {
+                    let mut all =
+                        [BEN, address(4)].into_iter().flat_map(|it| world.assignments(it));
+                    all.any(|offer| offer.expires_at.is_none())
+                };
+                while !is_reissued(&world) {
+                    world.wait(Span::seconds(1));
+                }
+                let waited = world.market.lease_time() - lease.offered_at;
+                assert!((takes.scaled(10, 1)..WINDOW.scaled(1, 2)).contains(&waited), "{waited}");
+                break;
+            }
+            world.wait_in_steps(takes, Span::seconds(1));
+            world.deliver(&lease).unwrap();
+        }
+    }
+}
+
+#[test]
+fn where_only_expiry_rescues_a_job_an_exact_budget_after_generous_ones_has_time_enough() {
+    for policy in [Policy::Timeout, Policy::Duplicate] {
+        let mut world = World::with_program_under(policy, 0);
+        world.upload_program(1).unwrap();
+        world.join(ADA, 1);
+        for batch in 0..9 {
+            let mut vetted = world.submission(kestrel(batch), "payments");
+            vetted.finding.manifest.leaves[0].work = Work(400_000);
+            world.apply(Command::Submit(vetted)).unwrap();
+            let (lease, takes) = (world.take(ADA), Span::seconds(if batch < 8 { 20 } else { 400 }));
+            assert!(takes < lease.time_allowed, "{batch} has {:?}", lease.time_allowed);
             world.wait_in_steps(takes, Span::seconds(1));
             world.deliver(&lease).unwrap();
         }

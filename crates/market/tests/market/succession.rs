@@ -103,3 +103,15 @@ fn a_former_operator_gets_its_answers_and_its_refunds_and_can_do_nothing_new() {
     world.apply(abandon(BEN)).unwrap();
     assert_eq!(balances(&world), before.map(|balance| balance + admission.fee));
 }
+
+#[test]
+fn a_repeat_gets_its_answer_however_often_the_rollup_has_changed_hands() {
+    let (mut world, rollup) = (World::new(Policy::Timeout, 0), kestrel(0).rollup);
+    let request = Command::Submit(world.submission(kestrel(0), "payments"));
+    let first = world.apply(request.clone()).unwrap();
+    for (from, to) in (1..40).map(|number| (address(number), address(number + 1))) {
+        world.order(from, OfferRollup { rollup, to: Some(to) }).unwrap();
+        world.order(to, AcceptRollup(rollup)).unwrap();
+    }
+    assert_eq!(world.apply(request), Ok(first));
+}

@@ -2,7 +2,7 @@
 
 use coppice_proof::Address;
 
-use crate::{Instruction, MAX_HOT_KEYS, Market, Refusal, RequestReceipt};
+use crate::{Instruction, MAX_HOT_KEYS, Market, Refusal};
 
 impl Market {
     /// The hot keys that the account would have after this `instruction`.
@@ -32,12 +32,8 @@ impl Market {
             self.hot_keys_after(account, instruction).expect("the order has passed its check");
         self.stop_machines_of_other_keys(account, &keys);
         let now = self.clock.lease_time();
-        // An offer that has lapsed locks no bond, but a forgery for it may still be under a check.
-        let lately = now.before(RequestReceipt::LIFETIME);
-        let remembered_since = self
-            .provers
-            .find(account)
-            .map(|it| it.oldest_offer(&self.rollups).unwrap_or(now).min(lately));
+        let remembered_since =
+            self.provers.find(account).and_then(|it| it.oldest_offer(&self.rollups));
         self.accounts.authorize(account, &keys, remembered_since, now);
     }
 }
