@@ -19,7 +19,11 @@ fn time_for(job: &Assignment) -> Span {
 
 impl Clients {
     pub(super) fn set_conditions(&mut self, dice: &mut Dice) {
-        let (prover, price) = (a_prover(dice), self.market().rules().price);
+        self.announce_conditions(a_prover(dice), dice);
+    }
+
+    fn announce_conditions(&mut self, prover: Address, dice: &mut Dice) {
+        let price = self.market().rules().price;
         let names = self.market().rollups().map(|rollup| rollup.registration.name);
         let conditions = Conditions {
             min_price: price.scaled(dice.pick(&[0, 1, 2, 4]), 2),
@@ -30,15 +34,33 @@ impl Clients {
         self.referee.apply(Command::Announce(signed(prover, said)));
     }
 
-    /// Each rollup sends a sound batch, and for a while every machine works at its own pace. One prover
-    /// may be frozen meanwhile: it lets its offers lapse, and announces itself again as it was.
     pub(super) fn work(&mut self, dice: &mut Dice) {
+        let frozen = dice.one_in(2).then(|| a_prover(dice));
+        self.work_for(dice.pick(&[8, 24, 40]), frozen);
+    }
+
+    /// A prover earns a record, and may spoil it by missing offers. It then changes its conditions, and
+    /// more work comes. So each way in which a record wins a job meets a machine that is not willing.
+    pub(super) fn change_a_career(&mut self, dice: &mut Dice) {
+        let prover = account(dice.pick(&[0, 0, 0, 1]));
+        for other in (0..3).map(account) {
+            self.join(other, self.market().rules().minimum_stake.scaled(10, 1), 2);
+        }
+        self.work_for(24, None);
+        self.work_for(24, (!dice.one_in(4)).then_some(prover));
+        self.announce_conditions(prover, dice);
+        (0..dice.pick(&[30, 0, 12])).for_each(|_| self.tick(Span::seconds(1)));
+        (0..dice.pick(&[2, 1, 4])).for_each(|_| self.work_for(24, None));
+    }
+
+    /// Each rollup sends a sound batch, and for so many `steps` every machine works at its own pace. A prover
+    /// that is `frozen` lets its offers lapse, and announces itself again as it was.
+    fn work_for(&mut self, steps: usize, frozen: Option<Address>) {
         for rollup in Vec::from_iter(self.market().rollups()) {
             self.referee
                 .apply(Command::Submit(self.submission(rollup, [Work(4_000), Work(1_000)])));
         }
-        let frozen = dice.one_in(2).then(|| a_prover(dice));
-        for _ in 0..dice.pick(&[8, 24, 40]) {
+        for _ in 0..steps {
             for job in self.assignments().iter().filter(|job| Some(job.prover()) != frozen) {
                 if job.offered_at + time_for(job) <= self.market().lease_time() {
                     self.prove(job);

@@ -32,6 +32,8 @@ use crate::noise;
 /// Bounds the time that one input can take.
 const MOST_COMMANDS: usize = 4_000;
 const PINNED_RUNS: u64 = 128;
+/// How many seeds open with each story. A bug that one variant in ten shows is then missed once in 800.
+const VARIANTS: u64 = 64;
 
 pub(crate) fn commands(input: &[u8]) {
     let mut clients = play(&mut Dice(input));
@@ -51,8 +53,21 @@ fn check_handover(market: &Market) {
     assert!(taken_over == *market, "a hand-over lost something");
 }
 
+/// Long runs of any moves, and short ones that tell one story in an ordinary market.
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
-    (0..32).map(|seed| noise(seed, 1_000)).collect()
+    let opening = &plain_opening();
+    let stories = (0..moves::STORIES).flat_map(|story| {
+        (0..VARIANTS).map(move |seed| [opening.clone(), vec![story], noise(seed, 16)].concat())
+    });
+    (0..32).map(|seed| noise(seed, 1_000)).chain(stories).collect()
+}
+
+/// The input that makes the plainest choices, up to the first move.
+fn plain_opening() -> Vec<u8> {
+    let zeros = [0; 256];
+    let mut dice = Dice(&zeros);
+    Clients::new(&genesis::draw(&mut dice)).open_for_business(&mut dice);
+    zeros[dice.0.len()..].to_vec()
 }
 
 /// Markets in the middle of their work.

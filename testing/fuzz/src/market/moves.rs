@@ -13,8 +13,14 @@ use super::programs::plans;
 use super::referee::data_of;
 use crate::dice::Dice;
 
+/// The first so many moves are long stories, which get far only in a market that still works.
+pub(super) const STORIES: u8 = 3;
+
 /// A move that is listed twice is twice as likely.
 const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
+    Clients::change_a_career,
+    Clients::suspend_and_resume,
+    Clients::fail_a_job,
     Clients::wait,
     Clients::wait,
     Clients::jump,
@@ -44,12 +50,10 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::prove_most,
     Clients::testify_to_custody,
     Clients::give_back_one,
-    Clients::fail_a_job,
     Clients::hint,
     Clients::report_on_checkers,
     Clients::consent_to_a_change,
     Clients::consent_to_an_amendment,
-    Clients::suspend_and_resume,
     Clients::report_readiness,
     |clients, dice| clients.referee.replay(dice),
     |clients, _| clients.referee.take_a_snapshot(),
@@ -214,6 +218,7 @@ impl Clients {
         let mut vetted = self.submission(rollup, works);
         let (submission, manifest) = (&mut vetted.signed.request, &mut vetted.finding.manifest);
         match dice.below(32) {
+            8..=11 => submission.start = None,
             12..=14 => submission.max_fee = Some(Amount(1 << (8 + dice.below(12)))),
             15..=18 => {
                 let leaves = if dice.one_in(256) { 1_000 } else { 1 + dice.below(11) as u16 };
