@@ -14,7 +14,7 @@
 
 **Cost.** One round trip between coordinators for each give-back.
 
-**Left.** A forger still escapes through a lying gateway, or if a fault delays the verdicts by more than that head start, or silences their authors for 2 s.
+**Left at first.** A forger still escaped [through a lying gateway](give-back-through-a-lying-gateway.md), or if a fault delayed the verdicts by more than that head start.
 
 **Test.** `a_forgery_is_slashed_though_its_job_is_given_back_during_the_check`.
 

@@ -96,6 +96,7 @@ pub use holders::{Copies, Holders, is_long};
 pub use lease::assignment::*;
 pub use lease::claim::Claim;
 pub use lease::open::{Attempts, OpenLease, OpenPhase};
+pub use lease::uncleared::ClearanceVote;
 pub use ledger::entry::{Entry, Pot, Reason};
 pub use market::Market;
 pub use membership::*;

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 use crate::lease::{Lease, Phase};
-use crate::{BatchChange, FailureCause, LeaseId, LeaseOutcome, Market, Span};
+use crate::{BatchChange, FailureCause, LeaseId, Market, Span};
 
 /// How many provers' reasons are kept for one leaf. The most common of them is shown.
 const REASONS_KEPT: usize = 16;
@@ -115,7 +115,7 @@ impl Market {
         if phase == Phase::Lapsed {
             self.unpause(prover, machine);
         }
-        self.end_lease(id, LeaseOutcome::GivenBack, None);
+        self.void_waiting_slash(id);
         // An overdue lease outlasts a rival's win. Its objection is overruled as it comes.
         if let Some(proof) = self.rollups.batch(id.job.batch).proof(id.job.position) {
             self.overrule(id.job, prover, proof.prover, time_allowed);

@@ -7,14 +7,14 @@
 //! One that has found a forgery never clears it, but falls silent once its verdict has had a head start.
 //!
 //! Each coordinator gives a receipt either way, so the wait makes no give-back late. Silence holds none up
-//! for longer than [`PATIENCE`].
+//! for longer than [`PATIENCE`]. Its record has the votes, and without a majority's the market keeps the lease open.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Market, Preview};
-use coppice_protocol::log::Request;
+use coppice_market::{ClearanceVote, LeaseTime, Market, Preview, Span};
+use coppice_protocol::log::{Record, Request, Sealed};
 use coppice_protocol::{ApiError, SignedRequest, codec};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -32,25 +32,30 @@ const MOST_ROUNDS: usize = 5;
 /// How often a coordinator looks at a check. Only a prover that has delivered already waits for this.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A coordinator's vote, or nothing if it holds the give-back up.
+type Answer = Option<Sealed<ClearanceVote>>;
+
 impl ReceiptJournal {
-    /// Notes a `request` that this gateway is about to propose, and passes it on, if it gives a lease back.
-    /// Fails if it has to wait long for a check.
+    /// Passes a give-back on, and makes its record. Fails if it has to wait long for a check.
     pub(crate) async fn pass_on(
         &self,
-        sealed: &SignedRequest,
+        sealed: SignedRequest,
         request: &Request,
-    ) -> Result<(), ApiError> {
-        let Request::GiveBack(_) = request else { return Ok(()) };
+    ) -> Result<Record, ApiError> {
         for _ in 0..MOST_ROUNDS {
-            if self.ask_round(sealed, request).await {
-                return Ok(());
+            if let Some(votes) = self.ask_round(&sealed, request).await {
+                return Ok(Record::Cleared(sealed, votes));
             }
         }
         Err(ApiError::busy("a proof under this lease is still being checked"))
     }
 
-    /// Whether a majority clears the give-back, or nobody that answers holds it up.
-    async fn ask_round(&self, sealed: &SignedRequest, request: &Request) -> bool {
+    /// The votes, if a majority clears the give-back, or nobody that answers holds it up.
+    async fn ask_round(
+        &self,
+        sealed: &SignedRequest,
+        request: &Request,
+    ) -> Option<Vec<Sealed<ClearanceVote>>> {
         let message = self.peers.message(Topic::GiveBack, &(self.replica.applied(), sealed));
         let members = [vec![self.replica.own], self.replica.colleagues()].concat();
         let (sender, mut answers) = mpsc::channel(members.len());
@@ -69,15 +74,15 @@ impl ReceiptJournal {
         drop(sender);
 
         let quorum = self.replica.membership.lock().quorum();
-        let (mut cleared, mut is_held_up) = (BTreeSet::new(), false);
+        let (mut votes, mut is_held_up) = (BTreeMap::new(), false);
         while let Some((member, answer)) = answers.recv().await {
-            cleared.extend((answer == Some(true)).then_some(member));
-            is_held_up |= answer == Some(false);
-            if quorum.is_met(|member| cleared.contains(&member)) {
-                return true;
+            is_held_up |= matches!(answer, Some(None));
+            votes.extend(answer.flatten().map(|vote| (member, vote)));
+            if quorum.is_met(|member| votes.contains_key(&member)) {
+                return Some(votes.into_values().collect());
             }
         }
-        !is_held_up
+        (!is_held_up).then(|| votes.into_values().collect())
     }
 
     /// Answers a give-back that another gateway has passed on.
@@ -89,8 +94,12 @@ impl ReceiptJournal {
     }
 
     /// Holds a give-back for the sake of its receipt, and says whether this node clears it.
-    async fn take_give_back(&self, request: Request) -> Option<bool> {
+    async fn take_give_back(&self, request: Request) -> Option<Answer> {
         let Request::GiveBack(signed) = &request else { return None };
+        let (coordinator, digest) = (self.replica.own, signed.digest);
+        let vote = |expires_at| {
+            Some(self.identity.seal(ClearanceVote { coordinator, request: digest, expires_at }))
+        };
         let admit = |market: &Market| {
             matches!(request.preview(market), Ok(Preview::Vet(_))).then(|| {
                 let is_held = self.replica.is_in_service()
@@ -98,8 +107,10 @@ impl ReceiptJournal {
                 (is_held, market.lease_time())
             })
         };
-        // The log will refuse it, or has it already.
-        let Some((is_held, now)) = self.replica.look(admit).await else { return Some(true) };
+        // The log will refuse it, or has it already. If that changes, this vote must count for nothing.
+        let Some((is_held, now)) = self.replica.look(admit).await else {
+            return Some(vote(LeaseTime::default()));
+        };
         let (prover, lease) = (signed.account, signed.request.lease);
         if is_held {
             let receipts = self.clone();
@@ -110,9 +121,9 @@ impl ReceiptJournal {
             let clearance =
                 self.replica.holdings.lock().clear_give_back(prover, lease, now, PATIENCE);
             match clearance {
-                Clearance::Given => return Some(true),
+                Clearance::Given => return Some(vote(now + Span::from(PATIENCE))),
                 Clearance::LeftToOthers => return None,
-                Clearance::HeldUp if Instant::now() >= give_up_at => return Some(false),
+                Clearance::HeldUp if Instant::now() >= give_up_at => return Some(None),
                 Clearance::HeldUp => sleep(POLL_INTERVAL).await,
             }
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use coppice_market::{
     Assignment, FailureCause, GiveBack, LeaseOutcome, Receipt, RefusalCode, Span,
 };
+use coppice_protocol::log::Record;
 use tokio::time::sleep;
 
 use crate::recollection::{outcome, until_expiry};
@@ -72,4 +73,31 @@ async fn once_a_lease_has_ended_only_a_give_back_that_applied_is_called_applied(
     assert_eq!(send(&prover, &leases[0]).await.unwrap(), Receipt::Applied);
     assert!(send(&prover, &leases[1]).await.unwrap_err().is(RefusalCode::LeaseEnded));
     assert!(send(&rescuer, &rescue).await.unwrap_err().is(RefusalCode::LeaseEnded));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgery_is_slashed_though_a_lying_gateway_asks_nobody_about_its_give_back() {
+    for check in [SECOND / 2, SECOND * 5, SECOND * 20] {
+        let stage = Stage::with_checks_of(check, 5, 0, |_| {}).await;
+        let (prover, leases) = stage.lease_leaves("prover").await;
+        let junk = vec![7; PROOF_BYTES as usize].into();
+        let give_back = async {
+            sleep(SECOND / 8).await;
+            let bare = Record::Request(stage.sign(&prover, report_on(&leases[0])));
+            assert_eq!(stage.nodes[4].commit(&bare).await.unwrap(), [Ok(Receipt::Applied)]);
+        };
+        _ = tokio::join!(stage.deliver(0, &prover, leases[0].lease, junk), give_back);
+        let outcome = outcome(&stage, 0, &leases[0]).await;
+        assert!(matches!(outcome, LeaseOutcome::Forged { .. }), "{outcome:?} after {check:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_give_back_that_a_majority_has_cleared_ends_its_lease_at_once() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let sent_at = tokio::time::Instant::now();
+    stage.nodes[1].writes.send(stage.sign(&prover, report_on(&leases[0]))).await.unwrap();
+    assert_eq!(outcome(&stage, 1, &leases[0]).await, LeaseOutcome::GivenBack);
+    assert!(sent_at.elapsed() < 3 * SECOND);
 }

@@ -54,6 +54,11 @@ impl Receipts {
         self.requests.iter().find(|it| it.digest == request)
     }
 
+    /// Whether a member has spoken of a proof, if only to withdraw its receipt.
+    pub(crate) fn mention_a_delivery(&self) -> bool {
+        self.requests.iter().any(|it| it.kind == RequestKind::Delivery)
+    }
+
     /// The requests for which some receipt stands.
     pub(crate) fn standing(&self) -> impl Iterator<Item = &ReceivedRequest> {
         self.requests.iter().filter(|it| it.first_received_at().is_some())

@@ -199,3 +199,35 @@ fn a_claim_around_the_due_time_has_its_free_quarter_too() {
         assert_eq!(world.outcome(&offer), Some(LeaseOutcome::GivenBack));
     }
 }
+
+/// Ada gives her job back at once. So many coordinators clear that, by votes of this `lifetime`.
+fn given_back_with_votes(count: usize, lifetime: Span) -> (World, Assignment) {
+    let (mut world, lease) = ada_holds_the_job();
+    let cause = FailureCause::Other;
+    let report = signed(ADA, GiveBack { lease: lease.lease, terms: None, cause, objection: None });
+    let (request, expires_at) = (report.digest, world.market.lease_time() + lifetime);
+    let vote = |&coordinator| ClearanceVote { coordinator, request, expires_at };
+    let votes = COORDINATORS[..count].iter().map(vote).collect();
+    world.apply(Command::VotedGiveBack(report, votes)).unwrap();
+    (world, lease)
+}
+
+#[test]
+fn only_a_majority_s_live_votes_let_a_give_back_overtake_a_forgery() {
+    for (count, lifetime, is_cleared) in [(3, 1, true), (2, 1, false), (5, 0, false)] {
+        let (mut world, lease) = given_back_with_votes(count, Span(lifetime));
+        world.prove_everything(BEN);
+        assert_eq!(world.forge(&lease).is_err(), is_cleared);
+        assert_eq!(world.slashes().is_empty(), is_cleared);
+    }
+}
+
+#[test]
+fn an_early_give_back_that_nobody_has_cleared_is_still_free_and_earns_nothing() {
+    let (mut world, lease) = given_back_with_votes(0, Span::ZERO);
+    assert_eq!(refused(world.deliver(&lease)), RefusalCode::GivenBack);
+    world.prove_everything(BEN);
+    world.wait(world.market.rules().slash_delay);
+    assert_eq!(world.outcome(&lease), Some(LeaseOutcome::GivenBack));
+    assert_eq!(world.market.account(ADA).stake, STAKE);
+}

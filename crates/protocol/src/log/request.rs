@@ -177,7 +177,7 @@ impl Request {
             Request::Order(signed) => Some(Command::Order(signed)),
             Request::Announce(signed) => Some(Command::Announce(signed)),
             Request::Claim(signed) => Some(Command::Claim(signed)),
-            Request::GiveBack(signed) => Some(Command::GiveBack(signed)),
+            Request::GiveBack(signed) => Some(Command::VotedGiveBack(signed, Vec::new())),
             Request::Consent(signed) => Some(Command::Consent(signed)),
             Request::Amend(signed) => Some(Command::Amend(signed)),
             Request::Abandon(signed) => Some(Command::Abandon(signed)),

@@ -1,8 +1,8 @@
 //! What coordinators sign.
 
 use coppice_market::{
-    Anchoring, BatchFinding, BootId, Checkup, Custody, DeclarationVote, Hint, LeaseTime,
-    ProofFinding, Readiness, Reading, ReceiptBatch, Verdict,
+    Anchoring, BatchFinding, BootId, Checkup, ClearanceVote, Custody, DeclarationVote, Hint,
+    LeaseTime, ProofFinding, Readiness, Reading, ReceiptBatch, Verdict,
 };
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
@@ -103,6 +103,14 @@ impl Testimony for Custody {
 
 impl Testimony for ReceiptBatch<SignedRequest> {
     const PURPOSE: Purpose = Purpose("Coppice receipts v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.coordinator
+    }
+}
+
+impl Testimony for ClearanceVote {
+    const PURPOSE: Purpose = Purpose("Coppice clearance v1\n");
 
     fn coordinator(&self) -> Address {
         self.coordinator

@@ -54,7 +54,10 @@ impl Idleness {
                 let demand = Demand { system: profile.system, price: market.rules().price, needs };
                 self.batches.insert(signed.request.batch, demand);
             }
-            Command::GiveBack(Signed { account, request, .. }) if request.objection.is_some() => {
+            Command::GiveBack(Signed { account, request, .. })
+            | Command::VotedGiveBack(Signed { account, request, .. }, _)
+                if request.objection.is_some() =>
+            {
                 self.objectors.insert((*account, request.lease.job.batch.rollup));
             }
             _ => {}

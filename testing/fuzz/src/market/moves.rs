@@ -348,7 +348,11 @@ impl Clients {
             .map(|input_digest| Objection { input_digest, reason });
         let cause = if dice.one_in(4) { FailureCause::InvalidInput } else { cause };
         let report = signed(offer.prover(), GiveBack { lease, terms, cause, objection });
-        self.referee.apply(Command::GiveBack(impersonate(report, dice)));
+        let report = impersonate(report, dice);
+        self.referee.apply(match dice.one_in(2) {
+            true => Command::VotedGiveBack(report, Vec::new()),
+            false => Command::GiveBack(report),
+        });
     }
 
     /// For a while everybody gives one job back, early or late, which may fill a panel.

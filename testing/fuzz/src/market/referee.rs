@@ -68,7 +68,10 @@ impl Referee {
                 let has_expired = expiry(&command).is_some_and(|it| it <= before.lease_time());
                 assert!(!has_expired || before == self.market, "it applied after its expiry");
                 self.check_abandon(&command, receipt, &before);
-                if let Command::GiveBack(report) = &command {
+                if let Command::VotedGiveBack(report, _) = &command {
+                    self.stories.uncleared.insert(report.request.lease);
+                }
+                if let Command::GiveBack(report) | Command::VotedGiveBack(report, _) = &command {
                     self.stories.given_back(report, &before);
                 }
                 self.follow(&command, Clocks::of(&before), &events);

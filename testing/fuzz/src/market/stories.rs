@@ -26,6 +26,8 @@ pub(super) struct Stories {
     boots: BTreeMap<Address, Boots>,
     /// For each lease that was given back, whether that was early enough to be free.
     given_back: BTreeMap<LeaseId, bool>,
+    /// Those that no majority has cleared. They end later, and a forgery still counts meanwhile.
+    pub(super) uncleared: BTreeSet<LeaseId>,
     /// Those that were given back for lack of time, which a slow winner excuses.
     out_of_time: BTreeSet<LeaseId>,
     /// How long each job's winner took.
@@ -294,6 +296,10 @@ impl Stories {
         let is_deserved = match record.outcome {
             LeaseOutcome::Expired { .. } if is_unpromised => false,
             LeaseOutcome::Expired { .. } if self.is_received(lease.lease, market) => false,
+            LeaseOutcome::GivenBack if self.uncleared.contains(&lease.lease) => true,
+            LeaseOutcome::Forged { .. } if self.uncleared.contains(&lease.lease) => {
+                found_valid == Some(false)
+            }
             outcome if self.given_back.contains_key(&lease.lease) => {
                 let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
                 let is_free = self.given_back[&lease.lease] || !is_proved || is_waived;
