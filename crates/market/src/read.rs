@@ -85,7 +85,8 @@ impl Market {
 
     /// What applying this consent would do.
     pub fn preview_consent(&self, signed: &Signed<Consent>) -> Result<Preview<()>, Refusal> {
-        self.membership.preview_consent(signed, &self.clock)
+        let first_answer = self.applied_consents.answer(signed);
+        first_answer.map_or_else(|| self.membership.preview_consent(signed, &self.clock), Ok)
     }
 
     /// An account's money and settings.

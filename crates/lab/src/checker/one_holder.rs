@@ -10,6 +10,9 @@ use super::fair_slashes::earliest_expiry;
 use super::{Findings, Promise};
 use crate::history::story::{JobStory, LeaseStory, Story};
 
+/// By the default rules, a job's leases take at least so many attempts to grow as long as they can.
+const ATTEMPTS_TO_LONGEST: u32 = 8;
+
 pub(super) struct OneHolder;
 
 impl Promise for OneHolder {
@@ -26,7 +29,9 @@ impl Promise for OneHolder {
         }
         let policy = story.run.rules.policy;
         let live = most_live_leases(job, story);
-        if live > policy.most_live_leases() {
+        let may_be_longest = job.leases.iter().any(|it| it.id.attempt >= ATTEMPTS_TO_LONGEST)
+            && job.leases.iter().any(|it| it.give_back_sent.is_some());
+        if live > policy.for_lease(may_be_longest).most_live_leases() {
             found.add(format!("{} had {live} live leases under the {policy} policy", job.id));
         }
     }

@@ -8,6 +8,7 @@ mod abandon;
 mod announce;
 mod checkup;
 mod claim;
+pub(crate) mod consents;
 pub(crate) mod custody;
 mod deliver;
 mod give_back;

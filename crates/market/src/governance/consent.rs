@@ -1,5 +1,6 @@
 //! A coordinator consents to an amendment. A majority of matching consents starts its notice period.
 
+use crate::lease::Phase;
 use crate::{
     AgreedAmendment, AmendmentConsent, AmendmentPledge, AmendmentStatus, Change, LeaseTime, Market,
     Preview, Receipt, Refusal, Signed, Span,
@@ -20,6 +21,8 @@ impl Market {
         let (AmendmentConsent { amendment, signed_at }, now) = (&signed.request, self.lease_time());
         if signed.signer != signed.account {
             return Err(Refusal::OwnerOnly);
+        } else if let Some(first_answer) = self.applied_consents.answer(signed) {
+            return Ok(first_answer);
         }
         let earlier = self.governance.pledges.iter().find(|it| it.coordinator == signed.signer);
         let is_pledged =
@@ -86,13 +89,23 @@ impl Market {
             let contests = batch.tree().positions().filter_map(|job| batch.contest(job));
             contests.flat_map(|contest| &contest.leases)
         });
-        let expiries = leases.filter(|it| it.phase.locks_a_bond()).map(|lease| {
-            lease.phase.term().map_or(lease.lapses_at + lease.time_allowed, |term| term.expires_at)
+        let expiries = leases.filter(|it| it.phase.locks_a_bond()).map(|lease| match lease.phase {
+            Phase::GivenBack { term, void_at: Some(void_at) } => void_at.max(term.expires_at),
+            phase => phase.term().map_or(lease.lapses_at + lease.time_allowed, |it| it.expires_at),
         });
         let leases_end = expiries.fold(now, LeaseTime::max).min(now + LONGEST_WAIT_FOR_LEASES);
-        let next_delay = self.after_pending_amendments().rules.unbonding_delay;
-        let unbonding = self.rules.unbonding_delay.max(next_delay);
-        let end = leases_end + self.rules.slash_delay + unbonding.scaled(2, 1);
+        let end = leases_end + self.rules.slash_delay + self.longest_unbonding().scaled(2, 1);
         self.governance.pending().map(|it| it.due_at).fold(end, LeaseTime::max)
+    }
+
+    /// When a bond that was `offered_at` that time must stop waiting for its job's fate, so that its prover
+    /// can leave before each amendment that has been agreed since. That leaves half a delay to spare.
+    pub(crate) fn last_call_to_leave(&self, offered_at: LeaseTime) -> Option<LeaseTime> {
+        let next = self.governance.pending().find(|it| offered_at <= it.agreed_at)?;
+        Some(next.due_at.before(self.longest_unbonding().scaled(3, 2)))
+    }
+
+    fn longest_unbonding(&self) -> Span {
+        self.rules.unbonding_delay.max(self.after_pending_amendments().rules.unbonding_delay)
     }
 }

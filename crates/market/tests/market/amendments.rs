@@ -109,14 +109,14 @@ fn a_consent_that_is_replaced_used_or_a_day_old_counts_no_more() {
     world.apply(replaced.clone()).unwrap();
     world.wait(Span::seconds(1));
     world.apply(world.consent_to(COORDINATORS[0], &[set("price", 6)])).unwrap();
-    assert_eq!(refused(world.apply(replaced)), RefusalCode::StaleConsent);
+    world.repeat(replaced);
     world.agree_to(&[set("price", 6)]);
     assert_eq!(refused(world.apply(withheld)), RefusalCode::StaleConsent);
 
     let old = world.consent_to(COORDINATORS[0], &[set("price", 7)]);
     world.apply(old.clone()).unwrap();
     world.wait_in_steps(Span::seconds(24 * 3_600), Span::seconds(1));
-    assert_eq!(refused(world.apply(old)), RefusalCode::StaleConsent);
+    world.repeat(old);
     for coordinator in &COORDINATORS[1..3] {
         world.apply(world.consent_to(*coordinator, &[set("price", 7)])).unwrap();
     }
@@ -331,4 +331,30 @@ fn a_batch_of_a_suspended_system_is_listed_as_at_risk() {
     world.agree_to(&[Change::SuspendSystem(system())]);
     let view = world.market.batch(kestrel(0)).unwrap();
     assert_eq!(world.market.batches_at_risk(None).batches, [view]);
+}
+
+#[test]
+fn a_prover_whose_bond_waits_on_an_unproved_job_can_leave_before_an_amendment_too() {
+    for gives_back_first in [true, false] {
+        let mut world = World::new(Policy::Race, 0);
+        world.join(ADA, 1);
+        world.submit(kestrel(0)).unwrap();
+        let (lease, cause) = (world.take(ADA).lease, FailureCause::Other);
+        let report = signed(ADA, GiveBack { lease, terms: None, cause, objection: None });
+        world.announce(ADA, 0).unwrap();
+        world.wait(Span::seconds(30));
+        for gives_back in [gives_back_first, !gives_back_first] {
+            match gives_back {
+                true => _ = world.apply(Command::GiveBack(report.clone())).unwrap(),
+                false => _ = world.agree_to(&[set("price", 5)]),
+            }
+        }
+        while world.market.account(ADA).bonded > Amount::ZERO {
+            world.wait(Span::seconds(10));
+        }
+        world.order(ADA, Instruction::Unbond(STAKE)).unwrap();
+        world.wait(world.market.rules().unbonding_delay);
+        world.order(ADA, Instruction::Withdraw(STAKE)).unwrap();
+        assert_eq!(world.market.rules().price, Rules::default().price);
+    }
 }

@@ -93,7 +93,7 @@ fn a_consent_is_worth_nothing_once_it_is_replaced_spent_or_a_day_old() {
 
     world.wait(Span(250));
     world.consent(COORDINATORS[0], &wanted).unwrap();
-    assert_eq!(refused(world.apply(saved[0].clone())), RefusalCode::StaleConsent);
+    world.repeat(saved[0].clone());
 
     world.clocks_read(world.market.now() + DAY);
     assert_eq!(refused(world.apply(saved[2].clone())), RefusalCode::StaleConsent);
@@ -241,7 +241,7 @@ fn a_consent_counts_only_in_the_era_in_which_it_was_given() {
     world.get_ready(&stayers[..2]);
 
     assert_eq!(world.market.membership().pledges, []);
-    assert_eq!(refused(world.apply(early)), RefusalCode::StaleConsent);
+    world.repeat(early);
     stayers[..2].iter().for_each(|&it| _ = world.consent(it, &next).unwrap());
     let change = world.market.membership().transition.as_ref().unwrap();
     assert_eq!(change.agreement.consents.len(), 2);

@@ -138,6 +138,13 @@ impl World {
         answer
     }
 
+    /// Sends again a request that has applied. It must get its answer, and change nothing.
+    pub(crate) fn repeat(&mut self, command: Command) {
+        let before = self.market.clone();
+        assert_eq!(self.apply(command), Ok(Receipt::Applied));
+        assert!(before == self.market, "a repeat changed the market");
+    }
+
     /// The coordinator's next reading, with its monotonic clock as far on as its wall clock.
     pub(crate) fn reading(&self, coordinator: Address, time: Timestamp) -> Reading {
         let serial = self.market.coordinator(coordinator).expect("a member").next_serial;
