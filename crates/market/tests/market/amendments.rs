@@ -346,7 +346,7 @@ fn a_prover_whose_bond_waits_on_an_unproved_job_can_leave_before_an_amendment_to
         for gives_back in [gives_back_first, !gives_back_first] {
             match gives_back {
                 true => _ = world.apply(Command::GiveBack(report.clone())).unwrap(),
-                false => _ = world.agree_to(&[set("price", 5)]),
+                false => world.agree_to(&[set("price", 5)]),
             }
         }
         while world.market.account(ADA).bonded > Amount::ZERO {

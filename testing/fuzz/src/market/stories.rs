@@ -293,13 +293,12 @@ impl Stories {
         let is_in_doubt = |kind| self.is_in_doubt(&lease, kind, market);
         let has_waited_in_vain = has_waited_in_vain(&lease, market);
         let is_unpromised = self.claimed_by_delivery.contains(&lease.lease);
+        let is_uncleared = self.uncleared.contains(&lease.lease);
         let is_deserved = match record.outcome {
             LeaseOutcome::Expired { .. } if is_unpromised => false,
             LeaseOutcome::Expired { .. } if self.is_received(lease.lease, market) => false,
-            LeaseOutcome::GivenBack if self.uncleared.contains(&lease.lease) => true,
-            LeaseOutcome::Forged { .. } if self.uncleared.contains(&lease.lease) => {
-                found_valid == Some(false)
-            }
+            LeaseOutcome::GivenBack if is_uncleared => true,
+            LeaseOutcome::Forged { .. } if is_uncleared => found_valid == Some(false),
             outcome if self.given_back.contains_key(&lease.lease) => {
                 let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
                 let is_free = self.given_back[&lease.lease] || !is_proved || is_waived;
