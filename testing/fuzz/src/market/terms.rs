@@ -24,8 +24,12 @@ impl Terms {
                     _ => return,
                 };
                 let rollup = market.rollup(name).expect("the order has applied");
-                assert!(rollup.operator == order.signer && rollup.next_sequence <= from);
                 let versions = self.ordered.entry(name).or_default();
+                let in_force = versions.range(..=from).next_back().into_iter();
+                let changes_nothing =
+                    in_force.chain(versions.range(from..)).all(|it| *it.1 == terms);
+                assert_eq!(rollup.operator, order.signer);
+                assert!(rollup.next_sequence <= from || changes_nothing, "accepted terms changed");
                 versions.split_off(&from);
                 versions.insert(from, terms);
             }
