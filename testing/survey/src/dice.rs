@@ -14,6 +14,7 @@ pub(crate) enum Purpose {
     Reference,
     Variant,
     Gangs,
+    Neighbours,
 }
 
 pub(crate) struct Dice(ChaCha8Rng);

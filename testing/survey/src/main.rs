@@ -39,6 +39,9 @@ struct Options {
     /// Draw the brief's network, with a minority of gangs, in place of the themes
     #[arg(long, conflicts_with_all = ["new_keys", "theme", "properties"])]
     gangs: bool,
+    /// Add a fleet that refuses the scenario's rollups, with rollups of its own
+    #[arg(long, conflicts_with_all = ["gangs", "properties"])]
+    conditions: bool,
     /// Take only the seeds of these themes
     #[arg(long, value_delimiter = ',')]
     theme: Vec<Theme>,
@@ -75,16 +78,20 @@ fn main() -> Result<()> {
         true => draw::gangs::scenario(seed),
         false => draw::scenario(seed, options.new_keys),
     };
+    let case = |scenario| match options.conditions {
+        true => Case::new(scenario).with_neighbours(),
+        false => Case::new(scenario),
+    };
     if let Some(seed) = options.print {
         let scenario = draw(seed);
         let variant = options.properties.iter().fold(scenario, |it, change| change.variant(&it));
-        print!("{}", Case::new(variant).file());
+        print!("{}", case(variant).file());
         return Ok(());
     }
     let cases: Vec<_> = (options.first..=options.last)
         .into_par_iter()
         .filter(|&seed| options.theme.is_empty() || options.theme.contains(&Theme::of(seed)))
-        .map(|seed| Case::new(draw(seed)))
+        .map(|seed| case(draw(seed)))
         .collect();
     match &options.write {
         Some(directory) => write(directory, &cases),
@@ -115,6 +122,18 @@ impl Case {
         let has_gangs = honest.provers.len() < scenario.provers.len();
         let theme = (!has_gangs).then(|| Theme::of(scenario.seed));
         Case { theme, reference: reference::play(&honest), scenario }
+    }
+
+    /// The reference plays each part alone, and the whole is as feasible as the worse.
+    fn with_neighbours(mut self) -> Case {
+        let neighbours = draw::neighbours::of(&self.scenario);
+        let used = &mut self.reference.window_used;
+        if !neighbours.rollups.is_empty() {
+            *used = used.max(reference::play(&neighbours).window_used);
+        }
+        self.scenario.rollups.extend(neighbours.rollups);
+        self.scenario.provers.extend(neighbours.provers);
+        self
     }
 
     fn theme_name(&self) -> String {

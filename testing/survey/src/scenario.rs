@@ -86,6 +86,8 @@ pub(crate) struct Provers {
     pub(crate) uptime: Option<Seconds>,
     #[serde(serialize_with = "optional_time", skip_serializing_if = "Option::is_none")]
     pub(crate) downtime: Option<Seconds>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) refuse: Vec<String>,
     /// Only a gang has any.
     #[serde(flatten)]
     pub(crate) misconduct: Option<Misconduct>,

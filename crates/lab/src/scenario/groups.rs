@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use coppice_proof::{Depth, StandIn, SystemName, Tree};
+use coppice_market::Conditions;
+use coppice_proof::{Depth, RollupName, StandIn, SystemName, Tree};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use super::one;
@@ -166,9 +167,17 @@ pub struct ProverGroup {
     /// The proof system that it runs.
     #[serde(default = "stand_in")]
     pub system: SystemName,
+    /// The rollups whose jobs it will not take.
+    #[serde(default)]
+    pub refuse: Vec<RollupName>,
 }
 
 impl ProverGroup {
+    /// What each of its machines announces that it will not take.
+    pub(crate) fn conditions(&self) -> Conditions {
+        Conditions { refused_rollups: self.refuse.clone(), ..Conditions::default() }
+    }
+
     /// The levels at which it misbehaves.
     pub(crate) fn levels(&self) -> RangeInclusive<u8> {
         self.min_level..=if self.max_level == root_level() {

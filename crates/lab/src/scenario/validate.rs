@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use coppice_market::look_of;
-use coppice_market::{MAX_MACHINES, Rules};
+use coppice_market::{Conditions, MAX_MACHINES, Rules};
 use coppice_proof::{Depth, Digest, MAX_WITNESS_BYTES, StandIn, SystemName};
 use coppice_protocol::GenesisFile;
 
@@ -174,6 +174,12 @@ fn provers(section: &Section, group: &ProverGroup) -> Checked {
     let requirement = format!("times `count` must be at most {MOST_IN_A_GROUP}");
     section.require(daemons <= MOST_IN_A_GROUP, "machines", &requirement)?;
     section.within("stake", group.stake, 0.0..=1e6)?;
+    let most = Conditions::MAX_REFUSED_ROLLUPS;
+    section.require(
+        group.refuse.len() <= most,
+        "refuse",
+        &format!("may have {most} names at most"),
+    )?;
     section.moment("join", group.join)?;
     let joins_first = group.leave.is_none_or(|leave| leave >= group.join);
     section.require(joins_first, "leave", "must not come before `join`")?;

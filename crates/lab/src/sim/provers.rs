@@ -118,7 +118,7 @@ impl World<'_> {
             machine,
             instance: 0,
             capabilities: Capabilities::ALL,
-            conditions: Default::default(),
+            conditions: self.cast.provers[number].group.conditions(),
         };
         let command = Command::Announce(signed(prover.account, serial, announcement));
         // A prover that the rules turn away just gets no offers.

@@ -57,7 +57,7 @@ impl World<'_> {
             machine,
             instance: 0,
             capabilities: Capabilities::ALL,
-            conditions: Default::default(),
+            conditions: self.cast.provers[prover].group.conditions(),
         };
         // A name that the market has no room for just gets no offers.
         self.apply(Command::Announce(signed(account, serial, announcement))).ok();

@@ -86,6 +86,7 @@ fn gang(number: u32, count: u32, dice: &mut Dice) -> Provers {
         leave: dice.chance(0.1).then(|| dice.uniform([WINDOW, DURATION]).round()),
         uptime,
         downtime: uptime.map(|uptime| (uptime * dice.within(0.1..1.0)).round()),
+        refuse: Vec::new(),
         misconduct: Some(Misconduct { sandbag, give_back, forge, from, min_level, max_level }),
     }
 }

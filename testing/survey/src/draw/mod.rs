@@ -5,6 +5,7 @@
 //! No scheduler is consulted, so some scenarios are infeasible.
 
 pub(crate) mod gangs;
+pub(crate) mod neighbours;
 mod sizing;
 mod themes;
 

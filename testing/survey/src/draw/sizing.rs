@@ -55,6 +55,7 @@ impl Plan {
             leave: class.leave.map(|share| (share * duration).round()),
             uptime,
             downtime: uptime.map(|uptime| (uptime * (1.0 - ONLINE) / ONLINE).round()),
+            refuse: Vec::new(),
             misconduct: None,
         }
     }

@@ -75,8 +75,8 @@ impl Life {
             slots: self.prover.group.slots.into(),
             stake_target: Some(self.troupe.stake_of(&self.prover)),
         };
-        let daemon =
-            Daemon::new(self.signer(visit.from)?, actor.clone(), config).observed_by(actor.clone());
+        let signer = self.signer(visit.from)?.with_conditions(self.prover.group.conditions());
+        let daemon = Daemon::new(signer, actor.clone(), config).observed_by(actor.clone());
         let work = async {
             // A prover that cannot work, say for want of stake, is part of the story.
             if let Err(error) = daemon.run(CancellationToken::new()).await {
