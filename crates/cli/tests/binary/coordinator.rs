@@ -117,6 +117,33 @@ fn a_lone_founder_takes_in_two_coordinators_who_then_let_it_go() {
 }
 
 #[test]
+fn a_consent_can_be_taken_back_and_a_finished_command_cancels_nothing() {
+    let network = Network::start(3);
+    let admin = &network.founder;
+    let by =
+        |node: u8, command: &str| admin.run(&format!("coppice {command} --account node-{node}"));
+    let remove = "coordinator remove $(coppice wallet address node-2)";
+    by(0, remove);
+    by(0, "coordinator cancel");
+    assert!(by(1, remove).contains("1 of 2 consents"), "node 0 still backs it");
+    by(0, &format!("{remove} --wait"));
+    admin.fails("coppice coordinator cancel --account node-0", REFUSED, "stale_consent");
+
+    admin.run("coppice wallet new absent");
+    let add = "coordinator add $(coppice wallet address absent),127.0.0.1:1,127.0.0.1:2";
+    let by_both = |command| [0, 1].map(|node| by(node, command));
+    by_both(add);
+    let [_, listing] = by_both(remove);
+    assert!(listing.contains("joining"), "{listing}");
+
+    by_both("rules set price=1500");
+    by(0, "rules set price=90000");
+    by(0, "rules set price=1500");
+    by(1, "rules set price=90000");
+    assert_eq!(admin.json("coppice rules show")["amendments"].as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn a_flag_overrides_a_variable_and_a_variable_overrides_the_config_file() {
     let mut network = Network::start(1);
     let user = network.newcomer();

@@ -45,21 +45,32 @@ impl Market {
             return Ok(receipt);
         }
         let Signed { signer: coordinator, envelope, request: consent, .. } = signed;
-        let amendment = consent.amendment.clone();
         let mut pledges = std::mem::take(&mut self.governance.pledges);
         pledges.retain(|it| it.coordinator != coordinator && self.still_counts(it));
         pledges.push(AmendmentPledge { coordinator, consent, envelope });
+        self.governance.pledges = pledges;
+        self.recount_amendments();
+        Ok(Receipt::Applied)
+    }
 
-        let matching = || pledges.iter().filter(|it| it.consent.amendment == amendment);
-        if !self.membership.quorum().is_met(|member| matching().any(|it| it.coordinator == member))
-        {
-            self.governance.pledges = pledges;
-            return Ok(Receipt::Applied);
-        }
+    /// Agrees to the amendment that a majority backs, if any does. Call it when the pledges or the quorum have changed.
+    pub(crate) fn recount_amendments(&mut self) {
+        let (quorum, pledges) = (self.membership.quorum(), &self.governance.pledges);
+        let counting = Vec::from_iter(pledges.iter().filter(|it| self.still_counts(it)));
+        let backed = counting.iter().find_map(|pledge| {
+            let amendment = &pledge.consent.amendment;
+            let matching = || counting.iter().filter(|it| it.consent.amendment == *amendment);
+            let has_majority =
+                quorum.is_met(|member| matching().any(|it| it.coordinator == member));
+            (has_majority && self.check_changes(&amendment.changes).is_ok())
+                .then(|| (amendment.clone(), matching().map(|it| it.envelope.clone()).collect()))
+        });
+        let Some((amendment, consents)) = backed else { return };
+        self.governance.pledges.clear();
         let (serial, now) = (amendment.serial, self.lease_time());
         let is_urgent = amendment.changes.iter().all(Change::is_urgent);
         let agreed = AgreedAmendment {
-            consents: matching().map(|it| it.envelope.clone()).collect(),
+            consents,
             amendment,
             era: self.membership.present().serial,
             agreed_at: now,
@@ -70,7 +81,6 @@ impl Market {
         if is_urgent {
             self.enact(serial);
         }
-        Ok(Receipt::Applied)
     }
 
     pub(super) fn still_counts(&self, pledge: &AmendmentPledge) -> bool {

@@ -22,7 +22,7 @@ fn tern(sequence: u64) -> BatchId {
 }
 
 impl World {
-    fn consent_to(&self, coordinator: Address, changes: &[Change]) -> Command {
+    pub(crate) fn consent_to(&self, coordinator: Address, changes: &[Change]) -> Command {
         let amendment = self.market.rulebook().propose(changes.into());
         let consent = AmendmentConsent { amendment, signed_at: self.market.lease_time() };
         Command::Amend(signed(coordinator, consent))

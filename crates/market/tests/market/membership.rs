@@ -67,6 +67,24 @@ impl World {
 const SUCCESSORS: [Address; 3] = [COORDINATORS[4], NEWCOMERS[0], NEWCOMERS[1]];
 
 #[test]
+fn consents_to_an_amendment_are_counted_again_when_the_members_change() {
+    let mut world = World::new(Policy::Race, 0);
+    let change = Change::Set(RuleValue { name: "price".into(), value: 2_000 });
+    for &member in &COORDINATORS[..2] {
+        world.apply(world.consent_to(member, std::slice::from_ref(&change))).unwrap();
+    }
+    world.agree(&COORDINATORS[..3]);
+    world.get_ready(&COORDINATORS[..2]);
+    assert_eq!(world.market.amendments(), []);
+    world.get_ready(&COORDINATORS[..2]);
+    assert_eq!(world.market.membership().stage(), None);
+    assert_eq!(
+        Vec::from_iter(world.market.amendments().iter().map(|it| (it.era, it.consents.len()))),
+        [(1, 2)]
+    );
+}
+
+#[test]
 fn it_takes_a_majority_of_members_consenting_to_the_same_thing() {
     let mut world = World::new(Policy::Timeout, 0);
     let (coup, other) = (world.propose(&[STRANGER]), world.propose(&SUCCESSORS));

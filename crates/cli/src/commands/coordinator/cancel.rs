@@ -15,7 +15,6 @@ pub(crate) struct Arguments {
     consent: ConsentOptions,
 }
 
-/// A change is given up by agreeing instead on the members that there are.
 pub(crate) async fn run(Arguments { consent }: Arguments, output: Output) -> Outcome {
-    consent.give(&[], Vec::new(), output).await
+    consent.cancel(output).await
 }

@@ -1,5 +1,6 @@
 //! What every change of members has in common.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use coppice_client::{Client, Signer};
@@ -36,17 +37,60 @@ impl ConsentOptions {
         newcomers: Vec<Member>,
         output: Output,
     ) -> Outcome {
+        self.decide(output, |membership| {
+            let members = members_after(membership, leavers, newcomers.clone())?;
+            let has_it = |it: &Proposal| {
+                !leavers.iter().any(|&leaver| it.includes(leaver))
+                    && newcomers.iter().all(|newcomer| it.members.contains(newcomer))
+            };
+            let (present, latest) = (membership.present(), membership.latest());
+            Ok(match membership.propose(members) {
+                proposal if has_same_members(&proposal, latest) => latest.clone(),
+                // A consent to the present members would cancel the other change that is under way.
+                _ if has_it(present) && has_it(latest) => present.clone(),
+                proposal => proposal,
+            })
+        })
+        .await
+    }
+
+    /// Consents to the members that there are. That gives up a change, and replaces the signer's consent to one.
+    pub(super) async fn cancel(self, output: Output) -> Outcome {
+        self.decide(output, |membership| {
+            let (present, latest) = (membership.present(), membership.latest());
+            if !has_same_members(present, latest) || !membership.pledges.is_empty() {
+                return Ok(membership.propose(present.members.clone()));
+            }
+            let before = membership.agreements().map(|it| &it.proposal).filter(|it| *it != latest);
+            if before.last().is_some_and(|before| !has_same_members(before, latest)) {
+                let advice = "the last change is complete, and cannot be cancelled; see `coppice coordinator list`";
+                return Err(Failure::new(Exit::Refused, "stale_consent", advice));
+            }
+            Ok(latest.clone())
+        })
+        .await
+    }
+
+    /// Signs for the proposal that is chosen, unless that has been agreed already.
+    async fn decide(
+        self,
+        output: Output,
+        choose: impl FnOnce(&Membership) -> Outcome<Proposal>,
+    ) -> Outcome {
         let client = self.network.lasting_client()?;
         let signer = Signer::new(client.clone(), self.keystore.unlock()?);
         let membership = client.agreed_membership().await?;
-        let mut proposal = membership.propose(members_after(&membership, leavers, newcomers)?);
-        if membership.propose(membership.latest().members.clone()) == proposal {
-            proposal = membership.latest().clone();
-        } else {
+        let proposal = choose(&membership)?;
+        if proposal.serial > membership.latest().serial {
             signer.consent(proposal.clone()).await?;
         }
         report(&client, &proposal, self.wait, output).await
     }
+}
+
+/// The founders are in the genesis file's order, and later lists are sorted.
+fn has_same_members(one: &Proposal, other: &Proposal) -> bool {
+    BTreeSet::from_iter(&one.members) == BTreeSet::from_iter(&other.members)
 }
 
 /// Says how far `proposal` has come, after its completion if the user wants to `wait`.

@@ -25,13 +25,17 @@ pub(crate) struct ConsentOptions {
 }
 
 impl ConsentOptions {
-    /// Consents to `changes`. Running it again, or after the others have made a majority, changes nothing.
+    /// Consents to `changes`. Running it again, or after the others have made a majority, changes nothing,
+    /// unless the signer has backed another amendment since: this consent then replaces that.
     pub(super) async fn give(self, changes: Vec<Change>, output: Output) -> Outcome {
         let client = self.network.lasting_client()?;
         let signer = Signer::new(client.clone(), self.keystore.unlock()?);
         let rulebook = client.agreed_rulebook().await?;
+        let backs_another = rulebook.pledges.iter().any(|it| it.coordinator == signer.account());
         let amendment = match rulebook.amendments.last() {
-            Some(last) if last.amendment.changes == changes => last.amendment.clone(),
+            Some(last) if last.amendment.changes == changes && !backs_another => {
+                last.amendment.clone()
+            }
             _ => {
                 let amendment = rulebook.propose(changes);
                 signer.amend(amendment.clone()).await?;
