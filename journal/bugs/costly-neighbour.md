@@ -34,5 +34,12 @@ or else a rollup that starts very long jobs would take every check for minutes. 
 
 **Test.** `neither_short_jobs_nor_long_ones_take_the_other_s_checks`.
 
-**Open.** A second tester, an independent model too, made the other rollup late again in 2 runs of 2 (`flood_with_a_heavy_tail`). Release 0.2.0 was only just late, in one run. The case held in a third run, on idler cores.
-By reading, the job time comes from a rollup's newest batch, while its leases belong to the oldest.
+## That fix took a job's length from the wrong batch
+
+**Found by** an independent model, testing the second fix. A flood of short jobs with one batch of long ones at the end of its queue made the other rollup late in 2 runs of 2. Release 0.2.0 was only just late, in one run. The case held in a third run, on idler cores.
+
+**Cause.** The job time came from a rollup's newest batch, while its leases belong to the oldest. Any estimate from leases in hand needs a job's length, and a rollup has jobs of many lengths.
+
+**Fix.** The clock that the first table rejected: start-time fair queueing of the checking time that offers book (`scarce_checks.rs`). It is one number for each active rollup. The job's length, its horizon, and the gain from overstated work are gone. The tester's case then held, in one run.
+
+**Test.** `long_jobs_at_the_end_of_a_flood_s_queue_win_it_no_more_checks`.

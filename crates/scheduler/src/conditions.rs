@@ -2,6 +2,8 @@
 //!
 //! Such work is never offered to it, so its record is not touched.
 
+use std::ops::Bound::{Excluded, Unbounded};
+
 use coppice_pages::{PagedMap, PagedSet};
 use coppice_proof::RollupName;
 use serde::{Deserialize, Serialize};
@@ -46,6 +48,15 @@ impl FleetConditions {
         static NONE: MachineConditions =
             MachineConditions { min_price: 0, refused_rollups: Vec::new() };
         self.by_machine.get(&id).unwrap_or(&NONE)
+    }
+
+    /// Each rollup that some machine refuses.
+    pub(crate) fn refused_rollups(&self) -> impl Iterator<Item = RollupName> {
+        let last = MachineId { prover: u32::MAX, index: u16::MAX };
+        let next = move |&name: &_| {
+            self.by_rollup.range((Excluded((name, last)), Unbounded)).next().map(|it| it.0)
+        };
+        std::iter::successors(self.by_rollup.first().map(|it| it.0), next)
     }
 
     /// Whether any machine declines a batch of this `rollup` and `price`.

@@ -2,10 +2,11 @@
 //!
 //! | a machine | if | asked by |
 //! |---|---|---|
-//! | is *willing* | it has the batch's capabilities, and its [conditions](crate::conditions) allow the batch | quotes, and a panel's count |
+//! | is *willing* | it has the batch's capabilities, and its [conditions](crate::conditions) allow the batch | quotes, a rollup's [reach](crate::reach), and a panel's count |
 //! | *may take* a job | it is willing, and not [barred](crate::bars) at present | placement, trials, the calendar, a panel's offers, and the market's check of each offer |
 
 use coppice_proof::{BatchId, Capabilities, RollupName};
+use serde::{Deserialize, Serialize};
 
 use crate::MachineId;
 use crate::batch::Batch;
@@ -13,7 +14,7 @@ use crate::fleet::Fleet;
 use crate::forecast::Forecast;
 
 /// All about a batch that decides whether a machine is willing to work on it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Requirements {
     /// Whose batch it is.
     pub rollup: RollupName,

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Ratio;
 use crate::forecast::Forecast;
+use crate::room::Room;
 use crate::shares::Demand;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,4 +64,13 @@ impl Reserve {
         let spare = capacity - self.needed.max(demand.needs[0]);
         spare.min(capacity * params.most_headroom).max(capacity * least)
     }
+}
+
+/// The reserve of one narrow rollup within its [reach](crate::reach), which has this `capacity`. A long
+/// job's rollup spares more of it, the better it can wait.
+pub(crate) fn within(forecast: Forecast<'_>, capacity: Ratio) -> Room {
+    let Forecast { params, rollup, .. } = forecast;
+    let tolerance = rollup.terms.window.scaled(1, 2).max(params.long_wait) / forecast.usual_pace();
+    let kept = [Ratio::ZERO, params.least_reserve, params.most_headroom].map(|it| capacity * it);
+    Room { tolerance, kept, held: Ratio::ZERO }
 }

@@ -4,7 +4,7 @@
 //! stands until time passes, a better machine is idle, or they get another job. So it is remembered,
 //! and a command asks about as many rollups as it makes offers.
 
-use coppice_proof::{Capabilities, JobId, RollupName, Span};
+use coppice_proof::{Capabilities, JobId, RollupName};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::{self, Decision};
@@ -16,9 +16,6 @@ use crate::{Offer, Purpose, Ratio};
 
 /// How many rollups one search asks, beyond the first `search_limit`. The next command goes on from there.
 const MAX_FURTHER_ROLLUPS: usize = 96;
-/// A lease books its check at once, however long its job. So a rollup that starts very long jobs goes
-/// first for a while, which must be no more than one part in this many of a waiting rollup's window.
-const HORIZONS_PER_WINDOW: u64 = 8;
 
 /// The first rollups in turn want none of the machines that are idle in this tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,42 +47,7 @@ impl Pool {
         None
     }
 
-    /// See [`crate::Scheduler::for_scarce_checks`].
-    pub(crate) fn for_scarce_checks(
-        &mut self,
-        offer: Offer,
-        cost: impl Fn(RollupName) -> u64,
-    ) -> Offer {
-        let first = self.params.search_limit;
-        let names = Vec::from_iter(self.shares.in_turn(first).take(first).map(|(_, name)| name));
-        let Some(window) = names.iter().map(|&name| self.shares.get(name).window).min() else {
-            return offer;
-        };
-        let load = |name| self.check_load(name, cost(name), window.scaled(1, HORIZONS_PER_WINDOW));
-        let own = load(offer.job.batch.rollup);
-        let rivals = names.into_iter().map(|name| (load(name), name));
-        let mut rivals = Vec::from_iter(rivals.filter(|(load, _)| *load < own));
-        rivals.sort_by_key(|(load, _)| *load);
-        for (_, name) in rivals {
-            if let Some(offer) = self.ask(name, 0).and_then(|decision| self.carry_out(decision)) {
-                return offer;
-            }
-        }
-        offer
-    }
-
-    /// The microseconds of checking that the rollup's leases call for in a second, over its weight.
-    /// Each calls for one check in the time that its job takes, or in the `horizon` if that is less.
-    fn check_load(&self, name: RollupName, check_micros: u64, horizon: Span) -> Ratio {
-        let (share, forecast) = (self.shares.get(name), self.forecast(name));
-        let newest = forecast.rollup.open_batches().next_back();
-        let work = newest.map(|(_, it)| forecast.work_left(it).scaled(1, it.unproved_jobs()));
-        let pace = forecast.usual_pace();
-        let cycle = (work.unwrap_or_default() * pace).min(horizon) + Span(check_micros / 1_000 + 1);
-        (share.held * pace / share.weight()).times(check_micros).scaled(1_000, cycle.0)
-    }
-
-    fn carry_out(&mut self, decision: Decision) -> Option<Offer> {
+    pub(crate) fn carry_out(&mut self, decision: Decision) -> Option<Offer> {
         match decision {
             // The batch's target may have moved while the race waited.
             Decision::Offer(job, _, Purpose::Race)
@@ -142,7 +104,7 @@ impl Pool {
         decision
     }
 
-    fn ask(&self, name: RollupName, ahead: u64) -> Option<Decision> {
+    pub(crate) fn ask(&self, name: RollupName, ahead: u64) -> Option<Decision> {
         placement::decide(self.forecast(name), &self.shares, &self.reserve, &self.calendar, ahead)
     }
 

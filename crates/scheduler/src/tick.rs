@@ -75,10 +75,13 @@ impl Pool {
     }
 
     fn refresh_shares(&mut self) {
+        let resting = self.refused_and_resting();
+        self.refresh_reaches(&resting);
         let (now, demands) = (self.now.lease, self.next_demands());
         let [busy, free] = self.fleet.capacity(&self.params);
         let slot = Ratio::ONE / self.fleet.main_score().unwrap_or(Ratio::ONE);
         self.shares.refresh(demands, [busy + free, slot], now, &self.params);
+        self.refresh_narrow_rooms(&resting);
         self.reserve.refresh(self.shares.iter().map(|(_, share)| share.demand));
         if self
             .shares

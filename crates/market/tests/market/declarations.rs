@@ -150,16 +150,19 @@ fn a_flood_of_costly_checks_keeps_no_offer_from_a_rollup_with_cheap_ones() {
 }
 
 /// The offers of ten seconds to two rollups that both want more checks than the four threads can do.
-/// One has jobs of `long_work` and checks of 1 s. The other has jobs of 0.2 s and checks of 0.3 s.
-fn offers_of_long_and_short_jobs(long_work: Work, short_window: Span) -> [usize; 2] {
+/// One has jobs of `long_work` and checks of 1 s. The other has jobs of 0.2 s and checks of 0.3 s,
+/// and behind them a batch whose jobs have the work `tail`.
+fn offers_of_long_and_short_jobs(long_work: Work, short_window: Span, tail: Work) -> [usize; 2] {
     let mut world = World::without_rollups(&genesis(Policy::Timeout));
     let tern = BatchId::new("tern".parse().unwrap(), Sequence(0));
-    let rollups =
-        [(kestrel(0), long_work, 1_000_000, WINDOW), (tern, Work(200), 300_000, short_window)];
-    for (batch, work, check_micros, window) in rollups {
+    let rollups = [(kestrel(0), 1_000_000, WINDOW), (tern, 300_000, short_window)];
+    for (batch, check_micros, window) in rollups {
         let terms = Registration { window, ..registration(batch.rollup, 8) };
         let declaration = Some(Declaration { check_micros, ..DECLARED });
         world.apply(register_on(&world, terms, &[declaration; 3])).unwrap();
+    }
+    let behind = BatchId::new(tern.rollup, Sequence(1));
+    for (batch, work) in [(kestrel(0), long_work), (tern, Work(200)), (behind, tail)] {
         let mut vetted = world.submission(batch, "payments");
         vetted.finding.manifest.leaves.iter_mut().for_each(|leaf| leaf.work = work);
         vetted.finding.manifest.merge_work = work;
@@ -185,10 +188,17 @@ fn offers_of_long_and_short_jobs(long_work: Work, short_window: Span) -> [usize;
 #[test]
 fn neither_short_jobs_nor_long_ones_take_the_other_s_checks() {
     for (long_work, short_window) in [(Work(20_000), WINDOW), (Work(300_000), Span::seconds(30))] {
-        let [long, short] = offers_of_long_and_short_jobs(long_work, short_window);
+        let [long, short] = offers_of_long_and_short_jobs(long_work, short_window, Work(200));
         assert!(
             long >= 15 && short >= 30,
             "{long} offers of {long_work:?}, and {short} short ones"
         );
     }
+}
+
+#[test]
+fn long_jobs_at_the_end_of_a_flood_s_queue_win_it_no_more_checks() {
+    let [light, heavy] =
+        [200, 20_000].map(|tail| offers_of_long_and_short_jobs(Work(20_000), WINDOW, Work(tail)));
+    assert!(heavy[0] >= 15 && heavy[0] + 1 >= light[0], "{heavy:?} against {light:?}");
 }

@@ -25,7 +25,8 @@ use crate::fleet::Scored;
 use crate::forecast::Forecast;
 use crate::idle::Idle;
 use crate::reserve::Reserve;
-use crate::shares::{Shares, Vacancy};
+use crate::room::{Room, Vacancy};
+use crate::shares::Shares;
 use crate::{MachineId, Purpose, Ratio, race};
 
 pub(crate) enum Decision {
@@ -124,6 +125,7 @@ pub(crate) fn is_kept_for_trial(
 /// A waiting job.
 struct Candidate<'a> {
     forecast: Forecast<'a>,
+    shares: &'a Shares,
     batch: &'a Batch,
     /// The machines that could take it now.
     idle: Idle<'a>,
@@ -141,7 +143,7 @@ impl<'a> Candidate<'a> {
     /// The job at `place` in a batch's queue. One that has had no offer has the state `untouched`.
     fn new(
         forecast: Forecast<'a>,
-        shares: &Shares,
+        shares: &'a Shares,
         reserve: &Reserve,
         (id, batch): (BatchId, &'a Batch),
         Place { position, need, .. }: Place,
@@ -155,7 +157,7 @@ impl<'a> Candidate<'a> {
         let room = shares.room(id.batch.rollup, work * growth, params);
         let reserve = reserve.against(forecast, work * growth, shares.get(id.batch.rollup).demand);
         let idle = forecast.fleet.idle(batch.needs());
-        Candidate { forecast, batch, idle, id, job, is_race, work, room, reserve }
+        Candidate { forecast, shares, batch, idle, id, job, is_race, work, room, reserve }
     }
 
     /// What to do with it, if it is number `rank` in line for a faster machine.
@@ -172,7 +174,7 @@ impl<'a> Candidate<'a> {
         if let Some(any) = self.by_head() {
             return Some(offer(any));
         }
-        let Some(best @ (score, machine)) = self.best() else {
+        let Some(best @ (score, machine)) = self.best().map(|it| self.beyond_reaches(it)) else {
             return Some(Decision::Defer(self.id));
         };
         let is_patient = !forecast.rollup.terms.hurry || !self.leaves_room(best);
@@ -253,9 +255,24 @@ impl<'a> Candidate<'a> {
         self.forecast.expected(self.work, score) <= useful
     }
 
+    fn leaves_room(&self, scored: Scored) -> bool {
+        self.leaves_room_in_fleet(scored) && self.leaves_room_in_reaches(scored)
+    }
+
+    fn leaves_room_in_reaches(&self, (score, machine): Scored) -> bool {
+        let Forecast { params, fleet, .. } = self.forecast;
+        let (work, slot) = (self.work * self.job.slot_growth(params), Ratio::ONE / score);
+        let vacancy =
+            |room: &Room| room.against(work, self.shares.patience(self.id.batch.rollup), params);
+        self.shares
+            .narrow_rooms
+            .iter()
+            .all(|it| it.is_left_by(fleet, (machine, slot), work, vacancy))
+    }
+
     /// Machines far slower than the usual are of no use to a short window, so they keep no room.
     /// Nor does a fleet with nothing to do, or a small one might never start the job.
-    fn leaves_room(&self, (score, machine): Scored) -> bool {
+    fn leaves_room_in_fleet(&self, (score, machine): Scored) -> bool {
         let Forecast { params, fleet, .. } = self.forecast;
         // A few misses pass, so they do not make a machine useless.
         let own = fleet.get(machine).record.pace.get().unwrap_or(score);
@@ -318,6 +335,16 @@ impl<'a> Candidate<'a> {
                 > self.forecast.time_to_fail(self.batch, self.id.position);
         let faster = if is_at_risk { any() } else { None };
         faster.filter(|it| it.0 * params.far_slower < best.0).or(Some(best))
+    }
+
+    /// The `best` machine, unless a narrow rollup needs that as its room, and another is idle.
+    fn beyond_reaches(&self, best: Scored) -> Scored {
+        if self.leaves_room_in_reaches(best) {
+            return best;
+        }
+        let drawn = self.idle.by_lot(self.forecast.params).take(self.forecast.params.draws);
+        let others = drawn.filter(|&it| self.is_fresh(it.1) && self.leaves_room_in_reaches(it));
+        others.min().unwrap_or(best)
     }
 
     /// A machine on which the rest of the job's path fits well inside the time to lend.

@@ -53,9 +53,9 @@ impl Candidate<'_> {
     /// than the `best` idle one. It may fail, but they are sure to. `is_stuck` says that the job has
     /// waited for them in vain, or has none to wait for.
     pub(super) fn last_hope(&self, best: Ratio, is_stuck: bool) -> Option<MachineId> {
-        let forecast @ Forecast { params, fleet, .. } = self.forecast;
+        let forecast @ Forecast { params, .. } = self.forecast;
         let time = forecast.time_until(self.batch, params.finish_by);
-        let is_hopeless = is_stuck || self.path() * fleet.main_score()? > time;
+        let is_hopeless = is_stuck || self.path() * forecast.main_score()? > time;
         // Leases that are still timely count too, or a gang would get all that the job may have.
         let tries = self.job.live().count() + self.job.failed_by.len();
         if !is_hopeless || tries >= params.failures_to_draw {

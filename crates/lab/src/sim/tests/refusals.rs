@@ -1,0 +1,36 @@
+//! A rollup that most of the fleet refuses, beside one that every machine takes.
+
+use super::*;
+
+/// Alone, `narrow` is in time on its 25 machines. Its neighbour needs only the other 175, but can take all.
+#[track_caller]
+fn nobody_is_late_beside(neighbour: &str, picky_speed: f64) {
+    let text = format!(
+        r#"
+        duration = "8m"
+        work = {{ leaf = "2s", merge = "1s", spread = 0.1 }}
+        network = {{ rtt = "30ms", jitter = "10ms" }}
+        rollups = [
+            {{ name = "narrow", every = "1m", window = "60s", transactions = 1, backlog_limit = 20 }},
+            {{ name = "wide", start = "118s", transactions = 1, backlog_limit = 200, {neighbour} }},
+        ]
+        provers = [
+            {{ name = "willing", count = 25, stake = 500 }},
+            {{ name = "picky", count = 175, stake = 500, speed = [{picky_speed}, {picky_speed}], refuse = ["narrow"] }},
+        ]"#
+    );
+    let report =
+        simulate(&Scenario::parse(&text, Overrides::default()).unwrap(), &Rules::default());
+    assert_eq!(report.violations, []);
+    assert_eq!((report.service.late, report.service.refused), (0, 0));
+}
+
+#[test]
+fn a_rollup_does_not_lend_a_share_of_machines_that_refuse_it() {
+    nobody_is_late_beside("every = '1m', burst = 8, window = '52s'", 1.0);
+}
+
+#[test]
+fn machines_that_refuse_a_rollup_are_not_its_room() {
+    nobody_is_late_beside("every = '10m', burst = 2, weight = 60, window = '1h'", 0.8);
+}

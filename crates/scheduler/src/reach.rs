@@ -1,0 +1,200 @@
+//! The part of the fleet that is [willing](crate::eligibility) to work for a rollup: its *reach*.
+//!
+//! Shares, room and the main pace are the whole fleet's, and an unwilling machine is of no use for any of
+//! them. So a *narrow* rollup, whose reach is less than the fleet, goes by the pace of its reach, lends
+//! only what it could have back, and has room, or a reserve, of its own there.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coppice_proof::{Capabilities, RollupName, Span};
+use serde::{Deserialize, Serialize};
+
+use crate::fleet::{Fleet, Machine, main_score, speed_at};
+use crate::pool::Pool;
+use crate::room::{Room, Vacancy};
+use crate::{MachineId, Params, Ratio, Requirements, reserve};
+
+/// Each long job is held against the room of so many narrow rollups: those that use most. As many more have a reserve.
+const MAX_NARROW_ROOMS: usize = 16;
+
+/// A narrow rollup's willing machines, as of the last refresh of the shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub capacity: Ratio,
+    /// See [`Fleet::main_score`].
+    pub main_score: Option<Ratio>,
+}
+
+/// The room of one narrow rollup, and of those that reach no more and can wait no longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NarrowRoom {
+    requirements: Requirements,
+    room: Room,
+    capacity: Ratio,
+    /// How much of that is held by jobs which it cannot outwait. One that ends counts until the next refresh.
+    taken: Ratio,
+}
+
+impl NarrowRoom {
+    fn is_used_by(&self, fleet: &Fleet, machine: MachineId, work: Span) -> bool {
+        self.room.tolerance < work && fleet.is_willing(machine, self.requirements)
+    }
+
+    /// A job of this `work` holds a slot of this `speed` on the machine.
+    pub(crate) fn take(&mut self, fleet: &Fleet, machine: MachineId, work: Span, speed: Ratio) {
+        self.taken = self.taken + speed.times(self.is_used_by(fleet, machine, work).into());
+    }
+
+    /// Whether such a job leaves it its `vacancy`. The first always does, or a small reach might never start one.
+    pub(crate) fn is_left_by(
+        &self,
+        fleet: &Fleet,
+        (machine, slot): (MachineId, Ratio),
+        work: Span,
+        vacancy: impl Fn(&Room) -> Vacancy,
+    ) -> bool {
+        self.taken == Ratio::ZERO
+            || !self.is_used_by(fleet, machine, work)
+            || self.capacity - self.taken - slot >= vacancy(&self.room).rounded_to(slot)
+    }
+}
+
+impl Pool {
+    /// The rollups that have had no batch lately, and that some machine refuses: those with the shortest windows.
+    pub(crate) fn refused_and_resting(&self) -> Vec<RollupName> {
+        let refused = self.fleet.conditions.refused_rollups();
+        let mut resting = Vec::from_iter(
+            refused.filter(|&it| self.rollups.contains_key(&it) && !self.shares.is_active(it)),
+        );
+        resting.sort_by_key(|it| self.rollups[it].terms.window);
+        resting.truncate(MAX_NARROW_ROOMS);
+        resting
+    }
+
+    /// Works out the reach of each active or `resting` rollup, by its oldest open batch, or else by the last that it had.
+    pub(crate) fn refresh_reaches(&mut self, resting: &[RollupName]) {
+        let names = self.shares.iter().map(|it| it.0).chain(resting.iter().copied());
+        let requirements = Vec::from_iter(names.map(|name| {
+            let rollup = &self.rollups[&name];
+            let oldest =
+                rollup.open_batches().next().map(|(id, batch)| Requirements::of(id, batch));
+            let least = Requirements { rollup: name, price: u64::MAX, needs: Capabilities::NONE };
+            oldest.or(rollup.requirements).unwrap_or(least)
+        }));
+        let reaches = reaches(&self.fleet, &requirements, &self.params);
+        for requirements in requirements {
+            let now = (Some(requirements), reaches.get(&requirements.rollup).copied());
+            let rollup = &self.rollups[&requirements.rollup];
+            if (rollup.requirements, rollup.reach) != now {
+                let rollup = self.rollup_mut(requirements.rollup);
+                (rollup.requirements, rollup.reach) = now;
+            }
+        }
+    }
+
+    /// Works out the narrow rollups' room, once the reaches and the shares are up to date.
+    pub(crate) fn refresh_narrow_rooms(&mut self, resting: &[RollupName]) {
+        let mut narrow = Vec::from_iter(self.shares.iter().filter_map(|(name, share)| {
+            let rollup = &self.rollups[&name];
+            Some((share, rollup.requirements?, rollup.reach?.capacity))
+        }));
+        narrow.sort_by_key(|(share, ..)| std::cmp::Reverse(share.usage));
+        let rooms =
+            narrow.iter().take(MAX_NARROW_ROOMS).filter_map(|&(own, requirements, capacity)| {
+                let within = narrow.iter().filter(|it| it.2 <= capacity).map(|it| it.0);
+                let within = within.filter(|it| it.burst.tolerance <= own.burst.tolerance);
+                let room = Room::of(within, capacity, self.now.lease, &self.params).pop()?;
+                Some(NarrowRoom { requirements, room, capacity, taken: Ratio::ZERO })
+            });
+        let reserves = resting.iter().filter_map(|&name| {
+            let forecast = self.forecast(name);
+            let (requirements, capacity) =
+                (forecast.rollup.requirements?, forecast.rollup.reach?.capacity);
+            let room = reserve::within(forecast, capacity);
+            Some(NarrowRoom { requirements, room, capacity, taken: Ratio::ZERO })
+        });
+        let mut rooms = Vec::from_iter(rooms.chain(reserves));
+        if let Some(least) = rooms.iter().map(|it| it.room.tolerance).min() {
+            self.each_slot_with_more_work(least, |machine, work, speed| {
+                rooms.iter_mut().for_each(|room| room.take(&self.fleet, machine, work, speed));
+            });
+        }
+        self.shares.narrow_rooms = rooms;
+    }
+
+    /// Visits the slots of the batches that have a job of over `least` work, and reads no other batch's jobs.
+    fn each_slot_with_more_work(&self, least: Span, mut visit: impl FnMut(MachineId, Span, Ratio)) {
+        for (name, _) in self.shares.iter().filter(|(_, share)| share.held > Ratio::ZERO) {
+            let forecast = self.forecast(name);
+            let batches = forecast.rollup.open_batches().take(self.params.fleet_memory as usize);
+            for (_, batch) in batches.filter(|(_, batch)| forecast.longest_job(batch) > least) {
+                for (&position, job) in &batch.jobs {
+                    let work = forecast.work(batch, position) * job.slot_growth(&self.params);
+                    job.live().for_each(|it| visit(it.machine, work, Ratio::ONE / it.score));
+                }
+            }
+        }
+    }
+}
+
+/// Sums over slots, in millionths: of the speeds of all, of the measured ones' speeds, and of the squares of those.
+#[derive(Clone, Copy, Default)]
+struct Sums([u128; 3]);
+
+impl Sums {
+    fn of(machine: &Machine, prior_score: Ratio) -> Sums {
+        let slots = u128::from(machine.slots.busy) + u128::from(machine.slots.free);
+        let speed = speed_at(machine.score.unwrap_or(prior_score));
+        let measured = speed.times(machine.score.is_some().into());
+        let square = u128::from(measured.thousandths()).pow(2);
+        Sums([speed.0.into(), measured.0.into(), square].map(|it| it * slots))
+    }
+
+    fn add(&mut self, other: Sums) {
+        self.0 = [0, 1, 2].map(|it| self.0[it] + other.0[it]);
+    }
+
+    fn reach_without(self, other: Sums) -> Reach {
+        let [all, measured, squares] = [0, 1, 2].map(|it| self.0[it] - other.0[it]);
+        let [capacity, measured] =
+            [all, measured].map(|it| it.try_into().map_or(Ratio::MAX, Ratio));
+        Reach { capacity, main_score: main_score(measured, squares) }
+    }
+}
+
+/// The reach of each narrow one of these `rollups`. It reads the fleet at most once, however many they are.
+fn reaches(
+    fleet: &Fleet,
+    rollups: &[Requirements],
+    params: &Params,
+) -> BTreeMap<RollupName, Reach> {
+    let doubtful = rollups.iter().filter(|&&it| !fleet.are_all_willing(it));
+    let doubtful = doubtful.map(|&it| (it, Sums::default()));
+    // The machines that take a price and needs. Only an amendment makes another price, so these are few.
+    let mut taking = BTreeMap::from_iter(doubtful.clone().map(|it| ((it.0.price, it.0.needs), it)));
+    // Those of them that refuse a rollup.
+    let mut refusing = BTreeMap::from_iter(doubtful.map(|it| (it.0.rollup, it)));
+    if refusing.is_empty() {
+        return BTreeMap::new();
+    }
+    let (mut all, prior_score) = (Sums::default(), fleet.prior_score(params));
+    for (id, _) in fleet.in_service() {
+        let (machine, conditions) = (fleet.get(id), fleet.conditions.get(id));
+        let own = Sums::of(machine, prior_score);
+        let count = |(requirements, sums): &mut (Requirements, Sums)| {
+            if requirements.are_met_by(machine.capabilities, conditions.min_price, &[]) {
+                sums.add(own);
+            }
+        };
+        all.add(own);
+        taking.values_mut().for_each(count);
+        for name in BTreeSet::from_iter(&conditions.refused_rollups) {
+            refusing.get_mut(name).map(count);
+        }
+    }
+    let whole = all.reach_without(Sums::default());
+    let reaches = refusing.into_iter().map(|(name, (it, refusing))| {
+        (name, taking[&(it.price, it.needs)].1.reach_without(refusing))
+    });
+    reaches.filter(|(_, reach)| reach.capacity < whole.capacity).collect()
+}

@@ -1,0 +1,21 @@
+# A rollup's share and room were machines that refuse it
+
+**Found by** reading the scheduler, and then shown in `coppice sim`.
+
+**How it showed.** 175 of 200 machines refuse a rollup, which is in time alone on the other 25. Beside a rollup that every machine takes, and that needs only those 175, 6 of its 8 batches were late. Beside long jobs, 4 of 8 were, by up to 95 s.
+
+**Cause.** Placement asked who may take a job, but shares, room, the reserve and the main pace were all of the whole fleet. So the rollup lent a share that it could never have had, and idle machines that refuse it counted as its room.
+
+**Fix.** The missing state was a rollup's *reach* (`reach.rs`). It is worked out at each refresh of the shares, in one pass over the fleet, and only while some machine may be unwilling.
+
+| option | why not |
+|---|---|
+| Lower a narrow rollup's fair share | That share also caps what it may claim, so it would go later, not sooner |
+| Keep exact sums for each class of machine | A staker can make thousands of classes, and each decision would read them all |
+| Count no machine with conditions as room | If every machine refuses one spam rollup, nobody has any room |
+
+**Wrong guesses.** The first version made the long jobs' batch take 1,901 s, against 1,245 s before: when the best machine was another's room, the job waited though others were idle. It also had no reserve, so seed 1 of the survey still had two late batches.
+
+**Left.** Reaches are taken to be nested, which keeps too much room where they are not. Machines that are barred by an objection still count as within reach.
+
+**Tests.** `a_rollup_does_not_lend_a_share_of_machines_that_refuse_it`, `machines_that_refuse_a_rollup_are_not_its_room`, and the survey's `--conditions`.
