@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 |---|---|---|
 | A majority ran `coordinator cancel`, with status 0. One more consent then removed a member | The command signed nothing if its list was the latest agreed, whatever was pledged | It signs whenever a change or a pledge exists, and so replaces the signer's pledge |
-| `rules set` of the value in force did not replace the signer's other consent | The same | It signs if the signer backs another amendment |
+| `rules set` of the value in force ended with 0, and did not replace the signer's other consent | The same | If the signer backs another amendment, it is refused |
 | `cancel` after the change was complete ended with 0 | The same | It is refused |
 | A finished `coordinator remove`, run again by a majority, gave up a later change and retired its newcomer for good | Its list was the present members, which is a cancel | A request that holds both now and after the change under way signs nothing |
 | After a removal, two consents of three members "lacked a majority" | Consents were counted only when one came | They are counted again when the quorum changes |

@@ -138,9 +138,7 @@ fn a_consent_can_be_taken_back_and_a_finished_command_cancels_nothing() {
 
     by_both("rules set price=1500");
     by(0, "rules set price=90000");
-    by(0, "rules set price=1500");
-    by(1, "rules set price=90000");
-    assert_eq!(admin.json("coppice rules show")["amendments"].as_array().unwrap().len(), 1);
+    admin.fails("coppice rules set price=1500 --account node-0", REFUSED, "bad_amendment");
 }
 
 #[test]

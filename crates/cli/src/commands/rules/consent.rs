@@ -25,8 +25,8 @@ pub(crate) struct ConsentOptions {
 }
 
 impl ConsentOptions {
-    /// Consents to `changes`. Running it again, or after the others have made a majority, changes nothing,
-    /// unless the signer has backed another amendment since: this consent then replaces that.
+    /// Consents to `changes`. Running it again, or after the others have made a majority, changes nothing.
+    /// If the signer has backed another amendment since, success would say that this has replaced it, so the market decides.
     pub(super) async fn give(self, changes: Vec<Change>, output: Output) -> Outcome {
         let client = self.network.lasting_client()?;
         let signer = Signer::new(client.clone(), self.keystore.unlock()?);
