@@ -25,8 +25,8 @@ use crate::stage::{Stage, first_batch, member, proof_for, transactions};
 const NODES: usize = 5;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 const START: State = State(Digest::ZERO);
-/// Longer than the SDK remembers any answer, and than its patience.
-const LONG_PAUSE: Duration = Duration::from_secs(66);
+/// Longer than the SDK remembers any answer, and than a coordinator keeps an idle connection.
+const LONG_PAUSE: Duration = Duration::from_secs(133);
 const PAUSE: Duration = Duration::from_secs(3);
 
 /// A line with a round trip, which counts its connections.

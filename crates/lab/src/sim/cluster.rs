@@ -23,6 +23,8 @@ pub(super) struct Node {
     pub(super) spell: u32,
     life: Life,
     has_empty_disk: bool,
+    /// Whether its watermark will show at its next start that its disk is current.
+    is_vouched_for: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,6 +69,7 @@ impl Cluster {
             spell: 0,
             life: Life::Up,
             has_empty_disk: false,
+            is_vouched_for: true,
         });
         Self {
             nodes: nodes.collect(),
@@ -116,6 +119,7 @@ impl Cluster {
         for &node in nodes.iter().filter(|_| kills(fault.kind)) {
             self.nodes[node].life = Life::Dead;
             self.nodes[node].has_empty_disk |= fault.kind == FaultKind::Wipe;
+            self.nodes[node].is_vouched_for &= fault.kind == FaultKind::Kill;
         }
         self.cuts.set(index, Cut::of(fault.kind, &nodes, provers));
         let mut up = self.serving.iter().copied().chain(0..self.nodes.len());
@@ -137,7 +141,8 @@ impl Cluster {
     pub(super) fn boot(&mut self, number: usize, now: Duration) {
         if self.is_dead(number) && !self.on(number).any(|affliction| kills(affliction.kind)) {
             let node = &mut self.nodes[number];
-            (node.life, node.boot) = (Life::Gated, node.boot + 1);
+            node.life = if node.is_vouched_for { Life::Up } else { Life::Gated };
+            node.boot += 1;
             (node.monotonic, node.booted_at) = (MonotonicClock::default(), now);
         }
     }
@@ -170,7 +175,8 @@ impl Cluster {
             let everyone = company.len() == self.nodes.len()
                 && self.nodes.iter().any(|node| !node.has_empty_disk);
             if everyone || member.is_some_and(|member| company.contains(&member)) {
-                (self.nodes[number].life, self.nodes[number].has_empty_disk) = (Life::Up, false);
+                let node = &mut self.nodes[number];
+                (node.life, node.has_empty_disk, node.is_vouched_for) = (Life::Up, false, true);
             }
         }
     }

@@ -21,6 +21,12 @@ meets_its_expectations!(shared_hour, fast_fleet, few_gpus, long_jobs, heavy_tail
 meets_its_expectations!(uneven_leaves, thrift, one_block, real_time);
 
 #[test]
+fn restarted_processes_need_no_dead_member() {
+    let report = simulate(&shipped("drills/restarts"), &Rules::default());
+    assert!(report.passed() && report.faults.iter().all(|it| it.longest_gap_s < 10.0), "{report}");
+}
+
+#[test]
 fn poison_costs_no_stake_and_no_other_batch_its_deadline() {
     let report = simulate(&shipped("poison"), &Rules::default());
     let (service, slashed) = (report.service, report.provers["fleet"].slashed);
