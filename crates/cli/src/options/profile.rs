@@ -15,7 +15,7 @@ use crate::{files, shell};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Proofs")]
 pub(crate) struct ProfileOptions {
-    /// The proof system: the stand-in, or a backend that the genesis file lists
+    /// The proof system: the stand-in, or a backend that the network has
     #[arg(long, value_name = "NAME", default_value = StandIn::NAME)]
     system: SystemName,
     /// A backend's own settings, in hexadecimal. With --program they are the program's key

@@ -64,7 +64,7 @@ pub struct Config {
     /// The `host:port` at which to dial a peer, where that is not what the membership says.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<Address, String>,
-    /// The program for each backend that the genesis file lists. Without one, this coordinator
+    /// The program for each backend that the network has. Without one, this coordinator
     /// abstains on that system's batches and proofs.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub backends: Programs,

@@ -40,7 +40,7 @@ pub struct Config {
     /// The `host:port` to dial in place of one that a peer advertises.
     #[serde(default)]
     pub routes: BTreeMap<String, String>,
-    /// The program for each backend that the genesis file lists.
+    /// The program for each backend that the network has.
     #[serde(default)]
     pub backends: Programs,
 }

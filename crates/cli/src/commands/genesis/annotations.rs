@@ -8,7 +8,7 @@ const MEANINGS: [(&str, &str); 25] = [
     ("faucet", "anybody's balance is topped up to this, so the money is worthless"),
     ("policy", "when a job goes to more than one prover: race, timeout or duplicate"),
     ("price", "the reward for one second of work"),
-    ("minimum_stake", "what a prover needs to start, and the least that a forgery costs"),
+    ("minimum_stake", "what a prover needs to start, and the least full slash for a forgery"),
     ("registration_fee", "burnt when a rollup takes a name"),
     ("order_fee", "burnt by each transfer, and by other orders once the free ones are used"),
     ("storage_price", "burnt for each MiB of a batch's data and proofs"),
