@@ -6,11 +6,22 @@
 
 **Cause.** A write-off may rest on workers that are down, since it deletes nothing. But it also let a change of members go on, and a leaver's workers never come back.
 
-**Fix.** A coordinator remembers what each absent worker took with it, and what a worker has failed to give. A node that has written off a blob is ready for a change only once each leaver says that it awaits no such worker, and a new census has found nothing.
+**Fix.** A coordinator saves the names of its workers beside its trust anchor (`storage/workers/roll.rs`), each before any copy there counts. Only a drain or a revocation takes a name off.
+A node that has written off a blob or a final proof is ready for a change only once each leaver says that all those workers are attached and sound, and every member has then denied having it again.
 To write nothing off meanwhile would have left every node `repairing` for good, if the worker is truly gone.
 
-**Cost.** If it is gone, the change waits until the batch is abandoned, or the leaver has been stopped for a minute. The log says so.
+| option | verdict |
+|---|---|
+| Remember in memory what each absent worker took with it | The first fix. A restart of the leaver forgot it. It also left out final proofs, and took a failed read in the last census for a denial |
+| Save nothing, and after a restart take every lacking blob to be on an absent worker | Not built. A network without workers that was restored from one backup could not change its members |
+| Save the names in the data directory | Not built. The workers outlive that directory |
 
-**What is left.** That memory ends with the leaver's process. One that restarts while its worker is away can still leave with the only copy.
+**Cost.** If the worker is gone, and something is written off, the change waits until the worker is revoked, or the leaver has been stopped for a minute. The log says so. A new worker costs one synced file.
 
-**Test.** `no_member_leaves_while_its_absent_worker_may_have_the_only_copy`
+**What is left.** Each of these needs every other copy to be lost first.
+
+- A leaver that is paused or cut off for a minute counts as dead. No node can tell the two apart, and a dead member must be replaceable. The others have agreed to remove it, and nothing on its disks is deleted.
+- A worker of 0.2.0 answers a failed read as it does absence. Its coordinator allows for that only for the blobs that it has seen there since its own start.
+- A worker that has been away since before 0.3.0, or that was added after the anchor's backup, is on no list. Nor is one that joins while the file cannot be written, after the next restart.
+
+**Tests.** `crates/coordinator/tests/simulated/leavers.rs`

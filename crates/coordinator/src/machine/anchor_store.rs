@@ -5,12 +5,12 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
-use coppice_proof::Digest;
+use coppice_proof::{Digest, MachineName};
 use coppice_protocol::{Anchor, GenesisFile, Promotion, Rollback};
 use parking_lot::Mutex;
 
 /// Holds one [`Anchor`], and beside it its seal, the changes that it has given up, at most two
-/// [`Promotion`]s and at most one [`Rollback`].
+/// [`Promotion`]s, at most one [`Rollback`] and the names of the node's workers.
 #[async_trait]
 pub trait AnchorStore: Send + Sync {
     /// The anchor that was saved last.
@@ -45,6 +45,12 @@ pub trait AnchorStore: Send + Sync {
 
     /// The rollback that the node's operator has installed. A majority has signed it.
     fn rollback(&self) -> Option<Rollback>;
+
+    /// The workers that may have blobs of this node's.
+    fn workers(&self) -> BTreeSet<MachineName>;
+
+    /// Replaces them, atomically and durably.
+    async fn save_workers(&self, names: &BTreeSet<MachineName>) -> io::Result<()>;
 }
 
 /// A store for simulated machines.
@@ -55,13 +61,22 @@ pub struct MemoryAnchors {
     is_copy: AtomicBool,
     promotions: Mutex<Vec<Promotion>>,
     rollback: Option<Rollback>,
+    workers: Mutex<BTreeSet<MachineName>>,
 }
 
 impl MemoryAnchors {
     /// A store that holds only `anchor`.
     pub fn new(anchor: Anchor) -> Self {
-        let (overruled, is_sealed, is_copy, promotions, rollback) = Default::default();
-        Self { anchor: Mutex::new(anchor), overruled, is_sealed, is_copy, promotions, rollback }
+        let (overruled, is_sealed, is_copy, promotions, rollback, workers) = Default::default();
+        Self {
+            anchor: Mutex::new(anchor),
+            overruled,
+            is_sealed,
+            is_copy,
+            promotions,
+            rollback,
+            workers,
+        }
     }
 
     /// The same, restored file by file.
@@ -132,5 +147,14 @@ impl AnchorStore for MemoryAnchors {
 
     fn rollback(&self) -> Option<Rollback> {
         self.rollback.clone()
+    }
+
+    fn workers(&self) -> BTreeSet<MachineName> {
+        self.workers.lock().clone()
+    }
+
+    async fn save_workers(&self, names: &BTreeSet<MachineName>) -> io::Result<()> {
+        self.workers.lock().clone_from(names);
+        Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
-use coppice_proof::Digest;
+use coppice_proof::{Digest, MachineName};
 use coppice_protocol::durable::is_machine_fault;
 use coppice_protocol::{Anchor, GenesisFile, Malformed, Promotion, Rollback};
 use parking_lot::Mutex;
@@ -19,6 +19,7 @@ use crate::{Config, NodeError};
 const OVERRULED: &str = "overruled";
 const PROMOTIONS: [&str; 2] = ["promotion.toml", "last-promotion.toml"];
 const ROLLBACK: &str = "rollback.toml";
+const WORKERS: &str = "workers";
 
 pub(super) struct AnchorFile {
     path: PathBuf,
@@ -27,6 +28,7 @@ pub(super) struct AnchorFile {
     overruled: Mutex<BTreeSet<Digest>>,
     promotions: Mutex<Vec<Promotion>>,
     rollback: Option<Rollback>,
+    workers: Mutex<BTreeSet<MachineName>>,
 }
 
 impl AnchorFile {
@@ -42,6 +44,7 @@ impl AnchorFile {
         let promotions = PROMOTIONS.map(|name| read_beside(&path, name, Promotion::from_toml));
         let promotions = promotions.into_iter().filter_map(Result::transpose);
         let promotions = promotions.collect::<Result<Vec<_>, _>>()?.into();
+        let workers = read_workers(&path).into();
         let rollback = read_beside(&path, ROLLBACK, |text| {
             let rollback = Rollback::from_toml(text)?;
             check_rollback(&rollback, &anchor).map(|()| rollback)
@@ -52,7 +55,7 @@ impl AnchorFile {
             Err(error) if error.kind() != ErrorKind::StorageFull => Err(failed(&path, error)),
             _ => {
                 let (seal, saved) = (SealFile::of(&path, &config.watermark_dir), anchor.into());
-                Ok(AnchorFile { path, seal, saved, overruled, promotions, rollback })
+                Ok(AnchorFile { path, seal, saved, overruled, promotions, rollback, workers })
             }
         }
     }
@@ -130,6 +133,24 @@ impl AnchorStore for AnchorFile {
     fn rollback(&self) -> Option<Rollback> {
         self.rollback.clone()
     }
+
+    fn workers(&self) -> BTreeSet<MachineName> {
+        self.workers.lock().clone()
+    }
+
+    async fn save_workers(&self, names: &BTreeSet<MachineName>) -> io::Result<()> {
+        let path = self.path.with_extension(WORKERS);
+        let text: String = names.iter().map(|it| it.to_string() + "\n").collect();
+        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
+        self.workers.lock().clone_from(names);
+        Ok(())
+    }
+}
+
+/// A damaged list stops no node, since each worker is listed again when it links.
+fn read_workers(anchor: &Path) -> BTreeSet<MachineName> {
+    let bytes = fs::read(anchor.with_extension(WORKERS)).unwrap_or_default();
+    String::from_utf8_lossy(&bytes).lines().filter_map(|line| line.parse().ok()).collect()
 }
 
 /// Installs `rollback` for the next start of the node with this `config`, and says where the file is.
@@ -304,6 +325,15 @@ mod tests {
         let changes = BTreeSet::from([1_u8, 2].map(|it| Digest::of_value("proposal", &it)));
         AnchorFile::open(&config, &genesis).unwrap().save_overruled(&changes).await.unwrap();
         assert_eq!(AnchorFile::open(&config, &genesis).unwrap().overruled(), changes);
+    }
+
+    #[tokio::test]
+    async fn the_names_of_workers_outlast_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let (config, genesis, _) = founder(folder.path());
+        let names = BTreeSet::from(["oak", "ash"].map(|it| it.parse().unwrap()));
+        AnchorFile::open(&config, &genesis).unwrap().save_workers(&names).await.unwrap();
+        assert_eq!(AnchorFile::open(&config, &genesis).unwrap().workers(), names);
     }
 
     /// Only the draft ever has bytes that are not synced.

@@ -16,8 +16,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::anchor_file;
-use crate::chores::{Revocation, RevokedWorkers};
-use crate::{Config, NodeError};
+use crate::chores::Revocation;
+use crate::{Config, Node, NodeError};
 
 /// About how long a revocation is known to its own coordinator alone.
 const SHARING_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,19 +46,22 @@ impl Revocations {
     }
 
     /// Keeps the file and the other members in step for ever.
-    pub(super) async fn share(self, members: &RevokedWorkers) -> Infallible {
+    pub(super) async fn share(self, node: &Node) -> Infallible {
         loop {
-            if let Err(error) = self.share_once(members).await {
+            if let Err(error) = self.share_once(node).await {
                 tracing::debug!(%error, "cannot share the revoked workers with the other members");
             }
             sleep(SHARING_INTERVAL).await;
         }
     }
 
-    async fn share_once(&self, members: &RevokedWorkers) -> io::Result<()> {
-        let (reader, writer) = (self.clone(), self.clone());
+    async fn share_once(&self, node: &Node) -> io::Result<()> {
+        let (reader, writer, members) = (self.clone(), self.clone(), &node.revoked_workers);
         let text = spawn_blocking(move || reader.read()).await??;
-        let own = text.lines().filter_map(|line| line.trim().parse().ok()).collect();
+        let own = BTreeSet::from_iter(text.lines().filter_map(|line| line.trim().parse().ok()));
+        for name in &own {
+            node.workers().give_up_on(*name).await;
+        }
         let saved = BTreeSet::from_iter(text.lines().filter_map(of_another_member));
         members.of_others.lock().extend(&saved);
 

@@ -41,7 +41,7 @@ pub(crate) use self::history::missing_from_history;
 #[cfg(test)]
 pub(crate) use self::peers::Alone;
 pub(crate) use self::workers::Body;
-pub(crate) use self::workers::Referral;
+pub(crate) use self::workers::{Referral, Roll};
 use self::{
     archive::{Losses, Pin},
     history::{Cold, History, first_page},
@@ -139,13 +139,14 @@ impl Storage {
         let checkers = Checkers::new(settings.systems.clone(), pool.clone(), &Backends::default());
         let threads =
             Threads { checkers: checkers.into(), check_pool: pool.clone(), quick_pool: pool };
-        Self::open_with(disk, settings, peers, threads).await
+        Self::open_with(disk, settings, peers, Roll::default(), threads).await
     }
 
     pub(crate) async fn open_with(
         disk: Disk,
         settings: Settings,
         peers: Arc<dyn Peers>,
+        roll: Roll,
         Threads { checkers, check_pool, quick_pool }: Threads,
     ) -> Result<(Arc<Self>, Upkeep), DiskFailure> {
         let parts = Parts {
@@ -165,7 +166,7 @@ impl Storage {
             quick_pool,
             peers: Neighbours::new(peers),
             blobs: built_in.blobs.clone(),
-            workers: Workers::new(built_in),
+            workers: Workers::new(built_in, roll),
             history,
             cold: disk.history_store.map(Cold::new),
             pins: Mutex::default(),

@@ -18,7 +18,7 @@ use crate::worker_host::WorkerHost;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-async fn staffed(depth: u8) -> (Stage, Vec<WorkerHost>) {
+pub(crate) async fn staffed(depth: u8) -> (Stage, Vec<WorkerHost>) {
     let stage = Stage::new(3, depth, |_| {}).await;
     let hosts = join_all((0..3).map(|node| stage.add_worker(node, "oak"))).await;
     sleep(5 * SECOND).await;
@@ -185,40 +185,4 @@ async fn a_leaf_s_prover_keeps_its_bond_if_every_read_of_the_batch_hangs() {
     timeout(3 * SECOND, join_all(reads)).await.unwrap_err();
     let outcome = outcome(&stage, 0, &leases[0]).await;
     assert_eq!(outcome, LeaseOutcome::Excused);
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_member_leaves_while_its_absent_worker_may_have_the_only_copy() {
-    remove_a_member_whose_worker_is_away(&[]).await;
-}
-
-// Known issue: a coordinator that restarts forgets its absent workers.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has left")]
-async fn no_member_leaves_after_a_restart_while_its_absent_worker_may_have_the_only_copy() {
-    remove_a_member_whose_worker_is_away(&[0]).await;
-}
-
-async fn remove_a_member_whose_worker_is_away(restarted: &[usize]) {
-    let (mut stage, mut hosts) = staffed(1).await;
-    let (prover, leaves) = stage.lease_leaves("prover").await;
-    for held in &leaves {
-        assert!(has_won(&stage.deliver_at(&hosts[0], &prover, held.lease, proof_for(held)).await));
-    }
-    let (root, disk) = (stage.assignments(&prover).await[0].lease.job, hosts[0].disk.clone());
-    hosts.clear();
-    for &node in restarted {
-        stage.restart_processes(&[node]).await;
-    }
-    sleep(90 * SECOND).await;
-    stage.start(3).await;
-    stage.agree_by(&[1, 2], &[1, 2, 3]).await;
-    sleep(120 * SECOND).await;
-    assert_eq!(stage.nodes[1].reads.local_membership().eras.len(), 1, "it has left");
-
-    let _host = stage.start_worker(0, "oak", disk).await;
-    sleep(40 * SECOND).await;
-    assert_eq!(stage.nodes[1].reads.local_membership().eras.len(), 2);
-    stage.behave(0, Manner::CutOff);
-    stage.nodes[3].reads.inputs(root).await.unwrap();
 }

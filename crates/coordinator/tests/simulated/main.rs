@@ -27,6 +27,7 @@ mod interruptions;
 mod introductions;
 mod last_report;
 mod later_eras;
+mod leavers;
 mod lying_gateway;
 mod lying_holder;
 mod membership;

@@ -4,6 +4,7 @@
 //! incomplete. Nothing follows from an incomplete census but that something has been found.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::time::Duration;
 
 use coppice_market::{Blob, ProvedBatch, is_long};
@@ -13,8 +14,8 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::Keepsake;
 use super::assemble::{MAX_PREFIXES, PARTS_READ_AT_ONCE};
+use super::{Keepsake, OBTAINED_AT_ONCE};
 use crate::storage::lookup::Unknown;
 use crate::storage::{Storage, peers::Request};
 
@@ -72,23 +73,29 @@ impl Storage {
     /// Whether the `leavers` would take nothing with them that this node has written off. A write-off may
     /// rest on a worker that is only away, since it deletes nothing. A change of members cannot be undone.
     pub(crate) async fn can_do_without(&self, leavers: BTreeSet<Address>) -> bool {
-        let (blobs, leavers) = {
+        let (blobs, keepsakes, leavers) = {
             let losses = self.losses.lock();
-            (Vec::from_iter(losses.blobs()), &leavers - &losses.dead_leavers)
+            (Vec::from_iter(losses.blobs()), losses.keepsakes(), &leavers - &losses.dead_leavers)
         };
-        if blobs.is_empty() {
+        if leavers.is_empty() || blobs.is_empty() && keepsakes.is_empty() {
             return true;
         }
         for leaver in leavers {
             let answer = timeout(PATIENCE, self.peers.ask::<()>(leaver, &Request::AwaitsNoWorker));
             if answer.await != Ok(Some(())) {
-                tracing::warn!(%leaver, "the change of members waits for a worker that may have the only copy of a blob; mend that worker, or stop its coordinator to give the blob up");
+                tracing::warn!(%leaver, "the change of members waits for a worker that may have the only copy of a blob; mend that worker, or revoke it to give the blob up");
                 sleep(PATIENCE).await;
                 return false;
             }
         }
         // In this order, a worker that has just come back is not missed.
-        !self.are_somewhere(&blobs).await.contains(&Ok(true))
+        let is_lost = |keepsake| async move {
+            let Ok(proved) = self.origin(keepsake).await else { return false };
+            self.census(keepsake, proved.as_ref()).await.shows_loss()
+        };
+        let censuses = stream::iter(keepsakes).map(is_lost).buffer_unordered(OBTAINED_AT_ONCE);
+        self.are_somewhere(&blobs).await.iter().all(|it| *it == Ok(false))
+            && censuses.all(ready).await
     }
 
     /// A final proof comes with what its batch had `proved`.

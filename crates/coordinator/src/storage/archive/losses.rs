@@ -58,6 +58,11 @@ impl Losses {
         self.blobs.iter().filter(|(_, it)| **it == Absence::WrittenOff).map(|it| *it.0).collect()
     }
 
+    /// The keepsakes that are written off.
+    pub(super) fn keepsakes(&self) -> Vec<Keepsake> {
+        self.written_off.keys().copied().collect()
+    }
+
     pub(in crate::storage) fn is_written_off(&self, keepsake: Keepsake) -> bool {
         self.written_off.contains_key(&keepsake)
     }
@@ -173,7 +178,7 @@ impl Storage {
         };
         loop {
             sleep(SEARCH_PAUSE).await;
-            let lost = Vec::from_iter(self.losses.lock().written_off.keys().copied());
+            let lost = self.losses.lock().keepsakes();
             for keepsakes in lost.chunks(OBTAINED_AT_ONCE) {
                 let found = join_all(keepsakes.iter().copied().map(if_found)).await;
                 let found = Vec::from_iter(found.into_iter().flatten());

@@ -7,6 +7,7 @@
 mod capacity;
 mod directory;
 mod drain;
+mod roll;
 mod space;
 mod status;
 mod sweep;
@@ -32,6 +33,7 @@ use tokio::time::timeout;
 
 use self::capacity::Shares;
 pub use self::directory::Directory;
+pub(crate) use self::roll::Roll;
 pub(crate) use self::status::Referral;
 pub(super) use self::sweep::Memory;
 pub(super) use self::transport::BuiltInTransport;
@@ -74,6 +76,7 @@ pub struct Workers {
     pub directory: Directory,
     /// Fires when a worker has come or gone.
     pub(crate) changed: Notify,
+    roll: Roll,
     state: Mutex<State>,
     shares: Mutex<Shares>,
     pool: Mutex<space::Pool>,
@@ -90,8 +93,6 @@ struct State {
     places: BTreeMap<Digest, Place>,
     /// The blobs of workers that are gone, until each is stored again or is not needed.
     lost: BTreeSet<Blob>,
-    /// What each worker that is gone took with it. It may yet come back with that.
-    away: BTreeMap<MachineName, BTreeSet<Blob>>,
     /// Those of the lost blobs that their worker has failed to give. Its reads may work again.
     unread: BTreeSet<Blob>,
     /// The latest list of all workers, and the last number of those that were given it.
@@ -129,11 +130,8 @@ impl Drop for Attachment {
     fn drop(&mut self) {
         let (mut state, number) = (self.workers.state.lock(), self.handle.number);
         let number = number.expect("only a remote worker is attached");
-        let (name, blobs) =
-            (state.remote.remove(&number).map(|it| it.name), state.lose_blobs_of(number));
-        let State { away, lost, .. } = &mut *state;
-        name.into_iter().for_each(|name| away.entry(name).or_default().extend(&blobs));
-        away.retain(|_, blobs| !blobs.is_disjoint(lost));
+        state.remote.remove(&number);
+        state.lose_blobs_of(number);
         self.workers.changed.notify_one();
     }
 }
@@ -181,11 +179,9 @@ impl State {
         self.remote.keys().filter_map(|number| self.handle(*number)).collect()
     }
 
-    fn lose_blobs_of(&mut self, number: u64) -> BTreeSet<Blob> {
+    fn lose_blobs_of(&mut self, number: u64) {
         let places = self.places.extract_if(.., |_, place| place.number == number);
-        let blobs = BTreeSet::from_iter(places.map(|(digest, it)| Blob { digest, size: it.size }));
-        self.lost.extend(&blobs);
-        blobs
+        self.lost.extend(places.map(|(digest, it)| Blob { digest, size: it.size }));
     }
 
     /// Forgets that `blob` is with the worker `at`. If it was synced there, it is now lost.
@@ -221,9 +217,9 @@ impl State {
 }
 
 impl Workers {
-    pub(super) fn new(built_in: Arc<LocalWorker>) -> Arc<Workers> {
+    pub(super) fn new(built_in: Arc<LocalWorker>, roll: Roll) -> Arc<Workers> {
         let (directory, changed, state, shares, pool) = Default::default();
-        Arc::new(Workers { built_in, directory, changed, state, shares, pool })
+        Arc::new(Workers { built_in, directory, changed, roll, state, shares, pool })
     }
 
     /// Puts a remote worker to use, or says why not.
@@ -261,13 +257,6 @@ impl Workers {
     /// The remote workers that take new blobs.
     pub fn open(&self) -> Vec<(WorkerHandle, WorkerStatus)> {
         self.remote().filter(|(_, status)| is_open(status)).collect()
-    }
-
-    /// Whether a blob that this coordinator has lost may be on a worker that is away, hangs or cannot read.
-    pub(super) fn may_get_blobs_back(&self) -> bool {
-        let has_hung_disk = self.has_hung_disk();
-        let State { away, lost, unread, .. } = &*self.state.lock();
-        has_hung_disk || !unread.is_empty() || away.values().any(|blobs| !blobs.is_disjoint(lost))
     }
 
     /// Whether a remote worker's disk hangs.
@@ -347,6 +336,9 @@ impl Workers {
         until: LeaseTime,
     ) -> Result<(), Abstention> {
         at.stays()?;
+        if at.is_remote() {
+            self.roll.set(at.worker.status().name, true).await;
+        }
         let stored = at.worker.store(blob, origin, until);
         match at.is_remote() {
             true => timeout(DISK_PATIENCE, stored).await.or(Err(Abstention::Unreachable))??,

@@ -98,14 +98,13 @@ impl Workers {
                 amended: self.built_in.checkers.amended(),
             }
         };
+        self.roll.set(at.worker.status().name, !draining.contains(&number)).await;
         let blobs = sweep.needs.blobs.clone();
         let held = timeout(PATIENCE, at.worker.sweep(sweep)).await.ok()?.ok()?;
         (at.worker.status().disk_delay < HUNG_DISK).then_some(())?;
 
         let state = &mut *self.state.lock();
-        let remote = state.remote.get_mut(&number)?;
-        remote.told.skips = Some(memory.skips);
-        state.away.remove(&remote.name);
+        state.remote.get_mut(&number)?.told.skips = Some(memory.skips);
         for (blob, is_held) in blobs.into_iter().zip(held) {
             match state.places.get(&blob.digest).filter(|place| place.is_synced) {
                 None if is_held => state.note(&at, blob, true).ok()?,
