@@ -31,8 +31,6 @@ On the lines, a link's delay was the median wait of pushes in the worker's queue
 
 **Cost.** A proof that is set aside is stored and checked by every member, where a majority would do. If its prover has stopped, it is paid 30 s after the expiry.
 
-**What is left.** A node whose disk has no space to lend sets nothing aside. A worker with 1 GiB of undecided uploads still refuses the next with no receipt.
-
 **Tests.** `crates/coordinator/tests/simulated/no_room.rs`. Each of the three has a staller or junk, which must be slashed.
 
-**Full lines are not wholly fixed.** The case `slashed_on_full_worker_lines` had 75 slashes before the fix, none in one run after it, and 3 in a second, on a release build with busy cores. Those 3 are not traced.
+**This fix left three holes,** which have [an entry of their own](jam-noticed-too-late.md).

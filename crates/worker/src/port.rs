@@ -191,7 +191,7 @@ impl Call {
             Ok(Screening::Awaited(blob, account, farm)) => {
                 visitor.promote(account, Role::Operator, || farm);
                 let bytes = read_chunks(chunks, blob).await?;
-                let receipt = self.upload(request, bytes).await?;
+                let receipt = self.upload(request, bytes, ApiError::busy).await?;
                 visitor.credit(REFUSAL_COST);
                 self.process.blob_uploads.inc();
                 Ok(receipt)
@@ -202,14 +202,18 @@ impl Call {
         }
     }
 
-    async fn upload(&self, request: SignedRequest, bytes: Bytes) -> Result<Receipt, ApiError> {
+    async fn upload(
+        &self,
+        request: SignedRequest,
+        bytes: Bytes,
+        if_full: fn(&'static str) -> ApiError,
+    ) -> Result<Receipt, ApiError> {
         let (process, demand) = (self.process.clone(), self.demand.clone());
         let (token, size) = (process.uploads.token(), bytes.len());
         check_open(&process, &self.outbox.visitor)?;
         check_length(&request)?;
         let share = self.undecided.clone().try_acquire_many_owned((size as u64 + CALL) as u32);
-        let share =
-            share.map_err(|_| ApiError::busy("this worker has too many uploads in hand"))?;
+        let share = share.map_err(|_| if_full("this worker has too many uploads in hand"))?;
         drop(self.outbox.visitor.charge(REFUSAL_COST));
         // A proof that has come whole saves its bond, even if its caller then gives up.
         let decision = tokio::spawn(async move {
@@ -280,7 +284,8 @@ impl worker_server::Worker for Call {
         upload: Request<proto::ProofUpload>,
     ) -> Result<Response<proto::Receipt>, Status> {
         let ProofUpload { request, proof } = Wire::from_wire(upload.into_inner())?;
-        let receipt = self.upload(request, proof).await?;
+        // A busy worker would keep its prover, and only the coordinator's own port can set the proof aside.
+        let receipt = self.upload(request, proof, ApiError::unavailable).await?;
         self.process.deliveries.inc();
         Ok(Response::new(receipt.to_wire()))
     }

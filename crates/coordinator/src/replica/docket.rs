@@ -16,6 +16,8 @@ use super::hindsight::Past;
 /// The time for a verdict on a forgery to reach the leader before a give-back does. A verdict that takes
 /// longer has met a fault, or is that of one broken checker.
 const HEAD_START: Duration = Duration::from_millis(1_500);
+/// A client that is told to wait sends its proof again well within this time.
+const RESEND_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What one coordinator makes of a request's bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,11 +86,19 @@ struct Arrival {
     reckoned: Option<LeaseTime>,
     /// The uploads of it that this gateway has dated and not admitted. One that is dropped no longer counts.
     queued: Vec<(LeaseTime, Weak<dyn Send + Sync>)>,
+    /// The date of such an upload that was turned away, and when that last happened.
+    turned_away: Option<(LeaseTime, Instant)>,
 }
 
 impl Default for Arrival {
     fn default() -> Arrival {
-        Arrival { time: None, heard_of: Some(Instant::now()), reckoned: None, queued: Vec::new() }
+        Arrival {
+            time: None,
+            heard_of: Some(Instant::now()),
+            reckoned: None,
+            queued: Vec::new(),
+            turned_away: None,
+        }
     }
 }
 
@@ -113,13 +123,22 @@ impl Docket {
         }
     }
 
+    /// Lets a queued upload that is being turned away hold the watermark for [`RESEND_PATIENCE`].
+    pub(crate) fn await_resend(&self) {
+        let since = self.queued_since();
+        self.arrival.lock().turned_away = since.map(|time| (time, Instant::now()));
+    }
+
     pub(super) fn note_dequeued(&self) {
-        self.arrival.lock().queued = Vec::new();
+        let arrival = &mut *self.arrival.lock();
+        (arrival.queued, arrival.turned_away) = (Vec::new(), None);
     }
 
     pub(super) fn queued_since(&self) -> Option<LeaseTime> {
-        let queued = &self.arrival.lock().queued;
-        queued.iter().filter(|(_, upload)| upload.strong_count() > 0).map(|&(time, _)| time).min()
+        let Arrival { queued, turned_away, .. } = &*self.arrival.lock();
+        let awaited = turned_away.filter(|(_, at)| at.elapsed() < RESEND_PATIENCE);
+        let queued = queued.iter().filter(|(_, upload)| upload.strong_count() > 0);
+        queued.map(|&(time, _)| time).chain(awaited.map(|(time, _)| time)).min()
     }
 
     pub(super) fn reckon(&self, time: Option<LeaseTime>) {

@@ -119,6 +119,16 @@ impl Strain {
         self.gauges.lock().links.note(peer, wait);
     }
 
+    /// Learns that a group of proofs could not be taken to `peer`.
+    pub(crate) fn note_failed_link(&self, peer: Address) {
+        self.gauges.lock().links.note_failure(peer);
+    }
+
+    /// Counts the pushes of a group of proofs to `peer` as under way, until `due_at` is dropped.
+    pub(crate) fn watch_pushes(&self, peer: Address, due_at: &Arc<Instant>) {
+        self.gauges.lock().links.watch(peer, due_at);
+    }
+
     /// Learns how long the workers' pulls now `wait` behind each other.
     pub(crate) fn note_pulls(&self, wait: Duration) {
         self.gauges.lock().pulls.note(wait);
@@ -155,6 +165,7 @@ impl Strain {
     /// connected here.
     pub(crate) fn assess(&self, market: &Market, provers: usize) -> (Duration, u32) {
         let (gauges, now) = (&mut *self.gauges.lock(), Instant::now());
+        gauges.links.sample(market.membership().present().members.len());
         let delay = gauges.delay();
         let is_jammed = delay > TARGET || Duration::from(market.claim_delay()) > SLOW_CLAIM;
         let crowd = tempo::crowd(provers, market.rules());

@@ -109,7 +109,10 @@ impl Courier {
                 None => self.push_and_send(group, is_set_aside).await,
             }
         };
-        let (answer, waited) = tokio::time::timeout(PATIENCE, call).await.ok()??;
+        let Some((answer, waited)) = tokio::time::timeout(PATIENCE, call).await.ok()? else {
+            self.is_for_proofs().then(|| self.gatherer.strain.note_failed_link(self.peer));
+            return None;
+        };
         if let Some(waited) = waited
             && self.is_for_proofs()
             && settled.now_or_never().is_none()
@@ -168,12 +171,18 @@ impl Courier {
             .map(|(case, was)| self.target(case, *was || is_set_aside));
         let targets = Vec::from_iter(targets);
         let pushes = cases().zip(&targets).filter_map(|(it, to)| Some(self.push(it, to.clone()?)));
+        let pushes = Vec::from_iter(pushes);
         let due_at = Instant::now() + LONGEST_ROUND_TRIP + time_for_bytes(group.bytes());
         let overdue = || targets.iter().any(Option::is_some).then(|| due_at.elapsed());
         let mut call = self.call(self.gatherer.pack(group, &targets)).boxed();
+        let watched = async {
+            let due_at = Arc::new(due_at);
+            self.is_for_proofs().then(|| self.gatherer.strain.watch_pushes(self.peer, &due_at));
+            join_all(pushes).await
+        };
         let waits = tokio::select! {
             biased;
-            waits = join_all(pushes) => waits,
+            waits = watched => waits,
             answer = &mut call => return Some((answer?, overdue())),
         };
         let waited = waits.iter().copied().fold(overdue(), Option::max);

@@ -112,7 +112,11 @@ impl Queues {
     }
 
     /// Gives the `reason` for which a case that has come whole finds no room, once it is set aside.
+    ///
+    /// The disk may have no space for that. So a punctual proof also holds the watermark until its resend.
     pub(crate) async fn turn_away(&self, case: Arc<Case>, reason: ApiError) -> ApiError {
+        let docket = self.replica.holdings.lock().docket(&case.request);
+        docket.inspect(|docket| docket.await_resend());
         Box::pin(self.gatherer.set_aside(case)).await;
         reason
     }

@@ -25,8 +25,9 @@ fn lower_limits(rules: &mut Rules) {
 }
 
 /// One prover sends a proof for each of its `slots` to one gateway, once, shortly before the expiry.
+/// If the disks `are_short`, it sends each to every gateway, and again while that is busy.
 /// Each check takes two seconds. The last proof is junk, and only that may be slashed.
-async fn burst(slots: u32, proof_bytes: u32, edit: fn(&mut Rules)) {
+async fn burst(slots: u32, proof_bytes: u32, are_short: bool, edit: fn(&mut Rules)) {
     let mut genesis = GenesisFile::new("stage", (0..3).map(member).collect());
     (genesis.faucet, genesis.stand_in.max_padding_bytes) = (Some(FUNDS), proof_bytes);
     (genesis.rules.speedup, genesis.rules.storage_price.0) = (60, 0);
@@ -41,11 +42,31 @@ async fn burst(slots: u32, proof_bytes: u32, edit: fn(&mut Rules)) {
     assert_eq!(leases.len(), slots as usize);
     let (stalled, honest) = leases.split_last().unwrap();
 
+    if are_short {
+        sleep(SECOND).await;
+        stage.disks.iter().for_each(|disk| disk.with(|platter| platter.fill(0)));
+    }
     until_expiry(&stage, 0, &leases[0], Span::seconds(3)).await;
     let junk = Bytes::from(vec![7; proof_bytes as usize]);
     let proofs = leases.iter().zip(honest.iter().map(prove).chain([junk]));
-    let calls = proofs.map(|(held, proof)| stage.deliver(0, &prover, held.lease, proof));
-    _ = timeout(2 * SECOND, join_all(calls)).await;
+    if are_short {
+        let insist = async |node, lease, proof: Bytes| {
+            while stage
+                .deliver(node, &prover, lease, proof.clone())
+                .await
+                .is_err_and(|it| it.retryable)
+            {
+                sleep(4 * SECOND).await;
+            }
+        };
+        let calls = proofs.flat_map(|(held, proof)| {
+            [0, 1, 2].map(|node| insist(node, held.lease, proof.clone()))
+        });
+        _ = timeout(300 * SECOND, join_all(calls)).await;
+    } else {
+        let calls = proofs.map(|(held, proof)| stage.deliver(0, &prover, held.lease, proof));
+        _ = timeout(2 * SECOND, join_all(calls)).await;
+    }
 
     for held in honest {
         let outcome = outcome(&stage, 0, held).await;
@@ -57,12 +78,17 @@ async fn burst(slots: u32, proof_bytes: u32, edit: fn(&mut Rules)) {
 
 #[tokio::test(start_paused = true)]
 async fn a_farm_whose_proofs_outgrow_its_account_s_limit_is_slashed_only_for_junk() {
-    burst(16, 500_000, lower_limits).await;
+    burst(16, 500_000, false, lower_limits).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn proofs_that_outgrow_the_memory_for_vetting_are_paid_and_junk_among_them_is_slashed() {
-    burst(72, 4_000_000, |_| {}).await;
+    burst(72, 4_000_000, false, |_| {}).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn proofs_that_find_neither_memory_nor_disk_are_paid_when_they_are_sent_again() {
+    burst(80, 4_000_000, true, |_| {}).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -81,6 +107,25 @@ async fn a_proof_gets_a_grace_while_the_lines_between_coordinators_are_full() {
 
     let answer = deliver(0, stuck).await;
     assert!(has_won(&answer), "{answer:?}");
+    assert_eq!(outcome(&stage, 0, stalled).await, LeaseOutcome::Expired { slashed: stalled.bond });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_gets_a_grace_though_the_lines_are_so_full_that_no_push_has_ended_yet() {
+    let stage = Stage::new(3, 3, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let deliver = |(node, held): (usize, &Assignment)| {
+        stage.deliver(node % 3, &prover, held.lease, proof_for(held))
+    };
+    let [stuck, stalled, others @ ..] = &leases[..] else { unreachable!() };
+    until_expiry(&stage, 0, stuck, Span::seconds(5)).await;
+    (0..3).for_each(|node| stage.behave(node, Manner::Frozen));
+    timeout(7 * SECOND, join_all(others.iter().enumerate().map(deliver))).await.unwrap_err();
+    (0..3).for_each(|node| stage.behave(node, Manner::Sound));
+
+    let answer = deliver((0, stuck)).await;
+    assert!(has_won(&answer), "{answer:?}");
+    sleep(600 * SECOND).await;
     assert_eq!(outcome(&stage, 0, stalled).await, LeaseOutcome::Expired { slashed: stalled.bond });
 }
 
