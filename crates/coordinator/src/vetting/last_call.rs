@@ -2,23 +2,23 @@
 
 use std::sync::Arc;
 
-use coppice_protocol::log::Request;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 
-use super::widening::INTERVAL;
+use super::widening::{Due, INTERVAL};
 use super::{Budget, Case, Queues};
 use crate::storage::{Body, Content};
 
 const READ_AT_ONCE: usize = 8;
 
 impl Queues {
-    /// Offers each proof that this node holds to every member, once, if its [occasion](super::widening::Occasion) comes.
+    /// Offers each proof that this node holds to every member, when its [occasion](super::widening::Occasion) comes.
     pub(crate) async fn make_last_calls(&self) {
         let (examiner, memory) = (&*self.examiner, &Budget::default());
-        let offer = |(sealed, request): (_, Request)| async move {
+        let offer = |(sealed, request, round): Due| async move {
             let Some(share) = memory.try_take(request.blob()?.size) else {
-                examiner.tasks.spawn(self.gatherer.clone().ask_all_to_set_aside(sealed, request));
+                let asked = self.gatherer.clone().ask_all_to_set_aside(sealed, request);
+                examiner.tasks.spawn(asked.map(|()| drop(round)));
                 return Some(());
             };
             let bytes = examiner.storage.read_own(request.blob()?).await?;
@@ -26,7 +26,7 @@ impl Queues {
             (Some(body.blob()) == request.blob()).then_some(())?;
             let ruled =
                 self.enqueue(Arc::new(Case { sealed, request, body }), 0, None).await.ok()?;
-            examiner.tasks.spawn(ruled.map(|_| drop(share)));
+            examiner.tasks.spawn(ruled.map(|_| drop((share, round))));
             Some(())
         };
         loop {

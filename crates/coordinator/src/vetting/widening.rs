@@ -33,12 +33,14 @@ const LAST_CALL: Span = Span::seconds(5);
 /// How long the members on duty are waited for: when all is quick, and at the most.
 const LEAST_PATIENCE: Duration = Duration::from_millis(150);
 const MOST_PATIENCE: Duration = Duration::from_secs(10);
-/// What a majority is taken to need until one has reported, which makes the first wait half a second.
-const FIRST_USUAL: Duration = Duration::from_millis(120);
+/// What a majority is taken to need until one has reported, which keeps the first wait under 250 ms.
+const FIRST_USUAL: Duration = Duration::from_millis(20);
 /// What a healthy link carries at the least: 20 MB a second.
 const BYTES_PER_MILLISECOND: u64 = 20_000;
 /// How often a holder looks for proofs to offer. A proof's own gateway has at least this long.
 pub(super) const INTERVAL: Duration = Duration::from_millis(250);
+/// A last call that has failed is made again after this long. The receipts of one that has not come sooner.
+const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
 /// How long `request` may still wait before every member must be offered it.
 pub(crate) fn time_to_last_call(request: &Request, market: &Market) -> Duration {
@@ -48,6 +50,13 @@ pub(crate) fn time_to_last_call(request: &Request, market: &Market) -> Duration 
         Some(expiry) => (expiry.max(soon) - soon).into(),
         None => Duration::MAX,
     }
+}
+
+/// Whether this is a delivery that lacks a majority's receipts, and can still get them.
+fn needs_receipts(request: &Request, market: &Market) -> bool {
+    let Request::Deliver(signed) = request else { return false };
+    market.expiry(signed.request.lease) > Some(market.lease_time())
+        && !market.has_majority_of_receipts(signed.request.lease, signed.digest)
 }
 
 /// How long a healthy link takes over so many `bytes`, at the most.
@@ -112,11 +121,15 @@ pub(super) enum Occasion {
 }
 
 struct Held {
-    /// Nothing once this node has offered the proof to every member.
-    request: Option<(SignedRequest, Request)>,
+    request: (SignedRequest, Request),
     docket: Weak<Docket>,
     since: Instant,
+    /// When this node last offered the proof to every member, and that round while it lasts.
+    offered: Option<(Instant, Weak<()>)>,
 }
+
+/// A proof to offer to every member. The last part is held for as long as that takes.
+pub(super) type Due = (SignedRequest, Request, Arc<()>);
 
 impl Undecided {
     pub(super) fn note(
@@ -126,7 +139,8 @@ impl Undecided {
         occasion: Occasion,
     ) {
         self.0.lock().entry((request.digest(), occasion)).or_insert_with(|| Held {
-            request: Some((sealed.clone(), request.clone())),
+            request: (sealed.clone(), request.clone()),
+            offered: None,
             docket: Arc::downgrade(docket),
             since: Instant::now(),
         });
@@ -136,15 +150,29 @@ impl Undecided {
         self.0.lock().is_empty()
     }
 
-    pub(super) fn take_due(&self, market: &Market) -> Vec<(SignedRequest, Request)> {
+    pub(super) fn take_due(&self, market: &Market) -> Vec<Due> {
         let mut due = Vec::new();
         self.0.lock().retain(|&(_, occasion), held| {
             let docket = held.docket.upgrade().filter(|docket| !docket.accepted.is_cancelled());
             let Some(docket) = docket else { return false };
-            if occasion == Occasion::FoundForged {
-                due.extend(held.request.take_if(|_| docket.validity() == Some(false)));
-            } else if held.since.elapsed() >= INTERVAL && docket.validity() != Some(false) {
-                due.extend(held.request.take_if(|(_, it)| time_to_last_call(it, market).is_zero()));
+            let (sealed, request) = &held.request;
+            let is_forged = docket.validity() == Some(false);
+            let is_due = match (occasion, &held.offered) {
+                (Occasion::FoundForged, offered) => is_forged && offered.is_none(),
+                (Occasion::LastCall, _) if is_forged => false,
+                (Occasion::LastCall, None) => {
+                    held.since.elapsed() >= INTERVAL && time_to_last_call(request, market).is_zero()
+                }
+                (Occasion::LastCall, Some((at, round))) => {
+                    at.elapsed() >= REPEAT_AFTER
+                        && round.strong_count() == 0
+                        && needs_receipts(request, market)
+                }
+            };
+            if is_due {
+                let round = Arc::new(());
+                held.offered = Some((Instant::now(), Arc::downgrade(&round)));
+                due.push((sealed.clone(), request.clone(), round));
             }
             true
         });

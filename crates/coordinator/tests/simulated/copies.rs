@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
-use coppice_market::{Assignment, Blob, Delivery, FailureCause, Receipt};
+use coppice_market::{Assignment, Blob, Delivery, FailureCause, LeaseOutcome, Receipt, Span};
 use coppice_protocol::{ApiError, Key, ProofUpload};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::network::{Manner, Tamper, body};
+use crate::recollection::{outcome, until_expiry};
 use crate::stage::{PROOF_BYTES, Stage, first_batch, proof_for};
 use crate::vetting::has_won;
 use crate::worker_host::WorkerHost;
@@ -241,4 +242,18 @@ async fn if_every_copy_is_lost_the_batch_is_failing_and_nobody_is_slashed() {
     let held = farm.stage.assignments(&farm.prover).await;
     assert!(merges.iter().all(|merge| held.iter().all(|it| it.lease != merge.lease)));
     assert_eq!(stake().await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_last_call_that_reaches_nobody_is_made_again() {
+    let stage = Stage::new(3, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let held = &leases[0];
+    until_expiry(&stage, 0, held, Span::seconds(7)).await;
+    (1..3).for_each(|node| stage.behave(node, Manner::MissesProofs));
+    stage.deliver(0, &prover, held.lease, proof_for(held)).await.unwrap_err();
+    until_expiry(&stage, 0, held, Span::seconds(3)).await;
+    (1..3).for_each(|node| stage.behave(node, Manner::Sound));
+    let outcome = outcome(&stage, 0, held).await;
+    assert!(matches!(outcome, LeaseOutcome::Won { .. }), "{outcome:?}");
 }

@@ -81,6 +81,13 @@ async fn a_proof_that_went_round_while_its_copy_waited_for_the_links_is_not_sent
 
 #[tokio::test(start_paused = true)]
 async fn a_narrow_link_does_not_carry_a_proof_that_has_gone_round_while_it_waited() {
+    let both = [wait_for_narrow_links(false).await, wait_for_narrow_links(true).await];
+    assert_eq!(both, [[(6, 2), (2, 1)], [(6, 2), (0, 0)]]);
+}
+
+/// A second proof waits behind the first. Gives the calls, and the proofs in them, before and after
+/// the moment at which it may go round by another gateway.
+async fn wait_for_narrow_links(goes_round: bool) -> [(usize, usize); 2] {
     let stage = Stage::new(3, 1, |_| {}).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
     let deliver = async |node, leaf: usize, after| {
@@ -88,18 +95,24 @@ async fn a_narrow_link_does_not_carry_a_proof_that_has_gone_round_while_it_waite
         stage.deliver(node, &prover, leases[leaf].lease, proof_for(&leases[leaf])).await.unwrap()
     };
     (1..3).for_each(|node| stage.behave(node, Manner::Narrow));
+    let traffic = || {
+        let (calls, bytes) = stage.network.traffic().remove(&Lane::Proofs).unwrap_or_default();
+        (calls, bytes / proof_for(&leases[1]).len())
+    };
     let hedge = async {
         sleep(Duration::from_millis(600)).await;
+        let before = traffic();
         (1..3).for_each(|node| stage.behave(node, Manner::Sound));
-        deliver(1, 1, 0).await;
-        stage.network.traffic();
+        if goes_round {
+            deliver(1, 1, 0).await;
+            traffic();
+        }
+        before
     };
 
-    tokio::join!(deliver(0, 0, 0), deliver(0, 1, 100), hedge);
+    let (_, _, before) = tokio::join!(deliver(0, 0, 0), deliver(0, 1, 100), hedge);
     sleep(Duration::from_secs(10)).await;
-
-    let (calls, bytes) = stage.network.traffic().remove(&Lane::Proofs).unwrap_or_default();
-    assert!(calls <= 2 && bytes < proof_for(&leases[1]).len(), "{calls} calls, {bytes} bytes");
+    [before, traffic()]
 }
 
 #[tokio::test(start_paused = true)]

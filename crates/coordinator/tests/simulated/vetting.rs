@@ -68,7 +68,7 @@ async fn two_frozen_members_delay_at_most_two_long_proofs_and_each_has_a_majorit
         assert!(holders.len() >= 3, "it was acknowledged with copies at {holders:?}");
         delays.extend(Some(sent.elapsed().as_millis()).filter(|millis| *millis >= 50));
     }
-    assert!(delays.len() <= 2 && delays.iter().all(|millis| *millis < 600), "{delays:?}");
+    assert!(delays.len() <= 2 && delays.iter().all(|millis| *millis < 250), "{delays:?}");
 }
 
 #[tokio::test(start_paused = true)]
