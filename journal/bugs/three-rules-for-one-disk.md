@@ -14,7 +14,7 @@
 error changes nothing. Every cut goes through `cut`, which first copies the end, and every damaged store through `set_aside`, which replaces no earlier one.
 The log's end is now judged from bytes in memory, before raft-log opens it, so raft-log cuts nothing.
 
-**Options.**
+**Options.** The first and the third [were built later](one-sector-stops-a-node.md).
 
 - *Start without a segment that cannot be read, and scan it later.* That keeps a node with one dead sector up. But it needs a third state of a segment in the
   index, the sweep and the recall of memos. We chose to stop, as the log always did. The price is that a dead sector now needs an operator.
@@ -27,6 +27,6 @@ The log's end is now judged from bytes in memory, before raft-log opens it, so r
 **The ballast had a like fault.** It believed `fallocate`, which on ZFS succeeds and reserves nothing, and so overstated free space by about 550 MiB.
 A new spare now passes the same test of its blocks as one that is found at a start. With a stand-in for ZFS the error is 0 MiB.
 
-**Test.** `a_start_that_cannot_read_stops_and_deletes_nothing`, `history_of_another_format_is_refused_and_left_untouched`,
+**Test.** `a_start_that_cannot_read_deletes_nothing`, `history_of_another_format_is_refused_and_left_untouched`,
 `whichever_bit_is_flipped_opening_the_log_destroys_no_byte`, `what_is_cut_off_a_journal_or_a_segment_is_kept`,
 `where_allocating_ahead_reserves_nothing_no_ballast_is_counted`. The seeds from 40,000,000 fail reads, and the planted bug is `failed-read-is-damage`.

@@ -34,6 +34,8 @@ const VERIFIED_AT_ONCE: usize = 8;
 /// The scrub reads 4 MB a second at most.
 const SCRUB_BYTES_PER_MILLISECOND: u64 = 4_000;
 const SCRUB_PAUSE: Duration = Duration::from_secs(30);
+/// The pause between two tries at a segment that could not be read.
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// A drain ends after so many sweeps in a row have [left nothing](LocalWorker::leaves_nothing) here.
 /// The first of them may have set out before the coordinator heard of the drain.
 const EMPTY_SWEEPS: u32 = 2;
@@ -101,7 +103,8 @@ impl LocalWorker {
             let mut tasks = JoinSet::from_iter(writers.map(|writer| writer.run()));
             tasks.spawn(async move {
                 let chores = async { futures::join!(own.gauge.run(), own.scrub(), own.expire()) };
-                futures::try_join!(own.serve_sweeps(orders), chores.map(Ok)).map(drop)
+                futures::try_join!(own.serve_sweeps(orders), own.retry_unread(), chores.map(Ok))
+                    .map(drop)
             });
             let first = tasks.join_next().await.expect("there are tasks");
             first.expect("a worker does not panic").expect_err("upkeep ends only by failing")
@@ -259,6 +262,13 @@ impl LocalWorker {
                 _ = self.blobs.verify(blob.digest).await;
                 sleep(Duration::from_millis(1 + blob.size / SCRUB_BYTES_PER_MILLISECOND)).await;
             }
+        }
+    }
+
+    async fn retry_unread(&self) -> Result<(), DiskFailure> {
+        loop {
+            sleep(RETRY_PAUSE).await;
+            self.blobs.retry_unread().await?;
         }
     }
 

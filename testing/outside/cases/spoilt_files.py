@@ -26,8 +26,6 @@ def spoil(home):
         return f"{name} is {harm}"
     used = path.read_bytes().rstrip(b"\0")
     at = rng.choice([rng.randrange(len(used) or 1), max(0, len(used) - rng.randint(1, 3000))])
-    if harm == "flipped" and path.match("history/version"):
-        at = min(at, 2)  # Its last byte would name another format, which stops the node.
     with open(path, "r+b") as file:
         file.seek(at)
         if harm in ("empty", "cut"):

@@ -46,6 +46,8 @@ pub struct Platter {
     pub postpones_rows: bool,
     /// Every read of a segment fails, though nothing is damaged.
     pub fails_to_read: bool,
+    /// The same for one segment.
+    pub unreadable_segment: Option<SegmentId>,
     /// Every read of the table fails, though nothing is damaged.
     pub fails_to_read_rows: bool,
     /// The table fails its checksums.
@@ -265,7 +267,7 @@ impl Segments for MemoryDisk {
             tokio::time::sleep(delay).await;
         }
         let mut disk = self.0.lock();
-        break_if(disk.fails_to_read)?;
+        break_if(disk.fails_to_read || disk.unreadable_segment == Some(segment))?;
         disk.bytes_read += range.end - range.start;
         let segment = disk.segments.get(&segment).ok_or(io::ErrorKind::NotFound)?;
         let bytes = segment.bytes.get(range.start as usize..range.end as usize);

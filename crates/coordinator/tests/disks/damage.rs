@@ -101,10 +101,7 @@ async fn recovers_from(damage: fn(&Path, &[Bytes], &mut StdRng)) {
 async fn a_node_repairs_a_flipped_bit_in_any_kind_of_file() {
     recovers_from(|file, samples, random| {
         let mut bytes = fs::read(file).unwrap();
-        let mut places = targets(&bytes, samples);
-        // Its last byte would name another format, which stops the node.
-        places.retain(|place| !(file.ends_with("history/version") && *place == 3));
-        if let Some(&place) = places.choose(random) {
+        if let Some(&place) = targets(&bytes, samples).choose(random) {
             bytes[place] ^= 1 << random.random_range(0..8);
             fs::write(file, bytes).unwrap();
         }

@@ -13,7 +13,29 @@ use crate::{
 };
 
 #[tokio::test(start_paused = true)]
-async fn a_start_that_cannot_read_stops_and_deletes_nothing() {
+async fn a_node_starts_without_a_segment_that_it_cannot_read_and_takes_it_up_later() {
+    let mut world = World::of(3).await;
+    let [shared, sole] = [0, 1].map(|seed| noise(seed, 300));
+    let blobs = [world.vet(&[0, 1], &shared).await, world.vet(&[0], &sole).await];
+    world.need(&blobs[..1]);
+    world.disks[0].with(|disk| disk.unreadable_segment = Some(SegmentId(0)));
+    world.restart(0).await;
+    world.until_whole(0).await;
+
+    world.need(&blobs);
+    wait(300).await;
+    assert_eq!(world.node(1).lost(), None, "the segment may have it");
+    world.disks[0].with(|disk| disk.unreadable_segment = None);
+    world.until_whole(0).await;
+    world.set_conduct(&[1, 2], Conduct::Unreachable);
+    wait(300).await;
+    world.restart(0).await;
+    assert_eq!(world.node(0).read(blobs[0]).await, Ok(shared));
+    assert_eq!(world.node(0).read(blobs[1]).await, Ok(sole));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_start_that_cannot_read_deletes_nothing() {
     let mut world = World::of(1).await;
     let blob = world.vet(&[0], &noise(0, 300)).await;
     world.need(&[blob]);
@@ -22,7 +44,11 @@ async fn a_start_that_cannot_read_stops_and_deletes_nothing() {
     world.cut_power(0).await;
 
     world.disks[0].with(|disk| disk.fails_to_read = true);
-    assert!(world.try_start_on(0, world.disks[0].open()).await.is_err());
+    world.start(0).await;
+    world.install_snapshot(0);
+    wait(300).await;
+    assert!(!world.node(0).health().is_whole() && world.node(0).lost().is_none());
+    world.cut_power(0).await;
     world.disks[0].with(|disk| (disk.fails_to_read, disk.fails_to_read_rows) = (false, true));
     world.start(0).await;
     let failure = timeout(Duration::from_mins(1), world.failure(0)).await.expect("it went on");

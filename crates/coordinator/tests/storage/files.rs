@@ -184,6 +184,18 @@ fn a_flipped_bit_in_a_manifest_is_noticed_and_a_sound_one_is_left_alone() {
 }
 
 #[test]
+fn a_flipped_bit_in_the_number_of_the_history_s_format_is_mended() {
+    let directory = TempDir::new().unwrap();
+    let version = directory.path().join("history/version");
+    drop(Disk::open(directory.path()).unwrap());
+    for bit in 0..8 {
+        fs::write(&version, [b'F', b'J', b'L', 3 ^ (1 << bit)]).unwrap();
+        drop(Disk::open(directory.path()).unwrap());
+        assert_eq!(fs::read(&version).unwrap(), b"FJL\x03");
+    }
+}
+
+#[test]
 fn history_of_another_format_is_refused_and_left_untouched() {
     for format in [1, 2, 4, 0x83] {
         let directory = TempDir::new().unwrap();

@@ -16,6 +16,8 @@ use crate::disk::SegmentId;
 /// A blob outlives the last need of it by this much, so a reader that has just learnt its digest
 /// still finds it.
 const SLACK: Span = Span::seconds(4);
+/// A blob that turns up late stays this long in any case, so that many sweeps can name it.
+const LATE_SLACK: Span = Span::seconds(60);
 
 /// Blobs written together mostly die together, so waiting usually saves the copy.
 const SWEEPS_BEFORE_COMPACTION: u32 = 30;
@@ -76,6 +78,10 @@ pub(super) struct Index {
     /// Nothing depends on this map's order.
     entries: HashMap<Digest, Entry>,
     segments: BTreeMap<SegmentId, Usage>,
+    /// The segments that could not be read yet, with their lengths. Any blob may be in them.
+    pub(super) unread: BTreeMap<SegmentId, u64>,
+    /// Whether the inherited blobs have been released.
+    is_released: bool,
     holes: Holes,
     next_segment: u64,
     swept_at: LeaseTime,
@@ -93,6 +99,25 @@ impl Index {
     /// Notes a blob in such a segment.
     pub(super) fn inherit(&mut self, digest: Digest, place: Place) {
         self.locate(digest, place).is_inherited = true;
+    }
+
+    /// Notes such a segment that could not be read.
+    pub(super) fn pass_over(&mut self, segment: SegmentId, length: u64) {
+        self.unread.insert(segment, length);
+        self.next_segment = self.next_segment.max(segment.0 + 1);
+    }
+
+    /// Takes in the `blobs` of a segment that was passed over, but for those that have been fetched again.
+    pub(super) fn inherit_late(&mut self, segment: SegmentId, blobs: Vec<(Digest, Place)>) {
+        let length = self.unread.remove(&segment).expect("it was passed over");
+        self.inherit_segment(segment, length);
+        let (keep_until, is_inherited) = (self.swept_at + LATE_SLACK, !self.is_released);
+        for (digest, place) in blobs {
+            if self.place(&digest).is_none_or(|known| known.segment == segment) {
+                *self.locate(digest, place) =
+                    Entry { place, keep_until, is_inherited, is_verified: false };
+            }
+        }
     }
 
     pub(super) fn open_segment(&mut self) -> SegmentId {
@@ -123,8 +148,13 @@ impl Index {
         match self.entries.get(digest) {
             Some(Entry { is_verified: true, .. }) => Lookup::Held(()),
             Some(_) => Lookup::Unknown,
-            None => Lookup::Absent,
+            None => self.unlisted(),
         }
+    }
+
+    /// What is known of a blob that has no entry.
+    pub(super) fn unlisted<T>(&self) -> Lookup<T> {
+        if self.unread.is_empty() { Lookup::Absent } else { Lookup::Unknown }
     }
 
     pub(super) fn set_verified(&mut self, digest: &Digest, place: Place, is_verified: bool) {
@@ -156,6 +186,7 @@ impl Index {
     /// Keeps every blob for now, and afterwards for `retention` from `now` or the last sweep.
     pub(super) fn inherit_all(&mut self, now: LeaseTime, retention: Span) {
         self.inherited_until = now.max(self.swept_at) + retention;
+        self.is_released = false;
         self.entries.values_mut().for_each(|entry| entry.is_inherited = true);
     }
 
@@ -177,6 +208,7 @@ impl Index {
 
     /// Lets the inherited blobs go when their time has passed.
     pub(super) fn release_inherited(&mut self) {
+        self.is_released = true;
         for entry in self.entries.values_mut().filter(|entry| entry.is_inherited) {
             entry.is_inherited = false;
             entry.keep_until = entry.keep_until.max(self.inherited_until);

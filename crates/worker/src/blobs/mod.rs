@@ -6,6 +6,7 @@
 //! segments that this leaves empty. In the others it punches [`holes`] for long blobs. A blob that
 //! fails its checksum is forgotten on the spot, after which it is simply missing, and repair fetches
 //! it like any other. A restart takes a punched blob to be there, until a read finds the hole.
+//! It does without a segment that it cannot read, and calls no blob absent until it has read that one.
 
 mod cache;
 mod format;
@@ -138,6 +139,19 @@ impl Blobs {
         Ok((Self { disk, index, cache, short_queue, long_queue, meters, reads }, [short, long]))
     }
 
+    /// Tries again each segment that the start could not read. One whose file is gone is given up.
+    pub async fn retry_unread(&self) -> Result<(), DiskFailure> {
+        let unread = self.index.lock().unread.clone();
+        for (segment, length) in unread {
+            if self.disk.list().await.is_ok_and(|all| all.iter().all(|it| it.0 != segment)) {
+                self.index.lock().unread.remove(&segment);
+            } else if let Some(blobs) = reader::take_up(&*self.disk, segment, length).await? {
+                self.index.lock().inherit_late(segment, blobs);
+            }
+        }
+        Ok(())
+    }
+
     /// How long the oldest unfinished read or write has waited for the disk.
     pub fn disk_delay(&self) -> Duration {
         self.meters.iter().map(|meter| meter.lock().delay()).fold(self.reads.delay(), Duration::max)
@@ -195,7 +209,11 @@ impl Blobs {
 
     async fn read_from_disk(&self, digest: Digest, range: Range<usize>) -> Lookup<Bytes> {
         loop {
-            let Some(place) = self.index.lock().place(&digest) else { return Lookup::Absent };
+            let place = {
+                let index = self.index.lock();
+                let Some(place) = index.place(&digest) else { return index.unlisted() };
+                place
+            };
             let (disk, range) = (self.disk.clone(), clamp(&range, place.length as usize));
             let read = async move { reader::read(&*disk, digest, place, &range).await };
             match self.reads.watch(read).await {

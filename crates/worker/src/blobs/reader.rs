@@ -1,9 +1,10 @@
 //! Reading segments: a checked range of one blob, and the index of them all at start-up.
 
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, StorageFull};
 use std::{io, ops::Range};
 
 use bytes::{Buf, Bytes};
-use coppice_disk::{is_damage, unknown_format};
+use coppice_disk::{Trouble, unknown_format};
 use coppice_proof::Digest;
 use futures::{StreamExt, stream};
 
@@ -57,25 +58,20 @@ pub(super) async fn is_punched(disk: &dyn Segments, place: Place) -> bool {
 /// Rebuilds the index from headers alone. The bytes behind them are checked when first read.
 pub(super) async fn recover(disk: &dyn Segments) -> Result<Index, DiskFailure> {
     let segments = disk.list().await.map_err(DiskFailure::during("list the blob store"))?;
-    let mut scans = stream::iter(segments)
-        .map(|(segment, length)| async move {
-            // A kill or a failed sync leaves bytes that can be read but would not survive a power cut.
-            disk.rewrite(segment).await.map_err(DiskFailure::during("rewrite a segment"))?;
-            disk.sync(segment).await.map_err(DiskFailure::during("sync the blob store"))?;
-            disk.seal(segment).await;
-            let blobs = scan(disk, segment, length).await;
-            Ok((segment, length, blobs.map_err(DiskFailure::during("read the blob store"))?))
-        })
-        .buffered(SEGMENTS_SCANNED_AT_ONCE);
+    let mut scans =
+        stream::iter(segments)
+            .map(|(segment, length)| async move {
+                (segment, length, take_up(disk, segment, length).await)
+            })
+            .buffered(SEGMENTS_SCANNED_AT_ONCE);
 
     let mut index = Index::default();
     let mut copies = Vec::new();
-    while let Some(scanned) = scans.next().await {
-        let (segment, length, blobs) = scanned?;
-        let sound = blobs.last().map_or(0, |(_, last)| last.offset + stored_length(last.length));
-        if sound < length {
-            disk.truncate(segment, sound).await.map_err(DiskFailure::during("cut a segment"))?;
-        }
+    while let Some((segment, length, blobs)) = scans.next().await {
+        let Some(blobs) = blobs? else {
+            index.pass_over(segment, length);
+            continue;
+        };
         index.inherit_segment(segment, length);
         for (digest, place) in blobs {
             match index.place(&digest) {
@@ -86,13 +82,43 @@ pub(super) async fn recover(disk: &dyn Segments) -> Result<Index, DiskFailure> {
     }
     // A second copy is a repair of a rotten first one, or a torn move of a sound one.
     for (digest, place) in copies {
-        match read(disk, digest, place, &(0..place.length as usize)).await {
-            Ok(_) => index.inherit(digest, place),
-            Err(error) if is_damage(&error) => {}
-            Err(error) => return Err(DiskFailure::during("read the blob store")(error)),
+        if read(disk, digest, place, &(0..place.length as usize)).await.is_ok() {
+            index.inherit(digest, place);
         }
     }
     Ok(index)
+}
+
+/// Makes a segment of an earlier run durable, and lists its blobs. Gives nothing if the disk fails to read it.
+pub(super) async fn take_up(
+    disk: &dyn Segments,
+    segment: SegmentId,
+    length: u64,
+) -> Result<Option<Vec<(Digest, Place)>>, DiskFailure> {
+    let unread = |error: io::Error| {
+        let is_of_all_files =
+            matches!(error.kind(), StorageFull | PermissionDenied | ReadOnlyFilesystem);
+        if is_of_all_files || Trouble::of(&error) != Trouble::Failure {
+            return Err(error);
+        }
+        tracing::error!(segment = segment.0, %error, "doing without a segment until it can be read");
+        Ok(None)
+    };
+    // A kill or a failed sync leaves bytes that can be read but would not survive a power cut.
+    if let Err(error) = disk.rewrite(segment).await {
+        return unread(error).map_err(DiskFailure::during("rewrite a segment"));
+    }
+    disk.sync(segment).await.map_err(DiskFailure::during("sync the blob store"))?;
+    disk.seal(segment).await;
+    let blobs = match scan(disk, segment, length).await {
+        Ok(blobs) => blobs,
+        Err(error) => return unread(error).map_err(DiskFailure::during("read the blob store")),
+    };
+    let sound = blobs.last().map_or(0, |(_, last)| last.offset + stored_length(last.length));
+    if sound < length {
+        disk.truncate(segment, sound).await.map_err(DiskFailure::during("cut a segment"))?;
+    }
+    Ok(Some(blobs))
 }
 
 /// A segment's blobs, up to the first that is cut short or whose header is unsound. Nothing

@@ -83,6 +83,17 @@ pub(super) fn count_writes(directory: &Path) -> io::Result<u64> {
     sync_directory(directory).map(|()| writes)
 }
 
+/// Whether each journal is blank, or begins with a sound write, whose end names the format.
+pub(super) fn begin_soundly(directory: &Path) -> io::Result<bool> {
+    for path in list(directory)? {
+        let open = || File::open(&path).map(|file| BufReader::with_capacity(BUFFER_BYTES, file));
+        if next_write(&mut open()?)?.is_none() && !has_only_zeros(open()?)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// Oldest first.
 fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let number =

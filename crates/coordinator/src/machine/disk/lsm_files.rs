@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
+    os::unix::fs::FileExt,
     path::Path,
 };
 
@@ -22,6 +23,7 @@ pub(super) fn check(directory: &Path) -> io::Result<u64> {
     }
     while_locked(directory, || {
         check_manifests(directory)?;
+        mend_marker(directory)?;
         journals::cut_to_sound_prefix(directory)
     })
 }
@@ -34,13 +36,25 @@ pub(super) fn rewrite(directory: &Path) -> io::Result<()> {
 /// Says whether there is a table, and fails if the table names another format.
 pub(super) fn check_format(directory: &Path) -> io::Result<bool> {
     match fs::read(directory.join("version")) {
-        Ok(marker) if matches!(marker[..], [b'F', b'J', b'L', format @ (1..), ..] if format != FORMAT) => {
-            Err(unknown_format(directory.display()))
-        }
-        Ok(_) => Ok(true),
+        Ok(marker) => match marker[..] {
+            [b'F', b'J', b'L', format @ (1..), ..] if !is_own(format, directory)? => {
+                Err(unknown_format(directory.display()))
+            }
+            _ => Ok(true),
+        },
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         Err(error) => Err(error),
     }
+}
+
+/// The marker has no checksum. So a `format` that is one bit off is damage, if the files that do have
+/// checksums pass as this format's.
+fn is_own(format: u8, directory: &Path) -> io::Result<bool> {
+    Ok(match (format ^ FORMAT).count_ones() {
+        0 => true,
+        1 => journals::begin_soundly(directory)? && check_manifests(directory).is_ok(),
+        _ => false,
+    })
 }
 
 /// Does `work` if there is a table, of the known format. It holds fjall's own lock, so that no
@@ -61,6 +75,18 @@ fn while_locked<T: Default>(
     // Closing it would not be enough while a child process that is being started shares it.
     lock.unlock()?;
     outcome
+}
+
+/// Puts right a marker that [`check_format`] has passed though it names another format.
+fn mend_marker(directory: &Path) -> io::Result<()> {
+    let path = directory.join("version");
+    if matches!(fs::read(&path)?[..], [b'F', b'J', b'L', format @ (1..), ..] if format != FORMAT) {
+        tracing::warn!(path = %path.display(), "mending a flipped bit");
+        let file = File::options().write(true).open(path)?;
+        file.write_all_at(&[FORMAT], 3)?;
+        file.sync_data()?;
+    }
+    Ok(())
 }
 
 pub(super) fn in_use() -> io::Error {
