@@ -25,3 +25,5 @@ The rest lose nothing. That is by reading too, and none of them was staged.
 | Any failed download counts as "nobody has it" | That report can excuse a lease or show a batch as failing. It deletes nothing, and repair goes on |
 | A store that takes no writes, or under 1 MB a second; peers that serve old pages slowly; strangers' reads of a slow store | They cost time. Rows leave the table only after their volume has been read back, and a node with a gap says `repairing` |
 | The store's credentials expire | That is an outage. Only a 404 is absence |
+| A final proof's space is reserved once, and it is written twice | The first copy is pinned until the second is synced here and at a majority. The second may use a margin of the disk that blobs may not, and waits if it does not fit |
+| Custody of a backend's final proof keeps no progress | A failed try reads every part again, which costs time. The batch stays open, so its parts are kept |

@@ -23,6 +23,7 @@ mod keepsake;
 mod key_locks;
 mod lookup;
 mod peers;
+mod pieces;
 mod repair;
 mod workers;
 

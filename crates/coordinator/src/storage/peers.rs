@@ -11,11 +11,12 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_market::{Blob, Rules};
+use coppice_market::Blob;
 use coppice_proof::{Address, Digest};
 use coppice_protocol::codec::{decode, encode};
 use coppice_worker::{Lane, Transport};
-use futures::{Stream, StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,13 +26,12 @@ use super::{Storage, archive::Prefix, blobs::clamp, history::Search, keepsake::K
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// A peer is given up on after this many times as long.
 const PATIENCE: u32 = 50;
+/// Bounds what a peer whose disk hangs can cost a patient request.
+const LONGEST_WAIT: Duration = Duration::from_mins(10);
 /// A long answer takes long, but a peer that sends one can still say that it is there. It is asked
 /// so often, and given up on if it stays silent for this long.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const PROBE_PATIENCE: Duration = Duration::from_secs(4);
-/// A line that carries this much in [`PIECE_PATIENCE`] carries anything in the end: 4 kB a second.
-const PIECE_BYTES: usize = 128 << 10;
-const PIECE_PATIENCE: Duration = Duration::from_secs(30);
+pub(super) const PROBE_PATIENCE: Duration = Duration::from_secs(4);
 /// A peer may ask about an entry that it has applied a moment sooner. So long its search waits for that entry.
 const CATCH_UP: Duration = Duration::from_millis(500);
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(10);
@@ -162,11 +162,13 @@ pub(super) struct Neighbours {
     pub(super) peers: Arc<dyn Peers>,
     /// Spreads the first attempts over all of them.
     turn: AtomicUsize,
+    /// How long the last [patient](Self::hedge_patiently) request took.
+    last_wait: Mutex<Duration>,
 }
 
 impl Neighbours {
     pub(super) fn new(peers: Arc<dyn Peers>) -> Self {
-        Self { peers, turn: AtomicUsize::new(0) }
+        Self { peers, turn: AtomicUsize::new(0), last_wait: Mutex::default() }
     }
 
     /// How many others make a majority together with this node.
@@ -214,13 +216,34 @@ impl Neighbours {
     /// Tries one of `peers`, and another whenever one fails or is slow for a reply of this `size`.
     pub(super) async fn hedge<T, F: Future<Output = Option<T>>>(
         &self,
-        mut peers: Vec<Address>,
+        peers: Vec<Address>,
         size: u64,
+        attempt: impl Fn(Address) -> F,
+    ) -> Option<T> {
+        let hedge_after = HEDGE_AFTER + Duration::from_millis(size / BYTES_PER_MILLISECOND);
+        self.hedge_after(hedge_after, peers, attempt).await
+    }
+
+    /// The same for a reply of unknown size that has no pieces. It gets twice as long as the last such
+    /// request took, whether that one was answered or given up.
+    pub(super) async fn hedge_patiently<T, F: Future<Output = Option<T>>>(
+        &self,
+        attempt: impl Fn(Address) -> F,
+    ) -> Option<T> {
+        let (began, limit) = (Instant::now(), LONGEST_WAIT.min(2 * *self.last_wait.lock()));
+        let found = self.hedge_after(HEDGE_AFTER.max(limit / PATIENCE), self.all(), attempt).await;
+        *self.last_wait.lock() = began.elapsed();
+        found
+    }
+
+    async fn hedge_after<T, F: Future<Output = Option<T>>>(
+        &self,
+        hedge_after: Duration,
+        mut peers: Vec<Address>,
         attempt: impl Fn(Address) -> F,
     ) -> Option<T> {
         let first = self.turn.fetch_add(1, Relaxed).checked_rem(peers.len())?;
         peers.rotate_left(first);
-        let hedge_after = HEDGE_AFTER + Duration::from_millis(size / BYTES_PER_MILLISECOND);
         let mut attempts = FuturesUnordered::new();
         for peer in peers {
             attempts.push(timeout(hedge_after * PATIENCE, self.while_there(peer, attempt(peer))));
@@ -234,58 +257,6 @@ impl Neighbours {
             }
         }
         None
-    }
-
-    /// The first bytes from `peers` that pass the `check`. `request` names them, and they may have to
-    /// queue behind so many that are `on_the_way`. If they do not come whole in time, they come in pieces.
-    pub(super) async fn download<T, F: Future<Output = Option<T>>>(
-        &self,
-        peers: Vec<Address>,
-        request: &Request,
-        on_the_way: u64,
-        check: impl Fn(Address, Bytes) -> F,
-    ) -> Option<T> {
-        let (began, check) = (Instant::now(), &check);
-        let whole =
-            |peer| async move { check(peer, self.ask_for_bytes(peer, request).await?).await };
-        let found = self.hedge(peers.clone(), on_the_way, whole).await;
-        if found.is_some() || on_the_way <= PIECE_BYTES as u64 || began.elapsed() < PROBE_PATIENCE {
-            return found;
-        }
-        let if_holder = |peer| async move {
-            timeout(PROBE_PATIENCE, self.piece(peer, request, 0..1)).await.ok()?.map(|_| peer)
-        };
-        for peer in join_all(peers.into_iter().map(if_holder)).await {
-            if let Some(peer) = peer
-                && let Some(bytes) = self.in_pieces(peer, request).await
-                && let Some(found) = check(peer, bytes).await
-            {
-                return Some(found);
-            }
-        }
-        None
-    }
-
-    async fn in_pieces(&self, peer: Address, request: &Request) -> Option<Bytes> {
-        let mut bytes = Vec::new();
-        while bytes.len() as u64 <= Rules::MOST_BATCH_BYTES {
-            let piece = self.piece(peer, request, bytes.len()..bytes.len() + PIECE_BYTES);
-            let piece = timeout(PIECE_PATIENCE, piece).await.ok()??;
-            bytes.extend_from_slice(&piece);
-            if piece.len() < PIECE_BYTES {
-                return Some(bytes.into());
-            }
-        }
-        None
-    }
-
-    async fn piece(&self, peer: Address, whole: &Request, range: Range<usize>) -> Option<Bytes> {
-        let request = match *whole {
-            Request::Blob(digest) => Request::BlobPiece(digest, range),
-            Request::Keepsake(keepsake) => Request::KeepsakePiece(keepsake, range),
-            _ => return None,
-        };
-        self.ask_for_bytes(peer, &request).await
     }
 
     /// Gives up on an `attempt` as soon as its peer has fallen silent.

@@ -55,6 +55,23 @@ async fn neither_a_frozen_nor_a_lying_peer_holds_up_a_fetch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repair_ends_on_a_thin_line_whatever_the_lengths_of_its_blobs_and_its_history() {
+    for (count, length, payments) in
+        [(1, 120_000, 0), (8, 200_000, 0), (60, 20_000, 0), (0, 0, 2_000)]
+    {
+        let mut world = World::of(3).await;
+        let contents = Vec::from_iter((0..count).map(|seed| noise(seed, length)));
+        world.need(&join_all(contents.iter().map(|bytes| world.vet(&[1, 2], bytes))).await);
+        commit_payments(&mut world, 0..payments);
+        world.set_conduct(&[1, 2], Conduct::Trickles);
+        world.wipe(0).await;
+        wait(1_200).await;
+        let health = world.node(0).health();
+        assert!(health.is_whole(), "{count} blobs of {length} bytes: it lacks {health}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn many_tiny_blobs_are_repaired_without_a_request_for_each() {
     repair_tiny_blobs([Conduct::LosesBlobs, Conduct::LosesBlobs]).await;
 }

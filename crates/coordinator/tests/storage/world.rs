@@ -40,6 +40,8 @@ pub(crate) enum Conduct {
     Embezzles,
     /// Says at once that it holds every final proof, and hands out a false one.
     Counterfeits,
+    /// Its answers share the asker's line of 10 kB a second.
+    Trickles,
 }
 
 type Network = Arc<Mutex<BTreeMap<Address, (Arc<Storage>, Conduct)>>>;
@@ -95,7 +97,8 @@ impl World {
         let settings =
             Settings { systems: self.systems.clone(), retention: Span::seconds(RETENTION) };
         let others = (0..self.disks.len()).filter(|other| *other != node).map(address).collect();
-        let link = Arc::new(Link { network: self.network.clone(), others });
+        let link =
+            Arc::new(Link { network: self.network.clone(), others, line: Default::default() });
         let disk = Disk { history_store: self.stores.get(&node).cloned(), ..disk };
         let opened = Storage::open(disk, settings, link, ThreadPool::inline()).await;
         let (storage, upkeep) = opened?;
@@ -235,6 +238,7 @@ fn time_since(began: Instant) -> LeaseTime {
 struct Link {
     network: Network,
     others: Vec<Address>,
+    line: tokio::sync::Mutex<()>,
 }
 
 #[async_trait]
@@ -256,10 +260,19 @@ impl Peers for Link {
         let (storage, conduct) = self.network.lock().get(&peer)?.clone();
         match conduct {
             Conduct::Answers => Some(storage.answer_peer(request).await),
+            Conduct::Trickles => {
+                let answer = storage.answer_peer(request).await;
+                for packet in answer.chunks(1_000) {
+                    let _turn = self.line.lock().await;
+                    tokio::time::sleep(Duration::from_micros(100) * packet.len() as u32).await;
+                }
+                Some(answer)
+            }
             Conduct::Unreachable => None,
             Conduct::Frozen => pending().await,
-            Conduct::LosesFinalProofs if request[0] == 1 => pending().await,
-            Conduct::LosesBlobs if request[0] == 0 => pending().await,
+            // By the number of the request: for the whole, or for a piece.
+            Conduct::LosesFinalProofs if matches!(request[0], 1 | 12) => pending().await,
+            Conduct::LosesBlobs if matches!(request[0], 0 | 11) => pending().await,
             Conduct::Embezzles => {
                 let mut answer = storage.answer_peer(request).await.to_vec();
                 while let Some(place) = answer.windows(20).position(|it| it == address(2).0) {

@@ -84,7 +84,7 @@ impl Storage {
             let (gap, pages) = (gap.clone(), self.peers.ask(peer, request).await?);
             self.pool.run(move || Excerpt::check(&gap, link, pages)).await
         };
-        self.peers.hedge(self.peers.all(), 0, attempt).await
+        self.peers.hedge_patiently(attempt).await
     }
 
     /// Most of a damaged table can still be read, so it is given up only if a peer has it all.
