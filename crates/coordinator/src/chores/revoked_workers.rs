@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coppice_market::Membership;
 use coppice_proof::{Address, Digest, MachineName};
 use coppice_protocol::codec;
 use parking_lot::Mutex;
@@ -53,6 +54,15 @@ impl RevokedWorkers {
             self.answers.lock().insert(peer, (known, Instant::now()));
         }
         forgotten
+    }
+
+    /// Whether enough peers have answered, since the start, to make a majority with this coordinator.
+    pub(crate) fn has_heard_enough(&self, membership: &Membership) -> bool {
+        let (own, answers) = (self.identity.address(), self.answers.lock());
+        let members = membership.present().addresses();
+        let heard = members.iter().filter(|it| **it == own || answers.contains_key(it));
+        // Nobody answers a newcomer, or remembers anything for it.
+        !members.contains(&own) || 2 * heard.count() > members.len()
     }
 
     /// Takes in the names that a `member` has revoked, and answers with all that it ever has.

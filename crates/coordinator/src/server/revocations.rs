@@ -14,6 +14,7 @@ use coppice_disk::sync_directory;
 use coppice_proof::MachineName;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::anchor_file;
 use crate::chores::Revocation;
@@ -21,6 +22,8 @@ use crate::{Config, Node, NodeError};
 
 /// About how long a revocation is known to its own coordinator alone.
 const SHARING_INTERVAL: Duration = Duration::from_secs(1);
+/// The same while workers wait for the first answers.
+const FIRST_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One coordinator's list of revoked workers. Its methods block.
 #[derive(Clone, Debug)]
@@ -45,13 +48,20 @@ impl Revocations {
         self.append(name.as_str())
     }
 
-    /// Keeps the file and the other members in step for ever.
-    pub(super) async fn share(self, node: &Node) -> Infallible {
+    /// Keeps the file and the other members in step for ever. The file may be from a backup, so it
+    /// `is_current` only once they have been heard.
+    pub(super) async fn share(self, node: &Node, is_current: CancellationToken) -> Infallible {
         loop {
-            if let Err(error) = self.share_once(node).await {
-                tracing::debug!(%error, "cannot share the revoked workers with the other members");
+            match self.share_once(node).await {
+                Ok(())
+                    if node.revoked_workers.has_heard_enough(&node.core.replica.membership()) =>
+                {
+                    is_current.cancel()
+                }
+                Ok(()) => {}
+                Err(error) => tracing::debug!(%error, "cannot share the revoked workers"),
             }
-            sleep(SHARING_INTERVAL).await;
+            sleep(if is_current.is_cancelled() { SHARING_INTERVAL } else { FIRST_INTERVAL }).await;
         }
     }
 

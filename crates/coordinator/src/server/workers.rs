@@ -9,7 +9,8 @@ use coppice_worker::link::{self, PeerName, Peers};
 use coppice_worker::server::Dialler;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::Revocations;
 use crate::Node;
@@ -29,6 +30,8 @@ pub(super) struct WorkerDoor {
     pub(super) node: Arc<Node>,
     pub(super) peers: Arc<Peers<Dialler>>,
     pub(super) revocations: Revocations,
+    /// Fires once the other members have had their say on the `revocations`.
+    pub(super) is_list_current: CancellationToken,
 }
 
 impl WorkerDoor {
@@ -44,9 +47,12 @@ impl WorkerDoor {
             (Purpose::Link, (signer, Some(name))) if signer == self.node.address() => name,
             (Purpose::Link, _) => return false,
         };
+        let is_current =
+            timeout(REVOCATION_INTERVAL, self.is_list_current.cancelled()).await.is_ok();
         // A list that cannot be read keeps newcomers out, but ends no link.
         let refusal = match self.is_revoked(name).await {
-            Ok(false) => return true,
+            Ok(false) if is_current => return true,
+            Ok(false) => "the coordinator has yet to reach a majority of the members".into(),
             Ok(true) => format!("the credential of {name} has been revoked"),
             Err(error) => format!("the coordinator cannot read its revocations: {error}"),
         };

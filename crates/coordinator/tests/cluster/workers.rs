@@ -213,7 +213,9 @@ async fn a_coordinator_that_has_lost_its_list_of_revoked_workers_gets_it_back_fr
 
     (0..3).for_each(|node| cluster.kill(node));
     fs::remove_file(&own.path).unwrap();
-    (0..2).for_each(|node| cluster.restart(node));
+    cluster.restart(0);
+    until_probe_says(&mut cluster, worker, "has yet to reach a majority").await;
+    cluster.restart(1);
     eventually("the list to return", async || own.contains(name).unwrap().then_some(())).await;
     until_probe_says(&mut cluster, worker, "has been revoked").await;
 }
