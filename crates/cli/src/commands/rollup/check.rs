@@ -38,6 +38,9 @@ pub(crate) async fn run(
         .field("rollup", health.rollup)
         .field("backlog", format!("{} of {}", health.backlog, health.backlog_limit))
         .field("balance", format!("{}{}", health.balance, funded.unwrap_or_default()));
+    if health.lacks_history {
+        table.field("history", "cannot be read now, so final batches may be left out");
+    }
     output.print(&health, table);
     match health.troubles(min_funded).as_slice() {
         [] => Ok(()),

@@ -1,14 +1,20 @@
 //! How one rollup stands, as far as its operator would want to be woken.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use coppice_client::{Client, Error};
 use coppice_market::{Amount, BatchRecord, BatchView, Span, Timestamp};
-use coppice_proof::{BatchId, RollupName};
+use coppice_proof::{BatchId, RollupName, Sequence};
 use coppice_protocol::BatchesQuery;
 use coppice_telemetry::Scrape;
 use serde::Serialize;
+use tokio::time::timeout;
 
 /// A late batch still counts for this long after it is final, so that no periodic check misses it.
 const LATE_MEMORY: Span = Span::seconds(300);
+/// The longest wait for final batches. It leaves a monitor's read time for the rest.
+const HISTORY_PATIENCE: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Serialize)]
 pub(super) struct Health {
@@ -24,14 +30,19 @@ pub(super) struct Health {
     /// The open batches that are not late yet, and have no estimate within their deadlines.
     at_risk: Vec<BatchId>,
     failing: Vec<BatchId>,
+    /// If so, `late` may lack a batch that is final, and the latest batch may be unknown.
+    pub(super) lacks_history: bool,
 }
 
 impl Health {
     pub(super) async fn read(client: &Client, name: RollupName) -> Result<Self, Error> {
         let (rollup, market) = tokio::try_join!(client.rollup(name), client.market())?;
-        let (account, batches) = tokio::try_join!(
+        let read_page = |end, limit| {
+            client.recent_batches(BatchesQuery { rollup: name, before: Some(end), limit })
+        };
+        let (account, (batches, has_final_batches)) = tokio::try_join!(
             client.account(rollup.operator),
-            latest_batches(client, name, market.time)
+            latest_batches(&read_page, rollup.next_final..rollup.next_sequence, market.time)
         )?;
         // The market marks a batch at its next reading of the clock.
         let is_late = |BatchView { record, .. }: &BatchView| {
@@ -53,6 +64,7 @@ impl Health {
             late: those(&is_late),
             at_risk: those(&|it| it.is_at_risk() && !is_late(it)),
             failing: those(&|it| it.record.is_open() && it.record.failing.is_some()),
+            lacks_history: !has_final_batches,
         })
     }
 
@@ -84,6 +96,7 @@ impl Health {
             ("late_batches", "Those late, and open or just final", count(&self.late)),
             ("at_risk_batches", "Those not expected in time", count(&self.at_risk)),
             ("failing_batches", "Those with a job that nobody can prove", count(&self.failing)),
+            ("lacks_history", "Its final batches cannot be read", Some(self.lacks_history.into())),
             ("balance", "What its operator may spend", Some(self.balance.0)),
             ("funded_batches", "How many like the latest that pays for", self.funded_batches),
             ("last_accepted_time_seconds", "When its latest batch was accepted", accepted_at),
@@ -98,23 +111,91 @@ fn is_current(record: &BatchRecord, now: Timestamp) -> bool {
     record.finality.is_none_or(|finality| now <= finality.at + LATE_MEMORY)
 }
 
-/// Every current batch and the latest one, newest first. Batches become final in order, so the first
-/// that is not current ends the search.
-async fn latest_batches(
-    client: &Client,
-    rollup: RollupName,
+/// Every current batch and the latest one, newest first, and whether that is all of them. Final batches
+/// may be in a history store that is out, which must not hide how the open ones stand.
+async fn latest_batches<Page: Future<Output = Result<Vec<BatchView>, Error>>>(
+    read_page: &impl Fn(Sequence, u32) -> Page,
+    open: Range<Sequence>,
     now: Timestamp,
-) -> Result<Vec<BatchView>, Error> {
-    let (mut batches, mut before) = (Vec::new(), None);
-    loop {
-        let page = client.recent_batches(BatchesQuery { rollup, before, limit: 0 }).await?;
-        let oldest = page.last().map(|it| it.record).filter(|it| is_current(it, now));
-        batches.extend(page);
-        match oldest.map(|it| it.admission.batch.sequence) {
-            Some(oldest) if oldest.0 > 0 && before.is_none_or(|it| oldest < it) => {
-                before = Some(oldest)
-            }
-            _ => return Ok(batches),
+) -> Result<(Vec<BatchView>, bool), Error> {
+    let mut batches = Vec::new();
+    read_back(read_page, open.clone(), now, &mut batches).await?;
+    let finals = read_back(read_page, Sequence(0)..open.end, now, &mut batches);
+    let is_complete = matches!(timeout(HISTORY_PATIENCE, finals).await, Ok(Ok(())));
+    Ok((batches, is_complete))
+}
+
+/// Adds to `batches` those with these `numbers`. They become final in order, so one that is not current ends the search.
+async fn read_back<Page: Future<Output = Result<Vec<BatchView>, Error>>>(
+    read_page: &impl Fn(Sequence, u32) -> Page,
+    numbers: Range<Sequence>,
+    now: Timestamp,
+    batches: &mut Vec<BatchView>,
+) -> Result<(), Error> {
+    // Short pages come first, since a page fails as a whole.
+    let mut most = 1u32;
+    while batches.last().is_none_or(|it| is_current(&it.record, now)) {
+        let oldest = batches.last().map(|it| it.record.admission.batch.sequence);
+        let end = oldest.unwrap_or(numbers.end);
+        let limit = end.0.saturating_sub(numbers.start.0).min(most.into()) as u32;
+        if limit == 0 {
+            break;
         }
+        let page = read_page(end, limit).await?;
+        if page.last().is_none_or(|it| it.record.admission.batch.sequence >= end) {
+            break;
+        }
+        batches.extend(page);
+        most = most.saturating_mul(4);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use coppice_market::{Admission, Blob};
+    use coppice_proof::{Depth, Digest, State};
+
+    use super::*;
+
+    fn open_batch(number: u64) -> BatchView {
+        let (time, state, depth) = (Timestamp(0), State(Digest::ZERO), Depth::MAX);
+        let admission = Admission {
+            batch: BatchId::new("kestrel".parse().unwrap(), Sequence(number)),
+            admitted_at: time,
+            deadline: time,
+            fee: Amount::ZERO,
+            handling_fee: Amount::ZERO,
+            start: state,
+            end: state,
+            rewind: None,
+            depth,
+            tree: depth.tree(),
+        };
+        BatchView::of_final(BatchRecord {
+            admission,
+            data: Blob::of(b""),
+            transaction_count: 1,
+            sealed_at: time,
+            late: false,
+            finality: None,
+            abandonment: None,
+            failing: None,
+        })
+    }
+
+    #[tokio::test]
+    async fn the_open_batches_are_read_though_the_final_ones_cannot_be() {
+        let read_page = |end: Sequence, limit: u32| async move {
+            let first = end.0.saturating_sub(limit.into());
+            if limit == 0 || first < 3 {
+                return pending().await;
+            }
+            Ok((first..end.0).rev().map(open_batch).collect())
+        };
+        let read = latest_batches(&read_page, Sequence(3)..Sequence(10), Timestamp(0)).await;
+        assert_eq!(read.ok().map(|(batches, is_all)| (batches.len(), is_all)), Some((7, false)));
     }
 }
