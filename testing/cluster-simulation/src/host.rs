@@ -239,7 +239,7 @@ impl Host {
     fn run_workers(&mut self, now: Duration) {
         let node = self.node();
         for worker in &mut self.workers {
-            worker.run(now, || node.as_ref().map(|node| node.status()));
+            worker.run(now, node.as_deref());
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use coppice_admission::{Limits, http};
 use coppice_coordinator::Node;
-use coppice_market::Blob;
+use coppice_market::{Blob, LeaseTime};
 use coppice_proof::MachineName;
 use coppice_protocol::NodeStatus;
 use coppice_testbed::{MemoryDisk, WorkerLink};
@@ -50,6 +50,16 @@ enum Loss {
     Repaired,
 }
 
+/// How far the drain of a worker's process has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Leave {
+    Unheard,
+    /// The coordinator knew of the drain by this time. Any later sweep is its leave to go.
+    Heard(LeaseTime),
+    /// The disk now counts as deleted, whether or not the worker is more careful than it need be.
+    Given,
+}
+
 pub(crate) struct WorkerHost {
     node: usize,
     seat: usize,
@@ -58,19 +68,20 @@ pub(crate) struct WorkerHost {
     pub(crate) is_vacant: bool,
     pub(crate) disk: MemoryDisk,
     loss: Loss,
+    leave: Leave,
     /// Until then its process is frozen, or is not started.
     stopped_until: Duration,
     /// No sync ends before then.
     hangs_until: Duration,
     /// Until then it drains whenever it has started, and its reads fail.
     unreadable_until: Duration,
-    /// How many of its drains have ended, and cost it a disk.
+    /// Counts the times that it got leave to go, and that a drain cost it a disk.
     pub(crate) drains: u32,
     plot: Arc<Plot>,
     network: Network,
     /// Its exit says whether it has drained.
     process: Option<Process<bool>>,
-    worker: Rc<OnceCell<Arc<LocalWorker>>>,
+    worker: Rc<OnceCell<(Arc<LocalWorker>, Arc<WorkerLink>)>>,
     drain: CancellationToken,
 }
 
@@ -88,6 +99,7 @@ impl WorkerHost {
             is_vacant: seat >= count,
             disk: empty_disk(),
             loss: Loss::Repaired,
+            leave: Leave::Unheard,
             stopped_until: Duration::ZERO,
             hangs_until: Duration::ZERO,
             unreadable_until: Duration::ZERO,
@@ -116,9 +128,13 @@ impl WorkerHost {
         self.loss == Loss::UnnoticedWipe
     }
 
-    /// Whether it runs, and knows nothing of `blob`. A deleted blob's header stays on the disk.
+    /// Whether it runs, and knows nothing of `blob` or may go. A deleted blob's header stays on the disk.
     pub(crate) fn disowns(&self, blob: Blob) -> bool {
-        self.worker.get().is_some_and(|worker| !worker.blobs.digests().contains(&blob.digest))
+        self.leave == Leave::Given
+            || self
+                .worker
+                .get()
+                .is_some_and(|(worker, _)| !worker.blobs.digests().contains(&blob.digest))
     }
 
     pub(crate) fn stop_until(&mut self, end: Duration) {
@@ -150,10 +166,13 @@ impl WorkerHost {
         self.note_outage();
     }
 
-    /// Runs for one tick. `status` is that of its coordinator, if that has started.
-    pub(crate) fn run(&mut self, now: Duration, status: impl FnOnce() -> Option<NodeStatus>) {
+    /// Runs for one tick. Its `coordinator` may not have started.
+    pub(crate) fn run(&mut self, now: Duration, coordinator: Option<&Node>) {
+        if self.drain.is_cancelled() {
+            self.note_leave(coordinator);
+        }
         if self.is_lost() {
-            self.note_repair(now, status());
+            self.note_repair(now, coordinator.map(Node::status));
         }
         // A wiped worker waits until its old link has gone. A second link would be refused anyway.
         if self.is_vacant || now < self.stopped_until || self.loss == Loss::UnnoticedWipe {
@@ -189,6 +208,23 @@ impl WorkerHost {
         }
     }
 
+    fn note_leave(&mut self, coordinator: Option<&Node>) {
+        let (Some(node), Some((_, link))) = (coordinator, self.worker.get()) else { return };
+        let is_heard =
+            || node.workers().statuses().iter().any(|it| it.name == self.name && it.is_draining);
+        match self.leave {
+            Leave::Unheard if is_heard() => {
+                self.leave = Leave::Heard(
+                    node.inspect(|market, _| market.lease_time()).max(*link.swept_at.lock()),
+                );
+            }
+            Leave::Heard(by) if *link.swept_at.lock() > by => {
+                (self.leave, self.drains) = (Leave::Given, self.drains + 1);
+            }
+            _ => {}
+        }
+    }
+
     fn note_repair(&mut self, now: Duration, status: Option<NodeStatus>) {
         let is_listed = status.iter().flat_map(|it| &it.workers).any(|it| it.name == self.name);
         let is_whole = status.is_some_and(|it| it.ready && it.repairing.is_none());
@@ -204,7 +240,7 @@ impl WorkerHost {
 
     fn end_process(&mut self) {
         self.network.switch_off(self.place());
-        (self.process, self.worker) = (None, Rc::default());
+        (self.process, self.worker, self.leave) = (None, Rc::default(), Leave::Unheard);
     }
 
     fn boot(&mut self, now: Duration) -> Process<bool> {
@@ -227,9 +263,9 @@ impl WorkerHost {
                 transport: peers.clone(),
             };
             let (worker, upkeep) = LocalWorker::open(parts).await.expect("its disk never fails");
-            opened.get_or_init(|| worker.clone());
             let process = coppice_worker::Process::new(worker.clone(), plot.genesis.clone());
             let relay = WorkerLink::to(worker.clone());
+            opened.get_or_init(|| (worker.clone(), relay.clone()));
             let (provers, incoming) = mpsc::unbounded_channel();
             let incoming = UnboundedReceiverStream::new(incoming);
             tokio::spawn(http::serve_connections(

@@ -23,13 +23,15 @@ pub struct WorkerLink {
     pub store_delays: Mutex<[Duration; 2]>,
     /// How many sweeps in a row have found no named blob that the worker has read.
     fruitless_sweeps: watch::Sender<u32>,
+    /// The lease time at which the latest sweep set out.
+    pub swept_at: Mutex<LeaseTime>,
 }
 
 impl WorkerLink {
     /// With no delay.
     pub fn to(worker: Arc<LocalWorker>) -> Arc<WorkerLink> {
-        let (store_delays, fruitless_sweeps) = Default::default();
-        Arc::new(WorkerLink { worker, store_delays, fruitless_sweeps })
+        let (store_delays, fruitless_sweeps, swept_at) = Default::default();
+        Arc::new(WorkerLink { worker, store_delays, fruitless_sweeps, swept_at })
     }
 
     /// Waits for so many more sweeps in a row that find nothing. They end a drain of release 0.2.0.
@@ -74,6 +76,7 @@ impl Worker for WorkerLink {
     async fn sweep(&self, sweep: Sweep) -> Result<Vec<bool>, Abstention> {
         let vouched =
             Vec::from_iter(sweep.needs.vouched.iter().map(|&digest| Blob { digest, size: 0 }));
+        *self.swept_at.lock() = sweep.needs.now;
         let held = self.worker.sweep(sweep).await?;
         let is_fruitless = !held.contains(&true) && self.worker.blobs.doubtful(&vouched) == vouched;
         self.fruitless_sweeps.send_modify(|it| *it = if is_fruitless { *it + 1 } else { 0 });
