@@ -36,9 +36,7 @@ each 16 MiB, since nodes that share a disk hear of a batch at once. Local cluste
 
 Nodes that share a file system all reserve for the same batches, and a backend's batch may store 4 MiB for each job, which is 2 GiB at depth 8.
 At first each kept 256 MiB at most, however large the disk. Now each keeps that, and all that is reserved as long as four times as much stays unused. It keeps what it has when the disk fills.
-Five nodes with six batches of depth 6 hold their 15 GiB if 27 are free. On a tighter disk they take the batches all the same, since real proofs are far shorter, and nodes that
-fail together never had the independence that the guarantees assume. But they could refuse them, so this rest is a known issue:
-`nodes_on_one_tight_file_system_hold_all_that_they_have_promised` is expected to fail.
+Five nodes with six batches of depth 6 hold their 15 GiB if 27 are free. On a tighter disk [they refuse some of those batches](promised-space-not-held.md).
 
 **Cost.** Up to 51 MiB of each node's disk, and what is reserved, are really taken. A `statvfs` before each write. On a full disk, up to 64 MiB of history
 in memory, and the log is read again for each spare that it fills. A new folder in the data directory, and a new setting.

@@ -182,6 +182,14 @@ impl Gauge {
         self.state.lock().free_above(watermark)
     }
 
+    /// The bytes that open batches may reserve in all. That is no more than the ballast can hold.
+    pub fn to_reserve(&self) -> u64 {
+        let state = self.state.lock();
+        let margins = SMALL_MARGINS_OF_BALLAST * state.small_margin();
+        let share = state.measured.share.map_or(u64::MAX, |it| it.saturating_sub(margins));
+        state.free_above(Watermark::NewWork).min(share)
+    }
+
     /// The bytes that may go to blobs which nobody has paid for, and which are soon swept. It leaves
     /// half of a small margin to races, and to the forgeries that are paid for.
     pub fn to_lend(&self) -> u64 {
@@ -212,7 +220,8 @@ mod tests {
 
     /// A disk of 1 TiB, of which open batches have reserved 160 MiB.
     fn disk(free: u64, ballast: u64, is_majority_short: bool) -> State {
-        let measured = Capacity { size: 1 << 40, free: free * MIB, ballast: ballast * MIB };
+        let measured =
+            Capacity { size: 1 << 40, free: free * MIB, ballast: ballast * MIB, share: None };
         State { measured, claimed: 0, duty: Some(Duty { reserved: 160 * MIB, is_majority_short }) }
     }
 

@@ -330,7 +330,7 @@ impl Worker for LocalWorker {
             address: self.address.clone(),
             is_draining: self.is_draining.load(Relaxed),
             free_bytes: self.gauge.free_above(Watermark::Blobs),
-            spare_bytes: self.gauge.free_above(Watermark::NewWork),
+            spare_bytes: self.gauge.to_reserve(),
             disk_delay: self.blobs.disk_delay().into(),
             disk_load: self.blobs.load(),
             pull_delay: self.transfers.pull_delay().into(),

@@ -48,6 +48,8 @@ pub struct Platter {
     pub fails_to_read: bool,
     /// The same for one segment.
     pub unreadable_segment: Option<SegmentId>,
+    /// See [`Capacity::share`].
+    pub share: Option<u64>,
     /// Every read of the table fails, though nothing is damaged.
     pub fails_to_read_rows: bool,
     /// The table fails its checksums.
@@ -186,7 +188,7 @@ impl Platter {
         let (size, free) = self.size.map_or((u64::MAX, u64::MAX / 2), |size| {
             (size, size.saturating_sub(self.used_bytes() + self.foreign_bytes))
         });
-        Capacity { size, free, ballast: self.ballast.min(free) }
+        Capacity { size, free, ballast: self.ballast.min(free), share: self.share }
     }
 
     fn check_room_for(&self, bytes: usize) -> io::Result<()> {

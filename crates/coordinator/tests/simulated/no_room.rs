@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Assignment, Instruction, LeaseOutcome, Order, Registration, Rules, Span};
+use coppice_market::{
+    Assignment, Instruction, LeaseOutcome, Order, Refusal, Registration, Rules, Span,
+};
 use coppice_proof::{BatchId, Sequence, StandIn};
 use coppice_protocol::GenesisFile;
 use coppice_testbed::FUNDS;
@@ -149,4 +151,17 @@ async fn an_account_that_is_at_its_limit_on_every_gateway_gets_its_batches_in() 
         .zip(stage.nodes.iter().cycle())
         .map(|(request, node)| node.writes.submit_batch(request, stream::iter([Ok(data.clone())])));
     join_all(calls).await.into_iter().for_each(|answer| _ = answer.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_share_a_file_system_refuse_a_batch_that_their_ballasts_could_not_hold() {
+    let stage = Stage::new(3, 8, |_| {}).await;
+    for (share, refusal) in [(60 * MIB, Some(Refusal::OUT_OF_SPACE.into())), (200 * MIB, None)] {
+        for disk in &stage.disks {
+            disk.with(|platter| (platter.size, platter.share) = (Some(1 << 40), Some(share)));
+        }
+        sleep(SECOND).await;
+        let answer = stage.submit(&stage.operator, transactions().bytes().clone()).await;
+        assert_eq!(answer.err(), refusal);
+    }
 }

@@ -156,17 +156,23 @@ impl Ballast {
         let (ballast, lent) = (stock.spares.len() as u64 * SPARE_BYTES, stock.lent.clone());
         drop(stock);
         let lent: u64 = lent.iter().flat_map(fs::metadata).map(|it| allocated_ahead(&it)).sum();
-        Ok(Capacity { size, free: unused + ballast + lent, ballast })
+        let others = self.neighbours().filter(|_| self.is_wanted).map(Neighbours::count);
+        let share = others.map(|others| sure_share(others + 1, ballast, unused));
+        Ok(Capacity { size, free: unused + ballast + lent, ballast, share })
+    }
+
+    fn neighbours(&self) -> Option<&Neighbours> {
+        self.neighbours.get()?.as_ref().ok().filter(|it| it.exist())
     }
 
     fn most_bytes(&self) -> u64 {
-        match self.neighbours.get() {
+        match self.neighbours() {
             _ if !self.is_wanted => 0,
-            Some(Ok(neighbours)) if neighbours.exist() => {
+            Some(_) => {
                 let unused = self.measure().map_or(0, |(_, unused)| unused);
                 most_shared_bytes(self.stock().spares.len() as u64 * SPARE_BYTES, unused)
             }
-            _ => u64::MAX,
+            None => u64::MAX,
         }
     }
 
@@ -279,6 +285,12 @@ fn most_shared_bytes(held: u64, unused: u64) -> u64 {
     (unused / UNUSED_PER_SHARED_BYTE).max(LEAST_SHARED_BYTES).max(held)
 }
 
+/// Where [`most_shared_bytes`] ends, if the ballasts of all the `nodes` grow together.
+fn sure_share(nodes: u64, held: u64, unused: u64) -> u64 {
+    let to_divide = unused.saturating_sub(held * UNUSED_PER_SHARED_BYTE);
+    LEAST_SHARED_BYTES.max(held + to_divide / (nodes + UNUSED_PER_SHARED_BYTE))
+}
+
 /// Only allocated blocks count. ZFS reports that it has allocated ahead, and reserves nothing.
 fn is_spare(file: fs::Metadata) -> bool {
     file.len() == 0 && file.nlink() == 1 && allocated_ahead(&file) > SPARE_PAYLOAD_BYTES
@@ -378,11 +390,21 @@ mod tests {
         assert_eq!(most_shared_bytes(3 << 30, 0), 3 << 30);
     }
 
-    // Known issue: they accept batches for which they hold no space, and another program can take it.
     #[test]
-    #[should_panic(expected = "it holds less than it has promised")]
     fn nodes_on_one_tight_file_system_hold_all_that_they_have_promised() {
-        assert_eq!(share(5, 10 << 30, 3 << 30).0, 3 << 30, "it holds less than it has promised");
+        for nodes in [2, 5, 9] {
+            let promised = sure_share(nodes, 0, 10 << 30).min(3 << 30);
+            assert_eq!(
+                share(nodes, 10 << 30, promised).0,
+                promised,
+                "it holds less than it has promised"
+            );
+        }
+        let folders = [(); 5].map(|()| tempfile::tempdir().unwrap());
+        let ballasts = folders.each_ref().map(|folder| Ballast::of(folder.path(), true));
+        assert!(ballasts.iter().all(|ballast| ballast.capacity().is_ok()));
+        ballasts[0].most_unused.store(10 << 30, Relaxed);
+        assert!(ballasts[0].capacity().unwrap().share.unwrap() <= sure_share(5, 0, 10 << 30));
     }
 
     #[test]

@@ -41,6 +41,8 @@ pub struct Capacity {
     pub free: u64,
     /// The part of that which no other program can take.
     pub ballast: u64,
+    /// The most that the ballast is sure to get, if other nodes use the same file system.
+    pub share: Option<u64>,
 }
 
 /// Numbered append-only files.

@@ -24,7 +24,7 @@ impl Workers {
     /// What is left for new work, beyond what is `reserved`. Every batch needs the coordinator's own
     /// disk too, so that is nothing once that disk has nothing.
     pub(crate) fn spare(&self, reserved: Footprint) -> Footprint {
-        let own = self.built_in.gauge.free_above(Watermark::NewWork);
+        let own = self.built_in.gauge.to_reserve();
         let free = Footprint { all: own.saturating_add(self.pool.lock().remote_bytes), own };
         match free - reserved {
             Footprint { own: 0, .. } => Footprint::default(),
