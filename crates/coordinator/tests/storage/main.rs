@@ -12,6 +12,7 @@ mod hearsay;
 mod history;
 mod history_store;
 mod journals;
+mod lineage;
 mod lost;
 mod pages;
 mod repair;

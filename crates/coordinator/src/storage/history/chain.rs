@@ -52,7 +52,9 @@ impl Link {
 
 /// Every page in a range that is not empty.
 pub(in crate::storage) struct Excerpt {
-    pub(super) range: Range<u64>,
+    pub(in crate::storage) range: Range<u64>,
+    /// Stands for all earlier pages.
+    pub(in crate::storage) before: Link,
     pub(super) pages: Vec<EncodedPage>,
 }
 
@@ -74,7 +76,7 @@ impl Excerpt {
         }
         let is_progress = !checked.is_empty() || link.end() <= gap.start;
         let range = link.end().max(gap.start)..gap.end;
-        is_progress.then_some(Excerpt { range, pages: checked })
+        is_progress.then_some(Excerpt { range, before: link, pages: checked })
     }
 }
 

@@ -23,6 +23,7 @@ mod coverage;
 #[cfg(test)]
 mod golden;
 mod keys;
+mod lineage;
 mod page;
 mod queries;
 mod recall;
@@ -70,6 +71,8 @@ pub(super) struct History {
     /// Starting afresh takes this exclusively, so that no view outlives the rows it speaks for.
     replacement: RwLock<()>,
     is_damaged: Arc<AtomicBool>,
+    /// Whether it has been [disowned](lineage) since the history store last gave up its catalog.
+    is_disowned: AtomicBool,
     /// How many evictions have been queued. One waits for no view, since a client's stalled stream may
     /// hold that for long. A view that an eviction [has overtaken](View::is_overtaken) allows for it.
     evictions: Mutex<u64>,
@@ -106,6 +109,7 @@ impl History {
                 head,
                 replacement,
                 is_damaged,
+                is_disowned: AtomicBool::new(false),
                 evictions,
                 evicting,
                 written_bytes,
@@ -165,6 +169,12 @@ impl History {
     pub(super) async fn start_afresh(&self) -> Result<(), Stopped> {
         let _alone = self.replacement.write().await;
         self.perform(Step::StartAfresh).await
+    }
+
+    /// See [`lineage`].
+    pub(super) async fn disown(&self) -> Result<(), Stopped> {
+        self.is_disowned.store(true, Relaxed);
+        self.perform(Step::Disown).await
     }
 
     /// Notes that the table lacks a record which its coverage claims.

@@ -25,7 +25,7 @@ impl Storage {
                 (repair.skips, repair.stage)
             };
             if stage == Stage::Reconciling {
-                let has_no_gaps = self.fill_gaps().await?;
+                let has_no_gaps = self.check_lineage().await? & self.fill_gaps().await?;
                 if !has_no_gaps && self.gauge.is_below(Watermark::History) {
                     sleep(ROUND).await;
                     continue;
@@ -59,6 +59,9 @@ impl Storage {
                 if let Some(link) = link
                     && let Some(excerpt) = self.fetch_excerpt(gap, link).await
                 {
+                    if excerpt.range.start == gap.start && !self.may_close_gap(&excerpt).await? {
+                        return Ok(false);
+                    }
                     self.fill(excerpt).await?;
                     has_progressed = true;
                 }

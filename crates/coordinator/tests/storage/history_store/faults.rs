@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::time::Instant;
 
 use super::scene::{LOCAL_BYTES, PAYMENTS_PER_ROUND, Scene};
+use crate::lineage::{back_up, check_return};
 use crate::story::payment;
 use crate::world::{wait, while_not};
 
@@ -145,6 +146,14 @@ async fn a_wiped_node_is_misled_by_no_catalog() {
         scene.check_repair_within_bound(2).await;
         assert_eq!(scene.status(2).failed_checks, u64::from((1..5).contains(&harm)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_whose_catalog_names_history_that_was_given_up_serves_none_of_it() {
+    let mut scene = Scene::of(3, 3, 20).await;
+    let backup = back_up(&scene.world).await;
+    scene.grow(10).await;
+    check_return(&mut scene.world, backup, (20 * PAYMENTS_PER_ROUND, 400), &[0]).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -93,8 +93,11 @@ impl Storage {
         let mut link = coverage.head;
         while let Some(part) = catalog.0.last().cloned() {
             while link.end() > part.pages.end {
-                let excerpt = self.excerpt(&(part.pages.end..link.end()), link).await?;
-                link = excerpt.pages.last().ok_or(Fault::NoSource)?.page.previous;
+                let excerpt = self
+                    .excerpt(&(part.pages.end..link.end()), link)
+                    .await?
+                    .ok_or(Fault::NoSource)?;
+                link = excerpt.before;
             }
             if link == part.last && part.pages.end <= coverage.next {
                 break;

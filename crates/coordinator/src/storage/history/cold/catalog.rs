@@ -54,6 +54,11 @@ impl Part {
 pub(super) struct Catalog(pub(super) Vec<Arc<Part>>);
 
 impl Catalog {
+    /// The last link of the part that ends just before this `page`, if one does.
+    pub(super) fn edge_at(&self, page: u64) -> Option<Link> {
+        self.0.iter().find(|part| part.pages.end == page).map(|part| part.last)
+    }
+
     pub(super) fn bytes(&self) -> u64 {
         self.0.iter().map(|part| part.bytes).sum()
     }

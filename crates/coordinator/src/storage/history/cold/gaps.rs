@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use coppice_protocol::codec::encode;
 
 use crate::machine::disk::Change;
-use crate::storage::history::{Coverage, Excerpt, Key};
+use crate::storage::history::{Coverage, Excerpt, Key, lineage::Edges};
 use crate::storage::{Stopped, Storage};
 
 /// Repair fills the table with one part in so many of the local bound. The rest of a gap is only sealed.
@@ -19,6 +19,13 @@ impl Storage {
             cold.catalog().await.0.iter().for_each(|part| coverage.fill(&part.pages));
         }
         Ok(coverage)
+    }
+
+    /// The [edges](crate::storage::history::lineage) at which the store's pages end and a gap begins.
+    pub(in crate::storage) async fn edges_in_store(&self) -> Result<Edges, Stopped> {
+        let Some(cold) = &self.cold else { return Ok(Edges::new()) };
+        let (gaps, catalog) = (self.coverage().await?.gaps, cold.catalog().await);
+        Ok(gaps.iter().filter_map(|gap| Some((gap.start, catalog.edge_at(gap.start)?))).collect())
     }
 
     /// Whether repair may copy pages to the table.

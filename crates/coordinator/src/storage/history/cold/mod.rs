@@ -180,6 +180,13 @@ impl Storage {
             sleep(ROUND).await;
         }
         loop {
+            if self.history.is_disowned.swap(false, Relaxed) {
+                // Adoption takes up again as much of the store as the chain vouches for.
+                cold.catalog.send_replace(Some(Catalog::default()));
+                cold.is_adopted.store(false, Relaxed);
+                adopted_at = None;
+                self.lose_track(Default::default());
+            }
             if let Ok(bytes) = self.history.table.size().await {
                 cold.table_bytes.store(bytes, Relaxed);
             }

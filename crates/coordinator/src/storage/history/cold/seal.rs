@@ -59,6 +59,11 @@ impl Storage {
                 Err(Fault::NoSource) => outcome = Err(Fault::NoSource),
                 volume => {
                     let (volume, mut catalog) = (volume?, cold.draft().await);
+                    if catalog.edge_at(volume.pages.start).is_some_and(|edge| edge != volume.before)
+                    {
+                        self.history.disown().await?;
+                        return Ok(false);
+                    }
                     let has_more = volume.pages != stretch || !stretches.is_empty();
                     catalog.insert(volume);
                     self.publish(cold, catalog).await?;
@@ -82,7 +87,12 @@ impl Storage {
     ) -> Result<Part, Fault> {
         let (mut before, mut pages, mut calls, mut bytes) = (last, Vec::new(), Vec::new(), 0);
         while before.end() > stretch.start && bytes <= most_bytes {
-            for page in self.excerpt(&(stretch.start..before.end()), before).await?.pages {
+            for page in self
+                .excerpt(&(stretch.start..before.end()), before)
+                .await?
+                .ok_or(Fault::NoSource)?
+                .pages
+            {
                 if bytes <= most_bytes {
                     (before, bytes) = (page.page.previous, bytes + self.weigh(&page));
                     let call = |record: Record| Some((record.keepsake()?.0, record));
@@ -101,15 +111,6 @@ impl Storage {
         let (volume, bytes) = self.pool.run(move || contents.bind()).await;
         cold.objects.put(volume.object, bytes).await?;
         Ok(volume)
-    }
-
-    /// The last few of `pages`, for which `link` stands: from the table if it has them intact.
-    pub(super) async fn excerpt(&self, pages: &Range<u64>, link: Link) -> Result<Excerpt, Fault> {
-        let (own, range) = (self.history.view().await?.pages_back(pages).await, pages.clone());
-        match self.pool.run(move || Excerpt::check(&range, link, own)).await {
-            Some(excerpt) => Ok(excerpt),
-            None => self.fetch_excerpt(pages, link).await.ok_or(Fault::NoSource),
-        }
     }
 
     /// The bytes of the `keepsake` that `record` calls for, unless it is written off.

@@ -1,0 +1,63 @@
+//! A disk comes back from a history that a restore of every node has given up.
+
+use coppice_market::{Amount, Entry, Event};
+use coppice_testbed::MemoryDisk;
+
+use crate::story::{commit_payments, payment};
+use crate::world::{World, wait};
+
+/// Restores every node from a backup, and commits so many other payments from the serial `from`.
+/// The `returners` then get back their disks of the dead history, and must come to list the true ledger.
+pub(crate) async fn check_return(
+    world: &mut World,
+    (entries, backups): Backup,
+    (from, count): (u64, u64),
+    returners: &[usize],
+) {
+    let (_, dead) = back_up(world).await;
+    for node in 0..3 {
+        world.cut_power(node).await;
+    }
+    world.roll_back(entries);
+    world.disks = backups;
+    for node in 0..3 {
+        world.restart(node).await;
+    }
+    let others =
+        Vec::from_iter((from..from + count).map(|it| Entry { amount: Amount(7), ..payment(it) }));
+    others.iter().for_each(|entry| world.commit(vec![Event::Entry(*entry)]));
+    for &node in returners {
+        world.cut_power(node).await;
+        world.disks[node] = dead[node].backup();
+        world.start(node).await;
+        world.install_snapshot(node);
+    }
+    let all = Vec::from_iter((0..from).map(payment).chain(others));
+    for &node in returners {
+        world.until_whole(node).await;
+        wait(5).await;
+        assert_eq!(world.node(node).ledger(0, None, 1_000).await.as_ref(), Ok(&all));
+    }
+}
+
+/// The length of the log, and every disk.
+type Backup = (usize, Vec<MemoryDisk>);
+
+pub(crate) async fn back_up(world: &World) -> Backup {
+    for node in 0..3 {
+        world.node(node).flush().await.unwrap();
+    }
+    (world.entries(), world.disks.iter().map(MemoryDisk::backup).collect())
+}
+
+/// The dead history has 40 entries more than the backup, so the first true log is just as long.
+#[tokio::test(start_paused = true)]
+async fn history_that_was_given_up_is_fetched_again_though_another_node_has_it_too() {
+    for (count, returners) in [(40, &[0][..]), (200, &[0]), (200, &[0, 1])] {
+        let mut world = World::of(3).await;
+        commit_payments(&mut world, 0..20);
+        let backup = back_up(&world).await;
+        commit_payments(&mut world, 20..60);
+        check_return(&mut world, backup, (20, count), returners).await;
+    }
+}
