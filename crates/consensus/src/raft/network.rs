@@ -45,9 +45,9 @@ const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// until its next election, so this only bounds the calls that are open.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A follower campaigns after 900 ms of silence at the earliest. This leaves two round trips.
-const HEARTBEAT_OVERDUE: Duration = Duration::from_millis(600);
+const RESEND_AFTER: Duration = Duration::from_millis(600);
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
-/// The probes fill the time from [`HEARTBEAT_OVERDUE`] to [`CONTROL_TIMEOUT`].
+/// The probes fill the time from [`RESEND_AFTER`] to [`CONTROL_TIMEOUT`].
 const PROBES: u32 = 8;
 
 type Sent<T> = Result<T, RPCError<Types>>;
@@ -152,15 +152,19 @@ impl Link {
         heard.map_err(|error| Unreachable::new(&error).into())
     }
 
-    /// Raft has one heartbeat in flight to each follower, and its timeout outlasts the follower's. So
-    /// an overdue heartbeat is sent again, once a probe has shown that the follower can be heard.
-    async fn heartbeat(&self, append: AppendEntriesRequest<Types>) -> Sent<Appended> {
-        let send = || {
-            let request = Request::Append { append: append.clone(), pipelined: false };
-            self.ask_as_leader(request, CONTROL_TIMEOUT)
-        };
+    /// A lost heartbeat's timeout outlasts the follower's, and a lost append holds up all that follow it.
+    /// So one that is overdue is sent again, once a probe has shown that the follower can be heard. The
+    /// first call stays open, since the follower's disk may only be slow.
+    async fn send_twice_if_overdue(
+        &self,
+        append: AppendEntriesRequest<Types>,
+        pipelined: bool,
+        patience: Duration,
+    ) -> Sent<Appended> {
+        let send =
+            || self.ask_as_leader(Request::Append { append: append.clone(), pipelined }, patience);
         let resend = async {
-            sleep(HEARTBEAT_OVERDUE).await;
+            sleep(RESEND_AFTER).await;
             let probe = |number| {
                 let ask = |()| self.ask::<Report>(Request::Probe, CONTROL_TIMEOUT);
                 sleep(PROBE_INTERVAL * number).then(ask).boxed()
@@ -183,12 +187,12 @@ impl Link {
 
     /// An overdue append is given up once the log that follows it is, for Raft drops none meanwhile.
     async fn carry(&self, append: AppendEntriesRequest<Types>, pipelined: bool) -> Sent<Appended> {
+        if !self.network.peers.transport.notices_silence() {
+            return self.send_twice_if_overdue(append, pipelined, APPEND_TIMEOUT).await;
+        }
         let (previous, weight) =
             (append.prev_log_id, append.entries.iter().map(weigh).sum::<usize>());
         let request = Request::Append { append, pipelined };
-        if !self.network.peers.transport.notices_silence() {
-            return self.ask_as_leader(request, APPEND_TIMEOUT).await;
-        }
         let (began, patience) = (Instant::now(), APPEND_TIMEOUT + TIME_PER_BYTE * weight as u32);
         let answer = tokio::select! {
             biased;
@@ -217,7 +221,7 @@ impl Link {
             self.share_incarnations().await?;
         }
         let answer = if append.entries.is_empty() && !pipelined {
-            self.heartbeat(append).await?
+            self.send_twice_if_overdue(append, false, CONTROL_TIMEOUT).await?
         } else {
             self.carry(append, pipelined).await?
         };

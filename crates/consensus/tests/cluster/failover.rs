@@ -135,9 +135,7 @@ fn stalls_slow_disks_and_returning_nodes_cause_no_election() {
     });
 }
 
-// Known issue: an append that is lost in a short cut is sent again only after 3 s.
 #[test]
-#[should_panic(expected = "writes paused")]
 fn writes_go_on_soon_after_the_leader_was_isolated_for_three_quarters_of_a_second() {
     simulate(async {
         let gap = worst_gap(LAN, async |cluster, _| {
