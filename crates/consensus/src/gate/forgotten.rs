@@ -1,6 +1,6 @@
 //! Forgotten members: a restored machine may not know whom its boot gate has to ask.
 //!
-//! The transport can prove a later era at any moment. So the gate keeps three rules:
+//! The transport can prove a later era at any moment. So the gate keeps four rules:
 //!
 //! - **Every start listens** for such a proof, unless a leader has a majority without this node. That
 //!   majority has listened for longer. A watermark can be restored too, so a node that has one also
@@ -10,19 +10,27 @@
 //! - **A floor holds only for the [`Eras`] under which it was learnt.** If those change before the gate
 //!   is open, the node takes no part in Raft until it has learnt a floor again. And the gate stays
 //!   closed while the log lacks a proved change, since that change may not be the last.
+//! - **A node that is catching up follows a leader only while a majority confirms the members.** Without
+//!   that, the leader's key may have been removed since the floor was learnt.
+
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::floor_eras::FloorEras;
 use super::survey::Round;
 use super::{Freshness, PROBE_TIMEOUT, ROUND_PAUSE};
 use crate::node::Node;
-use crate::peers::refusal::Refusal;
+use crate::peers::refusal::{Answer, Refusal};
 use crate::peers::wire::Request;
 use crate::raft::LogId;
 use crate::{Eras, Member, Members};
+
+/// How long a leader's request waits for the members to be confirmed. On a thin line the request itself
+/// has held their answers up, and this is time for the round that it spoilt and for another.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Whether this node needs no assurance, or enough members give one. An attester has its watermark, or has
 /// needed no assurance itself. Half of the members include one of every majority that could make a change.
@@ -65,6 +73,17 @@ pub(super) async fn has_a_peer_listened(node: &Node, round: &Round, contacts: &M
         }
     }
     false
+}
+
+/// Refuses a leader while this node is catching up, and no majority confirms the members. The node's own word
+/// counts, since the others had confirmed them when it learnt its floor, and it has forgotten nothing since.
+pub(crate) async fn check_members_confirm(node: &Node) -> Answer<()> {
+    let is_in_doubt = || {
+        node.raft.get().is_some()
+            && !node.is_open()
+            && node.peers.transport.unconfirmed(true).is_some()
+    };
+    timeout(CONFIRMATION_TIMEOUT, until(|| !is_in_doubt())).await.or(Err(Refusal::Gated))
 }
 
 /// Whether this node is catching up to a floor that it learnt under other eras than the present ones.

@@ -147,9 +147,7 @@ impl Tamper for LosesAppends {
     }
 }
 
-// Known issue: a node that is cut off while it catches up takes a key as its leader that is removed meanwhile.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it follows a removed key")]
 async fn a_node_that_has_yet_to_catch_up_follows_no_removed_key() {
     let mut stage = Stage::new(5, 0, |_| {}).await;
     let founders = stage.nodes[1].reads.local_membership();
