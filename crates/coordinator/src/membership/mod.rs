@@ -79,6 +79,7 @@ impl Reconfigurer {
         tasks.spawn_urgent(self.clone().relay_promotion());
         tasks.spawn(self.clone().renew_anchor());
         tasks.spawn(self.clone().report_anchor());
+        tasks.spawn(self.clone().learn_overruled());
         tasks.spawn(self.clone().brief_peers());
         tasks.spawn(self.clone().steer());
         tasks.spawn(self.clone().report_readiness());

@@ -4,14 +4,25 @@
 //! The members may then make a rival change, and each anchor gives way to it, one after another. A member
 //! that is late still shows the lost changes. So each node saves their digests before its anchor drops them.
 //!
-//! Unlike a [rollback](super::rollback), this voids no change of which the node never knew.
+//! A newcomer, or a member on a new machine, never had those changes, and takes a majority's word for them.
+//! Unlike a [rollback](super::rollback), this voids no change of which the members never knew.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 
-use coppice_market::{Membership, Proposal};
-use coppice_protocol::{Anchor, Promotion};
+use bytes::Bytes;
+use coppice_market::{Membership, Proposal, Quorum};
+use coppice_proof::{Address, Digest};
+use coppice_protocol::{Anchor, Promotion, codec};
+use tokio::time::sleep;
 
 use super::Reconfigurer;
+use super::anchor::ASKING_INTERVAL;
+use crate::peers::Topic;
+
+/// The present era of a member's saved anchor, and the changes that it has given up.
+type Overrulings = (Digest, BTreeSet<Digest>);
 
 /// The promoted changes in `chain` that `anchor` lacks, oldest first.
 fn lacked_by(anchor: &Anchor, chain: &Membership) -> Vec<Proposal> {
@@ -32,6 +43,50 @@ impl Reconfigurer {
             true => self.anchor.save_sealed(renewed).await,
             false => self.anchor.save(renewed).await,
         }
+    }
+
+    pub(crate) fn answer_overruled(&self) -> Bytes {
+        let own: Overrulings = (self.anchor.saved().present().digest(), self.anchor.overruled());
+        codec::encode(&own)
+    }
+
+    /// Asks in each era but the first, until a majority has answered from that era.
+    pub(super) async fn learn_overruled(self: Arc<Self>) {
+        let mut learnt_in = None;
+        loop {
+            let saved = self.anchor.saved();
+            let era = Some(saved.present().digest());
+            if saved.present().serial > 0 && learnt_in != era && self.adopt_overruled(&saved).await
+            {
+                learnt_in = era;
+            }
+            sleep(ASKING_INTERVAL).await;
+        }
+    }
+
+    /// Saves the changes that most members have given up: most of the present ones, or of those who let them
+    /// in. Says whether a majority has answered from the era of the `saved` anchor.
+    async fn adopt_overruled(&self, saved: &Anchor) -> bool {
+        let (own, era) = (self.replica.own, saved.present().digest());
+        let others = saved.present().addresses().into_iter().filter(|it| *it != own);
+        let question = self.peers.message(Topic::Overruled, &());
+        let answers = self.peers.ask_each(Vec::from_iter(others), question, ASKING_INTERVAL).await;
+        let _saving = self.saving_anchor.lock().await;
+        let known = self.anchor.overruled();
+        let answers: BTreeMap<Address, Overrulings> =
+            answers.into_iter().chain([(own, (era, known.clone()))]).collect();
+        let most_of = |members: &Proposal, says: &dyn Fn(&Overrulings) -> bool| {
+            Quorum::of([members.addresses()]).is_met(|it| answers.get(&it).is_some_and(says))
+        };
+        let (chain, mut overruled) = (saved.membership(), known.clone());
+        for change in answers.values().flat_map(|(_, changes)| changes) {
+            let mut last_two = chain.eras.iter().rev().take(2);
+            if last_two.any(|era| most_of(&era.agreement.proposal, &|it| it.1.contains(change))) {
+                overruled.insert(*change);
+            }
+        }
+        let is_answered = most_of(saved.present(), &|it| it.0 == era);
+        (overruled == known || self.anchor.save_overruled(&overruled).await.is_ok()) && is_answered
     }
 
     /// While its serial is unused, `change` can be made again with the same digest. Its proof must count then.

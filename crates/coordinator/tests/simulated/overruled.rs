@@ -67,3 +67,27 @@ async fn proof_of_an_overruled_change_stops_the_members_only_while_its_serial_is
     stage.nodes[0].show_promotion(proof_after(1)).await;
     stage.assert_stopped(&[0]).await;
 }
+
+/// Its anchor never had the lost change, so it has only the members' word that they have given that up.
+#[tokio::test(start_paused = true)]
+async fn proof_of_an_overruled_change_stops_no_later_newcomer() {
+    let (mut stage, kept) = overrule(1).await;
+    stage.start(5).await;
+    stage.anchors[5] = Arc::new(MemoryAnchors::new(stage.anchors[0].saved()));
+    stage.swap_disks(5, None).await;
+    stage.agree_by(&[0, 1, 2], &[0, 1, 2, 4, 5]).await;
+    stage.until_anchored_at(2, &[0, 1, 2, 4, 5]).await;
+    let payee = stage.pay_through(0, "payee").await;
+    stage.nodes[5].show_promotion(Promotion::after(&kept.membership(), 0).unwrap()).await;
+    stage.assert_paid(&[5], payee).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn proof_of_an_overruled_change_stops_no_member_on_a_new_machine() {
+    let (mut stage, kept) = overrule(1).await;
+    let payee = stage.pay_through(0, "payee").await;
+    stage.anchors[1] = Arc::new(MemoryAnchors::new(stage.anchors[0].saved()));
+    stage.swap_disks(1, None).await;
+    stage.nodes[1].show_promotion(Promotion::after(&kept.membership(), 0).unwrap()).await;
+    stage.assert_paid(&MEMBERS, payee).await;
+}
