@@ -91,9 +91,9 @@ impl AnchorStore for AnchorFile {
         tokio::task::spawn_blocking(move || seal.holds()).await.unwrap_or(false)
     }
 
-    async fn is_copy(&self) -> io::Result<bool> {
+    async fn was_ever_sealed(&self) -> bool {
         let seal = self.seal.clone();
-        tokio::task::spawn_blocking(move || seal.is_copy()).await?
+        tokio::task::spawn_blocking(move || seal.exists()).await.unwrap_or(true)
     }
 
     async fn seal(&self) -> io::Result<()> {
