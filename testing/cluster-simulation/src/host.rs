@@ -66,6 +66,8 @@ pub(crate) struct Ailments {
     pub(crate) full_disks: u32,
     pub(crate) short_disks: u32,
     pub(crate) sync_delay: Duration,
+    /// A delay of each sync with which the node still counts as sound.
+    pub(crate) slowness: Duration,
     pub(crate) failing_syncs: ByStore,
     pub(crate) failing_reads: ByStore,
 }
@@ -126,9 +128,13 @@ pub(crate) struct Host {
     /// Asks the process to stop in good order.
     stop: CancellationToken,
     has_to_found: bool,
+    /// How often its process has started.
+    pub(crate) starts: u64,
     pub(crate) reboots: u64,
     /// Whether the last of those has erased the watermark.
     pub(crate) has_lost_tmpfs: bool,
+    /// Its memory is from a backup or another machine, so its watermark may be as old as its disk.
+    pub(crate) has_old_tmpfs: bool,
     restarts_at: Duration,
 }
 
@@ -160,8 +166,10 @@ impl Host {
             process: None,
             stop: CancellationToken::new(),
             has_to_found: is_founder,
+            starts: 0,
             reboots: 0,
             has_lost_tmpfs: false,
+            has_old_tmpfs: false,
             restarts_at: Duration::ZERO,
         };
         host.ail(|_| {});
@@ -214,6 +222,10 @@ impl Host {
             && !self.ailments.has_failing_disk()
     }
 
+    pub(crate) fn slowness(&self) -> Duration {
+        self.ailments.slowness
+    }
+
     /// Runs for one tick. It is an error for the node to stop without good reason.
     pub(crate) fn run(&mut self, now: Duration) -> Result<(), NodeError> {
         self.run_workers(now);
@@ -247,7 +259,7 @@ impl Host {
     pub(crate) fn ail(&mut self, change: impl FnOnce(&mut Ailments)) {
         change(&mut self.ailments);
         let (is_full, Disks { log, storage }) = (self.ailments.full_disks > 0, &self.disks);
-        let sync_time = self.plot.sync_time + self.ailments.sync_delay;
+        let sync_time = self.plot.sync_time + self.ailments.sync_delay + self.ailments.slowness;
         log.set_full(is_full);
         log.set_sync_time(sync_time);
         storage.with(|disk| (disk.is_full, disk.sync_delay) = (is_full, sync_time));
@@ -306,7 +318,7 @@ impl Host {
     pub(crate) fn move_to(&mut self, hardware: Hardware) -> Hardware {
         let left = Hardware { disks: self.disks.clone(), tmpfs: self.tmpfs.clone() };
         self.swap_disks(hardware.disks);
-        (self.tmpfs, self.has_lost_tmpfs) = (hardware.tmpfs, false);
+        (self.tmpfs, self.has_lost_tmpfs, self.has_old_tmpfs) = (hardware.tmpfs, false, true);
         left
     }
 
@@ -364,6 +376,7 @@ impl Host {
             && status.ready
         {
             (self.has_served, self.has_served_since_reboot) = (true, true);
+            self.has_old_tmpfs = false;
             let reached = if status.repairing.is_some() { Memory::LogOnly } else { Memory::Whole };
             self.memory = self.memory.max(reached);
             self.has_old_disk &= self.memory != Memory::Whole;
@@ -372,7 +385,7 @@ impl Host {
 
     fn boot(&mut self, now: Duration) -> Process<Result<(), NodeError>> {
         self.network.switch_on(self.place());
-        self.stop = CancellationToken::new();
+        (self.stop, self.starts) = (CancellationToken::new(), self.starts + 1);
         self.has_had_full_disk = self.ailments.full_disks > 0;
         self.has_had_failing_disk = self.ailments.has_failing_disk();
         let (plot, network, place) = (self.plot.clone(), self.network.clone(), self.place());

@@ -52,6 +52,8 @@ const AMENDMENT_SEEDS: Range<u64> = 100_000_000..110_000_000;
 const TIGHT_SEEDS: Range<u64> = 90_000_000..100_000_000;
 /// These give coordinators history stores, which fail too, and count the copies of history.
 const STORE_SEEDS: Range<u64> = 130_000_000..140_000_000;
+/// In these any or all hosts take up to 1.5 s for each sync, and must still replace a lost leader.
+const SLOW_HOST_SEEDS: Range<u64> = 150_000_000..160_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -187,6 +189,10 @@ impl Plot {
 
     pub(crate) fn has_history_stores(&self) -> bool {
         STORE_SEEDS.contains(&self.seed.0)
+    }
+
+    pub(crate) fn has_slow_hosts(&self) -> bool {
+        SLOW_HOST_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn has_programs(&self) -> bool {

@@ -1,7 +1,8 @@
 //! A node that was given an old or empty disk passes its boot gate only with all that it had.
 //!
 //! A gate that opens too early does harm only if the right partition and election follow, which few
-//! seeds have. This sees it at once.
+//! seeds have. This sees it at once. It also sees a watermark that has failed, though the peers' sightings
+//! would mostly make up for that.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +22,7 @@ pub(super) struct Gates {
 impl Gates {
     pub(super) fn inspect(
         &mut self,
-        Host { number, memory, disks, .. }: &Host,
+        Host { number, memory, disks, has_old_tmpfs, .. }: &Host,
         node: &Node,
     ) -> Result<()> {
         let has =
@@ -33,6 +34,13 @@ impl Gates {
             && node.status().term != THIEF_TERM
         {
             ensure!(has(held), "node {number} is past its gate without entry {held}, which it had");
+        }
+        if let Some(&held) = self.held.get(number)
+            && *memory == Memory::Lost
+            && !has_old_tmpfs
+            && node.is_disk_current()
+        {
+            ensure!(has(held), "node {number}'s watermark passes a disk without entry {held}");
         }
         let applied = node.inspect(|_, applied| applied);
         if applied > self.held.get(number).copied().unwrap_or_default() && has(applied) {

@@ -14,12 +14,23 @@ use crate::world::World;
 const GLANCE: Duration = Duration::from_millis(200);
 /// Room for several elections.
 const PATIENCE: Duration = Duration::from_secs(8);
+/// Those elections and the first commit take at most this many syncs in a row, which counts on slow hosts.
+const SYNCS_IN_A_ROW: u32 = 10;
+
+/// Some nodes, each with the number of its process. A process that is killed has failed, however soon the next starts.
+pub(super) type Processes = Vec<(usize, u64)>;
+
+pub(super) fn processes(world: &World, nodes: &[usize]) -> Processes {
+    nodes.iter().map(|node| (*node, world.host(*node).starts)).collect()
+}
 
 #[derive(Default)]
 pub(super) struct Liveness {
     next_glance: Duration,
     /// Each sound majority, the furthest that it has applied, and since when.
-    majorities: BTreeMap<Vec<usize>, (LogIndex, Duration)>,
+    majorities: BTreeMap<Processes, (LogIndex, Duration)>,
+    /// The greatest slowness of any host so far.
+    slowness: Duration,
     /// Whether each of them needs a node that censors, and so has failed too.
     needs_the_censor: bool,
 }
@@ -31,6 +42,8 @@ impl Liveness {
             return Ok(());
         }
         self.next_glance = now + GLANCE;
+        self.slowness = world.hosts().map(|it| it.slowness()).fold(self.slowness, Duration::max);
+        let patience = PATIENCE + SYNCS_IN_A_ROW * self.slowness;
         let mut earlier = std::mem::take(&mut self.majorities);
         let needs_the_censor = world.network.censor().is_some_and(|censor| {
             sound_majorities(world).all(|nodes| nodes.iter().any(|it| Place::Node(*it) == censor))
@@ -43,10 +56,11 @@ impl Liveness {
             let applied = nodes.iter().filter_map(|node| world.host(*node).node());
             let applied = applied.map(|node| node.inspect(|_, applied| applied)).max();
             let applied = applied.unwrap_or_default();
-            let stuck = earlier.get(&nodes).filter(|(then, _)| *then == applied);
+            let processes = processes(world, &nodes);
+            let stuck = earlier.get(&processes).filter(|(then, _)| *then == applied);
             let since = stuck.map_or(now, |(_, since)| *since);
-            ensure!(now - since < PATIENCE, "{nodes:?} are sound, yet idle since {since:?}");
-            self.majorities.insert(nodes, (applied, since));
+            ensure!(now - since < patience, "{nodes:?} are sound, yet idle since {since:?}");
+            self.majorities.insert(processes, (applied, since));
         }
         Ok(())
     }
@@ -64,4 +78,51 @@ pub(super) fn sound_majorities(world: &World) -> impl Iterator<Item = Vec<usize>
         let mut links = places.clone().cartesian_product(places).filter(|(from, to)| from != to);
         quorum.is_met(is_among) && links.all(|link| world.network.is_clear(link))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_lab::cast::Seed;
+
+    use super::*;
+    use crate::plot::Plot;
+    use crate::{log_watch, system_clock};
+
+    const HANG_AT: Duration = Duration::from_secs(10);
+
+    /// Every log hangs, unknown to the check, and the `victims` are killed every three seconds. Gives the
+    /// time from then until the check fails, if it does.
+    fn time_to_fail(victims: &[usize]) -> Option<Duration> {
+        system_clock::set(Duration::ZERO);
+        log_watch::begin(false);
+        let mut plots = (0..).map(|seed| Plot::draw(Seed(seed)));
+        let world = World::new(plots.find(|plot| plot.size() == 3).unwrap());
+        let (mut check, mut next_kill) = (Liveness::default(), HANG_AT);
+        while world.now() < HANG_AT + 2 * PATIENCE {
+            system_clock::set(world.now());
+            if world.now() >= next_kill {
+                victims.iter().for_each(|victim| world.host(*victim).kill());
+                next_kill += Duration::from_secs(3);
+            }
+            for host in world.hosts() {
+                let hangs = world.now() >= HANG_AT && host.node().is_some();
+                host.disks.log.set_sync_time(if hangs { 10 * PATIENCE } else { Duration::ZERO });
+            }
+            world.run().unwrap();
+            if check.inspect(&world).is_err() {
+                return Some(world.now() - HANG_AT);
+            }
+        }
+        None
+    }
+
+    #[test]
+    fn an_idle_majority_is_reported_in_time_though_the_third_node_keeps_restarting() {
+        assert!(time_to_fail(&[2]).is_some_and(|time| time <= PATIENCE + 2 * GLANCE));
+    }
+
+    #[test]
+    fn a_node_that_is_killed_between_two_glances_was_not_sound() {
+        assert_eq!(time_to_fail(&[1, 2]), None);
+    }
 }

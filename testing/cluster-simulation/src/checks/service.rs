@@ -8,7 +8,7 @@ use coppice_lab::history::{Fact, Observation};
 use coppice_proof::Address;
 use itertools::Itertools;
 
-use super::liveness::sound_majorities;
+use super::liveness::{Processes, processes, sound_majorities};
 use crate::log_watch;
 use crate::network::{Place, SITES};
 use crate::plot::CHAOS;
@@ -24,7 +24,7 @@ const TO_NOTICE: Duration = Duration::from_millis(10_500);
 pub(crate) struct Service {
     next_glance: Duration,
     /// Since when each sound majority has been in every client's reach.
-    majorities: BTreeMap<Vec<usize>, Duration>,
+    majorities: BTreeMap<Processes, Duration>,
     /// Such times, by their starts.
     periods: BTreeMap<Duration, Duration>,
     /// Since when each node has been ready without a majority.
@@ -47,9 +47,10 @@ impl Service {
         let earlier = std::mem::take(&mut self.majorities);
         for nodes in sound_majorities(world) {
             if !is_short && has_founder(&nodes) && nodes.iter().all(is_in_reach) {
-                let since = earlier.get(&nodes).copied().unwrap_or(now);
+                let processes = processes(world, &nodes);
+                let since = earlier.get(&processes).copied().unwrap_or(now);
                 self.periods.insert(since, now);
-                self.majorities.insert(nodes, since);
+                self.majorities.insert(processes, since);
             }
         }
 

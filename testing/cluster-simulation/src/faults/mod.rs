@@ -34,6 +34,7 @@ mod rot;
 mod short_disk;
 mod skew;
 mod slow_disk;
+mod slow_hosts;
 mod stranded_proof;
 mod strike;
 pub(crate) mod theft;
@@ -117,7 +118,9 @@ impl<'a> Faults<'a> {
             kinds.extend(&STRANDING_FAULTS);
         }
         let mut edges = [FIRST_STRIKE; 2];
-        let faults = (0..draws.random_range(4..=24)).map(|number| {
+        // Slow hosts need long enough between faults to show that they get anywhere.
+        let counts = if world.plot.has_slow_hosts() { 0..=4 } else { 4..=24 };
+        let faults = (0..draws.random_range(counts)).map(|number| {
             let &&(name, inflict) = kinds.choose(draws).expect("there are kinds");
             let longest = pick(draws, [LONGEST / 40, LONGEST / 10, LONGEST / 4, LONGEST]);
             let length = draws.random_range(longest / 20..longest);
@@ -133,7 +136,8 @@ impl<'a> Faults<'a> {
             fault.boxed_local()
         });
         let restore = world.plot.has_restores().then(|| restore_across_changes(world, record));
-        Self(faults.chain(restore).chain(worker::draw(world, record)).collect())
+        let slowness = world.plot.has_slow_hosts().then(|| slow_down(world, record));
+        Self(faults.chain(restore).chain(slowness).chain(worker::draw(world, record)).collect())
     }
 
     /// Starts and ends whatever is due, and says whether all is over.
@@ -154,6 +158,17 @@ fn restore_across_changes<'a>(
         world.sleep(draws.random_range(CHAOS / 12..CHAOS / 4)).await;
         let strike = Strike { world, record, name, number, length: LONGEST / 2, draws };
         machine_restore::across_changes(strike).await;
+    };
+    fault.boxed_local()
+}
+
+/// It lasts from just after the first election until the faults end.
+fn slow_down<'a>(world: &'a World, record: &'a RefCell<Record>) -> LocalBoxFuture<'a, ()> {
+    let (name, number, start) = ("slow_hosts", usize::MAX, CHAOS / 12);
+    let (length, draws) = (CHAOS - start, world.plot.seed.draws(name, 0));
+    let fault = async move {
+        world.sleep(start).await;
+        slow_hosts::inflict(Strike { world, record, name, number, length, draws }).await;
     };
     fault.boxed_local()
 }
