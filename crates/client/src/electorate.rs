@@ -9,6 +9,7 @@
 //! - A chain that a majority has confirmed is remembered, and counts as one more that is shown.
 //! - From then on only its continuations are confirmed, and only answers that come from them count.
 //!   No coordinator can take it back. Only the user can, with [`Client::accept_rollback`].
+//! - A chain is ignored if it parts from the confirmed ones at an era that the user has given up in that way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -45,6 +46,8 @@ pub(crate) struct Chains {
     shown: BTreeMap<Index, Membership>,
     /// Those that a majority has confirmed, in this process or an earlier one.
     confirmed: Vec<Membership>,
+    /// The eras that were confirmed when the user accepted a rollback.
+    voided: BTreeSet<Digest>,
     /// The founders, if a process has noted them. They say whom to dial, and demand nothing.
     founders: Option<Proposal>,
     surveyed_at: Option<Instant>,
@@ -59,7 +62,27 @@ impl Chains {
     }
 
     fn all(&self) -> impl Iterator<Item = &Membership> {
-        self.shown.values().chain(&self.confirmed)
+        self.shown.values().filter(|it| !self.is_given_up(it)).chain(&self.confirmed)
+    }
+
+    /// A voided era that continues a confirmed chain has been made again, and counts.
+    fn is_given_up(&self, chain: &Membership) -> bool {
+        let parts_at_voided = |confirmed: &Membership| {
+            let mut pairs = proposals(chain).into_iter().zip(proposals(confirmed));
+            let parting = pairs.find(|(shown, confirmed)| shown != confirmed);
+            parting.is_some_and(|(shown, _)| self.voided.contains(&shown.digest()))
+        };
+        !self.confirmed.is_empty() && self.confirmed.iter().all(parts_at_voided)
+    }
+
+    fn give_up_confirmed(&mut self) {
+        let Self { confirmed, voided, folder, .. } = std::mem::take(self);
+        *self = Self { voided, ..Self::kept_in(folder) };
+        self.void(&confirmed);
+    }
+
+    fn void(&mut self, chains: &[Membership]) {
+        self.voided.extend(chains.iter().flat_map(proposals).map(Proposal::digest));
     }
 
     /// The present members of each chain, the latest first, unless a confirmed one continues it.
@@ -103,6 +126,8 @@ impl Chains {
     fn recall(&mut self, genesis: &GenesisFile) {
         let noted = self.folder.as_ref().map(|folder| notes::read(folder, genesis));
         noted.into_iter().flatten().for_each(|chain| self.confirm(chain));
+        let voided = self.folder.as_ref().map(|folder| notes::read_voided(folder, genesis));
+        self.void(&voided.unwrap_or_default());
     }
 
     /// The same, as soon as the `network` is known. A plain read never fetches the genesis file.
@@ -342,7 +367,7 @@ impl Client {
         {
             tracing::warn!("cannot set aside the notes in {}: {error}", folder.display());
         }
-        *self.transport.chains.lock() = Chains::kept_in(folder);
+        self.transport.chains.lock().give_up_confirmed();
         self.transport.enlist(&urls_of(chain.present()));
         self.remember(&genesis, chain);
         Ok(())

@@ -13,24 +13,38 @@ use coppice_protocol::{Anchor, GenesisFile, NetworkId, RpcUrl, durable};
 use crate::electorate::proposals;
 use crate::transport::urls_of;
 
+const IN_USE: &str = "toml";
 /// A note that an accepted rollback has voided keeps its contents, under this extension.
 const VOIDED: &str = "rolled-back";
 /// How long a client stands still for a note. A daemon's leases must outlast a disk that has stalled.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-fn paths(folder: &Path, network: NetworkId) -> impl Iterator<Item = PathBuf> + use<> {
+fn paths(
+    folder: &Path,
+    network: NetworkId,
+    extension: &'static str,
+) -> impl Iterator<Item = PathBuf> + use<> {
     let files = fs::read_dir(folder.join(network.to_string())).into_iter().flatten();
     let paths = files.flatten().map(|file| file.path());
-    paths.filter(|path| path.extension().is_some_and(|it| it == "toml"))
+    paths.filter(move |path| path.extension().is_some_and(|it| it == extension))
 }
 
 /// Each chain has a name of its own, so a slow process cannot undo what another has learnt.
 fn name_of(chain: &Membership) -> String {
-    format!("{}-{}.toml", chain.present().serial, Digest::of_value("eras", &proposals(chain)))
+    format!("{}-{}.{IN_USE}", chain.present().serial, Digest::of_value("eras", &proposals(chain)))
 }
 
 /// The noted chains whose signatures hold.
 pub(crate) fn read(folder: &Path, genesis: &GenesisFile) -> Vec<Membership> {
+    read_all(folder, genesis, IN_USE)
+}
+
+/// The same for those that an accepted rollback has voided.
+pub(crate) fn read_voided(folder: &Path, genesis: &GenesisFile) -> Vec<Membership> {
+    read_all(folder, genesis, VOIDED)
+}
+
+fn read_all(folder: &Path, genesis: &GenesisFile, extension: &'static str) -> Vec<Membership> {
     let read = |path: &Path| {
         Anchor::from_toml(&fs::read_to_string(path)?, genesis).map_err(io::Error::other)
     };
@@ -39,7 +53,10 @@ pub(crate) fn read(folder: &Path, genesis: &GenesisFile) -> Vec<Membership> {
             .inspect_err(|error| tracing::warn!("cannot use {}: {error}", path.display()))
             .ok()
     };
-    paths(folder, genesis.id()).filter_map(usable).map(|anchor| anchor.membership()).collect()
+    paths(folder, genesis.id(), extension)
+        .filter_map(usable)
+        .map(|anchor| anchor.membership())
+        .collect()
 }
 
 /// The same for a client that lacks the genesis file. The signatures were checked when a note was
@@ -49,7 +66,7 @@ pub(crate) fn read_by_name(folder: &Path, network: NetworkId) -> Vec<Membership>
         let chain = Anchor::unchecked_chain(&fs::read_to_string(&path).ok()?)?;
         path.ends_with(name_of(&chain)).then_some(chain)
     };
-    paths(folder, network).filter_map(intact).collect()
+    paths(folder, network, IN_USE).filter_map(intact).collect()
 }
 
 /// The members in the latest note of `network`.
@@ -71,5 +88,6 @@ pub(crate) fn write(folder: &Path, genesis: &GenesisFile, chain: &Membership) ->
 
 /// Puts every note of `network` out of use.
 pub(crate) fn void(folder: &Path, network: NetworkId) -> io::Result<()> {
-    paths(folder, network).try_for_each(|path| fs::rename(&path, path.with_extension(VOIDED)))
+    paths(folder, network, IN_USE)
+        .try_for_each(|path| fs::rename(&path, path.with_extension(VOIDED)))
 }
