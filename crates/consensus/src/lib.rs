@@ -59,7 +59,7 @@ pub use error::{BoxError, Fatal, Unavailable};
 pub use fork::Fork;
 pub use gate::Footnote;
 pub use member::{Eras, Member, Members, NodeId};
-pub use peers::{FoundDisk, Lane, MAX_MESSAGE_BYTES, Transport};
+pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
 pub use replica::Replica;
 pub use state_machine::{
     Committed, LogIndex, Lookout, MembershipCheck, SnapshotCheck, StateMachine,

@@ -74,8 +74,7 @@ impl fmt::Display for Gate {
                 f,
                 "waiting for its operator, since it cannot tell whether the members have changed. If \
                  this machine was restored from before a change, let the present members reach it. \
-                 If they all do, or it has only rebooted or moved, run \
-                 `coppice coordinator resume` here"
+                 Otherwise run `coppice coordinator resume` here"
             ),
             Self::CatchingUp(index) => write!(f, "catching up to entry {index}"),
             Self::Open => write!(f, "open"),

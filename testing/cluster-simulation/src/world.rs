@@ -88,7 +88,7 @@ impl World {
         log_watch::turn_to(now, None);
         self.bystanders.borrow_mut().iter_mut().for_each(|it| _ = it.run(now, tick));
         self.run_administrator()?;
-        self.resume_after_reboots();
+        self.resume_small_eras();
         self.now.set(now + tick);
         Ok(())
     }
@@ -252,21 +252,19 @@ impl World {
         true
     }
 
-    /// The operators give their word to nodes that wait for it, and only truthfully: never to a machine that
-    /// has forgotten a change.
-    fn resume_after_reboots(&self) {
+    /// The operators of a network of one or two give their word after a reboot, and only truthfully.
+    /// No larger network gets any.
+    fn resume_small_eras(&self) {
         let is_gated = |host: &RefMut<Host>| host.node().is_some_and(|it| !it.is_past_gate());
-        for number in Vec::from_iter(self.hosts().filter(is_gated).map(|it| it.number)) {
+        let gated = self.hosts().filter(is_gated).map(|it| (it.anchor.clone(), it.has_old_disk));
+        for (store, has_old_disk) in Vec::from_iter(gated) {
             let eras = self.hosts().map(|it| it.anchor.saved().latest().clone());
             let latest = eras.max_by_key(|it| it.serial).expect("there are members");
-            let host = self.host(number);
-            let is_asked = latest.members.len() <= Membership::SMALL_ERA
-                || host.node().is_some_and(|it| it.awaits_operator());
             // A machine that has only rebooted may have done so before it saved the latest change.
-            if is_asked
-                && (!host.has_old_disk || host.anchor.saved().latest().serial == latest.serial)
+            if latest.members.len() <= Membership::SMALL_ERA
+                && (!has_old_disk || store.saved().latest().serial == latest.serial)
             {
-                host.anchor.seal().now_or_never();
+                store.seal().now_or_never();
             }
         }
     }

@@ -5,8 +5,8 @@
 //! - **Every start listens** for such a proof, unless a leader has a majority without this node. That
 //!   majority has listened for longer. A watermark can be restored too, so a node that has one also
 //!   listens, unless any other member has been running meanwhile.
-//! - **Silence proves nothing.** All who answer may be restored, or have missed a change. So
-//!   a start with no leader needs an *assurance* that no backup holds.
+//! - **Silence proves nothing.** Where the members are so few that they may all be a restored minority, or
+//!   a peer has proved that the disk is a backup, a start with no leader needs an *assurance* that no backup holds.
 //! - **A floor holds only for the [`Eras`] under which it was learnt.** If those change before the gate
 //!   is open, the node takes no part in Raft until it has learnt a floor again. And the gate stays
 //!   closed while the log lacks a proved change, since that change may not be the last.
@@ -20,13 +20,13 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use super::floor_eras::FloorEras;
-use super::survey::{Report, Round};
+use super::survey::Round;
 use super::{Freshness, PROBE_TIMEOUT, ROUND_PAUSE};
 use crate::node::Node;
 use crate::peers::refusal::{Answer, Refusal};
 use crate::peers::wire::Request;
 use crate::raft::LogId;
-use crate::{Eras, FoundDisk, Member, Members};
+use crate::{Eras, Member, Members};
 
 /// How long a leader's request waits for the members to be confirmed. On a thin line the request itself
 /// has held their answers up, and this is time for the round that it spoilt and for another.
@@ -46,13 +46,8 @@ pub(crate) fn awaits_assurance(node: &Node) -> bool {
 }
 
 fn needs_assurance(node: &Node) -> bool {
-    let disk = match &node.found_on_disk {
-        Report { roster: None, .. } => FoundDisk::Unknown,
-        _ if node.log.watermark().is_proven_old() => FoundDisk::Backup,
-        Report { last: Some(last), .. } if last.index == 0 => FoundDisk::Unused,
-        _ => FoundDisk::Unknown,
-    };
-    !node.config.trust_disk && node.peers.transport.needs_assurance(disk)
+    let is_backup = node.found_on_disk.roster.is_some() && node.log.watermark().is_proven_old();
+    !node.config.trust_disk && node.peers.transport.needs_assurance(is_backup)
 }
 
 /// Whether the other attesters in `round` are a majority of the members that the transport knows.

@@ -37,17 +37,6 @@ pub enum Lane {
     Snapshot,
 }
 
-/// What the boot gate can tell of the disk on which a node has started.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FoundDisk {
-    /// It is a founder's, and has only the entry that founded it.
-    Unused,
-    /// It may be current, old or empty.
-    Unknown,
-    /// A peer has proved that it is old.
-    Backup,
-}
-
 /// Carries a request to [`Replica::handle`](crate::Replica::handle) on a peer, and its response back.
 ///
 /// Many calls to one peer run at once, and a slow one must not hold up the rest. Requests may be
@@ -92,8 +81,8 @@ pub trait Transport: Send + Sync + 'static {
     }
 
     /// Whether the members may have changed since the disks in reach, for all that the transport knows.
-    /// The boot gate then wants an assurance.
-    fn needs_assurance(&self, _disk: FoundDisk) -> bool {
+    /// A peer may have proved that this node's disk `is_backup`. The boot gate then wants an assurance.
+    fn needs_assurance(&self, _is_backup: bool) -> bool {
         false
     }
 

@@ -25,8 +25,8 @@ pub trait AnchorStore: Send + Sync {
     /// Whether the saved anchor has been sealed since the machine booted. No copy of it ever is.
     async fn is_sealed(&self) -> bool;
 
-    /// Whether it has a seal, or the remains of one.
-    async fn was_ever_sealed(&self) -> bool;
+    /// Whether its files have been copied since the last seal. A restored image of a disk shows no sign of that.
+    async fn is_copy(&self) -> io::Result<bool>;
 
     /// Notes that the saved anchor names the present members.
     async fn seal(&self) -> io::Result<()>;
@@ -52,6 +52,7 @@ pub struct MemoryAnchors {
     anchor: Mutex<Anchor>,
     overruled: Mutex<BTreeSet<Digest>>,
     is_sealed: AtomicBool,
+    is_copy: AtomicBool,
     promotions: Mutex<Vec<Promotion>>,
     rollback: Option<Rollback>,
 }
@@ -59,8 +60,13 @@ pub struct MemoryAnchors {
 impl MemoryAnchors {
     /// A store that holds only `anchor`.
     pub fn new(anchor: Anchor) -> Self {
-        let (overruled, is_sealed, promotions, rollback) = Default::default();
-        Self { anchor: Mutex::new(anchor), overruled, is_sealed, promotions, rollback }
+        let (overruled, is_sealed, is_copy, promotions, rollback) = Default::default();
+        Self { anchor: Mutex::new(anchor), overruled, is_sealed, is_copy, promotions, rollback }
+    }
+
+    /// The same, restored file by file.
+    pub fn copied(anchor: Anchor) -> Self {
+        Self { is_copy: true.into(), ..Self::new(anchor) }
     }
 
     /// The store of a founder that has yet to start.
@@ -96,11 +102,12 @@ impl AnchorStore for MemoryAnchors {
         self.is_sealed.load(Ordering::Relaxed)
     }
 
-    async fn was_ever_sealed(&self) -> bool {
-        true
+    async fn is_copy(&self) -> io::Result<bool> {
+        Ok(self.is_copy.load(Ordering::Relaxed))
     }
 
     async fn seal(&self) -> io::Result<()> {
+        self.is_copy.store(false, Ordering::Relaxed);
         self.is_sealed.store(true, Ordering::Relaxed);
         Ok(())
     }

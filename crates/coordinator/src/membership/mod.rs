@@ -6,7 +6,7 @@
 //! | the market says | the leader ([`steer`]) | each proposed member ([`readiness`]) |
 //! |---|---|---|
 //! | learning | sends the log to the newcomers | fetches all the data, and says so |
-//! | joint, and endorsed and saved by the old members | makes the proposed members the voters | sees that, fetches the rest, and says so |
+//! | joint, and endorsed by the old members | makes the proposed members the voters | sees that, fetches the rest, and says so |
 //! | a new era | drops those who left, who then stop ([`retirement`]) | |
 //!
 //! Every node then renews its trust [`anchor`], by which one that slept through a change also finds
@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use coppice_consensus::Gate;
 use coppice_market::Membership;
-use coppice_protocol::{GenesisFile, Promotion};
+use coppice_protocol::Promotion;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -63,9 +63,9 @@ pub(crate) struct Reconfigurer {
 }
 
 impl Reconfigurer {
-    pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks, genesis: &GenesisFile) {
+    pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks, old_disks: Option<u8>) {
         self.review_promotions(self.anchor.promotions());
-        tasks.spawn_urgent(self.clone().watch_seal(genesis.clone()));
+        tasks.spawn_urgent(self.clone().watch_seal(old_disks));
         tasks.spawn_urgent(self.clone().listen_for_later_era());
         tasks.spawn_urgent(self.clone().mind_promotion());
         tasks.spawn(self.clone().compare_log_with_promotion());
@@ -78,7 +78,6 @@ impl Reconfigurer {
         tasks.spawn_urgent(self.clone().introduce_self());
         tasks.spawn_urgent(self.clone().relay_promotion());
         tasks.spawn(self.clone().renew_anchor());
-        tasks.spawn(self.clone().keep_sealed());
         tasks.spawn(self.clone().report_anchor());
         tasks.spawn(self.clone().learn_overruled());
         tasks.spawn(self.clone().brief_peers());

@@ -39,7 +39,7 @@ impl Reconfigurer {
             overruled.extend(dropped.iter().map(Proposal::digest));
             self.anchor.save_overruled(&overruled).await?;
         }
-        match self.may_seal(renewed) || self.anchor.is_sealed().await {
+        match self.may_seal(renewed) {
             true => self.anchor.save_sealed(renewed).await,
             false => self.anchor.save(renewed).await,
         }

@@ -51,25 +51,16 @@ impl Reconfigurer {
             let membership = self.replica.membership();
             let step = next_step(&membership, &status, |id| heard.contains_key(&id))?;
             // The followers would refuse it, and with it every later entry.
-            self.peers.trusted().vouches_for(&membership).then_some((step, membership))
+            self.peers.trusted().vouches_for(&membership).then_some(step)
         };
         // A new leader's market may be behind, and would lead consensus backwards.
         if next().is_some()
             && self.log.barrier().await.is_ok()
-            && let Some((step, membership)) = next()
-            && self.may_vote(&step.0, &membership).await
-            && let Some(((voters, learners), _)) = next().filter(|(now, _)| *now == step)
+            && let Some((voters, learners)) = next()
             && let Err(reason) = self.log.consensus.change_members(voters, learners).await
         {
             tracing::debug!(%reason, "the change of voters is not complete");
         }
-    }
-
-    /// Others than the present members become the `voters` only once most of those have saved the promotion.
-    /// Any half of them whose anchors are [sealed](super::seal) can then show it, whatever their logs have lost.
-    async fn may_vote(&self, voters: &Members, membership: &Membership) -> bool {
-        voters.keys().eq(peers::contacts(&membership.present().members).keys())
-            || self.have_most_saved_promotion(membership).await
     }
 }
 

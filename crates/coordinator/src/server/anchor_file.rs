@@ -91,9 +91,9 @@ impl AnchorStore for AnchorFile {
         tokio::task::spawn_blocking(move || seal.holds()).await.unwrap_or(false)
     }
 
-    async fn was_ever_sealed(&self) -> bool {
+    async fn is_copy(&self) -> io::Result<bool> {
         let seal = self.seal.clone();
-        tokio::task::spawn_blocking(move || seal.exists()).await.unwrap_or(true)
+        tokio::task::spawn_blocking(move || seal.is_copy()).await?
     }
 
     async fn seal(&self) -> io::Result<()> {

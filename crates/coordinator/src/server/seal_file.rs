@@ -9,9 +9,12 @@
 //!
 //! Some volumes have no such number, or can be rolled back while mounted. So a seal that is broken
 //! is also revoked in the machine's memory, beside the watermark.
+//!
+//! Its second line names the seal's own inode and time of birth. A reboot keeps those, so a seal
+//! whose second line is false has been copied, and with it the anchor.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -60,6 +63,9 @@ impl SealFile {
     fn write(&self, imprints: &[Digest]) -> io::Result<()> {
         let line = Vec::from_iter(imprints.iter().map(Digest::to_string)).join(" ") + "\n";
         durable::replace(&self.path, line.as_bytes())?;
+        let mut file = File::options().append(true).open(&self.path)?;
+        file.write_all(self.origin()?.as_bytes())?;
+        file.sync_all()?;
         // The operator may be another user than the node.
         fs::set_permissions(&self.path, Permissions::from_mode(0o644))
     }
@@ -79,9 +85,19 @@ impl SealFile {
         self.held().inspect(|it| _ = File::create_new(self.revocation(*it)));
     }
 
-    /// When in doubt there is one, whose loss then counts.
-    pub(super) fn exists(&self) -> bool {
-        self.path.try_exists().unwrap_or(true)
+    /// A crash may cut the second line short, and that is no sign of a copy.
+    pub(super) fn is_copy(&self) -> io::Result<bool> {
+        let found = match fs::read(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            found => found?,
+        };
+        let (due, named) = (self.origin()?, found.split_inclusive(|byte| *byte == b'\n').nth(1));
+        Ok(named.is_some_and(|line| line.ends_with(b"\n") && line != due.as_bytes()))
+    }
+
+    fn origin(&self) -> io::Result<String> {
+        let facts = fs::metadata(&self.path)?;
+        Ok(format!("{}\n", Digest::of_value("origin", &(facts.ino(), facts.created().ok()))))
     }
 
     fn revocation(&self, imprint: Digest) -> PathBuf {
@@ -130,6 +146,28 @@ mod tests {
         seal.make().unwrap();
         fs::write(&anchor, "era 0").unwrap();
         assert!(!seal.holds(), "its text was restored");
+    }
+
+    #[test]
+    fn a_seal_shows_that_it_was_restored_as_a_new_file_or_into_a_later_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let [anchor, file, backup] =
+            ["anchor.toml", "anchor.seal", "backup"].map(|name| folder.path().join(name));
+        let seal = SealFile::of(&anchor, folder.path());
+        fs::write(&anchor, "era 0").unwrap();
+        assert!(!seal.is_copy().unwrap());
+        seal.make().unwrap();
+        fs::copy(&file, &backup).unwrap();
+        durable::replace(&anchor, b"era 1").unwrap();
+        assert!(!seal.is_copy().unwrap(), "the seal is only broken");
+
+        seal.make().unwrap();
+        fs::copy(&backup, &file).unwrap();
+        assert!(seal.is_copy().unwrap());
+        fs::rename(&backup, &file).unwrap();
+        assert!(seal.is_copy().unwrap());
+        seal.make().unwrap();
+        assert!(!seal.is_copy().unwrap());
     }
 
     /// A second name keeps each inode, as a snapshot of the volume would.

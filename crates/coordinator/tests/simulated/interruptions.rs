@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use coppice_consensus::LogIndex;
 use coppice_coordinator::machine::MemoryAnchors;
+use coppice_market::Membership;
 use coppice_market::Stage::Joint;
 use coppice_protocol::Anchor;
 use futures::FutureExt;
@@ -89,9 +90,10 @@ impl Case {
                 *anchor = Arc::new(MemoryAnchors::new(founders.clone()));
             }
         }
-        // No machine is restored, so after a reboot the operators can give their word.
-        if self.is_reboot {
-            stage.give_word(&victims).await;
+        // No machine is restored, so after a reboot the operators of a small era give their word.
+        let is_small = self.founders.min(self.members.len()) <= Membership::SMALL_ERA;
+        for &victim in victims.iter().filter(|_| self.is_reboot && is_small) {
+            stage.anchors[victim].seal().await.unwrap();
         }
         match self.is_reboot {
             true => stage.cut_power(&victims).await,

@@ -204,15 +204,14 @@ impl Stage {
         self.nodes.push(node);
     }
 
-    /// The nodes lose what they had not synced, and start again. No seal outlasts that. If half of the
-    /// members are left, or `old_disks` spares a larger era, no operator acts. Otherwise they give their word, at
-    /// once, and only for an anchor that had a seal.
+    /// The nodes lose what they had not synced, and start again. No seal outlasts that. Only in a
+    /// small era do the operators give their word, at once, and only for an anchor that had a seal.
     pub(crate) async fn cut_power(&mut self, numbers: &[usize]) {
         numbers.iter().for_each(|number| self.memories[*number] = SimulatedMemory::default());
         self.crash(numbers).await;
         for &number in numbers {
             let store = &self.anchors[number];
-            let gets_word = store.is_sealed().await && self.needs_word(number, numbers);
+            let gets_word = store.is_sealed().await && self.is_in_small_era(number);
             store.save(&store.saved()).await.unwrap();
             if gets_word {
                 store.seal().await.unwrap();
@@ -227,21 +226,10 @@ impl Stage {
         self.boot_each(numbers).await;
     }
 
-    /// Whether the era of the node's anchor, or the one that it changes to, is small or mostly `rebooted`.
-    fn needs_word(&self, number: usize, rebooted: &[usize]) -> bool {
+    /// Whether the era of the node's anchor is small, or the one that it changes to.
+    fn is_in_small_era(&self, number: usize) -> bool {
         let anchor = self.anchors[number].saved();
-        [anchor.present(), anchor.latest()].into_iter().any(|era| {
-            let rebooted = rebooted.iter().filter(|it| era.includes(key(**it).address())).count();
-            let in_doubt = rebooted.min(self.genesis.old_disks.map_or(usize::MAX, usize::from));
-            era.members.len() <= Membership::SMALL_ERA || 2 * in_doubt > era.members.len()
-        })
-    }
-
-    /// The operators of these nodes say that the members have not changed, rightly or not.
-    pub(crate) async fn give_word(&self, numbers: &[usize]) {
-        for &number in numbers {
-            self.anchors[number].seal().await.unwrap();
-        }
+        anchor.present().members.len().min(anchor.latest().members.len()) <= Membership::SMALL_ERA
     }
 
     async fn crash(&self, numbers: &[usize]) {

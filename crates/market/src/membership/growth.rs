@@ -1,6 +1,6 @@
 //! How far a network may grow around the members of an earlier era.
 //!
-//! Backups from before an era's first start, or from before release 0.3.0, had no seal to lose. They start without a
+//! Machines that are restored from backups of an era know of no later one, and they start without a
 //! person once all of that era's members answer. So those members must never be a minority, which is
 //! what the network promises to outlive. The market does not know `old_disks`, so each gateway
 //! asks this before it takes a consent.

@@ -8,12 +8,13 @@ use crate::options::NodeOptions;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
-A machine that is restored from a backup looks like one that has rebooted. If the members have changed
-since, it could help to start a second network beside the present one. So when most machines of a
-network have rebooted at once, their nodes wait. Run this on one after another, until none does.
+A machine that is restored from a backup looks like one that has rebooted. If it was one of only one
+or two members then, it could start a network of its own beside the present one. So when all the
+machines of such a network have rebooted, it waits until this command is run on one of them. So do
+the nodes of any network when most of its machines are seen to have been restored.
 
-NEVER run it on a machine that was restored from before a change of members, unless every present
-member is running and reaches it. Mostly it then catches up by itself. No node need be restarted.
+NEVER run it on a machine that was restored from before a change of members. Let the present members
+reach that node, and it catches up by itself. Either way the node need not be restarted.
 
 Example:
   coppice coordinator resume --config north/node.toml";
