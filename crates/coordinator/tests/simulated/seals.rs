@@ -246,3 +246,30 @@ async fn a_founder_s_anchor_has_its_seal_from_the_moment_that_it_has_the_change(
         assert!(lacks_change || stage.anchors[0].is_sealed().await);
     }
 }
+
+/// A sole founder grows to three, and is then as it was before, seal and all, out of the others' reach.
+async fn bring_back_a_seal(has_watermark: bool) {
+    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let (disk, memory) = (stage.back_up(0), stage.memories[0].backup());
+    stage.change_to(&[0], &[0, 1, 2]).await;
+    stage.all_behave(&[1, 2], CutOff);
+    stage.nodes[0].stop().await;
+    stage.memories[0] = if has_watermark { memory } else { Default::default() };
+    stage.anchors[0] = Arc::new(MemoryAnchors::founded(stage.nodes[0].genesis()));
+    stage.restart_on(0, Some(disk)).await;
+    stage.assert_stopped(&[0]).await;
+}
+
+// Known issue: the old machine of a sole member that has moved keeps its watermark and its seal, and serves if nobody calls it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves")]
+async fn the_machine_that_a_sole_founder_has_left_serves_nothing() {
+    bring_back_a_seal(true).await;
+}
+
+// Known issue: a volume other than ext4 or XFS that is rolled back with no reboot keeps its seal, if the watermark's folder is lost too.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "serves")]
+async fn a_sole_founder_whose_volume_is_rolled_back_with_its_seal_serves_nothing() {
+    bring_back_a_seal(false).await;
+}
