@@ -101,6 +101,12 @@ impl Line {
     }
 
     /// The same, with its notes of confirmed eras in `folder`.
+    pub(crate) fn client_of_all_with_notes(self, folder: &std::path::Path) -> Client {
+        let builder = Client::builder((0..NODES).map(|node| member(node).rpc_url));
+        builder.anchors(folder.into()).dialer(Arc::new(self)).seed(0).build().unwrap()
+    }
+
+    /// The same, but it is given only node 0.
     pub(crate) fn client_with_notes(self, folder: &std::path::Path) -> Client {
         let builder = Client::builder([member(0).rpc_url]).anchors(folder.into());
         builder.dialer(Arc::new(self)).seed(0).build().unwrap()

@@ -273,29 +273,24 @@ async fn a_node_that_is_restored_from_an_era_which_was_rolled_back_keeps_no_clie
     assert_eq!(client.agreed_membership().await.unwrap().present().serial, skip);
 }
 
-/// The founders roll back an era that node 2 has not endorsed. A client that saw that era accepts the
-/// rollback, with its `notes`. Then node 2 is restored from that era, in which the signers are no majority.
+/// Two founders roll an era back while node 2 is away. A client that saw that era accepts the rollback,
+/// with its `notes`. Then node 2 is restored from that era, of which it is the only member left.
 async fn restore_into_a_lost_era(notes: &std::path::Path) -> (Stage, u64) {
     let mut stage = Stage::new(3, 0, |_| {}).await;
     let backups = stage.back_up_each(&[0, 1, 2]);
-    stage.behave(2, CutOff);
-    stage.until_these_serve(&[0, 1]).await;
-    for node in 3..6 {
-        stage.start(node).await;
-    }
-    stage.agree_by(&[0, 1], &[0, 2, 3, 4, 5]).await;
-    stage.until_anchored_at(1, &[0, 3, 4, 5]).await;
-    stage.behave(2, Sound);
-    stage.until_anchored_at(1, &[2]).await;
+    stage.change_to(&[0, 1], &[2, 3, 4]).await;
     sleep(LONG_SILENCE).await;
     let lost = stage.back_up_machine(2);
-    Line::to(&stage, Duration::ZERO).client_with_notes(notes).agreed_membership().await.unwrap();
+    let witness = Line::to(&stage, Duration::ZERO).client_of_all_with_notes(notes);
+    assert_eq!(witness.agreed_membership().await.unwrap().present().serial, 1);
 
-    stage.all_behave(&[3, 4, 5], CutOff);
+    stage.all_behave(&[3, 4], CutOff);
     stage.restore_machines(backups).await;
+    stage.until_these_serve(&[0, 1, 2]).await;
     let skip = stage.roll_back().await;
-    stage.until_anchored_at(skip, &[0, 1, 2]).await;
-    let client = Line::to(&stage, Duration::ZERO).without(&[2, 3, 4, 5]).client_with_notes(notes);
+    stage.behave(2, CutOff);
+    stage.until_anchored_at(skip, &[0, 1]).await;
+    let client = Line::to(&stage, Duration::ZERO).without(&[2, 3, 4]).client_with_notes(notes);
     client.accept_rollback().await.unwrap();
     stage.restore_machine(2, lost).await;
     sleep(Duration::from_secs(5)).await;
@@ -307,8 +302,7 @@ async fn restore_into_a_lost_era(notes: &std::path::Path) -> (Stage, u64) {
 async fn a_node_with_no_proof_of_a_rollback_keeps_no_client_waiting_that_has_accepted_it() {
     let notes = tempfile::tempdir().unwrap();
     let (stage, skip) = restore_into_a_lost_era(notes.path()).await;
-    let client =
-        Line::to(&stage, Duration::ZERO).without(&[3, 4, 5]).client_with_notes(notes.path());
+    let client = Line::to(&stage, Duration::ZERO).without(&[3, 4]).client_with_notes(notes.path());
     assert_eq!(client.agreed_membership().await.unwrap().present().serial, skip);
 }
 
@@ -317,7 +311,7 @@ async fn a_node_with_no_proof_of_a_rollback_keeps_no_client_waiting_that_has_acc
 #[should_panic(expected = "the members are in dispute")]
 async fn a_node_with_no_proof_of_a_rollback_keeps_no_new_client_waiting() {
     let (stage, _) = restore_into_a_lost_era(tempfile::tempdir().unwrap().path()).await;
-    let client = Line::to(&stage, Duration::ZERO).without(&[3, 4, 5]).client();
+    let client = Line::to(&stage, Duration::ZERO).without(&[3, 4]).client();
     client.agreed_membership().await.unwrap();
 }
 
