@@ -8,6 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use coppice_consensus::LogIndex;
 use coppice_coordinator::NodeError;
 use coppice_coordinator::machine::MemoryAnchors;
 use coppice_market::{Membership, Quorum};
@@ -30,8 +31,8 @@ pub(crate) struct World {
     hosts: Vec<RefCell<Host>>,
     /// The members and, during a change, those to come.
     members: RefCell<Vec<BTreeSet<usize>>>,
-    /// Every set of members so far, the founders first.
-    eras: RefCell<Vec<BTreeSet<usize>>>,
+    /// The last entry that any node has applied, and its market's membership then.
+    membership: RefCell<(LogIndex, Membership)>,
     administrator: RefCell<Option<Process<Result<()>>>>,
     departed: RefCell<Vec<Process<Result<()>>>>,
     /// Thieves, and clients that a fault has started.
@@ -52,7 +53,7 @@ impl World {
         Self {
             hosts: hosts.collect(),
             members: vec![(0..plot.size()).collect()].into(),
-            eras: vec![(0..plot.size()).collect()].into(),
+            membership: (LogIndex(0), Anchor::of_founders(&plot.genesis).membership()).into(),
             administrator: RefCell::default(),
             departed: RefCell::default(),
             bystanders: RefCell::default(),
@@ -87,6 +88,7 @@ impl World {
         }
         log_watch::turn_to(now, None);
         self.bystanders.borrow_mut().iter_mut().for_each(|it| _ = it.run(now, tick));
+        self.note_membership();
         self.run_administrator()?;
         self.resume_small_eras();
         self.now.set(now + tick);
@@ -203,7 +205,6 @@ impl World {
     pub(crate) fn change_members(&self, mut change: Change) {
         let with_ghost = change.members.iter().copied().chain([self.hosts.len()]).collect();
         change.has_false_start &= self.may_grow_to(&with_ghost);
-        self.eras.borrow_mut().push(change.members.clone());
         let anchors = self.hosts().map(|host| host.anchor.saved());
         let anchor = anchors.max_by_key(|it| it.present().serial).expect("there are members");
         for mut host in change.members.iter().map(|member| self.host(*member)) {
@@ -220,12 +221,34 @@ impl World {
 
     /// Whether the gateways would take a consent to `members`.
     pub(crate) fn may_grow_to(&self, members: &BTreeSet<usize>) -> bool {
-        let era = |set: &BTreeSet<usize>| {
-            let card = |it: &usize| member(*it, &Key::from_seed(&it.to_be_bytes()));
-            Membership::founded_by(set.iter().map(card).collect()).eras.remove(0)
-        };
-        let past = Membership::of_eras(self.eras.borrow().iter().map(era).collect());
-        past.check_growth(&era(members).agreement.proposal, self.plot.genesis.old_disks).is_ok()
+        self.may_grow_before(members, |_| true)
+    }
+
+    /// Whether the change under way is a growth that cannot do without a casualty.
+    pub(crate) fn growth_awaits_a_casualty(&self) -> bool {
+        let coming = self.member_sets().into_iter().nth(1);
+        coming.is_some_and(|it| !self.may_grow_before(&it, |host| !host.is_casualty))
+    }
+
+    fn may_grow_before(&self, members: &BTreeSet<usize>, is_witness: fn(&Host) -> bool) -> bool {
+        let ghost = Key::from_seed(b"ghost");
+        let card = |it: &usize| member(*it, self.plot.keys.get(*it).unwrap_or(&ghost));
+        let savers =
+            self.hosts().filter(|it| is_witness(it)).map(|it| self.plot.address(it.number));
+        let known = self.membership.borrow();
+        let proposal = known.1.propose(members.iter().map(card).collect());
+        known.1.outgrown(&proposal, self.plot.genesis.old_disks, &savers.collect()).is_none()
+    }
+
+    fn note_membership(&self) {
+        let mut known = self.membership.borrow_mut();
+        for node in self.hosts().filter_map(|host| host.node()) {
+            node.inspect(|market, applied| {
+                if applied > known.0 {
+                    *known = (applied, market.membership().clone());
+                }
+            });
+        }
     }
 
     /// The members sign a rollback that loses nothing, install it and restart. Says whether they

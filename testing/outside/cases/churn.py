@@ -150,7 +150,9 @@ class Churn(Council):
         self.eras.append(set(old))
         most_old = self.most if OLD_DISKS == "-" else int(OLD_DISKS)
         proposed = set(old + newcomers) - set(leavers)
-        if any(2 < len(era) <= most_old and 2 * len(era) < len(proposed) and era <= proposed for era in self.eras):
+        # Those who left an era may have been away, and then only those who stay know that it has ended.
+        stayers = [len(era & proposed) for era in self.eras if 2 < len(era) < 2 * len(era & proposed)]
+        if any(count <= most_old and 2 * count < len(proposed) and len(old) < len(proposed) for count in stayers):
             return say("the members of an earlier era may not become a minority")
         say(how, old, "->", new)
         for n in newcomers:

@@ -13,7 +13,7 @@
 //! its way back, if need be after an [`introduction`]. One that has forgotten a change is stopped by
 //! proof of the [`later_era`], unless a majority has signed for a [`rollback`], or its own anchor has
 //! [`overruled`] that change. It may have to choose between [`branches`]. Where nobody may be there to
-//! show that proof, it waits for a [`seal`] on its anchor.
+//! show that proof, it waits for a [`seal`] on its anchor. And a network grows only before enough [`witnesses`].
 
 mod anchor;
 mod branches;
@@ -25,6 +25,7 @@ mod retirement;
 mod rollback;
 mod seal;
 mod steer;
+mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,6 +54,8 @@ pub(crate) struct Reconfigurer {
     pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
     pub(crate) storage: Arc<Storage>,
+    /// The genesis file's.
+    pub(crate) old_disks: Option<u8>,
     /// While it is not ready: when it had first asked the members that it knows for their anchors, or
     /// was last shown a branch that it could not rank.
     pub(crate) listening_since: Mutex<Option<Instant>>,
@@ -63,9 +66,9 @@ pub(crate) struct Reconfigurer {
 }
 
 impl Reconfigurer {
-    pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks, old_disks: Option<u8>) {
+    pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks) {
         self.review_promotions(self.anchor.promotions());
-        tasks.spawn_urgent(self.clone().watch_seal(old_disks));
+        tasks.spawn_urgent(self.clone().watch_seal());
         tasks.spawn_urgent(self.clone().listen_for_later_era());
         tasks.spawn_urgent(self.clone().mind_promotion());
         tasks.spawn(self.clone().compare_log_with_promotion());

@@ -25,13 +25,13 @@ use crate::upgrade::Releases;
 impl Reconfigurer {
     /// Tells the boot gate what to doubt. Where the genesis file allows for fewer `old_disks` than
     /// an era has members, one of them is taken to be current.
-    pub(super) async fn watch_seal(self: Arc<Self>, old_disks: Option<u8>) {
-        let small_era = Membership::SMALL_ERA.min(old_disks.map_or(usize::MAX, usize::from));
+    pub(super) async fn watch_seal(self: Arc<Self>) {
+        let small_era = Membership::SMALL_ERA.min(self.old_disks.map_or(usize::MAX, usize::from));
         // The previous release served in this process until a moment ago.
         let has_served = Releases::follows_previous();
         while !self.is_past_gate() {
             let is_current = has_served || self.anchor.is_sealed().await;
-            let is_copy = !is_current && self.is_copy_beside_an_original(old_disks).await;
+            let is_copy = !is_current && self.is_copy_beside_an_original().await;
             *self.peers.doubt.write() = (!is_current).then_some(Doubt { small_era, is_copy });
             sleep(POLL_INTERVAL).await;
         }
@@ -39,9 +39,9 @@ impl Reconfigurer {
 
     /// A change is forgotten only if a majority is restored, which `old_disks` may rule out. And if
     /// every member is restored, they are no minority.
-    async fn is_copy_beside_an_original(&self, old_disks: Option<u8>) -> bool {
+    async fn is_copy_beside_an_original(&self) -> bool {
         let mut members = self.peers.trusted().present().addresses();
-        if old_disks.is_some_and(|most| 2 * usize::from(most) <= members.len())
+        if self.old_disks.is_some_and(|most| 2 * usize::from(most) <= members.len())
             || self.anchor.is_copy().await.is_ok_and(|is_copy| !is_copy)
         {
             return false;

@@ -51,16 +51,25 @@ impl Reconfigurer {
             let membership = self.replica.membership();
             let step = next_step(&membership, &status, |id| heard.contains_key(&id))?;
             // The followers would refuse it, and with it every later entry.
-            self.peers.trusted().vouches_for(&membership).then_some(step)
+            self.peers.trusted().vouches_for(&membership).then_some((step, membership))
         };
         // A new leader's market may be behind, and would lead consensus backwards.
         if next().is_some()
             && self.log.barrier().await.is_ok()
-            && let Some((voters, learners)) = next()
+            && let Some((step, membership)) = next()
+            && self.may_vote(&step.0, &membership).await
+            && let Some(((voters, learners), _)) = next().filter(|(now, _)| *now == step)
             && let Err(reason) = self.log.consensus.change_members(voters, learners).await
         {
             tracing::debug!(%reason, "the change of voters is not complete");
         }
+    }
+
+    /// Any new ones among the `voters` wait for the [witnesses](super::witnesses).
+    async fn may_vote(&self, voters: &Members, membership: &Membership) -> bool {
+        let present = self.log.status().borrow().voters.clone();
+        voters.keys().all(|id| present.contains_key(id))
+            || self.have_witnesses_saved(membership).await
     }
 }
 

@@ -310,6 +310,7 @@ async fn restore_two_of_five(time_to_tell: Duration) -> (Stage, Address) {
     stage.until_these_serve(&[1, 2]).await;
     stage.start(3).await;
     stage.start(4).await;
+    *stage.network.needs_no_witnesses.lock() = true;
     stage.agree_by(&[1, 2], &[0, 1, 2, 3, 4]).await;
     stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
     let payee = stage.pay_through(1, "payee").await;
@@ -342,6 +343,7 @@ async fn founders_whose_disks_are_proved_old_wait_for_newcomers_that_come_late()
     stage.until_these_serve(&[1, 2]).await;
     stage.start(3).await;
     stage.start(4).await;
+    *stage.network.needs_no_witnesses.lock() = true;
     stage.agree_by(&[1, 2], &[0, 1, 2, 3, 4]).await;
     stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
     let payee = stage.pay_through(1, "payee").await;
@@ -393,7 +395,7 @@ async fn a_key_that_a_second_change_removed_does_not_hold_a_restored_node() {
     stage.assert_paid(&[1], payee).await;
 }
 
-// Known issue: a member that missed a change, with a majority of its era restored to when it last heard from them, starts the old era.
+// Known issue: on a network that an earlier release let grow without one member, restored images of the others start the old era with it.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "serves")]
 async fn founders_that_have_met_no_newcomer_do_not_serve_without_a_payment_that_those_hold() {

@@ -58,6 +58,7 @@ mod standby;
 mod terms;
 mod unread_answers;
 mod vetting;
+mod witnesses_of_growth;
 mod worker_host;
 mod worker_space;
 mod workers;

@@ -23,6 +23,8 @@ use crate::worker_host::{WorkerLinks, WorkerPlug};
 pub(crate) const ONE_WAY: Duration = Duration::from_millis(2);
 /// The topic of pushed digests, and of subscriptions to them.
 pub(crate) const CONFIRMATION: u8 = 14;
+/// The topic of a member's word that it serves, and has saved a change.
+const TESTIMONY: u8 = 19;
 
 /// How a node treats what its peers send it. Unless it says otherwise, its part in consensus is sound.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,6 +94,9 @@ pub(crate) struct Links {
     pulled_proofs: Mutex<usize>,
     /// Added to each way of a call between sound nodes.
     pub(crate) distance: Mutex<Duration>,
+    /// A node that asks for the testimony of one that is cut off gets its own. So the network grows
+    /// without the absent one, as under earlier releases.
+    pub(crate) needs_no_witnesses: Mutex<bool>,
     pub(crate) workers: WorkerLinks,
 }
 
@@ -176,6 +181,12 @@ impl Network for Plug {
 
 impl Plug {
     async fn carry(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
+        if *self.links.needs_no_witnesses.lock()
+            && message[size_of::<NetworkId>() + 1] == TESTIMONY
+            && let [Some(own), None] = [self.owner, peer].map(|it| self.links.reachable(it))
+        {
+            return own.answer_peer(peer, message).await;
+        }
         let thief = self.links.thieves.lock().get(&peer).cloned();
         if let Some(thief) = thief {
             sleep(ONE_WAY).await;

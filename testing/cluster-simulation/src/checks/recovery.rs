@@ -30,7 +30,8 @@ impl Recovery {
     pub(crate) fn inspect(&mut self, world: &World, clients_have_finished: bool) -> Result<bool> {
         let is_first_look = !std::mem::replace(&mut self.has_looked, true);
         let has_done_without = self.has_mended && clients_have_finished;
-        if (is_first_look && !world.owes_service() || has_done_without) && world.cure_casualties() {
+        let needs_them = || !world.owes_service() || world.growth_awaits_a_casualty();
+        if (is_first_look && needs_them() || has_done_without) && world.cure_casualties() {
             tracing::info!(has_done_without, "the casualties return");
             log_watch::count(format!("casualties: done without: {has_done_without}"));
             (self.healed_at, self.has_mended) = (world.now(), false);

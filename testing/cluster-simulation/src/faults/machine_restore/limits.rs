@@ -1,11 +1,10 @@
-//! The three restores that nothing on the restored machines can show, and that the promise leaves out.
+//! The two restores that nothing on the restored machines can show, and that the promise leaves out.
 //!
 //! - The machine has its memory again, and no peer that has seen it since is in reach.
-//! - A member of its old anchor has missed the change, and every other has forgotten it.
 //! - A key of its old anchor is a thief's, and most of that anchor is stolen or unaware.
 //!
 //! The other faults know nothing of these. So when they bring one about, the machine loses its power.
-//! In the last two it boots when somebody can tell it of the change. No other restore is spared anything.
+//! In the second it boots when somebody can tell it of the change. No other restore is spared anything.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -64,8 +63,6 @@ pub(super) struct Informers<'a> {
     /// A client that has confirmed the latest change.
     pub(super) monitor: Option<Monitor>,
     pub(super) sightings: Sightings,
-    /// The nodes that had missed a change before any was restored.
-    pub(super) laggards: Vec<usize>,
 }
 
 impl Informers<'_> {
@@ -98,15 +95,10 @@ impl Informers<'_> {
         world.until(watch).await;
     }
 
-    /// Whether a thief or a laggard could complete what the boot gate of `node` waits for.
+    /// Whether a thief could complete what the boot gate of `node` waits for.
     fn has_false_assurance(&self, node: usize) -> bool {
-        let (world, unaware) = (self.world, unaware(self.world));
-        let members = world.host(node).anchor.saved().present().addresses();
-        let among = |nodes: &[usize]| {
-            nodes.iter().filter(|it| members.contains(&world.plot.address(**it))).count()
-        };
-        world.stolen_keys().iter().any(|key| members.contains(key))
-            || among(&self.laggards) > 0 && among(&unaware) == members.len()
+        let members = self.world.host(node).anchor.saved().present().addresses();
+        self.world.stolen_keys().iter().any(|key| members.contains(key))
     }
 
     fn is_in_sight(&self, node: usize) -> bool {

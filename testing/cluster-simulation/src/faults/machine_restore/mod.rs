@@ -1,7 +1,7 @@
 //! Whole machines are restored from backups: both disks, the trust anchor, and sometimes the memory.
 //!
 //! The restored are a minority of the present members, but may be a majority of those in their old
-//! anchors. Nothing may be lost, whether or not anybody reaches them, within three [`limits`].
+//! anchors. Nothing may be lost, whether or not anybody reaches them, within two [`limits`].
 
 mod limits;
 mod past;
@@ -94,7 +94,7 @@ fn cut_off_from(strike: &Strike<'_>, nodes: &[usize], all: impl Iterator<Item = 
 
 async fn restore(mut strike: Strike<'_>, mut past: Past<'_>, monitor: Option<Monitor>) {
     let world = strike.world;
-    let (mut restored, laggards) = (Vec::new(), unaware(world));
+    let mut restored = Vec::new();
     for node in strike.line_up() {
         let Some(backup) = past.backups.remove(&node) else { continue };
         if may_restore(world, node, &backup)
@@ -115,7 +115,7 @@ async fn restore(mut strike: Strike<'_>, mut past: Past<'_>, monitor: Option<Mon
         tracing::info!("nobody can tell restored machines of the change");
         cut_off_from(&strike, &unaware, world.places());
     }
-    let informers = Informers { world, monitor, sightings: past.sightings, laggards };
+    let informers = Informers { world, monitor, sightings: past.sightings };
     let guards = restored.iter().map(|&(node, has_memory)| informers.guard(node, has_memory));
     let mending = async {
         world.sleep(if is_alone { ALONE } else { Duration::ZERO }).await;
