@@ -45,7 +45,7 @@ and 50 s for four of five with `old_disks = 1`.
 | 30 ms | 0.47 s | 0.24 s | 1.18 s |
 | 150 ms | 1.12 s | 0.68 s | 1.77 s |
 
-A cut of 0.75 s used to cost one failover. Where it loses appends, as the simulated network does, it now costs their timeout of 3 s. That is open, with a test that is expected to fail.
+A cut of 0.75 s used to cost one failover. Where it loses appends, as the simulated network does, it then [cost their timeout of 3 s](append-lost-in-a-short-cut.md).
 
 After several failed elections in a row, the next may begin up to 4.5 s later, and up to 12.5 s on the slowest disks.
 

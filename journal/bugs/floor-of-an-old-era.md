@@ -48,7 +48,7 @@ A process that is resumed while it runs, a rival change whose members are mostly
 
 Such a node showed clients a chain that parts from the true one, and a client then needs half the members of each. A client cannot prefer the chain with the rollback, since removed keys
 can sign one. But the node holds proof of the rollback as soon as a member introduces itself, because it endorsed that change. It then shows clients no chain.
-A node that was down during the rollback may have no proof, and still has to be wiped.
+A node that was down during the rollback [may have no proof](node-from-a-lost-era.md).
 
 ## What came after
 

@@ -14,3 +14,4 @@
 was stopped for a backup. That one must restart with no person. So the old machine's data must be deleted after a move.
 
 **Test.** `the_old_place_is_kept_behind_the_new_one_and_is_first_after_a_move_back`. It used to demand that the place be given up.
+`the_machine_that_a_sole_founder_has_left_serves_nothing` shows what remains, and is expected to fail.

@@ -18,7 +18,11 @@ change in its anchor, and shows it. The others had dropped that change on purpos
 | A field in the anchor | Not built. Release 0.1.1 reads that file, and refuses unknown fields |
 | **A file beside the anchor** | Chosen |
 
-**What still needs a rollback.** A node whose anchor never had the lost change stops at its proof. So does any node at the bare proof of a second lost change,
-until that serial is used: the same change could be made again, with the same digest and signatures.
+**Later newcomers.** An independent model, reading the code, noted that a node whose anchor never had the lost change still stopped at its proof. In each era a node now asks the members what they have overruled.
+It saves what a majority names, of the present era or the one before. That costs one call to each member at each start and change.
 
-**Tests.** `a_member_that_lost_its_disk_before_its_anchor_gave_way_stops_nobody`, `proof_of_an_overruled_change_stops_the_members_only_while_its_serial_is_unused`
+**What still needs a rollback.** Any node stops at the bare proof of a second lost change,
+until that serial is used: the same change could be made again, with the same digest and signatures. Members that had done so and been restored would hold the same bytes, and must stop.
+
+**Tests.** `a_member_that_lost_its_disk_before_its_anchor_gave_way_stops_nobody`, `proof_of_an_overruled_change_stops_the_members_only_while_its_serial_is_unused`,
+`proof_of_an_overruled_change_stops_no_later_newcomer`, `proof_of_an_overruled_change_stops_no_member_on_a_new_machine`

@@ -18,3 +18,4 @@
 **What remains.** Another file system, such as ZFS, that is rolled back with no reboot, under a node that has lost its `watermark_dir`. Nothing that the node can read then differs from a restart of its container.
 
 **Tests.** `a_seal_that_was_broken_stays_so_when_its_volume_is_rolled_back`, `each_mounting_of_a_volume_has_its_own_number`.
+`a_sole_founder_whose_volume_is_rolled_back_with_its_seal_serves_nothing` shows what remains, and is expected to fail.
