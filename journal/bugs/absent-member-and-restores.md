@@ -18,7 +18,7 @@ Every block of the three disks is the same in both, and so is every message. So 
 
 ## The fix forbids run B
 
-An era's *witnesses* are those of its members that know of a later one. No growth may make them a minority (`market/membership/growth.rs`). That is asked three times (`coordinator/membership/witnesses.rs`):
+An era's *informed* members are those that know of a later one. No growth may make them a minority (`market/membership/growth.rs`). That is asked three times (`coordinator/membership/informed.rs`):
 
 - before a consent, as if every present member would save the change;
 - before the change goes joint, of the members that serve, so that a growth which waits can still be given up;
@@ -39,10 +39,10 @@ If a needed member dies in the joint stage, which takes about a second, the netw
 
 ## What remains
 
-**A removed witness is restored too.** Replace the three founders one by one, and restore their three backups: no present member is touched, and the bytes are those of run A.
+**An informed member is removed, and later restored too.** Replace the three founders one by one, and restore their three backups: no present member is touched, and the bytes are those of run A.
 So no rule on changes can bound this, short of forbidding replacements. Delete a removed member's backups. `copies_of_two_founders_do_not_start_their_era_with_a_copy_of_a_removed_one` is expected to fail.
 
 **A growth that an earlier release made** without a member, until that member has heard of it. `founders_that_have_met_no_newcomer_do_not_serve_without_a_payment_that_those_hold` is expected to fail.
 
-**Tests.** `crates/coordinator/tests/simulated/witnesses_of_growth.rs`, `copies_of_two_founders_do_not_start_their_era_with_a_third_that_missed_the_change`, and the planted bugs `growth-without-witnesses` and `copy-not-doubted`.
+**Tests.** `crates/coordinator/tests/simulated/growth.rs`, `copies_of_two_founders_do_not_start_their_era_with_a_third_that_missed_the_change`, and the planted bugs `growth-without-a-member` and `copy-not-doubted`.
 The simulation no longer shelters a restore beside a member that missed a change.

@@ -13,10 +13,11 @@
 //! its way back, if need be after an [`introduction`]. One that has forgotten a change is stopped by
 //! proof of the [`later_era`], unless a majority has signed for a [`rollback`], or its own anchor has
 //! [`overruled`] that change. It may have to choose between [`branches`]. Where nobody may be there to
-//! show that proof, it waits for a [`seal`] on its anchor. And a network grows only before enough [`witnesses`].
+//! show that proof, it waits for a [`seal`] on its anchor. And a network grows only once enough members are [`informed`].
 
 mod anchor;
 mod branches;
+mod informed;
 mod introduction;
 mod later_era;
 mod overruled;
@@ -25,7 +26,6 @@ mod retirement;
 mod rollback;
 mod seal;
 mod steer;
-mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;

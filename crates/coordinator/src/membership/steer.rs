@@ -65,11 +65,10 @@ impl Reconfigurer {
         }
     }
 
-    /// Any new ones among the `voters` wait for the [witnesses](super::witnesses).
+    /// Any new ones among the `voters` wait until enough members are [informed](super::informed).
     async fn may_vote(&self, voters: &Members, membership: &Membership) -> bool {
         let present = self.log.status().borrow().voters.clone();
-        voters.keys().all(|id| present.contains_key(id))
-            || self.have_witnesses_saved(membership).await
+        voters.keys().all(|id| present.contains_key(id)) || self.have_enough_saved(membership).await
     }
 }
 

@@ -155,7 +155,7 @@ async fn founders_that_are_restored_to_the_joint_stage_wait_for_the_newcomers() 
     stage.until_these_serve(&[1, 2]).await;
     stage.start(3).await;
     stage.start(4).await;
-    *stage.network.needs_no_witnesses.lock() = true;
+    *stage.network.grows_without_absentees.lock() = true;
     stage.agree_by(&[1, 2], &[0, 1, 2, 3, 4]).await;
     while stage.anchors[1..3].iter().any(|it| it.saved().incoming().is_none()) {
         sleep(Duration::from_millis(1)).await;

@@ -310,7 +310,7 @@ async fn restore_two_of_five(time_to_tell: Duration) -> (Stage, Address) {
     stage.until_these_serve(&[1, 2]).await;
     stage.start(3).await;
     stage.start(4).await;
-    *stage.network.needs_no_witnesses.lock() = true;
+    *stage.network.grows_without_absentees.lock() = true;
     stage.agree_by(&[1, 2], &[0, 1, 2, 3, 4]).await;
     stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
     let payee = stage.pay_through(1, "payee").await;
@@ -343,7 +343,7 @@ async fn founders_whose_disks_are_proved_old_wait_for_newcomers_that_come_late()
     stage.until_these_serve(&[1, 2]).await;
     stage.start(3).await;
     stage.start(4).await;
-    *stage.network.needs_no_witnesses.lock() = true;
+    *stage.network.grows_without_absentees.lock() = true;
     stage.agree_by(&[1, 2], &[0, 1, 2, 3, 4]).await;
     stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
     let payee = stage.pay_through(1, "payee").await;

@@ -173,7 +173,7 @@ async fn a_member_that_missed_an_addition_makes_a_majority_with_the_newcomers() 
     stage.until_these_serve(&[0]).await;
     stage.start(3).await;
     stage.start(4).await;
-    *stage.network.needs_no_witnesses.lock() = true;
+    *stage.network.grows_without_absentees.lock() = true;
     stage.agree(&[0, 1, 2, 3, 4]).await;
     let is_anchored = |node: &usize| stage.nodes[*node].status().anchor == 1;
     eventually("the change", async || [0, 1, 3, 4].iter().all(is_anchored).then_some(())).await;

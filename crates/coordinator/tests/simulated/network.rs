@@ -96,7 +96,7 @@ pub(crate) struct Links {
     pub(crate) distance: Mutex<Duration>,
     /// A node that asks for the testimony of one that is cut off gets its own. So the network grows
     /// without the absent one, as under earlier releases.
-    pub(crate) needs_no_witnesses: Mutex<bool>,
+    pub(crate) grows_without_absentees: Mutex<bool>,
     pub(crate) workers: WorkerLinks,
 }
 
@@ -181,7 +181,7 @@ impl Network for Plug {
 
 impl Plug {
     async fn carry(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
-        if *self.links.needs_no_witnesses.lock()
+        if *self.links.grows_without_absentees.lock()
             && message[size_of::<NetworkId>() + 1] == TESTIMONY
             && let [Some(own), None] = [self.owner, peer].map(|it| self.links.reachable(it))
         {

@@ -181,7 +181,7 @@ async fn copies_of_two_founders_do_not_start_their_era_with_a_third_that_missed_
         let backups = [1, 2].map(|node| (node, stage.back_up_machine(node)));
         stage.start(3).await;
         stage.start(4).await;
-        *stage.network.needs_no_witnesses.lock() = true;
+        *stage.network.grows_without_absentees.lock() = true;
         stage.agree_by(&[1, 2], &[0, 1, 2, 3, 4]).await;
         stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
         let payee = stage.pay_through(1, "payee").await;

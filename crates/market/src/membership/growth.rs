@@ -2,7 +2,7 @@
 //!
 //! Machines that are restored from backups of an era know of no later one, and they start without a
 //! person once all of that era's members answer. A member that never heard of a later era answers with
-//! no restore, even if it has been removed. The others are the era's *witnesses*, and must never be a
+//! no restore, even if it has been removed. The others are the era's *informed* members, and must never be a
 //! minority, which is what the network promises to outlive.
 //!
 //! The market does not know `old_disks`, so the coordinators ask this: before they take a consent, and
@@ -21,20 +21,19 @@ impl Membership {
 
     /// Says what to do instead, if `proposal` would outgrow an era though every present member saved it.
     pub fn check_growth(&self, proposal: &Proposal, old_disks: Option<u8>) -> Result<(), Refusal> {
-        let Some(witnesses) = self.outgrown(proposal, old_disks, &self.present().addresses())
-        else {
+        let Some(informed) = self.outgrown(proposal, old_disks, &self.present().addresses()) else {
             return Ok(());
         };
         Err(Refusal::BadMembers(format!(
             "{} would be a minority, and their old backups could fork the network. Grow to at most {}, \
              give one of them a new key with `coppice coordinator replace` while its old node runs, \
              and then grow further",
-            Vec::from_iter(witnesses.iter().map(Address::to_string)).join(", "),
-            2 * witnesses.len()
+            Vec::from_iter(informed.iter().map(Address::to_string)).join(", "),
+            2 * informed.len()
         )))
     }
 
-    /// The witnesses of an era that `proposal` would make a minority, if only the `savers` hear of it.
+    /// The informed members of an era that `proposal` would make a minority, if only the `savers` hear of it.
     /// More of them than the genesis file's `old_disks` are never all restored at once. An era that
     /// earlier rules let become a minority bars nothing, or the members could never change again.
     pub fn outgrown(
@@ -45,28 +44,28 @@ impl Membership {
     ) -> Option<BTreeSet<Address>> {
         (0..self.eras.len()).rev().find_map(|place| {
             let size = self.eras[place].agreement.proposal.members.len();
-            let witnesses = self.witnesses(place, savers);
+            let informed = self.informed(place, savers);
             // A majority has every change in its logs.
-            let restores = witnesses.len().max(size / 2 + 1);
+            let restores = informed.len().max(size / 2 + 1);
             let is_outgrown = size > Self::SMALL_ERA
                 && old_disks.is_none_or(|most| restores <= most.into())
-                && witnesses.is_subset(&proposal.addresses())
+                && informed.is_subset(&proposal.addresses())
                 && (self.present().members.len()..proposal.members.len()).contains(&(2 * restores));
-            is_outgrown.then_some(witnesses)
+            is_outgrown.then_some(informed)
         })
     }
 
     /// The members of the era at `place` that know of a later one. A leaver reports no anchor, so its
     /// endorsement counts instead.
-    fn witnesses(&self, place: usize, savers: &BTreeSet<Address>) -> BTreeSet<Address> {
+    fn informed(&self, place: usize, savers: &BTreeSet<Address>) -> BTreeSet<Address> {
         let era = &self.eras[place].agreement.proposal;
         let endorsements = || self.eras[place + 1..].iter().flat_map(|it| &it.endorsements);
-        let mut witnesses = era.addresses();
-        witnesses.retain(|&member| match self.present().includes(member) {
+        let mut informed = era.addresses();
+        informed.retain(|&member| match self.present().includes(member) {
             true => savers.contains(&member) || self.anchor_of(member) > era.serial,
             false => endorsements().any(|it| it.coordinator == member),
         });
-        witnesses
+        informed
     }
 }
 

@@ -38,12 +38,12 @@ impl Reconfigurer {
     }
 
     /// Whether enough members serve to save the change under way.
-    pub(super) async fn are_witnesses_in_service(&self, known: &Membership) -> bool {
+    pub(super) async fn are_enough_in_service(&self, known: &Membership) -> bool {
         self.do_enough_say(known, |it| it.is_in_service).await
     }
 
     /// Whether enough members have saved it.
-    pub(super) async fn have_witnesses_saved(&self, known: &Membership) -> bool {
+    pub(super) async fn have_enough_saved(&self, known: &Membership) -> bool {
         let change = Some(known.latest().digest());
         self.do_enough_say(known, |it| it.saved == change).await
     }
