@@ -16,3 +16,4 @@
 And if 0.2.0 has grown to seven around three founders, those three restored together look like a network that never grew.
 
 **Test.** The last step of the cases `lone` and `lone-from-first` of `cargo xtask upgrade`.
+The case `restored_old_program` shows what no fix reaches, and is expected to be broken.
