@@ -44,6 +44,7 @@ impl Stage {
 #[tokio::test(start_paused = true)]
 async fn keys_that_came_and_went_cannot_capture_a_node_before_it_has_asked_its_members() {
     let mut stage = Stage::free_to_grow().await;
+    *stage.network.grows_without_absentees.lock() = true;
     stage.behave(VICTIM, Manner::CutOff);
     stage.until_these_serve(&[1, 2]).await;
     for newcomer in 3..7 {

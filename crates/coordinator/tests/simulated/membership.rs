@@ -187,6 +187,7 @@ async fn a_member_that_missed_an_addition_makes_a_majority_with_the_newcomers() 
 #[tokio::test(start_paused = true)]
 async fn a_member_that_saw_only_the_consents_makes_a_majority_with_the_newcomers() {
     let mut stage = Stage::new(3, 0, |_| {}).await;
+    *stage.network.grows_without_absentees.lock() = true;
     stage.agree(&[0, 1, 2, 3, 4]).await;
     eventually("it to hear", async || stage.nodes[2].reads.local_membership().stage()).await;
     stage.behave(2, Manner::CutOff);
@@ -226,6 +227,7 @@ async fn the_new_members_start_without_the_old_though_no_anchor_shows_the_change
 #[tokio::test(start_paused = true)]
 async fn a_member_that_missed_two_changes_is_found_by_a_network_that_does_without_it() {
     let mut stage = Stage::new(3, 0, |_| {}).await;
+    *stage.network.grows_without_absentees.lock() = true;
     stage.behave(2, Manner::CutOff);
     stage.until_these_serve(&[0]).await;
     for newcomer in 3..7 {
