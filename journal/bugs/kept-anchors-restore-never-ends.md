@@ -1,0 +1,12 @@
+# The runbook's restore with kept anchors never ended
+
+**Who found it.** An independent model, testing restores on real processes.
+
+**How it showed.** Every data directory was restored from before an addition, and the anchors were kept. After the runbook's first step, which stops the newcomer, no node served. 5 runs of 5.
+
+**Cause.** The runbook was wrong. The anchors name the newcomer, so each boot gate waits for it. That is right, since only the newcomer has what was acknowledged after the backups.
+To give that up takes `--trust-disk`. Our tests of this restore passed that flag, and the steps did not name it.
+
+**Fix.** The first step names it. To do without the newcomer unasked would lose writes whenever a member is merely down.
+
+**Test.** `crates/coordinator/tests/simulated/overruled.rs` and the outside case `restores` follow the steps as they now stand.
