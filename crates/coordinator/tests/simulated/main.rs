@@ -22,6 +22,7 @@ mod forgotten_members;
 mod gaps;
 mod giving_back;
 mod grace;
+mod growth;
 mod guises;
 mod interruptions;
 mod introductions;
