@@ -34,6 +34,18 @@ impl Shape {
         let leaves = blocks.div_ceil(self.blocks_per_leaf.get());
         (blocks, Tree::new(leaves as u16).expect("it is no larger than another tree"))
     }
+
+    /// The shape to try if a leaf of that [cut](Self::cut) is too much for the zkVM: half the blocks in
+    /// each leaf, or else half the leaves, to stop short of a block that fits in none.
+    pub(crate) fn finer(self, waiting: NonZeroU64) -> Option<Self> {
+        let (blocks, tree) = self.cut(waiting);
+        Some(match NonZeroU64::new(blocks.div_ceil(tree.leaves().into()) / 2) {
+            Some(blocks_per_leaf) => Self { blocks_per_leaf, ..self },
+            None => {
+                Self { tree: Tree::new(tree.leaves() / 2).ok()?, blocks_per_leaf: NonZeroU64::MIN }
+            }
+        })
+    }
 }
 
 /// Shares `blocks` evenly among the leaves of a tree, and gathers each leaf's witness.

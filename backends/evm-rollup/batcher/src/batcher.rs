@@ -20,8 +20,8 @@ use coppice_client::{BatchOptions, Operator, Signer};
 use coppice_evm::{Block, CHAIN_ID};
 use coppice_market::{Admission, RefusalCode, Registration, Rewind, RollupView, Span, Timestamp};
 use coppice_proof::{
-    BatchQuery, Blob, Digest, Plan, Profile, RollupName, Sequence, State, Systems, Transactions,
-    Tree,
+    BatchId, BatchQuery, Blob, Digest, Plan, Profile, RollupName, Sequence, State, Systems,
+    Transactions, Tree,
 };
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -69,8 +69,8 @@ pub struct Batcher {
     sealed: HashMap<(State, State, Tree), Arc<Sealed>>,
     /// Every batch before this one is verified or orphaned.
     next_unverified: Sequence,
-    /// Every open batch before this one has its witnesses.
-    next_to_upload: Sequence,
+    /// Every open batch before this one has its witnesses, until anybody's abandon ends its epoch.
+    next_to_upload: BatchId,
     /// Since when blocks have been waiting for a batch.
     waiting_since: Option<Instant>,
     /// The last report on an open batch, so that none is repeated.
@@ -110,6 +110,7 @@ impl Batcher {
         fs::create_dir_all(&options.proofs)?;
         let (sealed, waiting_since, last_status) = Default::default();
         let (report, next_unverified) = (Box::new(report), Sequence(0));
+        let next_to_upload = BatchId::new(options.name, Sequence(0));
         Ok(Self {
             options,
             node,
@@ -118,7 +119,7 @@ impl Batcher {
             report,
             sealed,
             next_unverified,
-            next_to_upload: Sequence(0),
+            next_to_upload,
             waiting_since,
             last_status,
         })
@@ -155,7 +156,6 @@ impl Batcher {
         let anchor = self.anchor(&rollup).await?;
         let first_stale = anchor.after.map_or(Sequence(0), Sequence::next).max(rollup.next_final);
         if first_stale < rollup.next_sequence {
-            self.next_to_upload = self.next_to_upload.min(first_stale);
             match operator.abandon(first_stale).await {
                 Ok(receipt) => (self.report)(Report::Abandoned(receipt)),
                 // The next step finds it final, and rewinds.
@@ -186,10 +186,11 @@ impl Batcher {
     }
 
     async fn tend_open_batches(&mut self, rollup: &RollupView) -> Result<()> {
-        self.next_to_upload = self.next_to_upload.max(rollup.next_final);
-        while self.next_to_upload < rollup.next_sequence {
-            self.upload(self.next_to_upload).await?;
-            self.next_to_upload = self.next_to_upload.next();
+        let BatchId { sequence, epoch, .. } = self.next_to_upload;
+        let uploaded = if epoch == rollup.epoch { sequence } else { Sequence(0) };
+        for sequence in (uploaded.max(rollup.next_final).0..rollup.next_sequence.0).map(Sequence) {
+            self.upload(sequence).await?;
+            self.next_to_upload = BatchId { sequence: sequence.next(), ..rollup.next_batch() };
         }
         if rollup.next_final < rollup.next_sequence {
             self.watch(rollup.next_final).await?;
@@ -234,10 +235,7 @@ impl Batcher {
         anchor: &Anchor,
         waiting: NonZeroU64,
     ) -> Result<()> {
-        let (count, tree) = self.options.shape.cut(waiting);
-        let last = block_in_place(|| self.node.header(anchor.block + count))?;
-        let end = state_of(last.context("the chain has reorganised")?.hash());
-        let sealed = self.seal(anchor.state, end, tree)?;
+        let (sealed, tree, plan) = self.cut(anchor, waiting)?;
         // Only final batches can lie between the anchor and the next batch.
         let skips = anchor.after.map_or(Sequence(0), Sequence::next) < rollup.next_sequence;
         let rewind = skips.then_some(Rewind { after: anchor.after, state: anchor.state });
@@ -247,7 +245,6 @@ impl Batcher {
             tree: Some(tree),
             max_fee: None,
         };
-        let plan = block_in_place(|| self.options.guest.plan(&sealed.leaves))?;
         let cycles = plan.leaves.iter().map(|leaf| leaf.budget).sum();
         let (batch, planned) = (rollup.next_batch(), sealed.transactions.with_plan(plan)?);
         let now = Timestamp(0) + Span::from(SystemTime::UNIX_EPOCH.elapsed()?);
@@ -263,8 +260,30 @@ impl Batcher {
             cycles,
             witness_bytes: sealed.leaves.iter().map(|leaf| leaf.witness.len()).sum(),
         });
-        self.waiting_since = None;
+        // Blocks that a finer cut has left over have waited already.
+        if *sealed.blocks.end() == anchor.block + self.options.shape.cut(waiting).0 {
+            self.waiting_since = None;
+        }
         Ok(())
+    }
+
+    /// The next batch of the `waiting` blocks. Only an execution shows whether a leaf fits the zkVM, so
+    /// the cut gets finer until each does.
+    fn cut(&mut self, anchor: &Anchor, waiting: NonZeroU64) -> Result<(Arc<Sealed>, Tree, Plan)> {
+        let mut shape = self.options.shape;
+        loop {
+            let (count, tree) = shape.cut(waiting);
+            let last = block_in_place(|| self.node.header(anchor.block + count))?;
+            let end = state_of(last.context("the chain has reorganised")?.hash());
+            let sealed = self.seal(anchor.state, end, tree)?;
+            let refusal = match block_in_place(|| self.options.guest.plan(&sealed.leaves)) {
+                Ok(plan) => return Ok((sealed, tree, plan)),
+                Err(refusal) => refusal,
+            };
+            self.sealed.remove(&(anchor.state, end, tree));
+            let alone = format!("block {} fails in a leaf of its own", anchor.block + 1);
+            shape = shape.finer(waiting).ok_or_else(|| refusal.context(alone))?;
+        }
     }
 
     /// Uploads the witnesses that an open batch still awaits.

@@ -1,7 +1,8 @@
 //! The batcher's tests' backend: the real zkVM adapter, over a "zkVM" that runs the transition
 //! natively. Its proofs are hashes that anybody can make, so it is for nothing else.
 //!
-//! While the file that `EVM_TEST_HOLD` names exists, no merge is finished.
+//! While the file that `EVM_TEST_HOLD` names exists, no merge is finished. `EVM_TEST_LEAF_CYCLES` lowers
+//! the limit on a leaf, which takes a cycle for each byte of its blocks.
 
 use std::path::Path;
 use std::time::Duration;
@@ -91,6 +92,9 @@ impl Prover for Native {
     }
 
     fn execute(&self, key: &Hash, inputs: &[Bytes], _: u64) -> Result<Execution> {
+        if let Ok(most) = env::var("EVM_TEST_LEAF_CYCLES") {
+            ensure!(inputs[1].len() <= most.parse()?, "the leaf takes over {most} cycles");
+        }
         let task = Claim::decode(&inputs[0]).context("no claim")?;
         let claim =
             leaf_claim(task, &inputs[1], &inputs[2], |before, blocks: &[&[u8]], witness: &[u8]| {

@@ -89,3 +89,35 @@ fn the_rollup_follows_its_chain_through_restarts_and_reorgs() {
     other.tell("anvil_mine", json!([1]));
     network.batcher(&other, "").wait_for("is not on this chain");
 }
+
+#[test]
+fn a_batch_that_its_operator_abandons_is_submitted_again_with_its_witnesses() {
+    let (anvil, network) = (Anvil::start(), Network::start());
+    network.hold();
+    traffic(&anvil, 4);
+    let mut batcher = network.batcher(&anvil, "");
+    batcher.wait_for("heron/0: 4 of 7 jobs are proved");
+    network.run("batch abandon heron/0");
+    network.release();
+    assert_verified(&mut batcher, &anvil, "heron/0@1", 5);
+}
+
+#[test]
+fn blocks_that_overfill_a_leaf_are_cut_again_up_to_one_that_fits_in_none() {
+    let (anvil, network) = (Anvil::start(), Network::start());
+    let mut traffic = Traffic::start(anvil.node.clone()).unwrap();
+    for transactions in [9, 9, 9, 9, 9, 9, 40] {
+        traffic.block(transactions).unwrap();
+    }
+    let cycles = anvil.leaf(3..=3).blocks[0].len() * 3 / 2;
+    let mut batcher =
+        network.batcher_with_leaves_of(cycles, &anvil, "--blocks-per-leaf 4 --max-wait 0s");
+    for (batch, blocks) in [(0, "2 to 5"), (1, "6 to 7")] {
+        let line = batcher.wait_for_any(&["is submitted", "trying again"]);
+        assert!(
+            line.starts_with(&format!("heron/{batch} is submitted: blocks {blocks}")),
+            "{line}"
+        );
+    }
+    batcher.wait_for("heron/1 is verified up to block 7");
+}

@@ -48,10 +48,8 @@ impl Network {
         let arguments = format!("dev --scenario scenario.toml --port {}", setting.port);
         let mut dev = Running::start(&mut setting.command(&coppice(), &arguments));
         dev.wait_for("is running");
-        for arguments in ["wallet new", "wallet faucet"] {
-            let output = setting.command(&coppice(), arguments).output().unwrap();
-            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        }
+        setting.run("wallet new");
+        setting.run("wallet faucet");
         // Merges that are held keep their slots, and must leave some for the leaves.
         let mut prover = setting.command(&coppice(), "prover run --stake 10000000 --slots 8");
         let prover = Running::start(prover.env("COPPICE_ZKVM_JOBS", "8"));
@@ -59,9 +57,25 @@ impl Network {
     }
 
     pub(crate) fn batcher(&self, anvil: &Anvil, arguments: &str) -> Running {
+        self.batcher_with_leaves_of(usize::MAX, anvil, arguments)
+    }
+
+    /// A batcher whose backend refuses a leaf of over so many `cycles`.
+    pub(crate) fn batcher_with_leaves_of(
+        &self,
+        cycles: usize,
+        anvil: &Anvil,
+        arguments: &str,
+    ) -> Running {
         let arguments = format!("batcher heron --guest guest.elf --leaves 4 {arguments}");
         let mut command = self.setting.command(Path::new(BATCHER), &arguments);
+        command.env("EVM_TEST_LEAF_CYCLES", cycles.to_string());
         Running::start(command.env("ETH_RPC_URL", &anvil.url))
+    }
+
+    /// Runs `coppice` as the rollup's operator.
+    pub(crate) fn run(&self, arguments: &str) {
+        self.setting.run(arguments);
     }
 
     /// From now until [`Network::release`], no batch of several leaves becomes final.
@@ -98,6 +112,11 @@ fn coppice() -> PathBuf {
 }
 
 impl Setting {
+    fn run(&self, arguments: &str) {
+        let output = self.command(&coppice(), arguments).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+
     fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
@@ -130,14 +149,19 @@ impl Running {
     /// The next line that has `text`.
     #[track_caller]
     pub(crate) fn wait_for(&mut self, text: &str) -> String {
+        self.wait_for_any(&[text])
+    }
+
+    #[track_caller]
+    pub(crate) fn wait_for_any(&mut self, texts: &[&str]) -> String {
         while let Ok(line) = self.lines.recv_timeout(PATIENCE) {
             println!("{line}");
             self.seen.push(line.clone());
-            if line.contains(text) {
+            if texts.iter().any(|text| line.contains(text)) {
                 return line;
             }
         }
-        panic!("no `{text}` after:\n{}", self.seen.join("\n"));
+        panic!("none of {texts:?} after:\n{}", self.seen.join("\n"));
     }
 
     /// Waits for its end, and returns whether it succeeded.
