@@ -56,11 +56,9 @@ impl Pool {
             self.freed.wait_for(&mut free, POLL_INTERVAL);
         };
         drop(free);
-        let mut runner = Runner { pool: self, process, cancelled };
+        let mut runner = Runner { pool: self, process, cancelled, is_second: false };
         if runner.process.is_none() {
-            let failure = |error| ProveError::Unable(format!("no runner can be started: {error}"));
-            runner.process = Some(Process::spawn(&self.limits).map_err(failure)?);
-            runner.prove(&Request::Start)?;
+            runner.start()?;
         }
         Ok(runner)
     }
@@ -71,9 +69,17 @@ pub(crate) struct Runner<'a> {
     pool: &'a Pool,
     process: Option<Process>,
     cancelled: Cancelled<'a>,
+    /// Whether it stands in for one that has crashed during this job.
+    is_second: bool,
 }
 
 impl Runner<'_> {
+    fn start(&mut self) -> Result<(), ProveError> {
+        let failure = |error| ProveError::Unable(format!("no runner can be started: {error}"));
+        self.process = Some(Process::spawn(&self.pool.limits).map_err(failure)?);
+        self.prove(&Request::Start).map(drop)
+    }
+
     /// Loads the program, unless the runner has it already.
     pub(crate) fn key(&mut self, elf: &Bytes) -> Result<Hash, ProveError> {
         match self.examine(&Request::Key { elf: elf.clone() }, LOAD_TIME)? {
@@ -97,7 +103,7 @@ impl Runner<'_> {
         }
     }
 
-    /// A crash may be the host's fault or the program's. It is a rejection, to which the daemon objects
+    /// A second crash may be the host's fault or the program's. It is a rejection, to which the daemon objects
     /// at once. After `Unable` a busy daemon tests its backend and tries again, which can cost the bond.
     pub(crate) fn prove_leaf(
         &mut self,
@@ -151,11 +157,18 @@ impl Runner<'_> {
         }
     }
 
+    /// The host can end a runner with any signal. So only a second crash says anything of the job.
     fn call(&mut self, request: &Request, allowance: Option<Usage>) -> Result<Reply, ProveError> {
         let mut process = self.process.take().expect("a job ends at its first failed call");
-        let reply = process.call(request, allowance, self.cancelled)?;
-        self.process = Some(process);
-        Ok(reply)
+        let reply = process.call(request, allowance, self.cancelled);
+        if process.has_crashed && !std::mem::replace(&mut self.is_second, true) {
+            self.start()?;
+            if let Request::Execute { elf, .. } = request {
+                self.key(elf)?;
+            }
+            return self.call(request, allowance);
+        }
+        reply.inspect(|_| self.process = Some(process))
     }
 }
 

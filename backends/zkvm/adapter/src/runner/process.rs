@@ -38,6 +38,8 @@ pub(super) struct Process {
     child: Child,
     /// From then on its id may be another process's.
     is_reaped: bool,
+    /// Whether it ended during a call, and not by the backend's doing.
+    pub(super) has_crashed: bool,
     socket: UnixStream,
     memory_limit: u64,
     system: System,
@@ -62,7 +64,14 @@ impl Process {
             .process_group(0)
             .spawn()?;
         let memory_limit = limits.memory_bytes;
-        Ok(Self { child, is_reaped: false, socket, memory_limit, system: System::new() })
+        Ok(Self {
+            child,
+            is_reaped: false,
+            has_crashed: false,
+            socket,
+            memory_limit,
+            system: System::new(),
+        })
     }
 
     /// Whether an idle runner is alive, and has left half of its memory for the next job. A hostile
@@ -144,6 +153,7 @@ impl Process {
 
     /// A program can make the zkVM abort, but only the host kills or terminates a runner.
     fn crash(&mut self) -> ProveError {
+        self.has_crashed = true;
         self.kill();
         let status = match self.child.wait() {
             Ok(status) => status,

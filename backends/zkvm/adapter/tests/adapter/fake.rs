@@ -19,6 +19,17 @@ pub(crate) fn chain(before: State, transactions: &[&[u8]], _: &[u8]) -> State {
     transactions.iter().fold(before, |state, next| keccak256(&[&state, *next].concat()))
 }
 
+/// The program `STEP SIGNAL FILE` gets that signal at that step if the file exists, and so only once.
+fn strike_once(step: &str, program: &[u8]) -> Result<()> {
+    if let [at, signal, file] = Vec::from_iter(str::from_utf8(program)?.splitn(3, ' '))[..]
+        && at == step
+        && std::fs::remove_file(file).is_ok()
+    {
+        raise(signal.parse()?)?;
+    }
+    Ok(())
+}
+
 impl Zkvm for Fake {
     const NAME: &str = "fake";
     const VERSION: &str = "0";
@@ -82,10 +93,12 @@ impl Prover for Fake {
     }
 
     fn load(&self, elf: &[u8]) -> Result<(Vec<u8>, Hash)> {
+        strike_once("load", elf)?;
         Ok((elf.into(), keccak256(elf)))
     }
 
     fn execute(&self, program: &Vec<u8>, inputs: &[Bytes], _: u64) -> Result<Execution> {
+        strike_once("execute", program)?;
         let task = Claim::decode(&inputs[0]).context("no claim")?;
         let mut output = leaf_claim(task, &inputs[1], &inputs[2], chain).output().to_vec();
         match &program[..] {
@@ -105,6 +118,7 @@ impl Prover for Fake {
     }
 
     fn prove_leaf(&self, program: &Vec<u8>, inputs: &[Bytes]) -> Result<Vec<u8>> {
+        strike_once("prove", program)?;
         match &program[..] {
             b"fail late" => panic!("a constraint does not hold"),
             b"abort late" => std::process::abort(),

@@ -27,6 +27,7 @@ const TESTS: &[fn()] = &[
     a_false_end_state_is_rejected_before_the_claim,
     a_program_beyond_its_allowance_is_rejected,
     a_runner_that_its_host_kills_blames_no_program,
+    one_death_of_a_runner_fails_no_job,
     a_program_that_fails_only_when_proved_is_rejected,
     a_crash_while_proving_names_the_host_as_a_possible_cause,
     a_program_cannot_fill_its_provers_log,
@@ -117,6 +118,18 @@ fn a_program_beyond_its_allowance_is_rejected() {
 
 fn a_runner_that_its_host_kills_blames_no_program() {
     assert!(matches!(Rollup::new("be killed", 1).execute(), Err(ProveError::Unable(_))));
+}
+
+fn one_death_of_a_runner_fails_no_job() {
+    let file = env::temp_dir().join(format!("coppice-zkvm-strike-{}", std::process::id()));
+    for step in ["load", "execute", "prove"] {
+        for signal in ["SIGKILL", "SIGTERM", "SIGABRT"] {
+            let rollup = Rollup::new(format!("{step} {signal} {}", file.display()).leak(), 1);
+            std::fs::write(&file, "").unwrap();
+            rollup.check_final(&rollup.batch.transactions, &rollup.final_proof().unwrap()).unwrap();
+            assert!(!file.exists(), "no runner got {signal} at its {step}");
+        }
+    }
 }
 
 /// Any other answer would have the daemon doubt its backend, and test it for minutes.
