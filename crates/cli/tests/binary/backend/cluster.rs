@@ -335,3 +335,19 @@ fn a_backend_that_is_still_starting_ends_with_its_node_or_daemon() {
     network.nodes.clear();
     stop(&network.founder, &format!("coppice node {}", flags(0)));
 }
+
+#[test]
+fn a_backend_that_reads_nothing_ends_with_all_its_processes_when_its_host_is_killed() {
+    let network = Network::with_backend(1, &[]);
+    let user = network.newcomer();
+    user.write("backend", "sleep 600 & echo $$ $! > ids; wait");
+    user.write("ids", "");
+    let mut host = user.start("coppice prover run --stake 5000000 --backend 'example=sh backend'");
+    eventually("its backend has started", || user.read("ids").contains('\n'));
+    host.read_until("Proving for");
+    eventually("it is at work", || host.log().contains("announced"));
+    assert_eq!(host.stop(Signal::SIGKILL), None);
+    for id in user.read("ids").split_whitespace() {
+        eventually("its backend has ended", || !is_running(Pid::from_raw(id.parse().unwrap())));
+    }
+}
