@@ -197,7 +197,9 @@ groups:
           summary: '{{ $labels.instance }} can be offered no job. Its /readyz says why.'
 
       - alert: CoppiceProverLosing
-        expr: increase(coppice_prover_lost_total[1h]) > increase(coppice_prover_earned_total[1h])
+        expr: >-
+          increase(coppice_prover_slashed_total[1h]) > increase(coppice_prover_rewards_total[1h])
+          or increase(coppice_prover_lost_total[1h]) > increase(coppice_prover_earned_total[1h])
         labels: { severity: page }
         annotations:
           summary: '{{ $labels.instance }} has lost more than it earned in the last hour.'

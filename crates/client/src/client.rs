@@ -1,15 +1,12 @@
 //! The client, and how one is set up.
 
-use std::{fmt, path::PathBuf, pin::pin, sync::Arc, time::Duration};
+use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 use coppice_market::LeaseTime;
 use coppice_protocol::{ApiError, GenesisFile, NetworkId, NodeStatus, RpcUrl};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
-use tokio::{
-    sync::OnceCell,
-    time::{Instant, timeout},
-};
+use tokio::{sync::OnceCell, time::Instant};
 
 use crate::upload_line::UploadLine;
 use crate::{
@@ -20,8 +17,6 @@ use crate::{
 };
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
-/// The given URLs have this long to name their network, which need not be the one that was noted there.
-const WAIT_FOR_GIVEN_URLS: Duration = Duration::from_secs(1);
 
 /// A handle on one network. Clones share their connections, which are made when first needed.
 #[derive(Clone)]
@@ -38,8 +33,6 @@ pub struct Client {
 
 /// What never changes about a network, and so is fetched at most once.
 struct Known {
-    /// Whom to ask for the id if all the given URLs are down.
-    stand_ins: Vec<RpcUrl>,
     id: OnceCell<NetworkId>,
     genesis: OnceCell<Arc<GenesisFile>>,
 }
@@ -55,7 +48,6 @@ impl Client {
         Builder {
             urls: urls.into_iter().map(|url| url.as_ref().into()).collect(),
             network: None,
-            resumed: None,
             connector: Connector::default(),
             patience: DEFAULT_PATIENCE,
             anchors: None,
@@ -103,14 +95,7 @@ impl Client {
         // A liar could make up a network in which it is the only member.
         let ask = || async {
             let started = Instant::now();
-            let mut telling = pin!(self.transport.hedge(0, |_, stub, _| tell(stub)));
-            let told = match timeout(WAIT_FOR_GIVEN_URLS, &mut telling).await {
-                Ok(told) => told?,
-                Err(_) => {
-                    self.transport.enlist(&self.known.stand_ins);
-                    telling.await?
-                }
-            };
+            let told = self.transport.hedge(0, |_, stub, _| tell(stub)).await?;
             let ids = self.transport.seconded(told, tell).await;
             self.transport.hang_up();
             match ids[..] {
@@ -154,7 +139,6 @@ impl fmt::Debug for Client {
 pub struct Builder {
     urls: Vec<String>,
     network: Option<NetworkId>,
-    resumed: Option<NetworkId>,
     connector: Connector,
     patience: Duration,
     anchors: Option<PathBuf>,
@@ -175,10 +159,11 @@ impl Builder {
         Self { anchors: Some(folder), ..self }
     }
 
-    /// If the URLs are all down, asks the members of `network` that [`Builder::anchors`] has noted.
-    /// The URLs may serve another network by now, so this suits only work that was begun on this one.
-    pub fn resuming(self, network: NetworkId) -> Self {
-        Self { resumed: Some(network), ..self }
+    /// The networks that have had a member at one of the URLs, by the notes in [`Builder::anchors`].
+    /// The URLs may serve another network by now, so these suit only work that was begun there.
+    pub fn noted_networks(&self) -> Vec<NetworkId> {
+        let urls = Vec::from_iter(self.urls.iter().flat_map(|url| parse_url(url)));
+        self.anchors.as_ref().map(|folder| notes::networks_at(folder, &urls)).unwrap_or_default()
     }
 
     /// Connects through `dialer` instead of plain TCP.
@@ -216,8 +201,6 @@ impl Builder {
         }
         let seed = self.seed.unwrap_or_else(rand::random);
         let order_ids = SmallRng::seed_from_u64(self.order_id_seed.unwrap_or_else(rand::random));
-        let noted = |network| notes::members(self.anchors.as_ref()?, network);
-        let stand_ins = self.resumed.and_then(noted).unwrap_or_default();
         let transport = Arc::new(Transport::new(urls, self.connector, self.patience, seed));
         let mut chains = Chains::kept_in(self.anchors);
         if let Some(network) = self.network {
@@ -234,7 +217,6 @@ impl Builder {
             known: Arc::new(Known {
                 id: OnceCell::new_with(self.network),
                 genesis: OnceCell::new(),
-                stand_ins,
             }),
         })
     }

@@ -282,9 +282,9 @@ impl Client {
                 checked_membership(self.transport.stub(index), genesis, true).await.map(ByEras)
             };
             let agreed = self.poll_the_known(genesis, (Haste::Usual, 0), |index, _| ask(index));
-            self.remember(genesis, agreed.await?.0);
+            self.remember(genesis, agreed.await?.0).await;
         } else {
-            self.remember(genesis, Anchor::of_founders(genesis).membership());
+            self.remember(genesis, Anchor::of_founders(genesis).membership()).await;
         }
         self.transport.chains.lock().surveyed_at = Some(Instant::now());
         Ok(())
@@ -344,7 +344,7 @@ impl Client {
         }
         *self.transport.chains.lock() = Chains::kept_in(folder);
         self.transport.enlist(&urls_of(chain.present()));
-        self.remember(&genesis, chain);
+        self.remember(&genesis, chain).await;
         Ok(())
     }
 
@@ -354,15 +354,20 @@ impl Client {
     }
 
     /// Takes note of a chain on which a majority has agreed, or of the founders if none is known.
-    pub(crate) fn remember(&self, genesis: &GenesisFile, chain: Membership) {
-        let chains = &mut *self.transport.chains.lock();
-        if chains.is_news(&chain) || chains.confirmed.is_empty() && chains.founders.is_none() {
-            if let Some(folder) = &chains.folder
-                && let Err(error) = notes::write(folder, genesis, &chain)
-            {
-                tracing::warn!("cannot note the present members in {}: {error}", folder.display());
+    pub(crate) async fn remember(&self, genesis: &GenesisFile, chain: Membership) {
+        let folder = {
+            let chains = &mut *self.transport.chains.lock();
+            let is_first = chains.confirmed.is_empty() && chains.founders.is_none();
+            if !is_first && !chains.is_news(&chain) {
+                return;
             }
-            chains.confirm(chain);
+            chains.confirm(chain.clone());
+            chains.folder.clone()
+        };
+        if let Some(folder) = folder
+            && let Err(error) = notes::write(&folder, genesis, &chain).await
+        {
+            tracing::warn!("cannot note the present members in {}: {error}", folder.display());
         }
     }
 }

@@ -3,6 +3,8 @@
 //! Use these for whatever ends a task or leads to a signature. Each costs a call to a majority, and
 //! holds only what changes seldom, so that honest coordinators soon agree.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use coppice_market::{
     AccountView, Amount, BatchRecord, BatchView, Membership, ProverView, Registration, RollupEvent,
@@ -10,6 +12,7 @@ use coppice_market::{
 };
 use coppice_proof::{Address, BatchId, BatchQuery, RollupName};
 use coppice_protocol::{ApiError, AttemptPage, AttemptsQuery, MachineQuery, WatchQuery, Wire};
+use parking_lot::Mutex;
 
 use crate::membership::checked_membership;
 use crate::read::final_proof;
@@ -89,12 +92,23 @@ impl Client {
 
     /// A registered rollup.
     pub async fn agreed_rollup(&self, name: RollupName) -> Result<AgreedRollup, Error> {
-        self.agreed(0, |mut stub, _| async move {
-            let answer = stub.get_rollup(tonic::Request::new(name.to_wire())).await?;
-            let view: RollupView = decode(answer.into_inner())?;
+        self.agreed_part_of_rollup(name, |view| {
             let (next, RollupView { registration, operator, versions, .. }) =
                 (view.next_batch(), view);
-            Ok(AgreedRollup { registration, operator, next, versions })
+            AgreedRollup { registration, operator, next, versions }
+        })
+        .await
+    }
+
+    pub(crate) async fn agreed_part_of_rollup<T: PartialEq>(
+        &self,
+        name: RollupName,
+        part: impl Fn(RollupView) -> T,
+    ) -> Result<T, Error> {
+        let part = &part;
+        self.agreed(0, |mut stub, _| async move {
+            let answer = stub.get_rollup(tonic::Request::new(name.to_wire())).await?;
+            decode(answer.into_inner()).map(part)
         })
         .await
     }
@@ -165,8 +179,32 @@ impl Client {
     pub async fn agreed_membership(&self) -> Result<Membership, Error> {
         let genesis = &*self.genesis().await?;
         let membership = self.agreed(0, |stub, _| checked_membership(stub, genesis, false)).await?;
-        self.remember(genesis, membership.clone());
+        self.remember(genesis, membership.clone()).await;
         Ok(membership)
+    }
+
+    /// A value that a rising count has had during the call, however fast it rises.
+    ///
+    /// Each coordinator's first answer is a candidate. Each votes for the greatest candidate that it has
+    /// reached, which is never below its own first answer. So honest votes are true, and soon equal.
+    pub(crate) async fn agreed_count<Attempt>(
+        &self,
+        ask: impl Fn(Stub) -> Attempt,
+    ) -> Result<u64, Error>
+    where
+        Attempt: Future<Output = Result<u64, ApiError>>,
+    {
+        let candidates = &Mutex::new(BTreeMap::new());
+        let vote = |index, _| {
+            let answer = ask(self.transport.stub(index));
+            async move {
+                let count = answer.await?;
+                let mut candidates = candidates.lock();
+                let first = *candidates.entry(index).or_insert(count);
+                Ok(candidates.values().copied().filter(|&it| it <= count).fold(first, u64::max))
+            }
+        };
+        self.poll((Haste::Usual, 0), vote).await
     }
 
     /// What a majority answers to `attempt`, which moves at most `size` bytes.

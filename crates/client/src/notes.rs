@@ -15,7 +15,7 @@ use crate::transport::urls_of;
 
 /// A note that an accepted rollback has voided keeps its contents, under this extension.
 const VOIDED: &str = "rolled-back";
-/// How long a client stands still for a note. A daemon's leases must outlast a disk that has stalled.
+/// How long one call waits for its note. A daemon's leases must outlast a disk that has stalled.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 fn paths(folder: &Path, network: NetworkId) -> impl Iterator<Item = PathBuf> + use<> {
@@ -52,13 +52,20 @@ pub(crate) fn read_by_name(folder: &Path, network: NetworkId) -> Vec<Membership>
     paths(folder, network).filter_map(intact).collect()
 }
 
-/// The members in the latest note of `network`.
-pub(crate) fn members(folder: &Path, network: NetworkId) -> Option<Vec<RpcUrl>> {
-    let chain = read_by_name(folder, network).into_iter().max_by_key(|it| it.present().serial)?;
-    Some(urls_of(chain.present()))
+/// The noted networks that have had a member at one of `urls`.
+pub(crate) fn networks_at(folder: &Path, urls: &[RpcUrl]) -> Vec<NetworkId> {
+    let is_given = |member: RpcUrl| urls.iter().any(|url| url.reaches(&member));
+    let has_url = |chain: &Membership| proposals(chain).into_iter().flat_map(urls_of).any(is_given);
+    let folders = fs::read_dir(folder).into_iter().flatten().flatten();
+    let networks = folders.filter_map(|it| it.file_name().to_str()?.parse().ok());
+    networks.filter(|&network| read_by_name(folder, network).iter().any(has_url)).collect()
 }
 
-pub(crate) fn write(folder: &Path, genesis: &GenesisFile, chain: &Membership) -> io::Result<()> {
+pub(crate) async fn write(
+    folder: &Path,
+    genesis: &GenesisFile,
+    chain: &Membership,
+) -> io::Result<()> {
     let anchor = Anchor::of_founders(genesis).advanced_to(chain).expect("it has been checked");
     let folder = folder.join(genesis.id().to_string());
     let (path, (sender, outcome)) = (folder.join(name_of(chain)), mpsc::channel());
@@ -66,10 +73,36 @@ pub(crate) fn write(folder: &Path, genesis: &GenesisFile, chain: &Membership) ->
         let write = |()| durable::replace(&path, anchor.to_toml().as_bytes());
         _ = sender.send(durable::create_folder(&folder).and_then(write));
     })?;
-    outcome.recv_timeout(PATIENCE).map_err(|_| io::Error::other("its disk does not answer"))?
+    // The runtime's own thread only waits, so a stalled disk does not keep the runtime from ending.
+    let outcome = tokio::task::spawn_blocking(move || outcome.recv_timeout(PATIENCE)).await?;
+    outcome.map_err(|_| io::Error::other("its disk does not answer"))?
 }
 
 /// Puts every note of `network` out of use.
 pub(crate) fn void(folder: &Path, network: NetworkId) -> io::Result<()> {
     paths(folder, network).try_for_each(|path| fs::rename(&path, path.with_extension(VOIDED)))
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_protocol::{Key, Member};
+
+    use super::*;
+
+    /// A write to a pipe waits for its other end, as one to a stalled disk does.
+    #[tokio::test]
+    async fn a_note_on_a_stalled_disk_holds_up_no_other_task() {
+        let (rpc_url, peer) = ("http://node:1".into(), "node:2".into());
+        let member = Member { address: Key::from_seed(b"node").address(), rpc_url, peer };
+        let genesis = GenesisFile::new("test", vec![member]);
+        let chain = Anchor::of_founders(&genesis).membership();
+        let folder = std::env::temp_dir().join(format!("coppice-notes-{}", rand::random::<u64>()));
+        let pipe = folder.join(genesis.id().to_string()).join(name_of(&chain));
+        fs::create_dir_all(pipe.parent().unwrap()).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+
+        let is_waiting = futures::poll!(Box::pin(write(&folder, &genesis, &chain))).is_pending();
+        assert!(is_waiting && !fs::read(pipe).unwrap().is_empty());
+        fs::remove_dir_all(&folder).unwrap();
+    }
 }

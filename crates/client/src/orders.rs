@@ -10,7 +10,7 @@ use coppice_protocol::Action;
 use rand::Rng;
 use tokio::time::sleep;
 
-use crate::superseding::{is_setting, refusal_if_in_force};
+use crate::superseding::{is_in_force, is_setting};
 use crate::{Error, Signer};
 
 /// How often an order takes the next nonce because another process with the same key took it first.
@@ -32,7 +32,7 @@ impl Signer {
         loop {
             let nonce = self.client().agreed_nonce(self.account()).await?;
             let answer = match self.order_in_doubt(&instruction) {
-                Some(old) if is_setting(&instruction) && nonce > old.nonce.saturating_add(1) => {
+                Some(old) if is_setting(&instruction) && self.may_be_undone(&old, nonce) => {
                     self.set_again(old, nonce).await
                 }
                 Some(order) => self.settle_order(order).await,
@@ -44,18 +44,18 @@ impl Signer {
         }
     }
 
+    /// Whether an order after `old` has applied, given the account's next `nonce`, or one of ours yet may.
+    fn may_be_undone(&self, old: &Order, nonce: u64) -> bool {
+        nonce > old.nonce.saturating_add(1) || self.find_order(|it| it.nonce > old.nonce).is_some()
+    }
+
     /// Gives a setting under a new `nonce`, since later orders may have undone the `old` one.
     async fn set_again(&self, old: Order, nonce: u64) -> Result<(), Error> {
         let answer = self.settle_order(self.new_order(nonce, old.instruction.clone())).await;
-        let is_in_force = match (&answer, &old.instruction) {
-            (Err(Error::Api(_)), &Instruction::AcceptRollup(name)) => {
-                self.client().agreed_rollup(name).await?.operator == self.account()
-            }
-            (Err(Error::Api(_)), &Instruction::OfferRollup { rollup, to }) => {
-                Some(self.client().agreed_rollup(rollup).await?.operator) == to
-            }
-            (Err(Error::Api(it)), setting) => {
-                refusal_if_in_force(setting).is_some_and(|c| it.is(c))
+        let is_in_force = match &answer {
+            Err(Error::Api(refusal)) if !refusal.is(RefusalCode::NonceConflict) => {
+                Box::pin(is_in_force(self.client(), self.account(), &old.instruction, refusal))
+                    .await?
             }
             _ => return answer,
         };
@@ -83,7 +83,13 @@ impl Signer {
     pub async fn order_at(&self, nonce: u64, instruction: Instruction) -> Result<(), Error> {
         let _turn = self.turn.lock().await;
         let earlier = self.find_order(|it| it.nonce == nonce && it.instruction == instruction);
-        self.settle_order(earlier.unwrap_or_else(|| self.new_order(nonce, instruction))).await
+        match (earlier, self.order_in_doubt(&instruction)) {
+            (_, Some(old)) if is_setting(&instruction) && old.nonce < nonce => {
+                self.set_again(old, nonce).await
+            }
+            (Some(order), _) => self.settle_order(order).await,
+            (None, _) => self.settle_order(self.new_order(nonce, instruction)).await,
+        }
     }
 
     /// Gives an order that another process may have signed already. It applies once. After a nonce

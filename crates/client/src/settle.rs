@@ -257,7 +257,7 @@ impl Signer {
         let draft = Draft::new(self.key.address(), self.account(), action.clone(), expiry);
         let draft = Draft { contents: contents.cloned(), ..draft };
         let query = AccountQuery { address: self.account(), draft: Some(draft) };
-        self.client().agreed(0, |stub, _| ask(stub, query.clone())).await
+        self.client().agreed_count(|stub| ask(stub, query.clone())).await
     }
 }
 

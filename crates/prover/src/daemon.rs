@@ -1,10 +1,12 @@
 //! A daemon's life: start, work, drain.
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_client::Signer;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
@@ -14,6 +16,9 @@ use crate::risk_policy::RiskPolicy;
 use crate::session::Session;
 use crate::upkeep::Upkeep;
 use crate::{Caution, Executor, Observer};
+
+/// How long after a stop offers are taken at most. A farewell across continents takes less.
+const GRACE: Duration = Duration::from_secs(2);
 
 /// One machine of a prover. It is a single future with a task for each job, so thousands fit in a process.
 #[must_use]
@@ -82,8 +87,14 @@ impl Daemon {
         // A refusal ends the upkeep as a shutdown would, since the leases are still worth finishing.
         let keep_up = async {
             let refusal = shutdown.run_until_cancelled(upkeep.run()).await;
+            // An offer that the market makes before it hears of the stop is still taken, or it would be a miss.
+            let is_in_service = refusal.is_none() && upkeep.has_had_name();
+            let mut retire = pin!(upkeep.retire());
+            let has_retired = is_in_service && timeout(GRACE, &mut retire).await.is_ok();
             draining.cancel();
-            upkeep.retire().await;
+            if !has_retired {
+                retire.await;
+            }
             Ok(refusal)
         };
         let risk_policy = caution.map(RiskPolicy::new);

@@ -1,7 +1,7 @@
 //! Large inputs on disk, so that a daemon that is restarted under a lease need not fetch them again.
 //!
 //! A file is named for its job and its digest, so false inputs never take the place of true ones.
-//! Guest programs are in a subfolder, each under its digest.
+//! Guest programs are in a subfolder, each under its digest. One more file has the jobs that the machine has failed.
 //!
 //! The cache matters only if the daemon is restarted, so a disk that fails or stalls is no reason to stand
 //! idle. Every use of the disk goes through [`InputCache::on_disk`], which bounds the wait.
@@ -21,6 +21,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::timeout;
 
 const PROGRAMS: &str = "programs";
+const FAILURES: &str = "failures";
 /// A sound disk syncs the largest inputs in this time. Slower work goes on, with nobody waiting for it.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -123,6 +124,22 @@ impl InputCache {
         self.on_disk(read).await?.filter(|program| program.blob() == name)
     }
 
+    pub(crate) async fn put_failures(&self, text: String) {
+        let write = move |folder: &Path| match folder.join(FAILURES) {
+            path if !text.is_empty() => {
+                durable::create_folder(folder)?;
+                durable::replace(&path, text.as_bytes())
+            }
+            path if path.exists() => fs::remove_file(path),
+            _ => Ok(()),
+        };
+        self.on_disk(write).await;
+    }
+
+    pub(crate) async fn get_failures(&self) -> Option<String> {
+        self.on_disk(|folder| Ok(fs::read_to_string(folder.join(FAILURES)).ok())).await?
+    }
+
     fn program_path(&self, name: Blob) -> PathBuf {
         self.folder.join(PROGRAMS).join(name.digest.to_string())
     }
@@ -178,7 +195,7 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
         .flatten()
         .flatten()
         .map(|file| file.path())
-        .filter(|path| !path.ends_with(PROGRAMS))
+        .filter(|path| !path.ends_with(PROGRAMS) && !path.ends_with(FAILURES))
         .collect()
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use coppice_proof::{Blob, GuestProgram, ProgramCache};
 use parking_lot::Mutex;
@@ -11,9 +12,22 @@ pub(crate) struct Programs {
     cache: Mutex<ProgramCache>,
     /// A lock for each program that is being fetched. One rollup's download holds up no other's.
     downloads: Mutex<BTreeMap<Blob, Weak<tokio::sync::Mutex<()>>>>,
+    /// The size of the largest program that this run has downloaded, and the time that it took.
+    largest_download: Mutex<Option<(u64, Duration)>>,
 }
 
 impl Programs {
+    pub(crate) fn note_download(&self, name: Blob, took: Duration) {
+        let largest = &mut *self.largest_download.lock();
+        *largest = Some((name.size, took)).max(*largest);
+    }
+
+    /// How long the program with this `name` would take to download, if any download says.
+    pub(crate) fn download_time(&self, name: Blob) -> Option<Duration> {
+        let (size, took) = (*self.largest_download.lock())?;
+        Some(took.mul_f64(name.size as f64 / size.max(1) as f64))
+    }
+
     pub(crate) fn cached(&self, name: Blob) -> Option<GuestProgram> {
         self.cache.lock().get(name)
     }

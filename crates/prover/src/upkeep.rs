@@ -65,6 +65,10 @@ impl Upkeep {
         self.doubt.notify_one();
     }
 
+    pub(crate) fn has_had_name(&self) -> bool {
+        self.had_name.load(Relaxed)
+    }
+
     /// Says that the balance has grown.
     pub(crate) fn earned(&self) {
         self.income.notify_one();

@@ -12,8 +12,8 @@ use coppice_market::{
 use coppice_proof::{Address, Digest, ProofId};
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
 use coppice_protocol::{
-    ApiError, Call, Enclosure, Errand, JobInputs, Notice, ProofUpload, PushedInputs, Reply,
-    SignedRequest, Wire, WorkReport, WorkUpdate, proto,
+    ApiError, BatchPiece, Call, Enclosure, Errand, JobInputs, Notice, ProofUpload, PushedInputs,
+    Reply, SignedRequest, Wire, WorkReport, WorkUpdate, proto,
 };
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
@@ -64,6 +64,9 @@ pub enum Lie {
     HidesStake,
     /// Turns down every call of this method for good.
     Refuses(&'static str),
+    /// Shows this each signed request that has a call of its own, with any batch's data. It drops those
+    /// that this picks, and says that the network is unavailable.
+    HoldsUp(fn(SignedRequest, Vec<u8>) -> bool),
 }
 
 /// How the prover's calls and inputs travel. Every lie is told on both roads.
@@ -227,6 +230,7 @@ fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
         | Lie::DragsInputs(_)
         | Lie::SwallowsAnnouncements(_)
         | Lie::HidesStake
+        | Lie::HoldsUp(_)
         | Lie::Refuses(_) => {}
     }
     update
@@ -274,6 +278,7 @@ async fn answer(
         (Lie::Refuses(refused), method) if method == refused => {
             Status::from(ApiError::not_found("such thing")).into_http()
         }
+        (Lie::HoldsUp(picks), "Send" | "SubmitBatch") => hold_up(picks, node, call).await,
         (_, "Work") => {
             let relay = |call: Request<_>| relay_work((lie, road), node.clone(), call.into_inner());
             Grpc::new(ProstCodec::default()).streaming(service_fn(relay), call).await
@@ -323,17 +328,51 @@ async fn answer(
         (Lie::FinalProof(bytes), "GetFinalProof" | "WatchFinality") => {
             spoil_proof(bytes, node, call).await
         }
-        (Lie::HidesStake, "GetAccount") => {
-            let relay = async |call: Request<_>| {
-                let account = AccountView::from_wire(stub().get_account(call).await?.into_inner());
-                let account =
-                    AccountView { stake: Amount::ZERO, ..account.expect("both ends are sound") };
-                Ok(Response::<proto::Account>::new(account.to_wire()))
-            };
-            Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await
-        }
+        (Lie::HidesStake, "GetAccount") => hide_stake(node, call).await,
         _ => pass_on(node, call).await,
     }
+}
+
+async fn hide_stake(node: Channel, call: http::Request<Body>) -> http::Response<Body> {
+    let relay = async |call: Request<_>| {
+        let account = CoordinatorClient::new(node.clone()).get_account(call).await?.into_inner();
+        let account = AccountView::from_wire(account).expect("both ends are sound");
+        Ok(Response::<proto::Account>::new(
+            AccountView { stake: Amount::ZERO, ..account }.to_wire(),
+        ))
+    };
+    Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await
+}
+
+async fn hold_up(
+    picks: fn(SignedRequest, Vec<u8>) -> bool,
+    node: Channel,
+    call: http::Request<Body>,
+) -> http::Response<Body> {
+    let stub_unless_picked = |request, data| match picks(request, data) {
+        true => Err(Status::unavailable("held up")),
+        false => Ok(CoordinatorClient::new(node.clone())),
+    };
+    if call.uri().path().ends_with("Send") {
+        let relay = async |call: Request<proto::SignedRequest>| {
+            let request = Wire::from_wire(call.get_ref().clone()).expect("both ends are sound");
+            stub_unless_picked(request, Vec::new())?.send(call).await
+        };
+        return Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await;
+    }
+    let relay = async |call: Request<Streaming<proto::BatchPiece>>| {
+        let pieces: Vec<_> = call.into_inner().try_collect().await?;
+        let (mut request, mut data) = (None, Vec::new());
+        for piece in pieces.clone() {
+            match Wire::from_wire(piece).expect("both ends are sound") {
+                BatchPiece::Request(signed) => request = Some(signed),
+                BatchPiece::Chunk(chunk) => data.extend(chunk),
+            }
+        }
+        let mut stub = stub_unless_picked(request.expect("both ends are sound"), data)?;
+        stub.submit_batch(stream::iter(pieces)).await
+    };
+    Grpc::new(ProstCodec::default()).client_streaming(service_fn(relay), call).await
 }
 
 /// Gives these `bytes` in place of a final proof, whether that is fetched or pushed.

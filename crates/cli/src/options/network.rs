@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Once;
 use std::time::Duration;
 
-use coppice_client::{Client, Roots};
+use coppice_client::{Builder, Client, Roots};
 use coppice_protocol::{NetworkId, RpcUrl};
 
 use super::keystore::usual_home;
@@ -32,8 +32,6 @@ pub(crate) struct NetworkOptions {
     #[arg(long, env = "COPPICE_TIMEOUT", value_name = "TIME", help_heading = "Network")]
     #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    #[arg(skip)]
-    resumed: Option<NetworkId>,
 }
 
 impl NetworkOptions {
@@ -48,11 +46,6 @@ impl NetworkOptions {
             self.rpc_url = urls.to_vec();
         }
         self.network = self.network.or(network);
-    }
-
-    /// See [`coppice_client::Builder::resuming`].
-    pub(crate) fn resume(&mut self, network: Option<NetworkId>) {
-        self.resumed = network;
     }
 
     pub(crate) fn urls(&self) -> Vec<String> {
@@ -74,18 +67,19 @@ impl NetworkOptions {
     pub(crate) fn client(&self) -> Outcome<Client> {
         static CHECK: Once = Once::new();
         CHECK.call_once(|| self.warn_if_dev_is_absent());
+        Ok(self.builder().build()?)
+    }
+
+    pub(crate) fn builder(&self) -> Builder {
         let mut builder = Client::builder(self.urls()).patience(self.timeout);
         builder = builder.anchors(self.notes_home().join("anchors"));
         if let Some(network) = self.network {
             builder = builder.network(network);
         }
-        if let Some(network) = self.resumed {
-            builder = builder.resuming(network);
-        }
         if let Some(roots) = &self.tls_roots {
             builder = builder.roots(roots.clone());
         }
-        Ok(builder.build()?)
+        builder
     }
 
     /// The command still waits, since `coppice dev` may be starting, but not in silence.

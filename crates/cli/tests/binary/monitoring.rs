@@ -8,6 +8,7 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use crate::network::Network;
+use crate::prover::{ONE_LONG_JOB, SHORT_LEASES, freeze_once_it_holds};
 use crate::user::{FAILED, Terminal, User, eventually};
 
 fn shipped(file: &str) -> PathBuf {
@@ -63,6 +64,24 @@ impl Prometheus {
 
 fn firing(alert: &str) -> String {
     format!(r#"ALERTS{{alertname=~"{alert}", alertstate="firing"}}"#)
+}
+
+#[test]
+fn a_slash_from_while_the_daemon_was_down_raises_the_alert() {
+    if !Prometheus::is_installed() {
+        return;
+    }
+    let (network, port) = (Network::with_rules(1, &SHORT_LEASES), PortBlock::reserve(1).unwrap());
+    let (owner, metrics) = (network.newcomer(), format!("127.0.0.1:{}", port.first()));
+    let run = format!("coppice prover run --stake 5000000 --metrics-listen {metrics}");
+    let (prover, prometheus) = (owner.start(&run), Prometheus::watch(&network, &metrics));
+    prometheus.await_series("coppice_prover_ready == 1");
+    owner.run(ONE_LONG_JOB);
+    freeze_once_it_holds(1, &prover, &owner);
+    drop(prover);
+    owner.start("coppice ledger follow default --from 0").read_until("slash for");
+    let _prover = owner.start(&format!("{run} --refuse demo"));
+    prometheus.await_series(&firing("CoppiceProverLosing"));
 }
 
 fn dashboard_queries() -> Vec<String> {

@@ -75,7 +75,8 @@ fn a_daemon_that_waits_at_its_start_heeds_a_signal() {
     network.nodes.clear();
     let mut prover = owner.start("coppice prover run --timeout 1s");
     eventually("its patience has run out", || prover.log().contains("still trying"));
-    assert_eq!(prover.stop(Signal::SIGTERM), Some(0));
+    assert_eq!(prover.stop(Signal::SIGTERM), Some(FAILED), "its last home may have been lost");
+    assert!(prover.log().contains("whether an earlier run has left leases"));
 }
 
 #[test]
@@ -94,6 +95,64 @@ fn a_restarted_daemon_finds_its_network_without_its_url_or_says_that_leases_may_
     let mut prover = owner.start(&format!("{run} --timeout 1s"));
     eventually("its patience has run out", || prover.log().contains("still trying"));
     assert_eq!(prover.stop(Signal::SIGTERM), Some(FAILED));
+}
+
+/// The home is as an earlier release leaves it, with notes of the members and none of the daemon's own.
+#[test]
+fn a_daemon_whose_url_is_down_finds_its_lease_by_the_notes_of_any_client() {
+    let mut network = Network::with_rules(3, &[HOPELESS]);
+    let owner = network.newcomer();
+    let run = format!("coppice prover run --stake 1000000 --rpc-url {}", network.urls[2]);
+    let first = owner.start(&run);
+    owner.run(ONE_LONG_JOB);
+    let lease = || owner.json("coppice prover status")["prover"]["assignments"][0].clone();
+    eventually("the prover holds a lease", || lease()["expires_at"].is_u64());
+    drop((first, network.nodes.pop()));
+    owner.run("rm -rf .coppice/last-networks");
+    let second = owner.start(&run);
+    eventually("it has its lease", || second.log().contains("took up a lease"));
+}
+
+#[test]
+fn a_daemon_stakes_only_on_the_network_that_its_url_names() {
+    let (mut first, second) = (Network::start(3), Network::start(1));
+    let (owner, url) = (first.newcomer(), first.urls[2].clone());
+    let on_second = format!("--rpc-url {}", second.urls[0]);
+    owner.run(&format!("coppice wallet faucet {on_second}"));
+    owner.run("coppice wallet new other && coppice wallet faucet --account other");
+    let run = |flags| owner.start(&format!("coppice prover run --rpc-url {url} {flags}"));
+    let mut daemon = run("--stake 1000000");
+    eventually("it is announced", || daemon.log().contains("announced"));
+    assert_eq!(daemon.stop(Signal::SIGTERM), Some(0));
+    first.nodes.pop();
+
+    let stranger = run("--stake 1000000 --account other --timeout 3s");
+    let daemon = run("--stake 2000000");
+    eventually("it works where it did", || daemon.log().contains("announced"));
+    assert_eq!(owner.json("coppice stake show")["stake"], 1_000_000);
+    eventually("the other account waits", || stranger.log().contains("still trying"));
+    assert_eq!(owner.json("coppice stake show --account other")["stake"], 0);
+    drop(stranger);
+
+    let place = |url: &str| url.trim_start_matches("https://").to_owned();
+    let _forwarder = forward(place(&url), place(&second.urls[0]));
+    let stake = |flags: &str| owner.json(&format!("coppice stake show {flags}"))["stake"].take();
+    eventually("it has followed its URL", || stake(&on_second) == 2_000_000);
+    assert_eq!(stake(&format!("--rpc-url {}", first.urls[0])), 1_000_000);
+}
+
+/// Passes connections on, for as long as the result is kept.
+fn forward(from: String, to: String) -> tokio::runtime::Runtime {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_io().build().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind(from)).unwrap();
+    runtime.spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = tokio::net::TcpStream::connect(&to).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    runtime
 }
 
 /// Makes a second of declared work into minutes of real hashing, so that no job gets finished.
@@ -124,12 +183,12 @@ fn a_lease_holds_its_bond_and_its_prover_until_a_second_signal() {
 }
 
 /// A lease lasts long enough to be seen on a loaded machine.
-const SHORT_LEASES: [(&str, u64); 4] =
+pub(crate) const SHORT_LEASES: [(&str, u64); 4] =
     [HOPELESS, ("speedup", 100), ("lease_allowance", 20_000), ("slash_delay", 500)];
 
 /// A daemon that runs gives a job back before expiry, and is slashed only if another proves it. So it
 /// runs only between looks, and however long a look takes, it is frozen when the leases are seen.
-fn freeze_once_it_holds(leases: usize, prover: &Terminal, owner: &User) {
+pub(crate) fn freeze_once_it_holds(leases: usize, prover: &Terminal, owner: &User) {
     eventually("the prover holds its leases", || {
         send(prover.id(), Signal::SIGCONT);
         std::thread::sleep(std::time::Duration::from_millis(300));

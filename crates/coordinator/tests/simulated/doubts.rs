@@ -154,6 +154,40 @@ async fn an_order_that_moves_only_part_of_the_money_back_ends_no_doubt() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_order_that_never_applies_undoes_no_order_under_its_own_nonce() {
+    let desk = Desk::new().await;
+    let stake = Instruction::Stake(Amount(500));
+    desk.signer.order(stake.clone()).await.unwrap();
+    let delayed = desk.cancel(&stake).await;
+    desk.cancel(&Instruction::Unbond(Amount(500))).await;
+    desk.twin.repeat_order(delayed).await.unwrap();
+    desk.signer.order(stake).await.unwrap();
+    let account = desk.signer.client().account(desk.signer.account()).await.unwrap();
+    assert_eq!(account.stake, Amount(1_000));
+}
+
+/// On a slow line the coordinators are asked at different moments, so no two name the same nonce.
+#[tokio::test(start_paused = true)]
+async fn an_account_that_never_stops_giving_orders_gets_its_batch_in() {
+    let desk = Desk::new().await;
+    let slow = Line::to(&desk.stage, Duration::ZERO).with_a_slow_way_up(Duration::from_micros(500));
+    let signer = Signer::new(slow.client(), desk.stage.operator.clone());
+    let (first, data) = (desk.nonce().await, Transactions::new([vec![1]]).unwrap());
+    let pay = async {
+        for nonce in first.. {
+            let instruction = Instruction::Transfer { to: desk.other.account(), amount: Amount(1) };
+            let order =
+                desk.stage.sign(&desk.stage.operator, Order { nonce, id: None, instruction });
+            desk.stage.nodes[desk.stage.leader()].writes.send(order).await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = pay => unreachable!(),
+        answer = signer.submit(first_batch(), &data, Default::default()) => assert_eq!(answer.map(drop), Ok(())),
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_repeat_of_an_offer_that_has_been_accepted_succeeds() {
     let desk = Desk::new().await;
     let to = desk.other.account();
@@ -231,22 +265,17 @@ async fn a_signed_batch_of_a_former_operator_is_refused_only_once_it_has_expired
 #[tokio::test(start_paused = true)]
 async fn a_client_with_one_url_finds_the_founders_again_while_that_one_is_down() {
     let (stage, notes) = (Stage::new(3, 0, |_| {}).await, tempfile::tempdir().unwrap());
-    let start = |down: &[usize], has_id: bool| {
+    let start = |down: &[usize]| {
         let line = Line::to(&stage, Duration::ZERO).without(down);
         let builder = Client::builder([member(0).rpc_url]).anchors(notes.path().into());
         let id = stage.nodes[0].genesis().id();
-        if has_id { builder.network(id) } else { builder.resuming(id) }
-            .dialer(std::sync::Arc::new(line))
-            .build()
-            .unwrap()
+        builder.network(id).dialer(std::sync::Arc::new(line)).build().unwrap()
     };
-    let nonce = start(&[], false).agreed_nonce(stage.operator.address()).await.unwrap();
-    for has_id in [true, false] {
-        assert_eq!(
-            start(&[0], has_id).agreed_nonce(stage.operator.address()).await.unwrap(),
-            nonce
-        );
-    }
+    let nonce = start(&[]).agreed_nonce(stage.operator.address()).await.unwrap();
+    assert_eq!(start(&[0]).agreed_nonce(stage.operator.address()).await.unwrap(), nonce);
+    let noted_at = |node| Client::builder([member(node).rpc_url]).anchors(notes.path().into());
+    assert_eq!(noted_at(0).noted_networks(), [stage.nodes[0].genesis().id()]);
+    assert_eq!(noted_at(7).noted_networks(), []);
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_client::Signer;
+use coppice_client::{Operator, Signer};
 use coppice_market::*;
-use coppice_proof::SystemName;
+use coppice_proof::{
+    Capabilities, Depth, GuestProgram, Settings, StandInSettings, SystemName, Work,
+};
 use coppice_protocol::{AttemptsQuery, Key, SignedRequest};
 use coppice_prover::{Caution, Config, Daemon, Executor, GaveUp, HonestExecutor, Job};
 use coppice_testbed::{Lie, Road, eventually};
@@ -17,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::daemon::{Line, stage_with_a_stake, submit_to};
-use crate::stage::{Stage, batch_of};
+use crate::stage::{Stage, batch_of, first_batch, transactions};
 
 /// 100 kB a second.
 const BYTE_TIME: Duration = Duration::from_micros(10);
@@ -29,6 +31,10 @@ struct Slow(HonestExecutor, Duration);
 impl Executor for Slow {
     fn systems(&self) -> Vec<SystemName> {
         self.0.systems()
+    }
+
+    fn capabilities(&self) -> Capabilities {
+        Capabilities::PROGRAMS
     }
 
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
@@ -195,4 +201,36 @@ async fn a_gateway_that_swallows_a_renewal_and_a_pass_costs_no_bond_on_a_new_dis
         line.with_a_liar(Lie::KeepsGiveBacks(&KEPT), Road::Calls)
     };
     Machine { first_line, ..ONE_SLOT }.wins_on_a_new_disk(LARGE_LEAF).await;
+}
+
+/// The program takes 40 s to fetch. The run that claims has fetched it, or has found it on its disk.
+#[tokio::test(start_paused = true)]
+async fn a_daemon_on_a_new_disk_has_the_time_to_fetch_its_program_again() {
+    let (stage, address) = stage_with_a_stake().await;
+    let (program, reads) = (GuestProgram::new(vec![7; 4_000_000].into()), &stage.nodes[0].reads);
+    let mut profile = StandInSettings::new(Work(1_000), Work(500)).profile(Depth::new(0).unwrap());
+    profile.settings = Settings::with_program(program.blob(), profile.settings.own()).unwrap();
+    let usual = reads.rollup(first_batch().rollup).await.unwrap().registration;
+    let terms = Registration { name: "heron".parse().unwrap(), profile, ..usual };
+    let signer = Signer::new(Line::to(&stage, Duration::ZERO).client(), stage.operator.clone());
+    let mut operator = Operator::register_with_program(signer, terms, &program).await.unwrap();
+
+    let disks = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let run = |disk: usize| ONE_SLOT.run(&stage, Line::to(&stage, BYTE_TIME), disks[disk].path());
+    for disk in [0, 1] {
+        let claimant = run(disk);
+        operator.submit(&transactions()).await.unwrap();
+        let Assignment { lease, .. } = eventually("a claim", async || {
+            let open = reads.prover(address).await.ok()?.assignments;
+            open.into_iter().find(|it| it.expires_at.is_some())
+        })
+        .await;
+        drop(claimant);
+        let _heir = run(disk + 1);
+        let outcome = eventually("its end", async || {
+            let page = reads.attempts(AttemptsQuery { job: lease.job, from: lease.attempt }).await;
+            Some(page.ok()?.ended.iter().find(|it| it.lease == lease)?.outcome)
+        });
+        assert_all_won(&[outcome.await]);
+    }
 }

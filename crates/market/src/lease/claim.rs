@@ -25,8 +25,8 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// The most extra time for so many `input_bytes`: two downloads on the slowest line that can
-    /// upload to a coordinator, which has 16 kB a second.
+    /// The most extra time for so many `input_bytes`, a leaf's program among them: two downloads on the
+    /// slowest line that can upload to a coordinator, which has 16 kB a second.
     pub fn most_extra_time(input_bytes: u64) -> Span {
         Span::seconds(input_bytes / 8_000)
     }

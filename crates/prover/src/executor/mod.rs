@@ -269,8 +269,9 @@ impl Job {
         {
             return Ok(program);
         }
-        let rollup = self.assignment.lease.job.batch.rollup;
+        let (rollup, began) = (self.assignment.lease.job.batch.rollup, Instant::now());
         let program = self.fetch(|| self.client.program(rollup, name)).await?;
+        self.programs.note_download(name, began.elapsed());
         if let Some(input_cache) = &self.input_cache {
             input_cache.put_program(program.clone()).await;
         }
@@ -386,6 +387,11 @@ impl Job {
     /// When its inputs were downloaded, for this offer or an earlier one.
     pub(crate) fn download(&self) -> Option<Range<Instant>> {
         self.arrival.borrow().as_ref()?.download.clone()
+    }
+
+    /// The size of its program, if it has one, and the time for a download if that is known.
+    pub(crate) fn program_download(&self) -> Option<(u64, Option<Duration>)> {
+        program_name(&self.assignment).map(|name| (name.size, self.programs.download_time(name)))
     }
 
     /// How long its inputs took, unless they had come before its offer.

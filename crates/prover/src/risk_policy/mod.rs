@@ -21,7 +21,7 @@ use coppice_market::{Amount, Assignment, Claim, FailureCause, LeaseId, LeaseOutc
 use coppice_proof::SystemName;
 use tokio::time::Instant;
 
-use self::failures::Failures;
+pub(crate) use self::failures::Failures;
 use self::link::Link;
 pub(crate) use self::link::longest_time;
 use self::memory::Memory;
@@ -63,7 +63,7 @@ pub(crate) struct RiskPolicy {
     speed: Speed,
     link: Link,
     memory: Memory,
-    failures: Failures,
+    pub(crate) failures: Failures,
     taken: BTreeMap<LeaseId, Taken>,
     /// The least bond that has been asked for.
     least_bond: Amount,
@@ -174,17 +174,20 @@ impl RiskPolicy {
         }
     }
 
-    /// The extra time in which a run that had lost the job's inputs could fetch them again.
+    /// The extra time in which a run that had lost the job's inputs and program could fetch them again.
     pub(crate) fn extra_time(&self, job: &Job) -> Span {
         let offer = job.assignment();
         if let Some(stated) = self.taken.get(&offer.lease).and_then(|taken| taken.extra_time) {
             return stated;
         }
         let download = job.download().map_or(Span::ZERO, |it| (it.end - it.start).into());
+        let (program_bytes, program_time) = program_download(job);
+        let download = download + program_time;
         if self.outlasts_a_restart(offer, Span::ZERO, download) {
             return Span::ZERO;
         }
-        download.scaled(2, 1).min(Claim::most_extra_time(offer.input_bytes.unwrap_or(0)))
+        let bytes = offer.input_bytes.unwrap_or(0).saturating_add(program_bytes);
+        download.scaled(2, 1).min(Claim::most_extra_time(bytes))
     }
 
     /// Settles the extra time for the job's claim.
@@ -207,7 +210,7 @@ impl RiskPolicy {
                 self.outlasts_a_restart(
                     job.assignment(),
                     self.extra_time(job),
-                    all.min(on_its_share).into(),
+                    Span::from(all.min(on_its_share)) + program_download(job).1,
                 )
             })
     }
@@ -315,6 +318,10 @@ impl RiskPolicy {
         match step {
             Step::Offered(assignment) | Step::Resumed(assignment) => {
                 let is_signed = assignment.expires_at.is_some();
+                // The job may have ended the earlier run, and may end this one before it can fail.
+                if is_signed {
+                    self.failures.failed(assignment, (now, now), true);
+                }
                 let (assignment, proving_since) = (assignment.clone(), Some(now));
                 let taken = Taken {
                     assignment,
@@ -365,6 +372,13 @@ impl RiskPolicy {
         }
         true
     }
+}
+
+/// The size of the job's program, and the time to fetch it. A run that has found its programs on its
+/// disk has not tried its line, and so allows for the slowest.
+fn program_download(job: &Job) -> (u64, Span) {
+    let (bytes, known) = job.program_download().unwrap_or_default();
+    (bytes, known.unwrap_or(Duration::MAX).min(longest_time(bytes)).into())
 }
 
 #[cfg(test)]

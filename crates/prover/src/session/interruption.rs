@@ -46,6 +46,7 @@ impl Session<'_> {
                 given_back += 1;
             }
         }
+        self.save_failures_at_a_stop().await;
         DaemonError::Interrupted { given_back, left_open: self.book.in_progress().count() }
     }
 }

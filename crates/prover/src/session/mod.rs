@@ -1,10 +1,12 @@
 //! The async shell around the [`Book`]: it feeds in what happens, and carries out what follows.
 
+mod earlier_failures;
 mod endings;
 mod inputs;
 mod interruption;
 mod notices;
 mod offers;
+mod requests;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_client::{Error, Signer, WorkStream};
 use coppice_market::{
-    Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Span, Tally,
+    Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Tally,
 };
 use coppice_protocol::{Notice, Welcome};
 use tokio::task::{AbortHandle, JoinSet};
@@ -25,13 +27,12 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use self::inputs::Kept;
-use self::notices::{ClaimingDelivery, Fallback, HeadStart};
+use self::notices::{ClaimingDelivery, HeadStart};
 use crate::book::{Action, Book};
 use crate::input_cache::InputCache;
 use crate::programs::Programs;
 use crate::promises::{Finding, Promises};
 use crate::pushed::Inbox;
-use crate::retry::until_answered;
 use crate::risk_policy::{Audit, RiskPolicy, Statement};
 use crate::upkeep::Upkeep;
 use crate::{DaemonError, DeclineReason, Executor, GaveUp, Job, Observer, Step};
@@ -52,6 +53,10 @@ enum Done {
     /// The report of a pass has been sent. If it was lost, the next pass makes another.
     PassReported,
     Objection(Result<(), Error>),
+    /// Set if a lease that an earlier run has failed is over.
+    EarlierEnding {
+        is_slashed: Option<bool>,
+    },
 }
 
 pub(crate) struct Session<'a> {
@@ -74,6 +79,7 @@ pub(crate) struct Session<'a> {
     audits: JoinSet<(Audit, Option<Statement>)>,
     /// Each gives a failed lease, if another machine proves its job.
     verdicts: JoinSet<Option<LeaseId>>,
+    saving: JoinSet<()>,
     /// Only proving is ever aborted. A request runs until it is answered, even if a notice has
     /// ended its lease, because cutting it off would save the coordinator nothing.
     tasks: JoinSet<(LeaseId, Done)>,
@@ -117,6 +123,7 @@ impl<'a> Session<'a> {
             looks: JoinSet::new(),
             audits: JoinSet::new(),
             verdicts: JoinSet::new(),
+            saving: JoinSet::new(),
             tasks: JoinSet::new(),
             proving: BTreeMap::new(),
             unclaimed: BTreeSet::new(),
@@ -139,9 +146,11 @@ impl<'a> Session<'a> {
         interrupted: &CancellationToken,
     ) -> Result<Option<DaemonError>, Error> {
         let mut unanswered = pin!(interruption::patience_after(draining));
+        self.recall_failures().await;
         // Until its welcome the book lacks the leases of an earlier run.
         while !(self.is_welcomed && self.book.is_drained() && self.promises.are_settled()) {
             self.audit();
+            self.save_failures();
             let look_at = self.promises.next_look(self.book.is_drained());
             let wake_at = self.rests_until();
             let (pushes, stale_at) = (self.work.pushes(), self.first_head_start_ends());
@@ -169,6 +178,7 @@ impl<'a> Session<'a> {
                         risk_policy.proved_by_another(lease);
                     }
                 }
+                Some(_) = self.saving.join_next() => {}
                 () = until(look_at) => {
                     let (signer, is_leaving) = (self.signer.clone(), self.book.is_drained());
                     self.looks.spawn(self.promises.look(signer, self.slots, is_leaving));
@@ -193,6 +203,7 @@ impl<'a> Session<'a> {
             self.act();
             self.work.working_on(self.book.in_progress().collect());
         }
+        self.save_failures_at_a_stop().await;
         if let Some(input_cache) = &self.input_cache {
             input_cache.keep_only(BTreeSet::new()).await;
         }
@@ -308,6 +319,11 @@ impl<'a> Session<'a> {
                 _ => {}
             },
             Done::PassReported | Done::Objection(Ok(())) => {}
+            Done::EarlierEnding { is_slashed } => {
+                if let (Some(risk_policy), Some(is_slashed)) = (&mut self.risk_policy, is_slashed) {
+                    risk_policy.failures.ended(lease, is_slashed);
+                }
+            }
             Done::Objection(Err(refusal)) => self.release(lease, Some(refusal)),
             Done::Claim(Ok(Some(expires_at))) => {
                 self.report(lease, Step::Leased { expires_at });
@@ -420,40 +436,6 @@ impl<'a> Session<'a> {
         });
         self.proving.insert(lease, (task, kept));
         self.yield_slots();
-    }
-
-    fn claim(&mut self, lease: LeaseId, extra_time: Span) {
-        if self.keep_back(lease, Fallback::Claim { extra_time }) {
-            return;
-        }
-        self.report(lease, Step::Claiming);
-        let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
-        let claim = Claim { extra_time: Some(extra_time), ..terms };
-        self.tasks.spawn(async move {
-            (lease, Done::Claim(until_answered(|| signer.claim(claim)).await))
-        });
-    }
-
-    fn deliver(&mut self, lease: LeaseId, proof: Bytes) {
-        if self.keep_back(lease, Fallback::Deliver(proof.clone())) {
-            return;
-        }
-        self.report(lease, Step::Delivering);
-        let (signer, sent) = (self.work.signer().clone(), Instant::now());
-        let terms = self.promises.terms(lease);
-        self.tasks.spawn(async move {
-            let answer = until_answered(|| endings::deliver(&signer, terms, proof.clone())).await;
-            (lease, Done::Delivery(answer, sent.elapsed()))
-        });
-    }
-
-    fn give_back(&mut self, lease: LeaseId, cause: FailureCause) {
-        self.report(lease, Step::GivingBack(cause));
-        let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
-        let objection = self.promises.objection(lease);
-        self.tasks.spawn(async move {
-            (lease, Done::GiveBack(endings::give_back(&signer, terms, cause, objection).await))
-        });
     }
 
     fn conclude(&mut self, lease: LeaseId, outcome: Option<LeaseOutcome>) {

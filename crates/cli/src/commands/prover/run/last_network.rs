@@ -1,26 +1,58 @@
-//! The network on which a daemon last worked with a set of URLs. Leases may be left there.
+//! Where a daemon may have left leases, for as long as its URLs do not say which network they serve.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::future::pending;
+use std::path::PathBuf;
 
-use coppice_proof::Digest;
+use coppice_client::Client;
+use coppice_proof::{Address, Digest};
 use coppice_protocol::{NetworkId, durable};
+use coppice_prover::until_answered;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
-/// The folder in a daemon's home that has a file for each set of URLs, with the network's id in it.
-pub(super) const NOTES: &str = "last-networks";
+use crate::options::NetworkOptions;
 
+/// The folder in a daemon's home that has a file for each account and set of URLs, with a network's id in it.
+const NOTES: &str = "last-networks";
+
+/// The network that an account's URLs have last named.
+#[derive(Clone)]
 pub(super) struct LastNetwork {
+    account: Address,
     path: PathBuf,
 }
 
 impl LastNetwork {
-    pub(super) fn at(home: &Path, mut urls: Vec<String>) -> Self {
+    pub(super) fn of(account: Address, options: &NetworkOptions) -> Self {
+        let mut urls = options.urls();
         urls.sort();
-        Self { path: home.join(NOTES).join(Digest::of_value("urls", &urls).to_string()) }
+        let name = Digest::of_value("urls", &(account, urls)).to_string();
+        Self { account, path: options.notes_home().join(NOTES).join(name) }
     }
 
-    pub(super) fn read(&self) -> Option<NetworkId> {
+    fn read(&self) -> Option<NetworkId> {
         fs::read_to_string(&self.path).ok()?.parse().ok()
+    }
+
+    /// Waits for a client of that network. An earlier release has left no note, nor has a run with other
+    /// URLs. Then it is any network that has had a member at these, if the account has work in hand there.
+    pub(super) async fn find(&self, options: &NetworkOptions) -> Client {
+        let noted = self.read();
+        let try_network = async |network| {
+            let client = options.builder().network(network).build().ok()?;
+            until_answered(|| client.genesis()).await.ok()?;
+            let bonded = until_answered(|| client.agreed_account(self.account, |it| it.bonded.0));
+            (noted.is_some() || bonded.await.ok()? > 0).then(|| client.clone())
+        };
+        let networks = noted.map_or_else(|| options.builder().noted_networks(), |it| vec![it]);
+        let mut tries = FuturesUnordered::from_iter(networks.into_iter().map(&try_network));
+        while let Some(found) = tries.next().await {
+            if let Some(client) = found {
+                return client;
+            }
+        }
+        pending().await
     }
 
     /// Writes on a thread of its own, so that a stalled disk holds up no lease.

@@ -3,31 +3,34 @@
 mod last_network;
 mod name;
 mod reporter;
+mod shift;
 
-use std::pin::pin;
+use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestExecutor, until_answered};
+use coppice_client::{Client, Error};
+use coppice_prover::until_answered;
+use futures::FutureExt;
 use serde_json::json;
-use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
+use tokio::time::sleep;
 
 use self::last_network::LastNetwork;
-use self::name::Name;
 use self::reporter::Reporter;
+use self::shift::{Shift, Stop};
 use super::settings::{FileOption, Settings, WorkOptions};
 use crate::failure::Outcome;
 use crate::metrics;
-use crate::options::SignerOptions;
+use crate::options::{NetworkOptions, SignerOptions};
 use crate::output::Output;
 use crate::runtime::StopSignals;
 
 /// How often to ask why there is no work: for a probe, and for the log alone.
 const WATCHED_INTERVAL: Duration = Duration::from_secs(2);
 const USUAL_INTERVAL: Duration = Duration::from_secs(20);
-/// The folder in a daemon's home for the inputs of its leases.
-const INPUTS: &str = "inputs";
+/// The URLs have this long to name their network, before the daemon looks for its leases without them.
+const WAIT_FOR_URLS: Duration = Duration::from_secs(1);
 /// With the first, a port for each of 64 daemons on one host.
 const SPARE_METRICS_PORTS: u16 = 63;
 
@@ -67,71 +70,90 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     // One config file serves every daemon of a host, so its port is only the first of several.
     let spare_ports = if work.metrics_listen.is_some() { 0 } else { SPARE_METRICS_PORTS };
     let settings = work.over(file.load(&signing.keystore)?);
-    let Settings { keystore, owner, rpc_url, network, stake, max_at_risk, .. } = &settings;
+    let Settings { keystore, owner, rpc_url, network, .. } = &settings;
     signing.network.fall_back_on(rpc_url, *network);
     let key = signing.keystore.unlock_at(&signing.keystore.path_or(keystore.as_deref())?)?;
-    let home = signing.network.notes_home();
-    let has_run_before = [last_network::NOTES, INPUTS].iter().any(|it| home.join(it).exists());
-    let last_network = LastNetwork::at(&home, signing.network.urls());
-    signing.network.resume(last_network.read());
-    let signer = signing.signer_with(key, *owner)?.with_conditions(settings.conditions()?);
-    let (account, client) = (signer.account(), signer.client().clone());
-    let (mut signals, slots) = (StopSignals::listen_as_daemon()?, settings.slots.unwrap_or(1));
-    let reporter = Arc::new(Reporter::default());
-    let start = async {
-        let genesis = until_answered(|| client.genesis()).await?;
-        last_network.note(genesis.id());
-        tokio::spawn(client.clone().follow_membership());
-        let catalog = until_answered(|| settings.catalog(&client)).await?;
-        Outcome::Ok(match settings.machine {
-            Some(machine) => (genesis, catalog, Name::given(account, machine)?),
-            None => (genesis, catalog, Name::at_start(&client, account, &home).await?),
-        })
-    };
-    let shutdown = CancellationToken::new();
-    let Some(started) = start_unless_signalled(start, &mut signals, &shutdown).await else {
-        if has_run_before {
-            return Err(DaemonError::Unanswered.into());
-        }
-        return sign_off("before the network answered", &reporter, output);
-    };
-    let (genesis, catalog, mut name) = started?;
+    let signer = signing.signer_with(key.clone(), *owner)?;
+    let (account, conditions) = (signer.account(), settings.conditions()?);
+    let (signals, reporter) = (StopSignals::listen_as_daemon()?, Arc::<Reporter>::default());
+    let (home, stop) = (signing.network.notes_home(), Stop::default());
     let interval = serve_metrics(&settings, spare_ports, &reporter).await?;
-
-    let systems = settings.systems(&catalog)?;
-    reporter.watch(&systems);
-    let executor = Arc::new(HonestExecutor::new(systems));
-    loop {
-        let (machine, network) = (name.machine, genesis.id());
-        let text = format!("Proving for {account} as {machine} on {}. Ctrl-C stops.", genesis.name);
-        let start =
-            json!({ "account": account, "machine": machine, "network": network, "slots": slots });
-        output.print_event(&start, text);
-        let signer = signer.clone().on_machine(machine);
-        let watch = reporter.keep_up(&client, signer.machine(), interval);
-        let inputs = format!("{INPUTS}/{network}/{account}-{machine}");
-        let daemon = Daemon::new(signer, executor.clone(), Config { slots, stake_target: *stake })
-            .with_caution(Caution { max_at_risk: *max_at_risk, paces: settings.paces.clone() })
-            .keeping_inputs_in(home.join(inputs))
-            .observed_by(reporter.clone());
-        let ended = tokio::select! {
-            ended = work_until_signalled(daemon, &mut signals, &shutdown) => ended?,
-            never = watch => match never {},
-        };
-        match ended {
-            Err(DaemonError::NameTaken)
-                if settings.machine.is_none() && !shutdown.is_cancelled() =>
-            {
-                tracing::warn!(%machine, "a daemon on a host like this one has taken the name");
-                tokio::select! {
-                    other = name.give_way(&client, account, &home) => name = other?,
-                    () = signals.next() => break,
-                }
-            }
-            ended => break ended?,
-        }
+    let shift = Shift { settings, account, key, conditions, home, reporter, interval, output };
+    tokio::select! {
+        ended = Box::pin(work_where_the_urls_lead(&shift, signer.client(), &signing.network, &stop)) => ended?,
+        never = heed(signals, &stop) => match never {},
     }
-    sign_off("with no lease open", &reporter, output)
+    let (earned, lost) = shift.reporter.summary();
+    let text = format!("Stopped with no lease open. This run earned {earned}, and lost {lost}.");
+    output.print_event(&json!({ "earned": earned, "lost": lost }), text);
+    Ok(())
+}
+
+/// While the URLs are silent it works on its last network, where leases may be running out. But the
+/// URLs may serve another network by now. So it stakes nothing until they answer, and then follows them.
+async fn work_where_the_urls_lead(
+    shift: &Shift,
+    client: &Client,
+    options: &NetworkOptions,
+    stop: &Stop,
+) -> Outcome {
+    let (last_network, stake) = (LastNetwork::of(shift.account, options), shift.settings.stake);
+    let named = async {
+        let network = until_answered(|| client.network()).await?;
+        last_network.clone().note(network);
+        Ok::<_, Error>(network)
+    };
+    let named = named.shared();
+    let guess = async {
+        sleep(WAIT_FOR_URLS).await;
+        tracing::warn!("no answer yet from {}", options.urls().join(", "));
+        last_network.find(options).await
+    };
+    let first = async {
+        tokio::select! {
+            biased;
+            _ = named.clone() => None,
+            guess = guess => Some(guess),
+        }
+    };
+    let Some(guess) = stop.allow(first).await? else {
+        return shift.work(client, stake, stop).await;
+    };
+
+    let (guessed, early) = (guess.network().await?, stop.with_own_shutdown());
+    tracing::warn!("working on the network {guessed} until a URL answers, and staking nothing");
+    let mut work = Box::pin(shift.work(&guess, None, &early));
+    let ended = tokio::select! {
+        ended = &mut work => ended,
+        named = named.clone() => {
+            if named == Ok(guessed) && stake.is_none() {
+                return work.await;
+            }
+            early.shutdown.cancel();
+            work.await
+        }
+    };
+    match ended {
+        // A refusal there says nothing of the network that the URLs serve.
+        Err(failure) if failure.code != name::IN_USE && !stop.shutdown.is_cancelled() => {
+            tracing::warn!("left the network {guessed}: {}", failure.message);
+        }
+        ended => ended?,
+    }
+    if stop.shutdown.is_cancelled() {
+        return Ok(());
+    }
+    let client = options.builder().network(stop.allow(named).await??).build()?;
+    shift.work(&client, stake, stop).await
+}
+
+async fn heed(mut signals: StopSignals, stop: &Stop) -> Infallible {
+    signals.next().await;
+    tracing::info!("finishing the leases in hand; signal again to stop sooner");
+    stop.shutdown.cancel();
+    signals.next().await;
+    stop.interrupted.cancel();
+    pending().await
 }
 
 /// Serves the metrics, if the `settings` name a port. Gives the interval at which to refresh the report.
@@ -144,49 +166,4 @@ async fn serve_metrics(
     let listener = metrics::listen(address, spare_ports).await?;
     tokio::spawn(coppice_telemetry::serve(listener, reporter.clone()));
     Ok(WATCHED_INTERVAL)
-}
-
-fn sign_off(how: &str, reporter: &Reporter, output: Output) -> Outcome {
-    let (earned, lost) = reporter.summary();
-    let text = format!("Stopped {how}. This run earned {earned}, and lost {lost}.");
-    output.print_event(&json!({ "earned": earned, "lost": lost }), text);
-    Ok(())
-}
-
-/// A signal leaves the `start` a little time, since an earlier run may have left leases to finish.
-async fn start_unless_signalled<T>(
-    start: impl Future<Output = T>,
-    signals: &mut StopSignals,
-    shutdown: &CancellationToken,
-) -> Option<T> {
-    let stop = async {
-        signals.next().await;
-        shutdown.cancel();
-        _ = timeout(Daemon::STOP_PATIENCE, signals.next()).await;
-    };
-    tokio::select! {
-        started = start => Some(started),
-        () = stop => None,
-    }
-}
-
-async fn work_until_signalled(
-    daemon: Daemon,
-    signals: &mut StopSignals,
-    shutdown: &CancellationToken,
-) -> Outcome<Result<(), DaemonError>> {
-    let interrupted = CancellationToken::new();
-    let mut daemon = pin!(daemon.interrupted_by(interrupted.clone()).run(shutdown.clone()));
-    loop {
-        tokio::select! {
-            ended = &mut daemon => return Ok(ended),
-            () = signals.next() => {}
-        }
-        if shutdown.is_cancelled() {
-            interrupted.cancel();
-        } else {
-            tracing::info!("finishing the leases in hand; signal again to stop sooner");
-            shutdown.cancel();
-        }
-    }
 }

@@ -21,6 +21,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::failure::{Failure, Outcome};
 
+/// The code of every failure to get or keep a name.
+pub(super) const IN_USE: &str = "machine_in_use";
 /// It leaves room for the hash and the number in a name's 32 bytes.
 const HOST_CHARACTERS: usize = 20;
 /// The folder in a daemon's home that has an empty file for each name that was taken from there.
@@ -45,7 +47,7 @@ impl Name {
                 "a daemon on this host already works for {account} as {machine}; give each its own \
                  name with --machine, or give none"
             );
-            Failure::bad_input("machine_in_use", advice)
+            Failure::bad_input(IN_USE, advice)
         })
     }
 
@@ -116,7 +118,7 @@ impl Name {
     /// A note that cannot be made costs only the wait for a silent lease.
     fn note(name: Option<Name>, account: Address, home: &Path) -> Outcome<Name> {
         let name = name.ok_or_else(|| {
-            Failure::bad_input("machine_in_use", "every default name is taken; use --machine")
+            Failure::bad_input(IN_USE, "every default name is taken; use --machine")
         })?;
         _ = fs::create_dir_all(home.join(NOTES));
         _ = File::create(note_path(home, account, name.machine));

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coppice_client::Client;
-use coppice_market::{Amount, LeaseId, LeaseOutcome, Outlook, ProverReport};
+use coppice_market::{Amount, LeaseId, LeaseOutcome, Outlook, ProverReport, Tally};
 use coppice_proof::{ProofSystem, Systems};
 use coppice_protocol::MachineQuery;
 use coppice_prover::{Observer, Step};
@@ -27,6 +27,8 @@ struct Counters {
     lost: Amount,
     /// What the market last said, unless it could not be reached.
     report: Option<ProverReport>,
+    /// The machine's totals in all its runs. They never fall, which Prometheus would take for a new start.
+    tally: Option<Tally>,
     is_holding_back: bool,
     /// Weak, since a backend's program ends when its system is dropped.
     systems: Vec<Weak<dyn ProofSystem>>,
@@ -122,7 +124,14 @@ impl Reporter {
                 tracing::info!(outlook = %report.outlook, "{}", report.explanation);
             }
             said = idle.map(|report| report.outlook);
-            self.0.lock().report = report;
+            let counters = &mut *self.0.lock();
+            if let Some(report) = &report {
+                let told = report.prover.as_ref().map(|it| it.tally).unwrap_or_default();
+                let tally = counters.tally.get_or_insert(told);
+                tally.rewards = tally.rewards.max(told.rewards);
+                tally.slashed = tally.slashed.max(told.slashed);
+            }
+            counters.report = report;
         }
     }
 
@@ -159,6 +168,18 @@ impl Monitored for Reporter {
         );
         scrape.counter("coppice_prover_earned", "Rewards in this run", counters.earned.0 as f64);
         scrape.counter("coppice_prover_lost", "Slashes in this run", counters.lost.0 as f64);
+        if let Some(Tally { rewards, slashed, .. }) = counters.tally {
+            scrape.counter(
+                "coppice_prover_rewards",
+                "The machine's rewards in all runs",
+                rewards.0 as f64,
+            );
+            scrape.counter(
+                "coppice_prover_slashed",
+                "The machine's slashes, also while it was down",
+                slashed.0 as f64,
+            );
+        }
         let Some(ProverReport { account, performance, .. }) = &counters.report else { return };
         scrape.gauge(
             "coppice_prover_balance",

@@ -8,7 +8,9 @@
 //! and it takes jobs of two rollups to bar a whole proof system. Without that evidence the machine only
 //! waits for it, briefly and seldom.
 
-use std::collections::BTreeMap;
+mod saved;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coppice_market::{Assignment, LeaseId};
@@ -31,7 +33,11 @@ const MOST_KINDS: usize = 1_024;
 const MOST_STRIKES: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Failures(BTreeMap<Kind, Record>);
+pub(crate) struct Failures {
+    records: BTreeMap<Kind, Record>,
+    /// Whether a strike has changed since the strikes were saved.
+    has_changed: bool,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Kind {
@@ -57,6 +63,8 @@ struct Record {
     used_at: Instant,
     /// When the last wait for a verdict began.
     waited_at: Option<Instant>,
+    /// When any bar ends, because the machine may have been mended. The next strike voids it.
+    retry_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -107,7 +115,8 @@ impl Record {
         let may_fit = offer.work < least && offer.work <= self.proved.max(Work(least.0 / 2));
         let bar =
             ((last.failed_at - first.failed_at) * BAR_FACTOR).clamp(SHORTEST_BAR, LONGEST_BAR);
-        strikes[1..].iter().any(seconds_first) && !may_fit && now < last.failed_at + bar
+        let is_over = now >= last.failed_at + bar || self.retry_at.is_some_and(|at| now >= at);
+        strikes[1..].iter().any(seconds_first) && !may_fit && !is_over
     }
 
     /// Whether the job's bond waits already, so that another try risks nothing.
@@ -118,7 +127,7 @@ impl Record {
 
 impl Failures {
     pub(super) fn rules_out(&self, offer: &Assignment, now: Instant) -> bool {
-        let records = || kinds_of(offer).filter_map(|kind| Some((kind, self.0.get(&kind)?)));
+        let records = || kinds_of(offer).filter_map(|kind| Some((kind, self.records.get(&kind)?)));
         records().any(|(kind, record)| record.bars(kind, offer, now, record.is_wary(now)))
             && !records().any(|(_, record)| record.has_bond_on(offer))
     }
@@ -127,7 +136,8 @@ impl Failures {
         for kind in kinds_of(job) {
             let record = self.record_mut(kind, now);
             record.proved = record.proved.max(job.work);
-            record.strikes.retain(|strike| strike.work > job.work);
+            let cleared = record.strikes.extract_if(.., |strike| strike.work <= job.work).count();
+            self.has_changed |= cleared > 0;
         }
     }
 
@@ -146,8 +156,10 @@ impl Failures {
             is_slashed: false,
             is_own_fault: false,
         };
+        self.has_changed = true;
         for kind in kinds_of(job) {
             let record = self.record_mut(kind, failed_at);
+            record.retry_at = None;
             let strikes = &mut record.strikes;
             strikes.retain(|earlier| earlier.lease.job != lease.job);
             if strikes.len() == MOST_STRIKES {
@@ -163,15 +175,32 @@ impl Failures {
     }
 
     pub(super) fn proved_by_another(&mut self, lease: LeaseId) {
-        for strike in self.0.values_mut().flat_map(|record| &mut record.strikes) {
+        self.has_changed = true;
+        for strike in self.records.values_mut().flat_map(|record| &mut record.strikes) {
             // A lease may just have been too short, until its slash shows otherwise.
             strike.is_own_fault |= strike.lease == lease && !strike.ran_out_of_time;
         }
     }
 
-    pub(super) fn ended(&mut self, lease: LeaseId, is_slashed: bool) {
-        for record in self.0.values_mut() {
+    /// Has each barred kind tried again soon. Call it at a clean stop, after which its owner may mend the machine.
+    pub(crate) fn shorten_bars(&mut self, now: Instant) {
+        for record in self.records.values_mut().filter(|it| !it.strikes.is_empty()) {
+            record.retry_at.get_or_insert(now + SHORTEST_BAR);
+            self.has_changed = true;
+        }
+    }
+
+    /// The failed leases whose endings are not known, the latest first.
+    pub(crate) fn unsettled(&self) -> Vec<LeaseId> {
+        let open = self.records.values().flat_map(|it| &it.strikes).filter(|it| !it.is_slashed);
+        let open = BTreeSet::from_iter(open.map(|it| (it.failed_at, it.lease)));
+        open.into_iter().rev().map(|(_, lease)| lease).collect()
+    }
+
+    pub(crate) fn ended(&mut self, lease: LeaseId, is_slashed: bool) {
+        for record in self.records.values_mut() {
             record.strikes.retain_mut(|strike| {
+                self.has_changed |= strike.lease == lease;
                 strike.is_slashed |= strike.lease == lease && is_slashed;
                 strike.is_own_fault |= strike.is_slashed;
                 strike.is_slashed || strike.lease != lease
@@ -180,14 +209,20 @@ impl Failures {
     }
 
     fn record_mut(&mut self, kind: Kind, now: Instant) -> &mut Record {
-        if self.0.len() >= MOST_KINDS && !self.0.contains_key(&kind) {
+        if self.records.len() >= MOST_KINDS && !self.records.contains_key(&kind) {
             let least_use =
-                self.0.iter().min_by_key(|(_, it)| (!it.strikes.is_empty(), it.used_at));
+                self.records.iter().min_by_key(|(_, it)| (!it.strikes.is_empty(), it.used_at));
             let least_use = *least_use.expect("the map is full").0;
-            self.0.remove(&least_use);
+            self.records.remove(&least_use);
         }
-        let new = Record { proved: Work(0), strikes: Vec::new(), used_at: now, waited_at: None };
-        let record = self.0.entry(kind).or_insert(new);
+        let new = Record {
+            proved: Work(0),
+            strikes: Vec::new(),
+            used_at: now,
+            waited_at: None,
+            retry_at: None,
+        };
+        let record = self.records.entry(kind).or_insert(new);
         record.used_at = now;
         record
     }

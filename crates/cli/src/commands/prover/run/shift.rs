@@ -1,0 +1,123 @@
+//! A daemon's work on one network.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_client::{Client, Signer};
+use coppice_market::{Amount, Conditions};
+use coppice_proof::Address;
+use coppice_protocol::Key;
+use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestExecutor, until_answered};
+use serde_json::json;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::name::Name;
+use super::reporter::Reporter;
+use crate::commands::prover::settings::Settings;
+use crate::failure::Outcome;
+use crate::output::Output;
+
+/// The folder in a daemon's home for the inputs of its leases.
+const INPUTS: &str = "inputs";
+
+/// The two steps of a stop: see [`Daemon::run`] and [`Daemon::interrupted_by`].
+#[derive(Default)]
+pub(super) struct Stop {
+    pub(super) shutdown: CancellationToken,
+    pub(super) interrupted: CancellationToken,
+}
+
+impl Stop {
+    /// One that follows this, and can also be begun by itself.
+    pub(super) fn with_own_shutdown(&self) -> Stop {
+        Stop { shutdown: self.shutdown.child_token(), interrupted: self.interrupted.clone() }
+    }
+
+    /// A stop leaves a `start` a little time. An earlier run may have left leases, even if this home is empty.
+    pub(super) async fn allow<T>(&self, start: impl Future<Output = T>) -> Result<T, DaemonError> {
+        let patience = async {
+            self.shutdown.cancelled().await;
+            _ = timeout(Daemon::STOP_PATIENCE, self.interrupted.cancelled()).await;
+        };
+        tokio::select! {
+            started = start => Ok(started),
+            () = patience => Err(DaemonError::Unanswered),
+        }
+    }
+}
+
+pub(super) struct Shift {
+    pub(super) settings: Settings,
+    pub(super) account: Address,
+    pub(super) key: Key,
+    pub(super) conditions: Conditions,
+    pub(super) home: PathBuf,
+    pub(super) reporter: Arc<Reporter>,
+    /// How often the report is refreshed.
+    pub(super) interval: Duration,
+    pub(super) output: Output,
+}
+
+impl Shift {
+    /// Succeeds only once it has been stopped, and has no lease open.
+    pub(super) async fn work(
+        &self,
+        client: &Client,
+        stake_target: Option<Amount>,
+        stop: &Stop,
+    ) -> Outcome {
+        let &Shift { ref settings, account, ref home, ref reporter, .. } = self;
+        let start = async {
+            let genesis = until_answered(|| client.genesis()).await?;
+            let following =
+                AbortOnDropHandle::new(tokio::spawn(client.clone().follow_membership()));
+            let catalog = until_answered(|| settings.catalog(client)).await?;
+            let name = match settings.machine {
+                Some(machine) => Name::given(account, machine)?,
+                None => Name::at_start(client, account, home).await?,
+            };
+            Outcome::Ok((genesis, catalog, name, following))
+        };
+        let (genesis, catalog, mut name, _following) = stop.allow(start).await??;
+
+        let systems = settings.systems(&catalog)?;
+        reporter.watch(&systems);
+        let (executor, slots) =
+            (Arc::new(HonestExecutor::new(systems)), settings.slots.unwrap_or(1));
+        let signer = Signer::with_hot_key(client.clone(), account, self.key.clone());
+        let signer = signer.with_conditions(self.conditions.clone());
+        let caution = Caution { max_at_risk: settings.max_at_risk, paces: settings.paces.clone() };
+        loop {
+            let (machine, network) = (name.machine, genesis.id());
+            let text =
+                format!("Proving for {account} as {machine} on {}. Ctrl-C stops.", genesis.name);
+            let start = json!({ "account": account, "machine": machine, "network": network, "slots": slots });
+            self.output.print_event(&start, text);
+            let signer = signer.clone().on_machine(machine);
+            let watch = reporter.keep_up(client, signer.machine(), self.interval);
+            let daemon = Daemon::new(signer, executor.clone(), Config { slots, stake_target })
+                .with_caution(caution.clone())
+                .keeping_inputs_in(home.join(format!("{INPUTS}/{network}/{account}-{machine}")))
+                .observed_by(reporter.clone())
+                .interrupted_by(stop.interrupted.clone());
+            let ended = tokio::select! {
+                ended = Box::pin(daemon.run(stop.shutdown.clone())) => ended,
+                never = watch => match never {},
+            };
+            if ended != Err(DaemonError::NameTaken)
+                || settings.machine.is_some()
+                || stop.shutdown.is_cancelled()
+            {
+                return Ok(ended?);
+            }
+            tracing::warn!(%machine, "a daemon on a host like this one has taken the name");
+            match stop.shutdown.run_until_cancelled(name.give_way(client, account, home)).await {
+                Some(other) => name = other?,
+                None => return Ok(()),
+            }
+        }
+    }
+}
