@@ -39,4 +39,4 @@ Following the guides also showed these:
 - A plan, a keystore, a password file, a private key and a coordinator's card were each refused with a byte order mark. A password is now tried without the mark and then with it, since 0.1.0 took the mark as part of the password.
 - A prover's page in the explorer was blank until its chart had read up to 20 pages in turn: 7.7 s on starved cores. The chart now follows.
 - The prover's guide changed the hot key with a flag, and left the revoked key in `prover.toml`.
-- A busy daemon that stops cleanly lets its unclaimed offers lapse. After three such stops, with jobs of 50 ms, its reliability was 76%. That is not fixed, and the guide says so.
+- A busy daemon that stops cleanly lets its unclaimed offers lapse. After three such stops, with jobs of 50 ms, its reliability was 76%. That was [fixed later](bugs/clean-stop-lapses-offers.md).

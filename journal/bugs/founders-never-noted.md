@@ -19,5 +19,4 @@ To save every URL in `prover.toml` would have mended only the daemon, and only n
 **Test.** `a_client_with_one_url_finds_the_founders_again_while_that_one_is_down`.
 `a_restarted_daemon_finds_its_network_without_its_url_or_says_that_leases_may_be_left`.
 
-**Open.** An independent model, testing the daemon's note of its last network, found two gaps, each in 2 runs of 2. No earlier release wrote that note (`one_url_after_upgrade`).
-And it is kept by URLs alone, so another account's daemon follows it (`daemon_wrong_network`). Release 0.2.0 did not have the second fault.
+That note had [two gaps of its own](daemon-guesses-its-network.md).

@@ -6,7 +6,8 @@
 
 **Fix.** A session ends only after its welcome. If none comes within 20 s of the signal, it fails and says so. A signal during the start leaves that 20 s to finish, and then drains.
 At first it left 5 s, and then exited with 0. An independent model, testing the fix, paused all coordinators for 7 s and lost the bond.
-An unanswered start now exits with 1, unless the daemon's home shows no earlier run.
+An unanswered start now exits with 1. At first an empty home was excused, but a container loses its home at each restart.
+`a_daemon_that_waits_at_its_start_heeds_a_signal` asserted that 0, and now asserts 1 and the reason.
 
 **Cost.** A daemon that has never reached the network takes up to 20 s to stop. A second signal ends that.
 

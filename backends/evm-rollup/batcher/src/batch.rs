@@ -41,9 +41,7 @@ impl Shape {
         let (blocks, tree) = self.cut(waiting);
         Some(match NonZeroU64::new(blocks.div_ceil(tree.leaves().into()) / 2) {
             Some(blocks_per_leaf) => Self { blocks_per_leaf, ..self },
-            None => {
-                Self { tree: Tree::new(tree.leaves() / 2).ok()?, blocks_per_leaf: NonZeroU64::MIN }
-            }
+            None => Self { tree: Tree::new(tree.leaves() / 2)?, blocks_per_leaf: NonZeroU64::MIN },
         })
     }
 }

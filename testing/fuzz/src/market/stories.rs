@@ -132,7 +132,10 @@ impl Stories {
         let offer = &self.open[&lease];
         let is_delivered = match command {
             Command::Claim(claim) => {
-                let most = Claim::most_extra_time(offer.input_bytes.unwrap_or(0));
+                let program = offer.task.profile.settings.program();
+                let program = program.filter(|_| lease.job.position.is_leaf());
+                let bytes = offer.input_bytes.unwrap_or(0) + program.map_or(0, |it| it.size);
+                let most = Claim::most_extra_time(bytes);
                 return claim.request.extra_time.unwrap_or_default().min(most);
             }
             Command::Deliver(vetted) => is_claim_of(offer, &vetted.signed.request),

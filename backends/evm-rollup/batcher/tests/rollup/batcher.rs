@@ -106,18 +106,22 @@ fn a_batch_that_its_operator_abandons_is_submitted_again_with_its_witnesses() {
 fn blocks_that_overfill_a_leaf_are_cut_again_up_to_one_that_fits_in_none() {
     let (anvil, network) = (Anvil::start(), Network::start());
     let mut traffic = Traffic::start(anvil.node.clone()).unwrap();
-    for transactions in [9, 9, 9, 9, 9, 9, 40] {
+    // The rollup starts after block 3, which deploys the token.
+    for transactions in [100, 8, 8, 8, 8, 8, 8, 40] {
         traffic.block(transactions).unwrap();
     }
-    let cycles = anvil.leaf(3..=3).blocks[0].len() * 3 / 2;
-    let mut batcher =
-        network.batcher_with_leaves_of(cycles, &anvil, "--blocks-per-leaf 4 --max-wait 0s");
-    for (batch, blocks) in [(0, "2 to 5"), (1, "6 to 7")] {
+    let cycles = anvil.leaf(4..=4).blocks[0].len() * 3 / 2;
+    let mut batcher = network.batcher_with_leaves_of(
+        cycles,
+        &anvil,
+        "--start-block 3 --blocks-per-leaf 4 --max-wait 0s",
+    );
+    for (batch, blocks) in [(0, "4 to 7"), (1, "8 to 9")] {
         let line = batcher.wait_for_any(&["is submitted", "trying again"]);
         assert!(
             line.starts_with(&format!("heron/{batch} is submitted: blocks {blocks}")),
             "{line}"
         );
     }
-    batcher.wait_for("heron/1 is verified up to block 7");
+    batcher.wait_for("heron/1 is verified up to block 9");
 }
