@@ -56,7 +56,12 @@ fn complaints(source: &str) -> Vec<String> {
     if lines > MOST_LINES {
         complaints.push(format!("{lines} lines is over {MOST_LINES}; split it by concept"));
     }
+    let mut is_limit = false;
     for (number, line) in (1..).zip(source.lines().map(str::trim)) {
+        is_limit = line.starts_with(['/', '#']) && (is_limit || line.contains("A limit"));
+        if is_limit && line.starts_with("#[should_panic") {
+            complaints.push(format!("line {number}: mark an expected failure as a known issue"));
+        }
         let attribute = line.strip_prefix("#[").or_else(|| line.strip_prefix("#!["));
         if attribute.is_some_and(|text| SWITCHES.iter().any(|switch| text.starts_with(switch))) {
             complaints.push(format!("line {number}: `{line}` hides a problem; fix or delete it"));
@@ -73,6 +78,14 @@ mod tests {
     fn a_file_may_reach_the_limit_but_not_pass_it() {
         assert!(complaints(&"line\n".repeat(MOST_LINES)).is_empty());
         assert_eq!(complaints(&"line\n".repeat(MOST_LINES + 1)).len(), 1);
+    }
+
+    #[test]
+    fn an_expected_failure_cannot_hide_as_a_limit() {
+        assert_eq!(
+            complaints("// A limit: none.\n#[test]\n#[should_panic]\nfn fails() {}").len(),
+            1
+        );
     }
 
     #[test]

@@ -248,7 +248,7 @@ fn a_censor_is_replaced_in_the_end_though_it_makes_its_own_link_seem_too_slow_fo
     }
 }
 
-// A limit: no link here can carry the command in time, so no other leader would log it either.
+// Known issue: a limit, since no link here can carry the command in time, so no other leader would log it either.
 #[test]
 #[should_panic(expected = "still censors")]
 fn a_censor_is_replaced_though_its_link_seems_too_slow_for_the_command() {

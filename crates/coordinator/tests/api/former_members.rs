@@ -184,7 +184,7 @@ async fn a_client_finds_the_members_in_its_notes_though_all_that_it_was_given_ar
     Ok(())
 }
 
-/// A limit: to a client that can ask nobody else, and has never seen more, it looks like a network
+/// Known issue: a limit, since to a client that can ask nobody else, and has never seen more, it looks like a network
 /// that never grew. See `journal/bugs/former-majority.md`.
 #[tokio::test]
 #[should_panic(expected = "the founder alone was believed")]

@@ -71,7 +71,7 @@ async fn what_is_refused_as_a_draft_is_refused_when_it_is_signed() -> Result<()>
     Ok(())
 }
 
-/// A limit: nothing tells this from the owner's own second try. See `journal/bugs/refused-then-applied.md`.
+/// Known issue: a limit, since nothing tells this from the owner's own second try. See `journal/bugs/refused-then-applied.md`.
 #[tokio::test]
 #[should_panic(expected = "the refused order has applied")]
 async fn a_refused_order_with_no_expiry_cannot_be_sent_again_by_somebody_else() {

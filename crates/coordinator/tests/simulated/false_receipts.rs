@@ -110,7 +110,7 @@ async fn a_staller_is_slashed_though_it_signs_for_a_coordinator_that_lies_while_
     assert_that_a_staller_is_slashed(Occasion::Newcomer, Some(Evidence::FromTheStaller)).await;
 }
 
-// A limit: the others see the same if the liar is honest and short of space, and node 1 has lost a valid proof.
+// Known issue: a limit, since the others see the same if the liar is honest and short of space, and node 1 has lost a valid proof.
 // It also shows that the receipts above are well formed.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "one coordinator's word saved a bond")]

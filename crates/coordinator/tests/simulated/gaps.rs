@@ -56,7 +56,7 @@ async fn a_proof_is_not_slashed_if_its_first_holder_loses_its_disk_before_the_se
     }
 }
 
-// A limit: no node can tell this from the run above in which the first tells nobody.
+// Known issue: a limit, since no node can tell this from the run above in which the first tells nobody.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a withheld proof cost no bond")]
 async fn a_proof_that_one_node_has_costs_its_bond_though_another_has_lost_its_disk() {
@@ -71,7 +71,7 @@ async fn a_proof_is_not_slashed_if_it_never_was_in_two_places_and_its_last_holde
     assert!(!is_slashed_soon(&stage, &held).await, "a punctual proof was slashed");
 }
 
-// A limit: no node can tell this from a staller's lease.
+// Known issue: a limit, since no node can tell this from a staller's lease.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a punctual proof was slashed")]
 async fn a_proof_is_not_slashed_if_each_of_its_holders_fails_before_it_can_tell_anybody() {
@@ -298,7 +298,7 @@ async fn junk_that_was_checked_and_never_stored_saves_no_bond_though_all_reboot(
     assert!(is_junk_slashed_on_a_disk_without_space_for_it(1, SLOW_CHECK).await);
 }
 
-// A limit: no byte of the second piece is left, so a valid proof would leave just the same.
+// Known issue: a limit, since no byte of the second piece is left, so a valid proof would leave just the same.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "junk saved a bond")]
 async fn junk_that_was_neither_checked_nor_stored_saves_no_bond_though_all_reboot() {

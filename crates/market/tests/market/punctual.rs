@@ -75,7 +75,7 @@ fn neither_a_minority_s_receipts_nor_a_different_request_at_each_coordinator_sav
     assert!(is_slashed(&world, &ada) && is_slashed(&world, &ben));
 }
 
-// A limit: the market sees just the same when the one that is down had the proof too, so that a majority did.
+// Known issue: a limit, since the market sees just the same when the one that is down had the proof too, so that a majority did.
 #[test]
 #[should_panic(expected = "a withheld proof cost no bond")]
 fn a_proof_that_only_a_minority_had_costs_its_bond_while_a_coordinator_is_down() {
