@@ -2,6 +2,7 @@
 
 import { read } from './lib/api.js';
 import { h, patch } from './lib/dom.js';
+import { forgetEra } from './lib/era.js';
 import { timeOfDay } from './lib/format.js';
 import { explorerOf, searchFor } from './lib/links.js';
 
@@ -64,5 +65,9 @@ function outage(failure) {
     heardAt ? ` This is how things stood at ${timeOfDay(heardAt)}.` : '',
     ' The page will carry on by itself',
     others.length ? [', or try ', others.map((url, i) => [i ? ', ' : '', h('a', { href: url + location.hash }, url.host)])] : '',
-    '.');
+    '.',
+    failure.isOutdated ? [
+      ' It has other members than this browser last saw, so it may be behind, or restored from a backup. Only if the coordinators have announced a rollback: ',
+      h('button.button', { onclick: forgetEra }, 'Accept the rollback'),
+    ] : '');
 }

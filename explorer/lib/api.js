@@ -1,14 +1,16 @@
 // The coordinator's JSON reads, as docs/api/http.md describes them.
 
+import { inLatestEra } from './era.js';
+
 /** A stream speaks every second, so this much silence is a dead line. */
 const SILENCE_MS = 5000;
 const PATIENCE_MS = 10000;
 
 /** An error in the API's own terms. */
 export class Failure extends Error {
-  constructor({ code, message, retryable }) {
+  constructor({ code, message, retryable, isOutdated }) {
     super(message);
-    Object.assign(this, { code, retryable });
+    Object.assign(this, { code, retryable, isOutdated });
   }
 
   static unreachable() {
@@ -31,11 +33,11 @@ export function urlOf(path, fields = {}) {
 }
 
 async function request(path, fields, signal) {
-  const response = await orUnreachable(fetch(urlOf(path, fields), { signal }));
+  const { response, isOutdated } = await inLatestEra(path, headers => orUnreachable(fetch(urlOf(path, fields), { signal, headers })));
   if (response.ok) return response;
   // A proxy in front of a coordinator that is down answers in its own words.
   const { error } = await orUnreachable(response.json());
-  throw error ? new Failure(error) : Failure.unreachable();
+  throw error ? new Failure({ ...error, isOutdated }) : Failure.unreachable();
 }
 
 export async function read(path, fields) {

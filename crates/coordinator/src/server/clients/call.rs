@@ -6,7 +6,6 @@ use axum::Router;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use coppice_admission::http::{Handler, Intake, Outbox, PREFIX_BYTES, SMALL_MESSAGE_BYTES};
 use coppice_admission::{Class, Role, Visitor};
-use coppice_protocol::era_header;
 use coppice_protocol::proto::coordinator_server::CoordinatorServer;
 use coppice_protocol::{ApiError, MAX_ERRAND_PROOF_BYTES, SignedRequest};
 use hyper::body::Incoming;
@@ -44,7 +43,7 @@ impl Handler for Port {
     async fn grpc(&self, outbox: Arc<Outbox>, request: Request<Incoming>) -> Response<Body> {
         let service = Service::new(self.node.clone(), outbox);
         let refuse = |error| Status::from(error).into_http();
-        name_era(&service, route(service.clone(), request).await.unwrap_or_else(refuse))
+        service.name_era(route(service.clone(), request).await.unwrap_or_else(refuse))
     }
 
     async fn web(&self, outbox: Arc<Outbox>, mut request: Request<Body>) -> Response<Body> {
@@ -54,20 +53,12 @@ impl Handler for Port {
     }
 }
 
-fn name_era(service: &Service, mut response: Response<Body>) -> Response<Body> {
-    let era = service.node.present_era().to_string();
-    let value = era.try_into().expect("digests are fit for a header");
-    response.headers_mut().insert(era_header::NAME, value);
-    response
-}
-
 async fn route(
     service: Arc<Service>,
     request: Request<Incoming>,
 ) -> Result<Response<Body>, ApiError> {
     let (head, body) = request.into_parts();
-    let demand = head.headers.get(era_header::NAME);
-    service.node.check_era(demand.map(|it| it.to_str().unwrap_or_default()))?;
+    service.check_era(&head.headers)?;
     let (rules, visitor) = (*service.node.core.replica.call_limits.lock(), service.visitor.clone());
     let largest = coppice_protocol::max_request_bytes(rules.max_proof_bytes);
     let (limit, intake) = match head.uri.path().rsplit('/').next() {

@@ -1,5 +1,6 @@
 //! The public gRPC service: a node's gateway, with each call charged to its connection.
 
+mod first_release;
 mod methods;
 mod read_costs;
 mod work;
@@ -8,7 +9,8 @@ use std::sync::Arc;
 
 use coppice_market::Receipt;
 use coppice_proof::Address;
-use coppice_protocol::{ApiError, SignedRequest};
+use coppice_protocol::{ApiError, SignedRequest, era_header};
+use hyper::{HeaderMap, Response};
 
 use crate::Node;
 use coppice_admission::http::Outbox;
@@ -28,6 +30,20 @@ pub(super) struct Service {
 impl Service {
     pub(super) fn new(node: Arc<Node>, outbox: Arc<Outbox>) -> Arc<Service> {
         Arc::new(Service { node, visitor: outbox.visitor.clone(), outbox })
+    }
+
+    /// Refuses a call whose `headers` demand an era that this node lacks.
+    pub(super) fn check_era(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+        let demand = headers.get(era_header::NAME);
+        self.node.check_era(demand.map(|it| it.to_str().unwrap_or_default()))
+    }
+
+    /// Adds this node's era to a `response` that has been made.
+    pub(super) fn name_era<Body>(&self, mut response: Response<Body>) -> Response<Body> {
+        let era = self.node.present_era().to_string();
+        let value = era.try_into().expect("digests are fit for a header");
+        response.headers_mut().insert(era_header::NAME, value);
+        response
     }
 
     /// Makes a stranger a regular, if the market is waiting for its `request`.

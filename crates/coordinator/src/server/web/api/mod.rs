@@ -8,22 +8,26 @@ mod call;
 mod events;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use axum::extract::Request;
 use axum::http::StatusCode;
+use axum::http::header::ACCESS_CONTROL_EXPOSE_HEADERS;
 use axum::http::header::{ACCESS_CONTROL_ALLOW_HEADERS, X_CONTENT_TYPE_OPTIONS};
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, CONTENT_DISPOSITION};
-use axum::middleware::map_response;
+use axum::middleware::{Next, from_fn, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
-use coppice_protocol::json;
+use axum::{Extension, Json, Router};
 use coppice_protocol::proto::FinalProof;
+use coppice_protocol::{era_header, json};
 use prost_reflect::MethodDescriptor;
 
 use self::Form::{Events, Messages, Object, ProofFile};
 use self::call::Call;
 use self::events::Cursor;
 use super::failure::{Failure, json_line};
+use crate::server::service::Service;
 
 /// The path, the method and the form of each read. A name in braces is a field of the method's
 /// request, and any other field may be given in the query string.
@@ -80,7 +84,7 @@ pub(super) fn routes() -> Router {
         let method = json::method(name).expect("every read is a method of the schema");
         routes = routes.route(path, get(move |call| answer(method, form, call)).options(preflight));
     }
-    routes.route_layer(map_response(label))
+    routes.route_layer(from_fn(name_era)).route_layer(map_response(label))
 }
 
 async fn answer(method: MethodDescriptor, form: Form, call: Call) -> Result<Response, Failure> {
@@ -97,6 +101,10 @@ async fn answer(method: MethodDescriptor, form: Form, call: Call) -> Result<Resp
     })
 }
 
+async fn name_era(service: Extension<Arc<Service>>, request: Request, next: Next) -> Response {
+    service.name_era(next.run(request).await)
+}
+
 /// A browser asks before it lets another site's page send a header such as `Last-Event-ID`.
 async fn preflight() -> impl IntoResponse {
     (StatusCode::NO_CONTENT, [(ACCESS_CONTROL_ALLOW_HEADERS, "*")])
@@ -106,6 +114,7 @@ async fn preflight() -> impl IntoResponse {
 async fn label(response: Response) -> impl IntoResponse {
     let labels = [
         (ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
+        (ACCESS_CONTROL_EXPOSE_HEADERS, era_header::NAME),
         (CACHE_CONTROL, "no-store"),
         (X_CONTENT_TYPE_OPTIONS, "nosniff"),
     ];
