@@ -60,9 +60,35 @@ export function orphanedBy(sequence, newestFirst) {
   }
 }
 
-/** The API has no index of rewinds, so only so many later batches are searched for one. It is one page. */
-const REWIND_REACH = 50;
+/** The most batches in one of the API's pages. */
+const PAGE = 50;
+/** So many pages are searched in one call, so that a long history holds up no drawing. */
+const PAGES_PER_SEARCH = 10;
 
-/** The batches just after the one numbered `sequence`, newest first. */
-export const successorsOf = async ({ rollup, sequence }) =>
-  (await read('batches/{rollup}', { rollup, before: Number(sequence) + 1 + REWIND_REACH, limit: REWIND_REACH })).batches;
+/**
+ * Gives a function that searches on among the batches after the one numbered `sequence`, since the API has no index of rewinds.
+ * It returns those that rewind, newest first, and the first batch that it has yet to search, if any. A final batch is read only once.
+ */
+export function rewindsAfter({ rollup, sequence }) {
+  const rewinds = new Map();
+  let [next, firstOpen] = [Number(sequence) + 1, null];
+  const found = unsearched => ({ rewinds: [...rewinds].sort(([a], [b]) => b - a).map(([, status]) => status), unsearched });
+  return async () => {
+    for (let page = 0; page < PAGES_PER_SEARCH; page++) {
+      const { batches } = await read('batches/{rollup}', { rollup, before: next + PAGE, limit: PAGE });
+      const fresh = batches.filter(status => Number(status.record.admission.batch.sequence) >= next).reverse();
+      for (const status of fresh) {
+        if (status.record.admission.rewind) rewinds.set(next, status);
+        else rewinds.delete(next);
+        if (!status.record.finality) firstOpen ??= next;
+        next++;
+      }
+      if (fresh.length === PAGE) continue;
+      // An open batch may be abandoned, and its rewind with it.
+      for (const number of rewinds.keys()) if (number >= next) rewinds.delete(number);
+      [next, firstOpen] = [firstOpen ?? next, null];
+      return found(null);
+    }
+    return found(next);
+  };
+}

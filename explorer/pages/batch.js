@@ -1,11 +1,11 @@
 // One batch: its tree filling in, its countdown, what held it up, and its proof.
 
-import { Failure, follow, read, urlOf } from '../lib/api.js';
-import { assess, orphanedBy, successorsOf } from '../lib/batches.js';
+import { Failure, follow, pause, read, urlOf } from '../lib/api.js';
+import { assess, orphanedBy, rewindsAfter } from '../lib/batches.js';
 import { h } from '../lib/dom.js';
 import { clock, count, jobName, length, moment, money, plural, size, timeOfDay, variant } from '../lib/format.js';
 import { to } from '../lib/links.js';
-import { BATCH_STATES, ORPHANED, toneOf } from '../parts/batches.js';
+import { BATCH_STATES, ORPHANED, searchNote, toneOf } from '../parts/batches.js';
 import { facts, heading, link, meter } from '../parts/layout.js';
 import { badge } from '../parts/marks.js';
 import { batchLink, batchName, hex, trailTo } from '../parts/names.js';
@@ -15,8 +15,9 @@ import { criticalPath, incidents, legend, timeSplit } from '../tree/story.js';
 
 export async function batchPage({ rollup, sequence, epoch }, { signal, draw }) {
   const tree = new Tree();
-  let latest, times, successors;
-  const redraw = () => draw(`${rollup} #${sequence}`, describe(latest, tree, crown, times, orphanedBy(sequence, successors ?? [])));
+  const searchOn = rewindsAfter({ rollup, sequence });
+  let latest, times, search;
+  const redraw = () => draw(`${rollup} #${sequence}`, describe(latest, tree, crown, times, search));
   const crown = new Crown(tree, redraw);
   for await (const update of follow('batches/{rollup}/{sequence}/tree', { rollup, sequence, epoch }, signal)) {
     tree.apply(update);
@@ -29,23 +30,28 @@ export async function batchPage({ rollup, sequence, epoch }, { signal, draw }) {
       // A coordinator that has restarted since the seal has no times.
       times = await read('batches/{rollup}/{sequence}/times', admission.batch).catch(() => null);
     }
-    successors ??= await successorsOf(admission.batch);
+    search ??= await searchOn();
     redraw();
   }
   const { finality, abandonment } = latest?.status.record ?? {};
   if (!finality && !abandonment) throw Failure.unreachable();
+  while (search.unsearched !== null && !signal.aborted) {
+    [search] = await Promise.all([searchOn(), pause(1000)]);
+    redraw();
+  }
 }
 
-function describe({ status, time, lease_time }, tree, crown, times, rewinder) {
+function describe({ status, time, lease_time }, tree, crown, times, search) {
   const batch = assess(status, time);
   const { id, record } = batch;
+  const rewinder = orphanedBy(id.sequence, search.rewinds);
   const isOrphaned = rewinder && !batch.isAbandoned;
   return [
     heading({
       trail: trailTo(id).slice(0, -1),
       title: batchName(id),
       badge: [badge(BATCH_STATES[batch.state]), isOrphaned && badge(ORPHANED)],
-      lead: isOrphaned && [batchLink(rewinder), ' starts from an earlier state, so the rollup no longer builds on this batch.'],
+      lead: isOrphaned ? [batchLink(rewinder), ' starts from an earlier state, so the rollup no longer builds on this batch.'] : searchNote(search),
       action: h('a.button.primary', {
         href: batch.isFinal && urlOf('batches/{rollup}/{sequence}/proof', id),
         download: `${id.rollup}-${id.sequence}.proof`,

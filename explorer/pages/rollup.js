@@ -1,11 +1,11 @@
 // One rollup, and its batches from the newest backwards.
 
-import { every, read, untilChanged } from '../lib/api.js';
-import { assess, latestBatches, orphanedBy, successorsOf } from '../lib/batches.js';
+import { every, read } from '../lib/api.js';
+import { assess, latestBatches, orphanedBy, rewindsAfter } from '../lib/batches.js';
 import { h } from '../lib/dom.js';
 import { ago, count, length, money, plural } from '../lib/format.js';
 import { to, withQuery } from '../lib/links.js';
-import { BATCH_STATES, ORPHANED, deadlineChart, progress, timing } from '../parts/batches.js';
+import { BATCH_STATES, ORPHANED, deadlineChart, progress, searchNote, timing } from '../parts/batches.js';
 import { card, facts, figures, heading, link, muted, pager, table } from '../parts/layout.js';
 import { state } from '../parts/marks.js';
 import { hex, name, proverLink } from '../parts/names.js';
@@ -16,11 +16,11 @@ const PAGE = 40;
 
 export async function rollupPage({ rollup: rollupName, before }, { signal, draw }) {
   const latest = latestBatches(PAGE);
-  const later = untilChanged(() => (before ? successorsOf({ rollup: rollupName, sequence: before - 1 }) : []));
+  const later = before ? rewindsAfter({ rollup: rollupName, sequence: before - 1 }) : () => ({ rewinds: [], unsearched: null });
   await every(1000, signal, async () => {
     const [{ time }, rollup] = await Promise.all([read('market'), read('rollups/{name}', { name: rollupName })]);
-    const statuses = await latest({ ...rollup, next_sequence: before ?? rollup.next_sequence });
-    const [{ balance }, newer] = await Promise.all([read('accounts/{address}', { address: rollup.operator }), later(rollup.state)]);
+    const statuses = await latest({ ...rollup, next_sequence: Math.min(before ?? Infinity, rollup.next_sequence) });
+    const [{ balance }, newer] = await Promise.all([read('accounts/{address}', { address: rollup.operator }), later()]);
     const batches = statuses.map(status => assess(status, time));
     const { profile, system, window } = { ...rollup.registration, ...termsOf(rollup) };
     const oldest = batches.at(-1)?.id.sequence;
@@ -33,7 +33,7 @@ export async function rollupPage({ rollup: rollupName, before }, { signal, draw 
       summary(rollup, batches),
       costs(batches, balance),
       batches.length
-        ? card('Batches', 'Time from seal to proof', deadlineChart(batches, Number(window), PAGE), list(batches, [...newer, ...batches], time))
+        ? card('Batches', 'Time from seal to proof', deadlineChart(batches, Number(window), PAGE), list(batches, [...newer.rewinds, ...batches], time), searchNote(newer))
         : h('section.card', {}, empty('No batches yet', 'Submit one with `coppice batch submit FILE`.')),
       pager(['Newest', before && to.rollup(rollupName)], ['Older', oldest > 0 && withQuery({ before: oldest })]));
   });

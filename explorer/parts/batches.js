@@ -18,6 +18,9 @@ export const BATCH_STATES = {
 
 export const ORPHANED = ['Orphaned by a rewind', 'idle'];
 
+/** Says that a search for rewinds has yet to end. */
+export const searchNote = ({ unsearched }) => unsearched !== null && muted(` Batches from #${unsearched} on are still being searched for a rewind.`);
+
 export const toneOf = batch => BATCH_STATES[batch.state][1];
 
 export const progress = batch => meter(batch.proved / batch.jobs, `${toneOf(batch)}${batch.isFinal ? ' done' : ''}`);

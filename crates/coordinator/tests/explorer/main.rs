@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod browser;
+mod history;
 
 use std::sync::Arc;
 
