@@ -28,6 +28,7 @@ tests:
       - { series: 'coppice_member_readings{member="restarted"}', values: 0+240x84 20160x3 20400+240x2 }
       - { series: 'coppice_member_readings{member="removed"}', values: 0+240x70 stale }
       - { series: coppice_provers, values: 600x90 }
+      - { series: 'coppice_lacks_provers{rollup="tern"}', values: 0x90 }
       - { series: coppice_slots, values: 600x90 }
       - { series: coppice_busy_slots, values: 400x90 }
       - { series: 'coppice_batches_total{change="late"}', values: 0x90 }
@@ -92,6 +93,14 @@ tests:
           - { labels: '{alertname="CoppiceDiskFilling"}', value: 1 }
           - { labels: '{alertname="CoppiceDiskShort"}', value: 1 }
           - { labels: '{alertname="CoppiceOutOfSpace"}', value: 1 }
+
+  - name: provers that would not take a rollup's batch do not hide that it has none
+    interval: 1m
+    input_series:
+      - { series: coppice_provers, values: 600x5 }
+      - { series: 'coppice_lacks_provers{rollup="tern"}', values: 1x5 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="CoppiceNoProvers", rollup="tern"})', eval_time: 3m, exp_samples: [{ labels: '{}', value: 1 }] }
 
   - name: a batch is late after an outage of 11 minutes
     interval: 1m

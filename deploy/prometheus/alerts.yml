@@ -21,11 +21,11 @@ groups:
           summary: '{{ $labels.member }} has been away for ten minutes. A few reboots could now stop the network.'
 
       - alert: CoppiceNoProvers
-        expr: max(coppice_provers) == 0
+        expr: max(coppice_provers) == 0 or on () min by (rollup) (coppice_lacks_provers) == 1
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: No prover can be offered a job.
+          summary: 'No prover can be offered a job{{ with $labels.rollup }} of {{ . }}{{ end }}.'
 
       - alert: CoppiceOutOfSpace
         expr: max(coppice_out_of_space) == 1

@@ -170,6 +170,12 @@ impl Market {
         Some(BatchView { levels: batch.progress(), ..self.outline(batch, time_left) })
     }
 
+    /// Whether a batch is open, and no machine in service would take its jobs.
+    pub fn lacks_provers(&self, id: BatchId) -> bool {
+        self.rollups.find_batch(id).is_some_and(|batch| batch.record.is_open())
+            && self.scheduler.time_to_final(id).is_none()
+    }
+
     /// A batch's view without the levels. The scheduler's `time_left` is no estimate for a batch that
     /// waits for a person: for a witness, a resumption or an abandon.
     pub(crate) fn outline(&self, batch: &Batch, time_left: Option<Span>) -> BatchView {

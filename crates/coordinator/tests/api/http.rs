@@ -4,9 +4,9 @@ use std::net::{Ipv4Addr, UdpSocket};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use coppice_client::Operator;
+use coppice_client::{BatchOptions, Operator};
 use coppice_market::Registration;
-use coppice_proof::{Sequence, Transactions};
+use coppice_proof::{Digest, Sequence, Transactions, Tree};
 use coppice_protocol::tls::{self, SERVER_NAME, Verifier};
 use coppice_testbed::{Cluster, FUNDS, eventually};
 use http_body_util::BodyExt;
@@ -358,5 +358,44 @@ async fn a_rollup_s_name_cannot_break_the_metrics() -> Result<()> {
     let metrics = String::from_utf8(scene.cluster.get(0, "/metrics").await.into_body().into())?;
     let line = metrics.lines().find(|line| line.starts_with("coppice_backlog{"));
     assert_eq!(line, Some(r#"coppice_backlog{rollup="a\"} 1 \\"} 1.0"#));
+    Ok(())
+}
+
+#[tokio::test]
+async fn json_names_its_era_and_is_refused_to_a_reader_of_another() {
+    let cluster = Cluster::start(1).await;
+    let digest = cluster.client().membership().await.unwrap().present().digest().to_string();
+    let (era, other) = (format!("{}/{digest}", cluster.genesis().id()), Digest::ZERO.to_string());
+    for path in ["/v1/market", "/v1/ledger/events", "/v1/batches/kestrel/0/proof"] {
+        let is_served = async || {
+            let answer = cluster.begin_get(0, path, &[("coppice-era", &digest)]).await;
+            (answer.status() != 503).then_some(answer)
+        };
+        let served = eventually("an answer", is_served).await;
+        let refused = cluster.begin_get(0, path, &[("coppice-era", &other)]).await;
+        assert_eq!(refused.status(), 503);
+        for answer in [served, refused] {
+            assert_eq!(answer.headers()["coppice-era"], era);
+            assert_eq!(answer.headers()["access-control-expose-headers"], "coppice-era");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_metrics_show_a_batch_that_no_prover_in_service_would_take() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let registration = Registration { name: "uneven".parse()?, ..kestrel() };
+    let mut operator = Operator::register(scene.owner.clone(), registration).await?;
+    let options = BatchOptions { tree: Tree::new(3), ..BatchOptions::default() };
+    operator.submit_with(options, &transactions("first")).await?;
+    scene.operator.submit(&transactions("first")).await?;
+
+    let lines =
+        [r#"provers{rollup="uneven"} 1"#, r#"provers{rollup="kestrel"} 0"#, "coppice_provers 1"];
+    let has_all = async || {
+        let metrics = scene.cluster.get(0, "/metrics").await.into_body();
+        lines.iter().all(|line| String::from_utf8_lossy(&metrics).contains(line)).then_some(())
+    };
+    eventually("the gauges", has_all).await;
     Ok(())
 }

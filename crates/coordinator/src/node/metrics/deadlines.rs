@@ -16,6 +16,7 @@ struct Outlook {
     window: f64,
     slack: f64,
     failing: f64,
+    lacks_provers: bool,
 }
 
 pub(super) fn measure(market: &Market, scrape: &mut Scrape) {
@@ -37,6 +38,8 @@ pub(super) fn measure(market: &Market, scrape: &mut Scrape) {
     gauges("coppice_deadline_slack_seconds", help, |it| it.slack);
     let help = "Open batches with a job that no prover can prove";
     gauges("coppice_failing_batches", help, |it| it.failing);
+    let help = "No prover in service would take the oldest open batch";
+    gauges("coppice_lacks_provers", help, |it| it.lacks_provers.into());
 }
 
 /// The oldest open batch has the nearest deadline, and the newest has the most work ahead of it.
@@ -49,6 +52,7 @@ fn outlook(market: &Market, rollup: &RollupView) -> Outlook {
     let slacks = batches.map(|batch| {
         difference(batch.record.admission.deadline, batch.estimate.unwrap_or(market.now()))
     });
+    let oldest = market.batch_id(name, rollup.next_final);
     Outlook {
         rollup: name,
         backlog: (rollup.next_sequence.0 - rollup.next_final.0) as f64,
@@ -56,6 +60,7 @@ fn outlook(market: &Market, rollup: &RollupView) -> Outlook {
         window: seconds(terms.window),
         slack: slacks.fold(f64::INFINITY, f64::min),
         failing: market.failing_batches(name) as f64,
+        lacks_provers: oldest.is_some_and(|batch| market.lacks_provers(batch)),
     }
 }
 
