@@ -50,7 +50,8 @@ const MAX_OBJECTIONS: usize = 100;
 pub struct Audit {
     /// The totals, as rebuilt from the entries.
     pub supply: Supply,
-    /// How many entries an earlier audit had checked, and this one did not read again.
+    /// How many entries an earlier audit had checked, and this one did not judge again. It cannot see
+    /// a change to their evidence, or to any of them but the last 100.
     pub resumed_at: u64,
     /// How many accounts were compared.
     pub accounts: usize,

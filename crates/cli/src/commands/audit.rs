@@ -115,6 +115,10 @@ fn summary(found: &Audit) -> Table {
             "resumed",
             format!("at entry {}; --full reads every entry again", found.resumed_at),
         );
+        table.field(
+            "not checked",
+            "changes to earlier evidence, and to earlier entries but the last 100",
+        );
     }
     for lease in &found.unconfirmed {
         table.field(

@@ -59,6 +59,8 @@ fn a_batch_with_its_own_tree_and_work_pays_for_those_and_is_checked_offline() {
     let status = operator.json("coppice batch status demo/0");
     assert_eq!(status["levels"].as_array().unwrap().len(), 3);
     assert_eq!(operator.json("coppice audit")["rewards"], 7 + 1 + 31 + 41);
+    assert!(operator.run("coppice audit").contains("changes to earlier evidence"));
+    assert!(!operator.run("coppice audit --full").contains("not checked"));
     drop((prover, network));
 
     let verify = odd["verify"].as_str().unwrap();
