@@ -10,6 +10,7 @@
 
 **Cost.** One more kind of record in history.
 
-**Left.** Such slashes that an earlier release recorded are still found only by the ledger and `GetSlash`.
+**Earlier releases' slashes.** Stored pages cannot be indexed anew, and to read the whole ledger would take hours from a history store. But only a forger can have such a slash, and the market counts each prover's slashes.
+So the first page that reaches back to the upgrade compares each forger's count with the index, and reads the entries of those that differ. That costs a few reads for each forger, once in a process's life.
 
-**Test.** `each_slash_is_listed_once_whichever_money_it_took`.
+**Test.** `each_slash_is_listed_once_whichever_money_it_took`, `the_slashes_that_an_earlier_release_did_not_index_are_found`.

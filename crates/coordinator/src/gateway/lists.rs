@@ -1,15 +1,18 @@
 //! Short pages for people who are looking around.
 
-use coppice_market::{AtRiskPage, BatchView, Entry, ProverPage, Reason};
+use coppice_market::{AtRiskPage, BatchView, Entry, Market, ProverPage, Reason, Timestamp};
 use coppice_proof::{Address, BatchQuery, RollupName, Sequence};
 use coppice_protocol::{ApiError, BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::MutexGuard;
 
 use super::Reads;
-use crate::storage::missing_from_history;
+use crate::storage::{UnindexedSlashes, missing_from_history};
 
 /// Each item of a page may take a few requests to a history store, in turn.
 const READS_AT_ONCE: usize = 16;
+/// The version of the rules from which on every slash is in the index.
+const FULLY_INDEXED: u32 = 7;
 
 impl Reads {
     /// A page of provers, in order of address.
@@ -45,6 +48,12 @@ impl Reads {
     pub async fn recent_slashes(&self, query: RecentQuery) -> Result<SlashPage, ApiError> {
         let (before, size) = (self.end_of(query).await?, query.page_size());
         let mut entries = self.storage.recent_slashes(query.account, before, size + 1).await?;
+        if let Some(upgrade) = self.fully_indexed_since()
+            && entries.get(size).is_none_or(|oldest| oldest.time <= upgrade)
+        {
+            let unindexed = self.find_unindexed_slashes(upgrade).await?;
+            unindexed.add_to(&mut entries, query.account, before, size + 1);
+        }
         let next = cut(&mut entries, size);
         let read = |entry: Entry| async move {
             let Reason::Slash(lease) = entry.reason else { return Err(missing_from_history()) };
@@ -52,6 +61,35 @@ impl Reads {
         };
         let slashes = stream::iter(entries).map(read).buffered(READS_AT_ONCE).try_collect().await?;
         Ok(SlashPage { slashes, next })
+    }
+
+    /// The era of an upgrade begins some time after its rules do.
+    fn fully_indexed_since(&self) -> Option<Timestamp> {
+        let market = self.replica.market();
+        let mut eras = market.membership().eras.iter();
+        let era = eras.find(|era| era.agreement.proposal.version >= FULLY_INDEXED);
+        let is_upgraded = market.membership().latest().version >= FULLY_INDEXED;
+        is_upgraded.then(|| era.map_or(Timestamp(u64::MAX), |era| era.since))
+    }
+
+    /// Searches once in the life of the process.
+    async fn find_unindexed_slashes(
+        &self,
+        upgrade: Timestamp,
+    ) -> Result<MutexGuard<'_, UnindexedSlashes>, ApiError> {
+        let mut slashes = self.unindexed_slashes.lock().await;
+        while !slashes.is_complete {
+            let (from, size) = (slashes.next_prover(), ProversQuery::default().page_size());
+            let read = |market: &Market| (market.provers(from, size), market.supply().next_serial);
+            let (page, length) = read(&self.replica.market());
+            for prover in page.provers {
+                slashes
+                    .search(&self.storage, (prover.address, prover.tally), length, upgrade)
+                    .await?;
+            }
+            slashes.is_complete = page.next.is_none();
+        }
+        Ok(slashes)
     }
 
     async fn end_of(&self, query: RecentQuery) -> Result<u64, ApiError> {

@@ -37,7 +37,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
-pub(crate) use self::history::missing_from_history;
+pub(crate) use self::history::{UnindexedSlashes, missing_from_history};
 #[cfg(test)]
 pub(crate) use self::peers::Alone;
 pub(crate) use self::workers::Body;

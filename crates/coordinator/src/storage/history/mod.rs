@@ -31,6 +31,7 @@ mod record;
 mod search;
 mod stocktaking;
 mod stored;
+mod unindexed;
 mod writer;
 
 use std::{
@@ -46,6 +47,7 @@ use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 
 pub(crate) use self::recall::missing_from_history;
+pub(crate) use self::unindexed::UnindexedSlashes;
 use self::writer::{Eviction, Step, Writer};
 pub(super) use self::{
     chain::Excerpt, cold::Cold, coverage::Coverage, keys::Key, page::first_page, record::blobs_of,
