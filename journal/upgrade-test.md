@@ -27,7 +27,15 @@ operator keep 0.1.0's program, wallets and notes throughout.
 A commit needs three copies, and the third node hears of the commit in the leader's next message. Delaying that message would be a race, which a
 starved machine loses. So the third copy is on a node that still runs 0.1.0, which exits after the switch and becomes the member that is down. The
 other two are cut off beforehand. One race remains: the leader may hand over before its follower hears of the commit. The case then passes all its checks
-first, and is played again on a new network. So is a case in which no lease was won across the switch. Four such plays are a failure. A case that fails is never played again.
+first, and is played again on a new network. Four such plays are a failure. A case that fails is never played again.
+
+## Leases across the switch
+
+Under load, each switch must have a lease that was claimed before it and won after it. A case without one was once played again, which could have hidden a switch that loses leases.
+The trouble was the measure: *after* meant after a client had seen the new rules, by when a starved network had paid most of those leases. It now means after the first node has logged its take-over.
+
+The case `doubts` stages the leases that no load brings. An honest proof reaches three nodes of five, each while it is cut off. One loses its disk, and one is down across the switch.
+A first version had three nodes, and revoked the proof's key. That lease was rightly slashed, since a node that had logged the revocation could deny the proof. This replaces two tests of the migration from 0.1, whose steps are now in release 0.2.1.
 
 ## The commit in the version
 

@@ -37,10 +37,20 @@ pub(crate) enum Case {
     Damaged,
     /// Two of three move after the switch, and all get their disks from before it
     Moved,
+    /// Leases are open, and others in doubt, while a node of three is down or has lost its disk
+    Doubts,
+    /// Other accounts use later features, beside users of the first release
+    Strangers,
     /// As `rolling`, from the first release and through every switch
     RollingFromFirst,
     /// As `killed`, from the first release and through every switch
     KilledFromFirst,
+    /// As `split`, at the first release's switch, and then through the others
+    SplitFromFirst,
+    /// As `crashed`, at the first release's switch, and then through the others
+    CrashedFromFirst,
+    /// As `doubts`, at the first release's switch
+    DoubtsFromFirst,
     /// As `lone`, at the first release's switch
     LoneFromFirst,
     #[value(skip)]
@@ -51,7 +61,12 @@ impl Case {
     /// The one that it begins with.
     pub(crate) fn leg(self) -> Leg {
         match self {
-            Self::RollingFromFirst | Self::KilledFromFirst | Self::LoneFromFirst => FIRST_LEG,
+            Self::RollingFromFirst
+            | Self::KilledFromFirst
+            | Self::SplitFromFirst
+            | Self::CrashedFromFirst
+            | Self::DoubtsFromFirst
+            | Self::LoneFromFirst => FIRST_LEG,
             _ => LAST_LEG,
         }
     }

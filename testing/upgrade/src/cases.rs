@@ -7,8 +7,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::case::{Case, LAST_LEG, LATEST, Leg};
 use crate::network::MEMBERS;
+use crate::steps::TOOK_OVER;
 use crate::terminal::wait_for;
-use crate::trial::{Switch, Trial};
+use crate::trial::Trial;
 
 /// Longer than the 40 s for which the members keep a log entry.
 const LONG_ABSENCE: Duration = Duration::from_secs(45);
@@ -32,14 +33,21 @@ const LATER_LOSSES: [(usize, &str); 2] = [
 ];
 
 impl Case {
-    pub(crate) async fn play(self, trial: &mut Trial<'_>) -> Result<Switch> {
+    pub(crate) async fn play(self, trial: &mut Trial<'_>) -> Result<()> {
         match self {
             Self::Rolling => trial.rolling().await,
             Self::RollingFromFirst => trial.rolling_twice().await,
             Self::Killed | Self::KilledFromFirst => trial.killed().await,
-            Self::Split => trial.split().await,
-            Self::Crashed => trial.crashed().await,
-            Self::Lone | Self::LoneFromFirst | Self::Stopped | Self::Damaged | Self::Moved => {
+            Self::Split | Self::SplitFromFirst => trial.split().await,
+            Self::Crashed | Self::CrashedFromFirst => trial.crashed().await,
+            Self::Doubts
+            | Self::DoubtsFromFirst
+            | Self::Strangers
+            | Self::Lone
+            | Self::LoneFromFirst
+            | Self::Stopped
+            | Self::Damaged
+            | Self::Moved => {
                 unreachable!("a network with no load needs no trial")
             }
             Self::Benchmark => trial.benchmark().await,
@@ -48,34 +56,32 @@ impl Case {
 }
 
 impl Trial<'_> {
-    async fn rolling(&mut self) -> Result<Switch> {
+    async fn rolling(&mut self) -> Result<()> {
         for node in [0, 1] {
             self.add_later_settings(node)?;
             self.restart(node, self.leg.founder, self.leg.founder, "").await?;
         }
         self.install_in_turn().await?;
-        let switch = self.switch(async |trial| trial.agree(&MEMBERS).await).await?;
+        self.switch(async |trial| trial.agree(&MEMBERS).await).await?;
         self.lose(&LOSSES).await?;
         sleep(LONG_ABSENCE).await;
-        self.lose(&LOSSES).await?;
-        Ok(switch)
+        self.lose(&LOSSES).await
     }
 
-    async fn rolling_twice(&mut self) -> Result<Switch> {
+    async fn rolling_twice(&mut self) -> Result<()> {
         self.install_in_turn().await?;
-        let first = self.switch(async |trial| trial.agree(&MEMBERS).await).await?;
+        self.switch(async |trial| trial.agree(&MEMBERS).await).await?;
         [0, 1, 2].into_iter().try_for_each(|node| self.add_later_settings(node))?;
         self.lose(&LOSSES).await?;
         for (node, _) in LATER_LOSSES {
             self.restart(node, LATEST, self.leg.next, "tar -cSf later.tar data anchor.toml")
                 .await?;
         }
-        self.switch_again(&MEMBERS).await?;
+        self.reach_the_latest(&MEMBERS).await?;
         let losses = [&LOSSES[..], &LATER_LOSSES].concat();
         self.lose(&losses).await?;
         sleep(LONG_ABSENCE).await;
-        self.lose(&losses).await?;
-        Ok(first)
+        self.lose(&losses).await
     }
 
     /// Each node is backed up as it gets the new programs.
@@ -91,26 +97,24 @@ impl Trial<'_> {
         Ok(())
     }
 
-    async fn killed(&mut self) -> Result<Switch> {
+    async fn killed(&mut self) -> Result<()> {
         let (returning, absent) = ([0, 1, 2, 4], 3);
         self.kill_all_and_start(&returning, self.leg.carrier).await?;
-        let switch = self.switch(async |trial| trial.agree(&returning).await).await?;
+        self.switch(async |trial| trial.agree(&returning).await).await?;
         self.kill_all_and_start(&returning, self.leg.next).await?;
-        if self.leg != LAST_LEG {
-            self.switch_again(&returning).await?;
-        }
+        self.reach_the_latest(&returning).await?;
         sleep(LONG_ABSENCE).await;
-        self.start(absent, LATEST).await?;
-        Ok(switch)
+        self.start(absent, LATEST).await
     }
 
     /// The deciding consent needs a third copy. The node that has it still runs the founding release,
     /// which cannot hand over and exits. So the two that switch get a majority only with nodes that
     /// were cut off, and still run the old rules.
-    async fn split(&mut self) -> Result<Switch> {
+    async fn split(&mut self) -> Result<()> {
         let (early, unaware, doomed) = ([0, 1], [2, 4], 3);
+        let Leg { carrier, next, .. } = self.leg;
         for node in [early, unaware].concat() {
-            self.restart(node, LATEST, LAST_LEG.carrier, "").await?;
+            self.restart(node, LATEST, carrier, "").await?;
         }
         let mut switched = 0;
         let upgrade = async |trial: &mut Self| {
@@ -122,14 +126,14 @@ impl Trial<'_> {
             trial.network.nodes[doomed].wait_for_exit().await?;
             // The leader may hand over before it has told its follower of the commit.
             for node in early {
-                let took_over = timeout(TAKE_OVER, trial.wait_for_log(&[node], "took over")).await;
+                let took_over = timeout(TAKE_OVER, trial.wait_for_log(&[node], TOOK_OVER)).await;
                 switched += usize::from(took_over.ok().transpose()?.is_some());
             }
             for node in unaware {
                 let status =
                     wait_for("a status", async || Ok(trial.network.nodes[node].status().await));
                 ensure!(
-                    status.await?.version.starts_with(LAST_LEG.carrier),
+                    status.await?.version.starts_with(carrier),
                     "node {node} has switched in a cut"
                 );
             }
@@ -137,26 +141,28 @@ impl Trial<'_> {
                 .narrator
                 .say(&format!("{switched} nodes have switched, 2 have not heard, and 1 is down"));
             trial.network.mesh.reach(|_, _| true);
-            trial.network.wait_until_whole(&[early, unaware].concat(), LATEST).await
+            trial.network.wait_until_whole(&[early, unaware].concat(), next).await
         };
-        let switch = self.switch(upgrade).await?;
+        self.switch(upgrade).await?;
         self.start(doomed, LATEST).await?;
-        Ok(Switch { is_staged: switched == early.len(), ..switch })
+        self.is_staged = switched == early.len();
+        self.reach_the_latest(&MEMBERS).await
     }
 
-    async fn crashed(&mut self) -> Result<Switch> {
-        self.kill_all_and_start(&MEMBERS, LAST_LEG.carrier).await?;
+    async fn crashed(&mut self) -> Result<()> {
+        self.kill_all_and_start(&MEMBERS, self.leg.carrier).await?;
         let upgrade = async |trial: &mut Self| {
             trial.consent(0).await?;
             trial.consent(1).await?;
             let _deciding = trial.begin_consent(2)?;
             trial.wait_for_log(&MEMBERS, "handing over").await?;
-            trial.kill_all_and_start(&MEMBERS, LATEST).await
+            trial.kill_all_and_start(&MEMBERS, trial.leg.next).await
         };
-        self.switch(upgrade).await
+        self.switch(upgrade).await?;
+        self.reach_the_latest(&MEMBERS).await
     }
 
-    async fn benchmark(&mut self) -> Result<Switch> {
+    async fn benchmark(&mut self) -> Result<()> {
         for node in MEMBERS {
             self.restart(node, LATEST, LAST_LEG.carrier, "").await?;
         }

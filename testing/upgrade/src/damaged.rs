@@ -15,7 +15,7 @@ use crate::network::Node;
 use crate::steps::UPGRADE;
 use crate::terminal::wait_for;
 use crate::trial::Narrator;
-use crate::trio::{agree, found, ports, wait_until_serving};
+use crate::trio::{agree, found, install, ports, wait_until_serving};
 
 /// Longer than the minute for which the nodes keep the parts of a final proof.
 const RETENTION: Duration = Duration::from_secs(75);
@@ -49,11 +49,7 @@ pub(crate) async fn play(
     let newcomer = Node::init(&founder, directory, 3, ports(port, 3)).await?;
     let add = format!("coordinator add {} --keystore key.json", newcomer.card);
     agree(&nodes, &founder, &add).await?;
-    for number in 0..nodes.len() {
-        nodes[number].stop().await?;
-        nodes[number].start(&latest).await?;
-        wait_until_serving(&nodes[number..=number], FIRST_LEG.carrier).await?;
-    }
+    install(&mut nodes, &latest, FIRST_LEG).await?;
     agree(&nodes, &latest, "coordinator cancel --keystore key.json").await?;
     for leg in [FIRST_LEG, LAST_LEG] {
         let is_stuck = nodes[0].client.membership().await?.transition.is_some();

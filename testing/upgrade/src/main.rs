@@ -7,6 +7,7 @@
 mod case;
 mod cases;
 mod damaged;
+mod doubts;
 mod features;
 mod lone;
 mod moved;
@@ -15,6 +16,7 @@ mod old_users;
 mod run;
 mod steps;
 mod stopped;
+mod strangers;
 mod terminal;
 mod trial;
 mod trio;

@@ -62,8 +62,7 @@ impl Network {
         let ports = |number| (first_port + number, first_port + NODES + number);
         let init = |number| Node::init(first, directory, number, ports(number));
         let nodes = try_join_all((0..NODES).map(init)).await?;
-        let peer = |number| SocketAddr::from((Ipv4Addr::LOCALHOST, ports(number).1));
-        let mesh = Mesh::without_delay(&Vec::from_iter((0..NODES).map(peer))).await?;
+        let mesh = route_through_a_mesh(&nodes, |number| ports(number).1).await?;
 
         let mut new = "genesis new --name upgrade --faucet 100000000".to_owned();
         new.extend(FOUNDERS.map(|founder| format!(" --coordinator {}", nodes[founder].card)));
@@ -74,12 +73,9 @@ impl Network {
         edit(&path, |file| file["rules"].as_table_mut().expect("rules are a table").extend(rules))?;
         let genesis = GenesisFile::load(&path)?;
 
-        for (from, node) in nodes.iter().enumerate() {
-            let others = nodes.iter().enumerate().filter(|(to, _)| *to != from);
-            let proxy = |to| mesh.address(from, to).to_string().into();
-            let peers: Table = others.map(|(to, peer)| (peer.address.clone(), proxy(to))).collect();
+        for node in &nodes {
             edit(&node.terminal.home.join("node.toml"), |config| {
-                config.extend([("peers".into(), peers.into()), ("ballast".into(), false.into())]);
+                config.insert("ballast".into(), false.into());
             })?;
             fs::copy(&path, node.terminal.home.join("genesis.toml"))?;
         }
@@ -209,6 +205,24 @@ impl Node {
     pub(crate) async fn status(&self) -> Option<NodeStatus> {
         timeout(STATUS_TIMEOUT, self.client.node_statuses()).await.ok()?.pop()?.1.ok()
     }
+}
+
+/// Has the `nodes` reach one another through proxies, from their next starts on.
+pub(crate) async fn route_through_a_mesh(
+    nodes: &[Node],
+    peer_port: impl Fn(u16) -> u16,
+) -> Result<Mesh> {
+    let peer = |number| SocketAddr::from((Ipv4Addr::LOCALHOST, peer_port(number)));
+    let mesh = Mesh::without_delay(&Vec::from_iter((0..).map(peer).take(nodes.len()))).await?;
+    for (from, node) in nodes.iter().enumerate() {
+        let others = nodes.iter().enumerate().filter(|(to, _)| *to != from);
+        let proxy = |to| mesh.address(from, to).to_string().into();
+        let peers: Table = others.map(|(to, peer)| (peer.address.clone(), proxy(to))).collect();
+        edit(&node.terminal.home.join("node.toml"), |config| {
+            config.insert("peers".into(), peers.into());
+        })?;
+    }
+    Ok(mesh)
 }
 
 fn urls(nodes: &[Node], numbers: [usize; 5]) -> String {

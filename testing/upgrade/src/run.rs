@@ -1,6 +1,6 @@
 //! Plays one case from its founding to its verdict.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail, ensure};
 use coppice_lab::drill::Load;
 use coppice_lab::live::cluster::PortBlock;
 use coppice_lab::live::{Pace, RunDirectory, Stage};
@@ -14,8 +14,8 @@ use crate::case::{Case, LATEST};
 use crate::features::Features;
 use crate::network::{self, MEMBERS, Network};
 use crate::old_users::OldUsers;
-use crate::trial::{Narrator, Proofs, Switch, Trial};
-use crate::{Options, damaged, lone, moved, stopped, verdict};
+use crate::trial::{Narrator, Proofs, Trial};
+use crate::{Options, damaged, doubts, lone, moved, stopped, strangers, verdict};
 
 const PROVERS_PER_PROCESS: usize = 50;
 /// A case that passes without having been staged is played again. One that fails never is.
@@ -43,18 +43,23 @@ pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) 
             Case::Stopped => {
                 stopped::play(options, folder, first_port, narrator).await.map(|()| true)
             }
-            _ => play(case, options, folder, first_port).await.map(|switch| switch.is_staged),
+            Case::Doubts | Case::DoubtsFromFirst => {
+                doubts::play(options, folder, first_port, narrator).await.map(|()| true)
+            }
+            Case::Strangers => {
+                strangers::play(options, folder, first_port, narrator).await.map(|()| true)
+            }
+            _ => play(case, options, folder, first_port).await,
         };
         if directory.keep_on_error(played)?.0 {
             return Ok(());
         }
     }
-    bail!(
-        "every upgrade passed, but none both went as the case plans and had a lease won across it"
-    )
+    bail!("every upgrade passed, but none went through the situation that the case is about")
 }
 
-async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) -> Result<Switch> {
+/// Plays a case under load, and says whether it was staged.
+async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) -> Result<bool> {
     let (narrator, leg) = (Narrator(case, Instant::now()), case.leg());
     let (first, latest) = (options.program(leg.founder), options.program(LATEST));
     let (scenario, rules) = setting(case);
@@ -80,18 +85,30 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
     if !options.benchmark {
         load.probe_every(PROBE_INTERVAL);
     }
-    let (clock, old_proofs, mut switch) = (load.clock(), Proofs::new(), None);
-    let mut trial = Trial { options, network, leg, features, store, old_proofs, clock, narrator };
+    let (clock, old_proofs, switches) = (load.clock(), Proofs::new(), Vec::new());
+    let mut trial = Trial {
+        options,
+        network,
+        leg,
+        features,
+        store,
+        old_proofs,
+        switches,
+        is_staged: true,
+        clock,
+        narrator,
+    };
     let work = async {
         trial.wait_for_a_slash().await?;
-        switch = Some(case.play(&mut trial).await?);
+        case.play(&mut trial).await?;
         trial.network.wait_until_whole(&MEMBERS, LATEST).await?;
         narrator.say("all five are whole on the latest release, and the load drains");
         Ok(())
     };
     let played = load.during(work).await?;
     verdict::check_report(&played.report)?;
-    let (mut network, switch) = (trial.network, switch.context("the case never ended")?);
+    let mut network = trial.network;
+    ensure!(!trial.switches.is_empty(), "the case never ended");
 
     if let Some(features) = trial.features {
         features.carry_on(&network).await?;
@@ -104,16 +121,19 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
     let ledger =
         verdict::read_from_each_member(&network, &old_users.early_proof, &trial.old_proofs).await?;
     verdict::check_slashes(&ledger, &cheats)?;
-    let carried = verdict::leases_won_across(&switch, &ledger, &network).await?;
+    for switch in &trial.switches {
+        let carried = verdict::leases_won_across(switch, &ledger, &network).await?;
+        ensure!(carried > 0, "no lease that was held at a switch was won afterwards");
+        let pause = verdict::longest_pause(&played.observations, &switch.during);
+        narrator.say(&format!(
+            "{carried} leases won across a switch, where writes paused for {pause:.2?}"
+        ));
+    }
     network.check_processes()?;
 
     let (batches, entries) = (played.report.service.finalized, ledger.len());
-    let pause = verdict::longest_pause(&played.observations, &switch.during);
-    narrator.say(&format!(
-        "passed: {batches} batches on time, {entries} ledger entries, {carried} leases won across \
-         the switch, where writes paused for {pause:.2?}"
-    ));
-    Ok(Switch { is_staged: switch.is_staged && carried > 0, ..switch })
+    narrator.say(&format!("passed: {batches} batches on time, {entries} ledger entries"));
+    Ok(trial.is_staged)
 }
 
 /// The load's scenario, and the rules that differ from the defaults.

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
+use coppice_market::Timestamp;
 use coppice_proof::Digest;
 use tokio::process::Child;
 
@@ -16,6 +18,8 @@ use crate::verdict::final_proofs;
 
 /// The command with which a node's operator consents to the upgrade.
 pub(crate) const UPGRADE: &str = "coordinator upgrade --config node.toml";
+/// What a node logs when it has switched.
+pub(crate) const TOOK_OVER: &str = "took over";
 /// The least that a history store may leave on the disk.
 const LOCAL_BYTES: u64 = 1_000_000_000;
 
@@ -24,7 +28,7 @@ impl Trial<'_> {
     pub(crate) async fn switch(
         &mut self,
         upgrade: impl AsyncFnOnce(&mut Self) -> Result<()>,
-    ) -> Result<Switch> {
+    ) -> Result<()> {
         for (batch, digest) in final_proofs(&self.network.client).await? {
             self.old_proofs.entry(batch).or_insert(digest);
         }
@@ -34,17 +38,33 @@ impl Trial<'_> {
         let (client, began) = (self.network.client.clone(), self.clock.now());
         let mut before = client.market().await?.lease_time;
         let old_version = client.membership().await?.latest().version;
-        let after = wait_for("the new rules", async || {
+        let new_rules = wait_for("the new rules", async || {
             let lease_time = client.market().await?.lease_time;
-            if client.membership().await?.latest().version == old_version {
-                before = lease_time;
-                return Ok(None);
+            if client.membership().await?.latest().version != old_version {
+                return Ok(Some(()));
             }
-            Ok(Some(client.market().await?.lease_time))
+            before = lease_time;
+            Ok(None)
         });
-        let ((), after) = tokio::try_join!(upgrade(self), after)?;
+        let take_over = self.watch_for_a_take_over();
+        let ((), (), after) = tokio::try_join!(upgrade(self), new_rules, take_over)?;
         self.narrator.say("the network has switched");
-        Ok(Switch { during: began..self.clock.now(), lease_time: before..after, is_staged: true })
+        self.switches.push(Switch { during: began..self.clock.now(), before, after });
+        Ok(())
+    }
+
+    /// The time just after the next node takes over. The old rules have then applied their last
+    /// command, and the new ones need an election before their first.
+    fn watch_for_a_take_over(&self) -> impl Future<Output = Result<Timestamp>> + use<> {
+        let logs = MEMBERS.map(|node| self.network.nodes[node].terminal.home.join("log"));
+        let count = move || -> usize {
+            logs.iter().flat_map(fs::read_to_string).map(|it| it.matches(TOOK_OVER).count()).sum()
+        };
+        let earlier = count();
+        async move {
+            wait_for("a take-over", async || Ok((count() > earlier).then_some(()))).await?;
+            Ok(Timestamp(UNIX_EPOCH.elapsed()?.as_millis().try_into()?))
+        }
     }
 
     /// Has a bare majority consent, and waits until all the `running` nodes have switched.
@@ -55,8 +75,12 @@ impl Trial<'_> {
         self.network.wait_until_whole(running, self.leg.next).await
     }
 
-    /// Takes a network that has passed its first switch through the last.
-    pub(crate) async fn switch_again(&mut self, running: &[usize]) -> Result<Switch> {
+    /// Takes a network that has passed a switch through any that are left.
+    pub(crate) async fn reach_the_latest(&mut self, running: &[usize]) -> Result<()> {
+        if self.leg == LAST_LEG {
+            return Ok(());
+        }
+        self.network.wait_until_whole(running, self.leg.next).await?;
         self.leg = LAST_LEG;
         self.switch(async |trial| trial.agree(running).await).await
     }

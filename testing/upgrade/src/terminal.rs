@@ -11,7 +11,7 @@ use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
 /// Only a case that has failed waits this long, however starved the machine is.
-pub(crate) const PATIENCE: Duration = Duration::from_mins(10);
+pub(crate) const PATIENCE: Duration = Duration::from_mins(5);
 pub(crate) const PASSWORD: &str = "play-money";
 const POLL: Duration = Duration::from_millis(100);
 /// How many of a log's last lines an error quotes.

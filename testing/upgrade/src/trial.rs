@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use coppice_lab::live::Clock;
-use coppice_market::LeaseTime;
+use coppice_market::{LeaseTime, Timestamp};
 use coppice_proof::{Digest, RollupName, Sequence};
 use coppice_protocol::RecentQuery;
 use coppice_testbed::S3Server;
@@ -30,6 +30,9 @@ pub(crate) struct Trial<'a> {
     pub(crate) store: Option<S3Server>,
     /// Those that were final before the latest switch, as the release of that time served them.
     pub(crate) old_proofs: Proofs,
+    pub(crate) switches: Vec<Switch>,
+    /// False if a race among the nodes kept the case from the situation that it is about.
+    pub(crate) is_staged: bool,
     /// The clock of the load's observations.
     pub(crate) clock: Clock,
     pub(crate) narrator: Narrator,
@@ -39,10 +42,10 @@ pub(crate) struct Trial<'a> {
 pub(crate) struct Switch {
     /// By the load's clock.
     pub(crate) during: Range<Duration>,
-    /// By the market's lease clock.
-    pub(crate) lease_time: Range<LeaseTime>,
-    /// False if a race among the nodes kept the case from the situation that it is about.
-    pub(crate) is_staged: bool,
+    /// The last reading of the lease clock under the old rules.
+    pub(crate) before: LeaseTime,
+    /// An entry with a later date than this was made under the new rules.
+    pub(crate) after: Timestamp,
 }
 
 /// Says how far a case has come.

@@ -90,15 +90,14 @@ pub(crate) async fn leases_won_across(
     ledger: &[Entry],
     network: &Network,
 ) -> Result<usize> {
-    let Range { start, end } = switch.lease_time;
     let rewarded = ledger.iter().filter_map(|entry| match entry.reason {
-        Reason::Reward(lease) => Some(lease),
+        Reason::Reward(lease) if entry.time > switch.after => Some(lease),
         _ => None,
     });
     let counts = futures::stream::iter(rewarded).map(async |lease| {
         let attempts = network.client.attempts(AttemptsQuery { job: lease.job, from: 0 }).await?;
-        let won_after = attempts.ended.iter().filter(|it| it.lease == lease && it.ended_at > end);
-        anyhow::Ok(won_after.filter(|it| it.term.is_some_and(|it| it.claimed_at < start)).count())
+        let term = attempts.ended.iter().find(|it| it.lease == lease).and_then(|it| it.term);
+        anyhow::Ok(usize::from(term.is_some_and(|it| it.claimed_at < switch.before)))
     });
     Ok(counts.buffer_unordered(16).try_collect::<Vec<_>>().await?.into_iter().sum())
 }
