@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 
 use super::{Cold, Fault, catalog::Part, volume::Contents};
-use crate::storage::history::{Excerpt, Link, page::EncodedPage, record::Record};
+use crate::storage::history::{Link, page::EncodedPage, record::Record};
 use crate::storage::{Storage, keepsake::Keepsake};
 
 /// A volume is made in memory, and a wiped node copies up to this much from its peers.
