@@ -21,11 +21,11 @@ groups:
           summary: '{{ $labels.member }} has been away for ten minutes. A few reboots could now stop the network.'
 
       - alert: CoppiceNoProvers
-        expr: max(coppice_provers) == 0
+        expr: max(coppice_provers) == 0 or on () min by (rollup) (coppice_lacks_provers) == 1
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: No prover can be offered a job.
+          summary: 'No prover can be offered a job{{ with $labels.rollup }} of {{ . }}{{ end }}.'
 
       - alert: CoppiceOutOfSpace
         expr: max(coppice_out_of_space) == 1
@@ -197,7 +197,9 @@ groups:
           summary: '{{ $labels.instance }} can be offered no job. Its /readyz says why.'
 
       - alert: CoppiceProverLosing
-        expr: increase(coppice_prover_lost_total[1h]) > increase(coppice_prover_earned_total[1h])
+        expr: >-
+          increase(coppice_prover_slashed_total[1h]) > increase(coppice_prover_rewards_total[1h])
+          or increase(coppice_prover_lost_total[1h]) > increase(coppice_prover_earned_total[1h])
         labels: { severity: page }
         annotations:
           summary: '{{ $labels.instance }} has lost more than it earned in the last hour.'
