@@ -89,8 +89,8 @@ and most called the built programs directly. With no bug on, 161 seeds of all el
 That narrower bug survived about 20 CPU-minutes of the seeds from 0, which is under half of them. The file has its old meaning again, and has not been run so.
 The narrower bug may show a blind spot of the simulation.
 
-**Later, for 0.3.0.** In its old meaning `watermark-not-compared` survives all 200 seeds from 0 too. We guess that sightings now find the old disk first. A staged test catches it, so its file names that.
-`drain-without-evidence` likewise survives its 20 seeds, and fails three staged tests. Both are blind spots of the check's seeds.
+**Later, for 0.3.0.** In its old meaning `watermark-not-compared` survives all 200 seeds from 0 too. We guess that sightings now find the old disk first. So `gate_holds` now also judges the watermark's own verdict, before any peer speaks, and catches it at seed 2.
+`drain-without-evidence` survives its 20 seeds, and fails three staged tests. That is a blind spot of the check's seeds.
 The simulation caught `final-on-one-copy` at seed 10, `silence-is-consent` at 30000028 and `whole-before-inventory` at 130000018.
 
 **What went wrong.**
