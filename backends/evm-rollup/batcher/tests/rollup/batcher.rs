@@ -106,7 +106,7 @@ fn a_batch_that_its_operator_abandons_is_submitted_again_with_its_witnesses() {
 fn blocks_that_overfill_a_leaf_are_cut_again_up_to_one_that_fits_in_none() {
     let (anvil, network) = (Anvil::start(), Network::start());
     let mut traffic = Traffic::start(anvil.node.clone()).unwrap();
-    // The rollup starts after block 3, which deploys the token.
+    // The rollup starts after block 2, which deploys the token.
     for transactions in [100, 8, 8, 8, 8, 8, 8, 40] {
         traffic.block(transactions).unwrap();
     }
@@ -114,14 +114,14 @@ fn blocks_that_overfill_a_leaf_are_cut_again_up_to_one_that_fits_in_none() {
     let mut batcher = network.batcher_with_leaves_of(
         cycles,
         &anvil,
-        "--start-block 3 --blocks-per-leaf 4 --max-wait 0s",
+        "--start-block 2 --blocks-per-leaf 4 --max-wait 0s",
     );
-    for (batch, blocks) in [(0, "4 to 7"), (1, "8 to 9")] {
+    for (batch, blocks) in [(0, "3 to 6"), (1, "7 to 7"), (2, "8 to 8")] {
         let line = batcher.wait_for_any(&["is submitted", "trying again"]);
         assert!(
             line.starts_with(&format!("heron/{batch} is submitted: blocks {blocks}")),
             "{line}"
         );
     }
-    batcher.wait_for("heron/1 is verified up to block 9");
+    batcher.wait_for("heron/2 is verified up to block 8");
 }

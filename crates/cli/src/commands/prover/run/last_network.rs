@@ -42,8 +42,9 @@ impl LastNetwork {
         let try_network = async |network| {
             let client = options.builder().network(network).build().ok()?;
             until_answered(|| client.genesis()).await.ok()?;
-            let bonded = until_answered(|| client.agreed_account(self.account, |it| it.bonded.0));
-            (noted.is_some() || bonded.await.ok()? > 0).then(|| client.clone())
+            let bonded =
+                until_answered(|| client.agreed_account(self.account, |it| it.bonded.0 > 0));
+            (noted.is_some() || bonded.await.ok()?).then(|| client.clone())
         };
         let networks = noted.map_or_else(|| options.builder().noted_networks(), |it| vec![it]);
         let mut tries = FuturesUnordered::from_iter(networks.into_iter().map(&try_network));

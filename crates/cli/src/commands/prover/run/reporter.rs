@@ -115,6 +115,7 @@ impl Reporter {
         interval: Duration,
     ) -> Infallible {
         let mut said = None;
+        self.0.lock().tally = None;
         loop {
             sleep(interval).await;
             let report =
