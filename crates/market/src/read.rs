@@ -85,7 +85,8 @@ impl Market {
 
     /// What applying this consent would do.
     pub fn preview_consent(&self, signed: &Signed<Consent>) -> Result<Preview<()>, Refusal> {
-        self.membership.preview_consent(signed, &self.clock)
+        let first_answer = self.applied_consents.answer(signed);
+        first_answer.map_or_else(|| self.membership.preview_consent(signed, &self.clock), Ok)
     }
 
     /// An account's money and settings.
@@ -166,8 +167,22 @@ impl Market {
     /// A batch's progress. Once it has been closed, only history knows it.
     pub fn batch(&self, id: BatchId) -> Option<BatchView> {
         let batch = self.rollups.find_batch(id)?;
-        let time_left = batch.record.is_open().then(|| self.scheduler.time_to_final(id)).flatten();
+        let is_moving = batch.record.is_open() && !self.is_behind_a_suspension(id);
+        let time_left = is_moving.then(|| self.scheduler.time_to_final(id)).flatten();
         Some(BatchView { levels: batch.progress(), ..self.outline(batch, time_left) })
+    }
+
+    /// Whether an open batch before this one is of a proof system that is suspended.
+    pub(crate) fn is_behind_a_suspension(&self, id: BatchId) -> bool {
+        let mut earlier = self.rollups.get(id.rollup).batches.range(..id.sequence);
+        earlier
+            .any(|(_, it)| it.record.is_open() && self.governance.is_suspended(it.profile.system))
+    }
+
+    /// Whether a batch is open, and no machine in service would take its jobs.
+    pub fn lacks_provers(&self, id: BatchId) -> bool {
+        self.rollups.find_batch(id).is_some_and(|batch| batch.record.is_open())
+            && self.scheduler.time_to_final(id).is_none()
     }
 
     /// A batch's view without the levels. The scheduler's `time_left` is no estimate for a batch that

@@ -46,6 +46,10 @@ pub struct Platter {
     pub postpones_rows: bool,
     /// Every read of a segment fails, though nothing is damaged.
     pub fails_to_read: bool,
+    /// The same for one segment.
+    pub unreadable_segment: Option<SegmentId>,
+    /// See [`Capacity::share`].
+    pub share: Option<u64>,
     /// Every read of the table fails, though nothing is damaged.
     pub fails_to_read_rows: bool,
     /// The table fails its checksums.
@@ -184,7 +188,7 @@ impl Platter {
         let (size, free) = self.size.map_or((u64::MAX, u64::MAX / 2), |size| {
             (size, size.saturating_sub(self.used_bytes() + self.foreign_bytes))
         });
-        Capacity { size, free, ballast: self.ballast.min(free) }
+        Capacity { size, free, ballast: self.ballast.min(free), share: self.share }
     }
 
     fn check_room_for(&self, bytes: usize) -> io::Result<()> {
@@ -265,7 +269,7 @@ impl Segments for MemoryDisk {
             tokio::time::sleep(delay).await;
         }
         let mut disk = self.0.lock();
-        break_if(disk.fails_to_read)?;
+        break_if(disk.fails_to_read || disk.unreadable_segment == Some(segment))?;
         disk.bytes_read += range.end - range.start;
         let segment = disk.segments.get(&segment).ok_or(io::ErrorKind::NotFound)?;
         let bytes = segment.bytes.get(range.start as usize..range.end as usize);

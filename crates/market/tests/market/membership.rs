@@ -3,6 +3,7 @@
 use coppice_market::*;
 use coppice_proof::Address;
 
+use crate::custody::{proved, testify};
 use crate::world::*;
 
 const NEWCOMERS: [Address; 2] = [address(211), address(212)];
@@ -67,6 +68,24 @@ impl World {
 const SUCCESSORS: [Address; 3] = [COORDINATORS[4], NEWCOMERS[0], NEWCOMERS[1]];
 
 #[test]
+fn consents_to_an_amendment_are_counted_again_when_the_members_change() {
+    let mut world = World::new(Policy::Race, 0);
+    let change = Change::Set(RuleValue { name: "price".into(), value: 2_000 });
+    for &member in &COORDINATORS[..2] {
+        world.apply(world.consent_to(member, std::slice::from_ref(&change))).unwrap();
+    }
+    world.agree(&COORDINATORS[..3]);
+    world.get_ready(&COORDINATORS[..2]);
+    assert_eq!(world.market.amendments(), []);
+    world.get_ready(&COORDINATORS[..2]);
+    assert_eq!(world.market.membership().stage(), None);
+    assert_eq!(
+        Vec::from_iter(world.market.amendments().iter().map(|it| (it.era, it.consents.len()))),
+        [(1, 2)]
+    );
+}
+
+#[test]
 fn it_takes_a_majority_of_members_consenting_to_the_same_thing() {
     let mut world = World::new(Policy::Timeout, 0);
     let (coup, other) = (world.propose(&[STRANGER]), world.propose(&SUCCESSORS));
@@ -92,7 +111,7 @@ fn a_consent_is_worth_nothing_once_it_is_replaced_spent_or_a_day_old() {
 
     world.wait(Span(250));
     world.consent(COORDINATORS[0], &wanted).unwrap();
-    assert_eq!(refused(world.apply(saved[0].clone())), RefusalCode::StaleConsent);
+    world.repeat(saved[0].clone());
 
     world.clocks_read(world.market.now() + DAY);
     assert_eq!(refused(world.apply(saved[2].clone())), RefusalCode::StaleConsent);
@@ -240,7 +259,7 @@ fn a_consent_counts_only_in_the_era_in_which_it_was_given() {
     world.get_ready(&stayers[..2]);
 
     assert_eq!(world.market.membership().pledges, []);
-    assert_eq!(refused(world.apply(early)), RefusalCode::StaleConsent);
+    world.repeat(early);
     stayers[..2].iter().for_each(|&it| _ = world.consent(it, &next).unwrap());
     let change = world.market.membership().transition.as_ref().unwrap();
     assert_eq!(change.agreement.consents.len(), 2);
@@ -275,4 +294,16 @@ fn a_removal_waits_for_each_member_that_the_removed_keys_could_still_mislead() {
         world.apply(word(sleeper, serial)).unwrap();
         assert!(world.market.membership().is_shut_out(second));
     }
+}
+
+#[test]
+fn a_batch_that_the_new_members_have_in_custody_is_final_as_their_era_begins() {
+    let mut world = proved(1);
+    world.agree(&SUCCESSORS);
+    NEWCOMERS.into_iter().for_each(|it| world.clock_reads(it, world.market.now()));
+    world.get_ready(&NEWCOMERS);
+    testify(&mut world, &SUCCESSORS, kestrel(0), Some("the proof"));
+    assert!(!world.story().contains(&(BatchChange::Final, 0)));
+    world.get_ready(&NEWCOMERS);
+    assert!(world.story().contains(&(BatchChange::Final, 0)));
 }
