@@ -84,7 +84,7 @@ pub(crate) async fn final_proofs(client: &Client) -> Result<Proofs> {
     futures::stream::iter(batches).map(read).buffer_unordered(16).try_collect().await
 }
 
-/// How many leases were claimed under the old rules and won under the new.
+/// How many leases were claimed under the old rules and won under the new. None is a failure.
 pub(crate) async fn leases_won_across(
     switch: &Switch,
     ledger: &[Entry],
@@ -99,7 +99,9 @@ pub(crate) async fn leases_won_across(
         let term = attempts.ended.iter().find(|it| it.lease == lease).and_then(|it| it.term);
         anyhow::Ok(usize::from(term.is_some_and(|it| it.claimed_at < switch.before)))
     });
-    Ok(counts.buffer_unordered(16).try_collect::<Vec<_>>().await?.into_iter().sum())
+    let won = counts.buffer_unordered(16).try_collect::<Vec<_>>().await?.into_iter().sum();
+    ensure!(won > 0, "no lease that was held at a switch was won afterwards");
+    Ok(won)
 }
 
 /// The longest time without an acknowledged write, of those that reach into `period`.
