@@ -9,6 +9,7 @@
 //! - A chain that a majority has confirmed is remembered, and counts as one more that is shown.
 //! - From then on only its continuations are confirmed, and only answers that come from them count.
 //!   No coordinator can take it back. Only the user can, with [`Client::accept_rollback`].
+//! - A chain is ignored if it parts from the confirmed ones at an era that the user has given up in that way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -45,6 +46,8 @@ pub(crate) struct Chains {
     shown: BTreeMap<Index, Membership>,
     /// Those that a majority has confirmed, in this process or an earlier one.
     confirmed: Vec<Membership>,
+    /// The eras that were confirmed when the user accepted a rollback.
+    voided: BTreeSet<Digest>,
     /// The founders, if a process has noted them. They say whom to dial, and demand nothing.
     founders: Option<Proposal>,
     surveyed_at: Option<Instant>,
@@ -59,7 +62,27 @@ impl Chains {
     }
 
     fn all(&self) -> impl Iterator<Item = &Membership> {
-        self.shown.values().chain(&self.confirmed)
+        self.shown.values().filter(|it| !self.is_given_up(it)).chain(&self.confirmed)
+    }
+
+    /// A voided era that continues a confirmed chain has been made again, and counts.
+    fn is_given_up(&self, chain: &Membership) -> bool {
+        let parts_at_voided = |confirmed: &Membership| {
+            let mut pairs = proposals(chain).into_iter().zip(proposals(confirmed));
+            let parting = pairs.find(|(shown, confirmed)| shown != confirmed);
+            parting.is_some_and(|(shown, _)| self.voided.contains(&shown.digest()))
+        };
+        !self.confirmed.is_empty() && self.confirmed.iter().all(parts_at_voided)
+    }
+
+    fn give_up_confirmed(&mut self) {
+        let Self { confirmed, voided, folder, .. } = std::mem::take(self);
+        *self = Self { voided, ..Self::kept_in(folder) };
+        self.void(&confirmed);
+    }
+
+    fn void(&mut self, chains: &[Membership]) {
+        self.voided.extend(chains.iter().flat_map(proposals).map(Proposal::digest));
     }
 
     /// The present members of each chain, the latest first, unless a confirmed one continues it.
@@ -103,6 +126,8 @@ impl Chains {
     fn recall(&mut self, genesis: &GenesisFile) {
         let noted = self.folder.as_ref().map(|folder| notes::read(folder, genesis));
         noted.into_iter().flatten().for_each(|chain| self.confirm(chain));
+        let voided = self.folder.as_ref().map(|folder| notes::read_voided(folder, genesis));
+        self.void(&voided.unwrap_or_default());
     }
 
     /// The same, as soon as the `network` is known. A plain read never fetches the genesis file.
@@ -282,9 +307,9 @@ impl Client {
                 checked_membership(self.transport.stub(index), genesis, true).await.map(ByEras)
             };
             let agreed = self.poll_the_known(genesis, (Haste::Usual, 0), |index, _| ask(index));
-            self.remember(genesis, agreed.await?.0);
+            self.remember(genesis, agreed.await?.0).await;
         } else {
-            self.remember(genesis, Anchor::of_founders(genesis).membership());
+            self.remember(genesis, Anchor::of_founders(genesis).membership()).await;
         }
         self.transport.chains.lock().surveyed_at = Some(Instant::now());
         Ok(())
@@ -342,9 +367,9 @@ impl Client {
         {
             tracing::warn!("cannot set aside the notes in {}: {error}", folder.display());
         }
-        *self.transport.chains.lock() = Chains::kept_in(folder);
+        self.transport.chains.lock().give_up_confirmed();
         self.transport.enlist(&urls_of(chain.present()));
-        self.remember(&genesis, chain);
+        self.remember(&genesis, chain).await;
         Ok(())
     }
 
@@ -354,15 +379,20 @@ impl Client {
     }
 
     /// Takes note of a chain on which a majority has agreed, or of the founders if none is known.
-    pub(crate) fn remember(&self, genesis: &GenesisFile, chain: Membership) {
-        let chains = &mut *self.transport.chains.lock();
-        if chains.is_news(&chain) || chains.confirmed.is_empty() && chains.founders.is_none() {
-            if let Some(folder) = &chains.folder
-                && let Err(error) = notes::write(folder, genesis, &chain)
-            {
-                tracing::warn!("cannot note the present members in {}: {error}", folder.display());
+    pub(crate) async fn remember(&self, genesis: &GenesisFile, chain: Membership) {
+        let folder = {
+            let chains = &mut *self.transport.chains.lock();
+            let is_first = chains.confirmed.is_empty() && chains.founders.is_none();
+            if !is_first && !chains.is_news(&chain) {
+                return;
             }
-            chains.confirm(chain);
+            chains.confirm(chain.clone());
+            chains.folder.clone()
+        };
+        if let Some(folder) = folder
+            && let Err(error) = notes::write(&folder, genesis, &chain).await
+        {
+            tracing::warn!("cannot note the present members in {}: {error}", folder.display());
         }
     }
 }

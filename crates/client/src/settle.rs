@@ -128,7 +128,7 @@ fn lasts(refusal: RefusalCode) -> bool {
         EmptyBatch | BadMembers | OwnerOnly => true,
         // Its chance has gone for good.
         NonceConflict | OrderAltered | BatchConflict | WrongEpoch | AlreadyFinal => true,
-        RollupExists | StaleConsent | StaleAbandon | Retired => true,
+        RollupExists | StaleConsent | StaleAbandon | Retired | StartNeeded => true,
         // The reason has always held, so no look has ever let the request be signed.
         NonceGap | SequenceGap | NothingToAbandon | UnknownRollup | BadRewind => true,
         NotCoordinator => true,
@@ -257,7 +257,7 @@ impl Signer {
         let draft = Draft::new(self.key.address(), self.account(), action.clone(), expiry);
         let draft = Draft { contents: contents.cloned(), ..draft };
         let query = AccountQuery { address: self.account(), draft: Some(draft) };
-        self.client().agreed(0, |stub, _| ask(stub, query.clone())).await
+        self.client().agreed_count(|stub| ask(stub, query.clone())).await
     }
 }
 

@@ -34,6 +34,8 @@ const VERIFIED_AT_ONCE: usize = 8;
 /// The scrub reads 4 MB a second at most.
 const SCRUB_BYTES_PER_MILLISECOND: u64 = 4_000;
 const SCRUB_PAUSE: Duration = Duration::from_secs(30);
+/// The pause between two tries at a segment that could not be read.
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// A drain ends after so many sweeps in a row have [left nothing](LocalWorker::leaves_nothing) here.
 /// The first of them may have set out before the coordinator heard of the drain.
 const EMPTY_SWEEPS: u32 = 2;
@@ -101,7 +103,8 @@ impl LocalWorker {
             let mut tasks = JoinSet::from_iter(writers.map(|writer| writer.run()));
             tasks.spawn(async move {
                 let chores = async { futures::join!(own.gauge.run(), own.scrub(), own.expire()) };
-                futures::try_join!(own.serve_sweeps(orders), chores.map(Ok)).map(drop)
+                futures::try_join!(own.serve_sweeps(orders), own.retry_unread(), chores.map(Ok))
+                    .map(drop)
             });
             let first = tasks.join_next().await.expect("there are tasks");
             first.expect("a worker does not panic").expect_err("upkeep ends only by failing")
@@ -262,6 +265,13 @@ impl LocalWorker {
         }
     }
 
+    async fn retry_unread(&self) -> Result<(), DiskFailure> {
+        loop {
+            sleep(RETRY_PAUSE).await;
+            self.blobs.retry_unread().await?;
+        }
+    }
+
     async fn expire(&self) {
         loop {
             sleep(EXPIRY_INTERVAL).await;
@@ -320,7 +330,7 @@ impl Worker for LocalWorker {
             address: self.address.clone(),
             is_draining: self.is_draining.load(Relaxed),
             free_bytes: self.gauge.free_above(Watermark::Blobs),
-            spare_bytes: self.gauge.free_above(Watermark::NewWork),
+            spare_bytes: self.gauge.to_reserve(),
             disk_delay: self.blobs.disk_delay().into(),
             disk_load: self.blobs.load(),
             pull_delay: self.transfers.pull_delay().into(),

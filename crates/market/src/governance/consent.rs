@@ -1,5 +1,6 @@
 //! A coordinator consents to an amendment. A majority of matching consents starts its notice period.
 
+use crate::lease::Phase;
 use crate::{
     AgreedAmendment, AmendmentConsent, AmendmentPledge, AmendmentStatus, Change, LeaseTime, Market,
     Preview, Receipt, Refusal, Signed, Span,
@@ -20,6 +21,8 @@ impl Market {
         let (AmendmentConsent { amendment, signed_at }, now) = (&signed.request, self.lease_time());
         if signed.signer != signed.account {
             return Err(Refusal::OwnerOnly);
+        } else if let Some(first_answer) = self.applied_consents.answer(signed) {
+            return Ok(first_answer);
         }
         let earlier = self.governance.pledges.iter().find(|it| it.coordinator == signed.signer);
         let is_pledged =
@@ -45,21 +48,32 @@ impl Market {
             return Ok(receipt);
         }
         let Signed { signer: coordinator, envelope, request: consent, .. } = signed;
-        let amendment = consent.amendment.clone();
         let mut pledges = std::mem::take(&mut self.governance.pledges);
         pledges.retain(|it| it.coordinator != coordinator && self.still_counts(it));
         pledges.push(AmendmentPledge { coordinator, consent, envelope });
+        self.governance.pledges = pledges;
+        self.recount_amendments();
+        Ok(Receipt::Applied)
+    }
 
-        let matching = || pledges.iter().filter(|it| it.consent.amendment == amendment);
-        if !self.membership.quorum().is_met(|member| matching().any(|it| it.coordinator == member))
-        {
-            self.governance.pledges = pledges;
-            return Ok(Receipt::Applied);
-        }
+    /// Agrees to the amendment that a majority backs, if any does. Call it when the pledges or the quorum have changed.
+    pub(crate) fn recount_amendments(&mut self) {
+        let (quorum, pledges) = (self.membership.quorum(), &self.governance.pledges);
+        let counting = Vec::from_iter(pledges.iter().filter(|it| self.still_counts(it)));
+        let backed = counting.iter().find_map(|pledge| {
+            let amendment = &pledge.consent.amendment;
+            let matching = || counting.iter().filter(|it| it.consent.amendment == *amendment);
+            let has_majority =
+                quorum.is_met(|member| matching().any(|it| it.coordinator == member));
+            (has_majority && self.check_changes(&amendment.changes).is_ok())
+                .then(|| (amendment.clone(), matching().map(|it| it.envelope.clone()).collect()))
+        });
+        let Some((amendment, consents)) = backed else { return };
+        self.governance.pledges.clear();
         let (serial, now) = (amendment.serial, self.lease_time());
         let is_urgent = amendment.changes.iter().all(Change::is_urgent);
         let agreed = AgreedAmendment {
-            consents: matching().map(|it| it.envelope.clone()).collect(),
+            consents,
             amendment,
             era: self.membership.present().serial,
             agreed_at: now,
@@ -70,7 +84,6 @@ impl Market {
         if is_urgent {
             self.enact(serial);
         }
-        Ok(Receipt::Applied)
     }
 
     pub(super) fn still_counts(&self, pledge: &AmendmentPledge) -> bool {
@@ -86,13 +99,23 @@ impl Market {
             let contests = batch.tree().positions().filter_map(|job| batch.contest(job));
             contests.flat_map(|contest| &contest.leases)
         });
-        let expiries = leases.filter(|it| it.phase.locks_a_bond()).map(|lease| {
-            lease.phase.term().map_or(lease.lapses_at + lease.time_allowed, |term| term.expires_at)
+        let expiries = leases.filter(|it| it.phase.locks_a_bond()).map(|lease| match lease.phase {
+            Phase::GivenBack { term, void_at: Some(void_at) } => void_at.max(term.expires_at),
+            phase => phase.term().map_or(lease.lapses_at + lease.time_allowed, |it| it.expires_at),
         });
         let leases_end = expiries.fold(now, LeaseTime::max).min(now + LONGEST_WAIT_FOR_LEASES);
-        let next_delay = self.after_pending_amendments().rules.unbonding_delay;
-        let unbonding = self.rules.unbonding_delay.max(next_delay);
-        let end = leases_end + self.rules.slash_delay + unbonding.scaled(2, 1);
+        let end = leases_end + self.rules.slash_delay + self.longest_unbonding().scaled(2, 1);
         self.governance.pending().map(|it| it.due_at).fold(end, LeaseTime::max)
+    }
+
+    /// When a bond that was `offered_at` that time must stop waiting for its job's fate, so that its prover
+    /// can leave before each amendment that has been agreed since. That leaves half a delay to spare.
+    pub(crate) fn last_call_to_leave(&self, offered_at: LeaseTime) -> Option<LeaseTime> {
+        let next = self.governance.pending().find(|it| offered_at <= it.agreed_at)?;
+        Some(next.due_at.before(self.longest_unbonding().scaled(3, 2)))
+    }
+
+    fn longest_unbonding(&self) -> Span {
+        self.rules.unbonding_delay.max(self.after_pending_amendments().rules.unbonding_delay)
     }
 }

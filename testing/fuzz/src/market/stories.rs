@@ -26,6 +26,8 @@ pub(super) struct Stories {
     boots: BTreeMap<Address, Boots>,
     /// For each lease that was given back, whether that was early enough to be free.
     given_back: BTreeMap<LeaseId, bool>,
+    /// Those that no majority has cleared. They end later, and a forgery still counts meanwhile.
+    pub(super) uncleared: BTreeSet<LeaseId>,
     /// Those that were given back for lack of time, which a slow winner excuses.
     out_of_time: BTreeSet<LeaseId>,
     /// How long each job's winner took.
@@ -67,6 +69,8 @@ struct Stream {
     /// The batches that are open or final, by number.
     chain: Vec<Admission>,
     finalized: u64,
+    /// Whether a batch that rewound has been abandoned since the last admission.
+    is_fork_in_doubt: bool,
 }
 
 impl Stories {
@@ -132,7 +136,10 @@ impl Stories {
         let offer = &self.open[&lease];
         let is_delivered = match command {
             Command::Claim(claim) => {
-                let most = Claim::most_extra_time(offer.input_bytes.unwrap_or(0));
+                let program = offer.task.profile.settings.program();
+                let program = program.filter(|_| lease.job.position.is_leaf());
+                let bytes = offer.input_bytes.unwrap_or(0) + program.map_or(0, |it| it.size);
+                let most = Claim::most_extra_time(bytes);
                 return claim.request.extra_time.unwrap_or_default().min(most);
             }
             Command::Deliver(vetted) => is_claim_of(offer, &vetted.signed.request),
@@ -159,7 +166,9 @@ impl Stories {
         let stream = self.rollups.get_mut(&rollup).expect("it had a batch");
         assert!(from.0 >= stream.finalized && epoch == stream.epoch);
         let is_abandoned = |it: &Admission| self.abandoned.contains_key(&it.batch);
-        assert!(stream.chain.split_off(from.0 as usize).iter().all(is_abandoned));
+        let cut = stream.chain.split_off(from.0 as usize);
+        assert!(cut.iter().all(is_abandoned));
+        stream.is_fork_in_doubt |= cut.iter().any(|it| it.rewind.is_some());
         assert!(!stream.chain.iter().any(is_abandoned));
         stream.epoch.0 += 1;
     }
@@ -177,6 +186,7 @@ impl Stories {
         );
         let start = lease.term.map_or(lease.offered_at, |term| term.claimed_at);
         let (elapsed, to_due) = (before.lease_time() - start, lease.due_at - start);
+        let to_due = to_due.max((lease.due_at - lease.offered_at).scaled(1, 2));
         if report.request.cause == FailureCause::OutOfTime && !self.given_back.contains_key(&id) {
             self.out_of_time.insert(id);
         }
@@ -184,7 +194,7 @@ impl Stories {
         let objects = report.request.objection.is_some()
             && has_program
             && id.job.position.is_leaf()
-            && elapsed < to_due;
+            && lease.term.is_none_or(|term| before.lease_time() < term.expires_at);
         self.given_back
             .entry(id)
             .or_insert(objects || lease.term.is_none() || elapsed.0 <= to_due.0 / 4);
@@ -289,6 +299,10 @@ impl Stories {
         let is_deserved = match record.outcome {
             LeaseOutcome::Expired { .. } if is_unpromised => false,
             LeaseOutcome::Expired { .. } if self.is_received(lease.lease, market) => false,
+            LeaseOutcome::GivenBack if self.uncleared.contains(&lease.lease) => true,
+            LeaseOutcome::Forged { .. } if self.uncleared.contains(&lease.lease) => {
+                found_valid == Some(false)
+            }
             outcome if self.given_back.contains_key(&lease.lease) => {
                 let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
                 let is_free = self.given_back[&lease.lease] || !is_proved || is_waived;
@@ -378,6 +392,8 @@ impl Stories {
                 };
                 assert!(is_sound, "{batch} starts from neither the last state nor a final one");
                 assert!(vetted.signed.request.start.is_none_or(|expected| expected == start));
+                let names_its_fork = rewind.is_some() || vetted.signed.request.start.is_some();
+                assert!(!std::mem::take(&mut stream.is_fork_in_doubt) || names_its_fork);
                 stream.chain.push(event.batch.admission);
                 self.deadlines.insert(batch, deadline);
             }

@@ -25,7 +25,7 @@ impl Storage {
                 (repair.skips, repair.stage)
             };
             if stage == Stage::Reconciling {
-                let has_no_gaps = self.fill_gaps().await?;
+                let has_no_gaps = self.check_lineage().await? & self.fill_gaps().await?;
                 if !has_no_gaps && self.gauge.is_below(Watermark::History) {
                     sleep(ROUND).await;
                     continue;
@@ -59,6 +59,9 @@ impl Storage {
                 if let Some(link) = link
                     && let Some(excerpt) = self.fetch_excerpt(gap, link).await
                 {
+                    if excerpt.range.start == gap.start && !self.may_close_gap(&excerpt).await? {
+                        return Ok(false);
+                    }
                     self.fill(excerpt).await?;
                     has_progressed = true;
                 }
@@ -84,7 +87,7 @@ impl Storage {
             let (gap, pages) = (gap.clone(), self.peers.ask(peer, request).await?);
             self.pool.run(move || Excerpt::check(&gap, link, pages)).await
         };
-        self.peers.hedge(self.peers.all(), 0, attempt).await
+        self.peers.hedge_patiently(attempt).await
     }
 
     /// Most of a damaged table can still be read, so it is given up only if a peer has it all.
