@@ -1,6 +1,8 @@
 //! `coppice coordinator upgrade`
 
 use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::process::{self, Stdio};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -58,9 +60,17 @@ pub(crate) async fn run(
     let membership = between_switches(&client, &genesis).await?;
     let mut proposal = membership.latest().clone();
     if genesis.rules_version(&proposal) + 1 < VERSION {
-        return leave_to_previous(&key);
-    }
-    if genesis.rules_version(&proposal) < VERSION {
+        let ended = run_previous(&key).await?;
+        if ended.status.code() != Some(Exit::Refused as i32) {
+            end_as(&ended);
+        }
+        // A rollback that follows the switch at once makes that release call its own consent stale.
+        proposal = client.agreed_membership().await?.latest().clone();
+        if proposal.version == membership.latest().version {
+            end_as(&ended);
+        }
+        tracing::warn!("that refusal does not count, since the network has switched");
+    } else if genesis.rules_version(&proposal) < VERSION {
         check_members(&membership)?;
         check_nodes(&client, &config, key.address()).await?;
         try_on_a_copy(&config).await?;
@@ -86,7 +96,7 @@ async fn between_switches(client: &Client, genesis: &GenesisFile) -> Outcome<Mem
 }
 
 /// Only the release that follows the network's rules can try their migration.
-fn leave_to_previous(key: &Key) -> Outcome {
+async fn run_previous(key: &Key) -> Outcome<process::Output> {
     let releases = Releases::find();
     let previous = releases.previous()?;
     tracing::warn!(
@@ -94,8 +104,18 @@ fn leave_to_previous(key: &Key) -> Outcome {
          switched, a majority runs this command again",
         PREVIOUS.name
     );
+    let run = async {
+        let mut command = Command::from(releases.previous_command(&previous, key)?);
+        command.stdout(Stdio::piped()).kill_on_drop(true).spawn()?.wait_with_output().await
+    };
+    Ok(run.await.with_context(|| format!("cannot run {}", previous.display()))?)
+}
+
+/// Gives a child's output and exit status as this process's own.
+fn end_as(child: &process::Output) -> ! {
+    let _ = io::stdout().write_all(&child.stdout);
     drop(crate::Cleanup);
-    Err(anyhow::Error::from(releases.execute_previous(&previous, key)).into())
+    process::exit(child.status.code().unwrap_or(Exit::Failed as i32))
 }
 
 fn refusal(code: &str, advice: impl std::fmt::Display) -> Outcome {

@@ -1,0 +1,17 @@
+# After a rollback to 0.1, a consent failed falsely, and a wiped node exits (open)
+
+**Found by** an independent model, testing restores.
+
+**How it showed.** A network was rolled back to backups from the time of 0.1, and upgraded again. The deciding `coordinator upgrade` failed with `stale_consent`, though it had made the switch.
+A node that was wiped just after the second switch exited with status 2. A start 60 s later was whole.
+
+**Cause.** Release 0.2.1 carries out the rollback a second after it takes over, in place of the switch's own change. So the command, which sends its consent again across the switch, finds that change gone.
+The wiped node is sent the log of 0.1, which the members keep for about a minute, and so falls back to 0.1.1. That release rejects an anchor that has a rollback.
+
+**Fix,** of the first. The command runs the earlier release as a child, where it used to become it. If that fails, and the network has switched, it reports the switch.
+
+**Cost.** One more process while the command runs.
+
+**Open.** The wiped node must be started again by hand. No fix has been tried. The members could drop the log up to a switch at once, so that no node with a later anchor ever falls back.
+
+**Test.** Only the case `rollback_to_first_release`, which is expected to fail for the second part.
