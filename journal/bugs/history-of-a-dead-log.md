@@ -2,7 +2,7 @@
 
 **Found by** an independent model, testing restores on real processes.
 
-**How it showed.** Every node was restored from a backup, and the network went on. One node then came back with a disk from after that backup and before the restore. It called itself whole, and served the old ledger, batches and final proofs for good. No fork was reported.
+**How it showed.** Every node was restored from a backup, and the network went on. One node then came back with a disk from after that backup and before the restore. It called itself whole, and served the old ledger, batches and final proofs for good. No fork was reported. In one run the other two members were then removed, and six payments and four final proofs were gone.
 
 **Cause.** A restore uses Raft's terms again, so the peers' snapshot looked like a continuation, and was taken. The market was then right. History kept its pages and filled the gap after them, and nothing compared the link at the gap's start with the page before it.
 
@@ -13,6 +13,8 @@
 | Compare only when the gap closes | The dead pages are served for as long as repair takes, and a store's catalog can cover the gap with no fill |
 | Take a peer's word that the edge is false | One liar could have a sound table given up |
 | Serve nothing from before a gap until its edge is checked | A node with the only copy of those pages would serve none while its peers repair |
+
+**Wrong guess.** That the store's catalog could be taken up again by its last volume. The node had by then sealed true volumes after the false ones, so it took up both, for ever.
 
 **Left.** The dead pages are served between the snapshot and the check: about a second, and the time to read the gap once. The node is not whole meanwhile.
 

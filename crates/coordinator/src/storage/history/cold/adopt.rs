@@ -23,7 +23,7 @@ const LONG_PATIENCE: Duration = Duration::from_secs(300);
 
 impl Storage {
     /// Leaves the table and the store with the same catalog. Nothing else is written before it first succeeds.
-    pub(super) async fn adopt(&self, cold: &Cold) -> Result<(), Fault> {
+    pub(super) async fn adopt(&self, cold: &Cold, is_disowned: bool) -> Result<(), Fault> {
         let own = cold.catalog().await;
         let signed = match cold.objects.get_catalog().await {
             Err(Fault::Unreadable(name)) if self.may_replace_unread(cold, &name).await? => {
@@ -46,7 +46,7 @@ impl Storage {
         *cold.inventory.lock() = Inventory::Doubted;
         let mut larger = own;
         if stored.bytes() > larger.bytes() {
-            let confirmed = self.confirm(cold, stored.clone()).await?;
+            let confirmed = self.confirm(cold, stored.clone(), is_disowned).await?;
             if objects(&confirmed) == objects(&stored) {
                 return Ok(self.install(cold, stored, signed).await?);
             }
@@ -83,14 +83,19 @@ impl Storage {
     }
 
     /// As much of `catalog` as the replicated state vouches for. A link stands for all before it, so
-    /// the first match from the end is enough.
-    async fn confirm(&self, cold: &Cold, mut catalog: Catalog) -> Result<Catalog, Fault> {
+    /// the first match from the end is enough, unless history `is_disowned`: a gap may then part true volumes from false ones.
+    async fn confirm(
+        &self,
+        cold: &Cold,
+        mut catalog: Catalog,
+        is_disowned: bool,
+    ) -> Result<Catalog, Fault> {
         let end = catalog.0.last().map_or(0, |part| part.pages.end);
         while !self.has_caught_up() && self.history.coverage().await?.next < end {
             sleep(CATCH_UP_PAUSE).await;
         }
         let coverage = self.history.coverage().await?;
-        let mut link = coverage.head;
+        let (mut link, mut later) = (coverage.head, Vec::new());
         while let Some(part) = catalog.0.last().cloned() {
             while link.end() > part.pages.end {
                 let excerpt = self
@@ -99,14 +104,19 @@ impl Storage {
                     .ok_or(Fault::NoSource)?;
                 link = excerpt.before;
             }
-            if link == part.last && part.pages.end <= coverage.next {
+            let is_true = link == part.last && part.pages.end <= coverage.next;
+            if is_true && !is_disowned {
                 break;
             }
             catalog.0.pop();
-            if part.height > 0 {
+            if is_true {
+                link = part.before;
+                later.push(part);
+            } else if part.height > 0 {
                 catalog.0.extend(cold.members(&part).await?.0);
             }
         }
+        catalog.0.extend(later.into_iter().rev());
         Ok(catalog)
     }
 }

@@ -180,7 +180,8 @@ impl Storage {
             sleep(ROUND).await;
         }
         loop {
-            if self.history.is_disowned.swap(false, Relaxed) {
+            let is_disowned = self.history.is_disowned.swap(false, Relaxed);
+            if is_disowned {
                 // Adoption takes up again as much of the store as the chain vouches for.
                 cold.catalog.send_replace(Some(Catalog::default()));
                 cold.is_adopted.store(false, Relaxed);
@@ -193,7 +194,8 @@ impl Storage {
             // Each step says whether it may have more to do. One that fails does not hold up the others.
             let mut steps = Vec::new();
             if adopted_at.is_none_or(|at| at.elapsed() >= ADOPTION_INTERVAL) {
-                let adopted = self.adopt(cold).await;
+                let adopted = self.adopt(cold, is_disowned).await;
+                self.history.is_disowned.fetch_or(is_disowned && adopted.is_err(), Relaxed);
                 adopted_at = adopted.is_ok().then(Instant::now);
                 cold.is_adopted.fetch_or(adopted.is_ok(), Relaxed);
                 cold.has_looked.store(true, Relaxed);
