@@ -123,8 +123,10 @@ fn a_consent_can_be_taken_back_and_a_finished_command_cancels_nothing() {
     let by =
         |node: u8, command: &str| admin.run(&format!("coppice {command} --account node-{node}"));
     let remove = "coordinator remove $(coppice wallet address node-2)";
-    by(0, remove);
+    let mut waiting = admin.start(&format!("coppice {remove} --account node-0 --wait"));
+    eventually("it is pledged", || admin.run("coppice coordinator list").contains("1 of 2"));
     by(0, "coordinator cancel");
+    assert_eq!(waiting.end(), Some(REFUSED));
     assert!(by(1, remove).contains("1 of 2 consents"), "node 0 still backs it");
     by(0, &format!("{remove} --wait"));
     admin.fails("coppice coordinator cancel --account node-0", REFUSED, "stale_consent");

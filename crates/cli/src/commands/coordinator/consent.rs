@@ -143,6 +143,11 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
             let advice = "a majority agreed on another change; see `coppice coordinator list`";
             return Err(Failure::new(Exit::Refused, "stale_consent", advice));
         }
+        let is_backed = membership.pledges.iter().any(|it| it.consent.proposal == *proposal);
+        if latest.serial < proposal.serial && !is_backed {
+            let advice = "no consent to this is left: it was replaced, or another change was completed first; see `coppice coordinator list`";
+            return Err(Failure::new(Exit::Refused, "stale_consent", advice));
+        }
         let mut news = progress(&membership);
         news.extend(incomplete_removal(&membership).filter(|_| {
             incomplete_since.get_or_insert_with(Instant::now).elapsed() >= REMOVAL_TIMEOUT
