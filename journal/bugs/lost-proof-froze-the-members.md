@@ -22,6 +22,6 @@ A wiped node that takes up its own store does not learn what its volumes lack, s
 
 **What the fix broke.** An independent model, testing it, had every worker's reads fail for minutes, and replaced two members meanwhile. They left with the only copies of acknowledged witnesses.
 A worker's reply now tells a failed read from absence, in an attachment that release 0.2.0 ignores (`nothing_is_written_off_while_a_worker_that_may_have_it_cannot_read`).
-The same loss with every worker *switched off* is open. The fix to try is a lasting list of each coordinator's workers, which only a drain or a revocation shortens. Its price is that a person must declare a dead worker gone.
+The same loss with every worker *switched off* has [an entry of its own](leaver-with-an-absent-worker.md).
 
 **Tests.** `tests/storage/lost.rs`, `history_is_sealed_past_a_lost_keepsake_also_by_a_wiped_node`, `a_dead_member_is_replaced_though_nobody_abandons_a_batch_whose_proofs_are_lost`.

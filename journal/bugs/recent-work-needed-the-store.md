@@ -15,4 +15,4 @@
 **Test.** `a_forgery_stays_on_the_disk_for_as_long_as_any_page_that_calls_for_it`, `a_search_reads_little_that_is_older_than_its_answer`, `a_rollup_knows_the_undone_rewind_until_its_next_batch`,
 `the_first_batch_after_an_abandon_needs_no_old_history`.
 
-**Open.** An independent model, testing this fix, found that `rollup check` still fails in an outage (2 runs of 2). It asks for a whole page of batches, which reaches old history. The case is `outage_commands`.
+An independent model, testing this fix, found that [`rollup check` still failed](rollup-check-needed-the-store.md) in an outage.

@@ -117,7 +117,16 @@ impl Storage {
         let (held, enough) = (self.hold(keepsakes).await?, self.peers.short_of_majority());
         let holders = self.poll(&held, enough).await;
         let safe = held.into_iter().zip(holders).filter(|(_, holders)| *holders >= enough);
-        let released = self.settle(safe.map(|(keepsake, _)| keepsake).collect()).await?;
+        let mut to_settle = Vec::new();
+        for (keepsake, _) in Vec::from_iter(safe) {
+            let was_lost = self.losses.lock().is_written_off(keepsake);
+            match &self.cold {
+                // A volume is made again from the peers' pages, and a sole node has none.
+                Some(cold) if was_lost && enough > 0 && !cold.make_good(keepsake).await => {}
+                _ => to_settle.push(keepsake),
+            }
+        }
+        let released = self.settle(to_settle).await?;
         for keepsake in &released {
             // Under the lock, or a sweep in between would find no reason to keep the blobs.
             let mut pins = self.pins.lock();

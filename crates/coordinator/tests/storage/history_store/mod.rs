@@ -269,3 +269,25 @@ async fn history_is_sealed_past_a_lost_keepsake_also_by_a_wiped_node() {
     scene.check_alone(2).await;
     assert!(scene.world.node(2).lost().is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_final_proof_that_turns_up_after_its_page_was_sealed_outlives_every_disk() {
+    let (mut scene, lost) = (Scene::of(3, 3, 0).await, crate::story::Batch::prove(0));
+    scene.world.commit(lost.finality());
+    for first in 0..60 {
+        crate::story::commit_payments(&mut scene.world, first * 50..first * 50 + 50);
+        wait(2).await;
+    }
+    wait(120).await;
+    assert!(scene.world.node(0).lost().is_some());
+    assert!(scene.world.node(0).history_store().unwrap().stored_bytes > 0);
+
+    lost.vet(&scene.world, &[0]).await;
+    wait(600).await;
+    for node in 0..3 {
+        assert_eq!(scene.world.node(node).lost(), None);
+        scene.world.wipe(node).await;
+        scene.world.until_whole(node).await;
+    }
+    lost.check_on(&scene.world, 0).await;
+}

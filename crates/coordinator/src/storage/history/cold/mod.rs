@@ -110,6 +110,10 @@ pub(in crate::storage) struct Cold {
     unreadable_since: Mutex<BTreeMap<String, Instant>>,
     /// The first page of each volume or group that has failed a check, until it is mended.
     damaged: Mutex<BTreeSet<u64>>,
+    /// Those of the damaged volumes that are intact, but lack a final proof which has turned up since.
+    incomplete: Mutex<BTreeSet<u64>>,
+    /// Whether a volume is being made, which no catalog names yet.
+    is_sealing: AtomicBool,
     /// What has been stored again so far, of the pages of each damaged group.
     rebuilt: Mutex<BTreeMap<Blob, Catalog>>,
     /// What failed in the latest round.
@@ -132,6 +136,8 @@ impl Cold {
             inventory: Mutex::new(Inventory::Inherited(Instant::now())),
             unreadable_since: Mutex::default(),
             damaged: Mutex::default(),
+            incomplete: Mutex::default(),
+            is_sealing: AtomicBool::new(false),
             rebuilt: Mutex::default(),
             trouble: Mutex::default(),
             filled_bytes: AtomicU64::new(0),
@@ -203,7 +209,9 @@ impl Storage {
             steps.push(self.save_doubt(cold, &mut saved_doubt).await.map_err(Fault::from));
             if cold.is_adopted.load(Relaxed) {
                 steps.push(self.mend_next(cold).await);
+                cold.is_sealing.store(true, Relaxed);
                 steps.push(self.seal_next(cold, &mut sealed_at).await);
+                cold.is_sealing.store(false, Relaxed);
                 steps.push(self.evict_old(cold, &mut evicted_bytes).await);
             }
             let is_busy = steps.iter().any(|step| matches!(step, Ok(true)));

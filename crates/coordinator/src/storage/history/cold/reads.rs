@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use coppice_proof::Digest;
+use coppice_proof::{BatchId, Digest};
 use coppice_protocol::codec::decode;
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesOrdered};
 
@@ -74,6 +74,15 @@ impl Cold {
     pub(in crate::storage) async fn holding(&self, keepsake: Keepsake) -> Lookup<Digest> {
         let row = self.keepsake_row(keepsake, Key::Held).await?;
         row.map(|row| decode(&row).ok_or(Unknown)).transpose()
+    }
+
+    /// The volume with the page that calls for a batch's final proof, if that page has been sealed.
+    pub(super) async fn volume_of(&self, batch: BatchId) -> Result<Option<Arc<Part>>, Fault> {
+        let all = 0..u64::MAX;
+        let (topic, gaps) = (Topic::Proofs(batch), std::slice::from_ref(&all));
+        let wanted = Wanted { topic, positions: all.clone(), gaps };
+        let mut found = self.pointers(self.catalog().await, wanted, Direction::Forwards, 1).await?;
+        Ok(found.pop().map(|(volume, ..)| volume))
     }
 
     async fn keepsake_row(&self, keepsake: Keepsake, key: fn(Keepsake) -> Key) -> Lookup<Bytes> {
