@@ -37,6 +37,8 @@ An earlier fix stays. The seal names its own inode, so restored *files* need [an
 After one of three was replaced while it was dead, the network grows to four, and further only once another of them has a new key.
 If a needed member dies in the joint stage, which takes about a second, the network serves but the change waits until that key runs again.
 
+**The fix's own bug.** An independent model, testing it, found that a leaver 120 ms away missed the end of the change, and so counted as uninformed: three healthy members could not grow to five. A change now waits up to 10 s for a running leaver's endorsement (`a_leaver_that_is_only_far_away_bars_no_growth`).
+
 ## What remains
 
 **An informed member is removed, and later restored too.** Replace the three founders one by one, and restore their three backups: no present member is touched, and the bytes are those of run A.

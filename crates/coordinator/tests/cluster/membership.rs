@@ -64,7 +64,8 @@ async fn three_grow_to_five_which_outlive_two_founders() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn newcomers_introduce_themselves_to_a_member_that_missed_their_addition() {
-    let mut cluster = Cluster::start(3).await;
+    // Only such a network grows this far without a member.
+    let mut cluster = Cluster::builder(3).genesis(|it| it.old_disks = Some(1)).start().await;
     cluster.kill(2);
     let newcomers = [start_newcomer(&mut cluster), start_newcomer(&mut cluster)];
     cluster.change_to(&[0, 1, 2, newcomers[0], newcomers[1]]).await;

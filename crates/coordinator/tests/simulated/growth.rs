@@ -7,7 +7,7 @@ use coppice_market::{Consent, RefusalCode};
 use tokio::time::sleep;
 
 use crate::later_eras::Backups;
-use crate::network::Manner::{CutOff, Sound};
+use crate::network::Manner::{CutOff, Sound, Straggling};
 use crate::stage::{Stage, key, member};
 
 /// Longer than any time for which a node listens, or is waited for.
@@ -122,4 +122,14 @@ async fn a_network_that_allows_for_one_old_disk_grows_with_any_majority() {
     stage.until_these_serve(&[1, 2]).await;
     stage.agree_on_five(&[1, 2]).await;
     stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leaver_that_is_only_far_away_bars_no_growth() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let leaver = (stage.leader() + 1) % 3;
+    let stayers = [(leaver + 1) % 3, (leaver + 2) % 3];
+    stage.behave(leaver, Straggling);
+    stage.change_to(&stayers, &[stayers[0], stayers[1], 3]).await;
+    stage.change_to(&stayers, &[stayers[0], stayers[1], 3, 4, 5]).await;
 }
