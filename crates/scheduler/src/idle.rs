@@ -130,6 +130,16 @@ impl<'a> Idle<'a> {
         known.into_iter().chain(unknown).min()
     }
 
+    /// The few on each side of this `score`.
+    pub(crate) fn around(self, score: Ratio, params: &Params) -> impl Iterator<Item = Scored> {
+        let (middle, limit) = ((score, 0, MachineId::default()), params.search_limit);
+        let near = self.groups().flat_map(move |group| {
+            let better = group.by_score.range(..middle).rev().take(limit);
+            better.chain(group.by_score.range(middle..).take(limit))
+        });
+        near.map(|&(score, _, id)| (score, id))
+    }
+
     /// All of them, in a random order.
     pub(crate) fn by_lot(self, params: &Params) -> impl Iterator<Item = Scored> {
         let start = ({ self.fleet.random }.draw(), MachineId::default());

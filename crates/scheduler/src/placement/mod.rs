@@ -85,7 +85,15 @@ fn any_eligible(
     let params = forecast.params;
     let may_take = |machine| forecast.may_take(machine, id, batch);
     let by_lot = || idle.by_lot(params).take(params.draws).find(|it| may_take(it.1));
-    idle.best(params, may_take).or_else(by_lot)
+    let usual = || usual_in_reach(forecast, idle).find(|it| may_take(it.1));
+    idle.best(params, may_take).or_else(by_lot).or_else(usual)
+}
+
+/// The idle machines at about the score at which a narrow rollup's reach does most of its work. A
+/// few fast ones there may be behind many that are unwilling, and a lot would seldom fall on them.
+fn usual_in_reach(forecast: Forecast<'_>, idle: Idle<'_>) -> impl Iterator<Item = Scored> {
+    let score = forecast.rollup.reach.and_then(|reach| reach.main_score);
+    score.into_iter().flat_map(move |score| idle.around(score, forecast.params))
 }
 
 /// Whether the rollup's first waiting job must leave this idle `machine` to other rollups.
@@ -314,8 +322,9 @@ impl<'a> Candidate<'a> {
         // It may be that none of the best few may take it.
         let draws =
             if self.forecast.may_all_take(self.id.batch, self.batch) { 0 } else { params.draws };
-        let fresh =
-            self.idle.best(params, |it| self.is_fresh(it)).or_else(|| self.by_lot(draws).min());
+        let usual = usual_in_reach(self.forecast, self.idle).filter(|it| self.is_other_owner(it.1));
+        let fresh = self.idle.best(params, |it| self.is_fresh(it));
+        let fresh = fresh.or_else(|| self.by_lot(draws).chain(usual).min());
         let any = || self.idle.best(params, |it| self.is_free(it));
         let Some((score, machine)) = fresh else {
             return any().filter(|_| job.was_deferred);
