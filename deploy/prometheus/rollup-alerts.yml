@@ -4,7 +4,7 @@ groups:
   - name: coppice-rollup
     rules:
       - alert: CoppiceRollupUnreadable
-        expr: up{job="coppice-rollup"} == 0 or coppice_rollup_readable == 0
+        expr: up{job="coppice-rollup"} == 0 or coppice_rollup_readable == 0 or coppice_rollup_lacks_history == 1
         for: 1m
         labels: { severity: page }
         annotations:

@@ -11,7 +11,7 @@ And a daemon of 0.2.0 that crashed under a lease, and came back upgraded while i
 The note is kept for each account. Without one, the daemon tries each noted network that has had a member at its URLs, and takes one where a majority says that the account has bonds.
 To add the account to the note's name would not have done: the same account's URL can change networks too. The SDK no longer guesses at all.
 
-**Cost.** A daemon with a stake target starts its backends again when its URL comes back. Until then it does not make up for a slash.
+**Cost.** A daemon with a stake target starts its backends again when its URL comes back. Until then it does not make up for a slash. Both were [mended later](silent-url-idles-the-daemon.md).
 
 **Test.** `a_daemon_stakes_only_on_the_network_that_its_url_names`, `a_daemon_whose_url_is_down_finds_its_lease_by_the_notes_of_any_client`.
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_client::Signer;
+use coppice_market::Amount;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -14,7 +15,7 @@ use crate::error::DaemonError;
 use crate::input_cache::InputCache;
 use crate::risk_policy::RiskPolicy;
 use crate::session::Session;
-use crate::upkeep::Upkeep;
+use crate::upkeep::{StakeCap, Upkeep};
 use crate::{Caution, Executor, Observer};
 
 /// How long after a stop offers are taken at most. A farewell across continents takes less.
@@ -28,6 +29,7 @@ pub struct Daemon {
     config: Config,
     observer: Option<Arc<dyn Observer>>,
     caution: Option<Caution>,
+    stake_cap: Option<StakeCap>,
     input_folder: Option<PathBuf>,
     interrupted: CancellationToken,
 }
@@ -46,6 +48,7 @@ impl Daemon {
             config,
             observer: None,
             caution: None,
+            stake_cap: None,
             input_folder: None,
             interrupted: CancellationToken::new(),
         }
@@ -54,6 +57,11 @@ impl Daemon {
     /// Has it pass on offers that it would not finish, or that would put too much at risk.
     pub fn with_caution(self, caution: Caution) -> Self {
         Self { caution: Some(caution), ..self }
+    }
+
+    /// Has it top its stake up to no more than `most`, until `lifted` is cancelled.
+    pub fn staking_at_most(self, most: Amount, lifted: CancellationToken) -> Self {
+        Self { stake_cap: Some(StakeCap { most, lifted }), ..self }
     }
 
     /// Has it keep large inputs in `folder` while their lease lasts, for a run that follows a crash.
@@ -77,11 +85,21 @@ impl Daemon {
     ///
     /// Dropping the future instead is a crash. The next run finds the leases again.
     pub async fn run(self, shutdown: CancellationToken) -> Result<(), DaemonError> {
-        let Self { signer, executor, config, observer, caution, input_folder, interrupted } = self;
+        let Self {
+            signer,
+            executor,
+            config,
+            observer,
+            caution,
+            stake_cap,
+            input_folder,
+            interrupted,
+        } = self;
         if config.stake_target.is_some() && !signer.is_owner() {
             return Err(DaemonError::HotKeyCannotStake);
         }
-        let upkeep = Upkeep::new(signer.clone(), config, executor.clone());
+        let upkeep =
+            Upkeep::new(signer.clone(), config, executor.clone()).with_stake_cap(stake_cap);
         let draining = CancellationToken::new();
 
         // A refusal ends the upkeep as a shutdown would, since the leases are still worth finishing.

@@ -18,6 +18,7 @@ use coppice_market::{Amount, Conditions, Instruction, ProverView, RefusalCode, S
 use coppice_proof::SystemName;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::retry::until_answered;
 use crate::{Config, DaemonError, Executor};
@@ -41,9 +42,16 @@ const CHECKUP_INTERVAL: Duration = Duration::from_secs(60);
 /// How often the client is asked whether it has learnt of an upgrade. That costs no call.
 const UPGRADE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// No top-up takes the stake above `most`, until this is `lifted`.
+pub(crate) struct StakeCap {
+    pub(crate) most: Amount,
+    pub(crate) lifted: CancellationToken,
+}
+
 pub(crate) struct Upkeep {
     signer: Signer,
     config: Config,
+    stake_cap: Option<StakeCap>,
     executor: Arc<dyn Executor>,
     doubt: Notify,
     income: Notify,
@@ -57,7 +65,21 @@ pub(crate) struct Upkeep {
 impl Upkeep {
     pub(crate) fn new(signer: Signer, config: Config, executor: Arc<dyn Executor>) -> Self {
         let (doubt, income, neglect, had_name, was_understood) = Default::default();
-        Self { signer, config, executor, doubt, income, neglect, had_name, was_understood }
+        Self {
+            signer,
+            config,
+            stake_cap: None,
+            executor,
+            doubt,
+            income,
+            neglect,
+            had_name,
+            was_understood,
+        }
+    }
+
+    pub(crate) fn with_stake_cap(self, stake_cap: Option<StakeCap>) -> Self {
+        Self { stake_cap, ..self }
     }
 
     /// Asks for a look, because something may be amiss.
@@ -306,7 +328,9 @@ impl Upkeep {
         for _ in 0..STAKING_TRIES {
             let account = client.account(self.signer.account()).await?;
             shortfall = target.saturating_sub(account.stake);
-            let amount = shortfall.min(account.balance.saturating_sub(fee));
+            let cap = self.stake_cap.as_ref().filter(|cap| !cap.lifted.is_cancelled());
+            let room = cap.map_or(shortfall, |cap| cap.most.saturating_sub(account.stake));
+            let amount = shortfall.min(room).min(account.balance.saturating_sub(fee));
             if amount == Amount::ZERO {
                 break;
             }

@@ -141,6 +141,43 @@ fn a_daemon_stakes_only_on_the_network_that_its_url_names() {
     assert_eq!(stake(&format!("--rpc-url {}", first.urls[0])), 1_000_000);
 }
 
+#[test]
+fn a_daemon_whose_url_is_down_restores_its_stake_and_later_raises_it_under_a_lease() {
+    let mut network = Network::with_rules(3, &[HOPELESS]);
+    let (owner, url) = (network.newcomer(), network.urls[2].clone());
+    let run = |flags| owner.start(&format!("coppice prover run --rpc-url {url} {flags}"));
+    let mut daemon = run("--stake 1000000");
+    eventually("it is announced", || daemon.log().contains("announced"));
+    assert_eq!(daemon.stop(Signal::SIGTERM), Some(0));
+    owner.run("coppice stake unbond 900000");
+    let node = network.nodes.pop().unwrap();
+    send(node.id(), Signal::SIGSTOP);
+
+    let daemon = run("--stake 2000000");
+    let stake = || owner.json("coppice stake show")["stake"].take();
+    eventually("it has its earlier stake", || stake() == 1_000_000);
+    owner.run(ONE_LONG_JOB);
+    let lease = || owner.json("coppice prover status")["prover"]["assignments"][0].clone();
+    eventually("the prover holds a lease", || lease()["expires_at"].is_u64());
+    send(node.id(), Signal::SIGCONT);
+    eventually("it has its new stake", || stake() == 2_000_000);
+    assert_eq!(daemon.log().matches("announced").count(), 1, "it has never left");
+}
+
+#[test]
+fn a_daemon_whose_url_is_down_exits_for_a_mistake_in_its_settings() {
+    let mut network = Network::start(3);
+    let (owner, url) = (network.newcomer(), network.urls[2].clone());
+    let run = |flags| owner.start(&format!("coppice prover run --rpc-url {url} {flags}"));
+    let mut daemon = run("--stake 1000000");
+    eventually("it is announced", || daemon.log().contains("announced"));
+    assert_eq!(daemon.stop(Signal::SIGTERM), Some(0));
+    let status = run("--backend absent=/bin/false").end();
+    assert!(status > Some(0));
+    network.nodes.pop();
+    assert_eq!(run("--backend absent=/bin/false").end(), status);
+}
+
 /// Passes connections on, for as long as the result is kept.
 fn forward(from: String, to: String) -> tokio::runtime::Runtime {
     let runtime =

@@ -34,6 +34,8 @@ use crate::{Job, Step};
 const SHORTEST_REST: Duration = Duration::from_secs(10);
 /// A job with a smaller bond than any so far may be waiting.
 const LONGEST_REST: Duration = Duration::from_secs(40);
+/// Moments that are so far apart keep their order when they are saved.
+const SAVED_TICK: Duration = Duration::from_millis(2);
 
 /// How careful a prover's owner wants it to be.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -69,10 +71,13 @@ pub(crate) struct RiskPolicy {
     least_bond: Amount,
     rest: Duration,
     rests_until: Option<Instant>,
+    /// A moment before this run, by which every lease of an earlier run had begun.
+    before_start: Instant,
 }
 
 impl RiskPolicy {
     pub(crate) fn new(Caution { max_at_risk, paces }: Caution) -> Self {
+        let now = Instant::now();
         Self {
             risk: max_at_risk.map(Risk::new),
             speed: Speed::new(paces),
@@ -83,6 +88,7 @@ impl RiskPolicy {
             least_bond: Amount(u64::MAX),
             rest: SHORTEST_REST,
             rests_until: None,
+            before_start: now.checked_sub(SAVED_TICK).unwrap_or(now),
         }
     }
 
@@ -320,7 +326,7 @@ impl RiskPolicy {
                 let is_signed = assignment.expires_at.is_some();
                 // The job may have ended the earlier run, and may end this one before it can fail.
                 if is_signed {
-                    self.failures.failed(assignment, (now, now), true);
+                    self.failures.failed(assignment, (self.before_start, now), true);
                 }
                 let (assignment, proving_since) = (assignment.clone(), Some(now));
                 let taken = Taken {

@@ -213,3 +213,73 @@ fn a_wait_for_the_claim_does_not_count_as_proving() {
     story.wins_after(0, 25_000);
     assert!(story.takes(1));
 }
+
+fn job(name: &str, work: u64) -> Assignment {
+    Assignment { lease: format!("{name}/0.0/0").parse().unwrap(), work: Work(work), ..offer(0) }
+}
+
+impl Story {
+    async fn restarts_under(&mut self, jobs: &[&Assignment]) {
+        let saved = self.risk_policy.failures.take_changes().unwrap_or_default();
+        let failures = Failures::parse(&saved);
+        tokio::time::advance(Duration::from_hours(1)).await;
+        *self = Story::new(Caution::default());
+        self.risk_policy.failures = failures;
+        for &job in jobs {
+            let held = Assignment { expires_at: Some(coppice_market::Timestamp(1)), ..job.clone() };
+            self.risk_policy.follow(job.lease, Step::Resumed(&held), self.now);
+        }
+    }
+
+    fn is_slashed_for(&mut self, job: &Assignment) {
+        let slash = Step::Ended(LeaseOutcome::Expired { slashed: job.bond });
+        self.risk_policy.follow(job.lease, slash, self.now);
+    }
+
+    async fn loses_to_a_crash(&mut self, job: &Assignment) {
+        self.restarts_under(&[job]).await;
+        self.is_slashed_for(job);
+    }
+
+    fn is_barred(&self, work: u64, after_minutes: u64) -> bool {
+        let at = self.now + Duration::from_mins(after_minutes);
+        self.risk_policy.failures.rules_out(&job("heron/9", work), at)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_crashes_bar_nothing_if_such_a_job_was_proved_between_them() {
+    for second in ["heron/2", "egret/2"] {
+        let mut story = Story::new(Caution::default());
+        story.loses_to_a_crash(&job("heron/0", 400)).await;
+        story.risk_policy.failures.proved(&job("heron/1", 300), story.now);
+        story.loses_to_a_crash(&job(second, 300)).await;
+        assert!(!story.is_barred(300, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leases_that_were_held_together_are_one_failure_however_often_they_are_resumed() {
+    for (second, is_resumed_again) in [("heron/1", false), ("egret/1", false), ("heron/1", true)] {
+        let mut story = Story::new(Caution::default());
+        let (first, second) = (job("heron/0", 300), job(second, 300));
+        story.restarts_under(&[&first, &second]).await;
+        if is_resumed_again {
+            story.restarts_under(&[&second]).await;
+        }
+        story.is_slashed_for(&first);
+        story.is_slashed_for(&second);
+        assert!(!story.is_barred(300, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_jobs_that_always_end_the_run_are_barred_briefly_and_then_for_long() {
+    let mut story = Story::new(Caution::default());
+    for (batch, bars) in [[false, false], [true, false], [true, true]].into_iter().enumerate() {
+        story.loses_to_a_crash(&job(&format!("heron/{batch}"), 400)).await;
+        story.risk_policy.failures.proved(&job("heron/8", 300), story.now);
+        assert_eq!([1, 100].map(|minutes| story.is_barred(400, minutes)), bars);
+        assert!(!story.is_barred(300, 0));
+    }
+}

@@ -3,7 +3,7 @@
 use coppice_proof::RollupName;
 
 use super::health::Health;
-use crate::failure::{Exit, Failure, Outcome};
+use crate::failure::Outcome;
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::table::Table;
@@ -11,6 +11,7 @@ use crate::table::Table;
 const EXAMPLES: &str = "\
 It exits with 1 if a batch is failing, late or at risk, if the backlog is full, or if the operator's
 balance is low. A late batch counts until five minutes after it is final. It needs no key.
+It exits with 5 if it finds nothing wrong but cannot read all that it needs.
 
 Example:
   coppice rollup check heron --min-funded 100 || echo 'wake somebody'";
@@ -42,8 +43,5 @@ pub(crate) async fn run(
         table.field("history", "cannot be read now, so final batches may be left out");
     }
     output.print(&health, table);
-    match health.troubles(min_funded).as_slice() {
-        [] => Ok(()),
-        troubles => Err(Failure::new(Exit::Failed, "unhealthy", troubles.join("; "))),
-    }
+    health.verdict(min_funded)
 }

@@ -11,6 +11,8 @@ use coppice_telemetry::Scrape;
 use serde::Serialize;
 use tokio::time::timeout;
 
+use crate::failure::{Exit, Failure, Outcome};
+
 /// A late batch still counts for this long after it is final, so that no periodic check misses it.
 const LATE_MEMORY: Span = Span::seconds(300);
 /// The longest wait for final batches. It leaves a monitor's read time for the rest.
@@ -68,8 +70,21 @@ impl Health {
         })
     }
 
+    /// Succeeds only if the rollup is known to be well. A known trouble comes before what is unknown.
+    pub(super) fn verdict(&self, least_funded: u64) -> Outcome {
+        match self.troubles(least_funded).as_slice() {
+            [] if self.lacks_history => Err(Failure::new(
+                Exit::Unreachable,
+                "unavailable",
+                "the final batches cannot be read, so one may be late or the balance low; try again",
+            )),
+            [] => Ok(()),
+            troubles => Err(Failure::new(Exit::Failed, "unhealthy", troubles.join("; "))),
+        }
+    }
+
     /// A sentence for each thing that is wrong. The balance should pay for `least_funded` batches.
-    pub(super) fn troubles(&self, least_funded: u64) -> Vec<String> {
+    fn troubles(&self, least_funded: u64) -> Vec<String> {
         let states = [(&self.failing, "failing"), (&self.late, "late"), (&self.at_risk, "at risk")];
         let mut troubles = Vec::from_iter(states.iter().filter_map(|(batches, state)| {
             Some(match batches.split_first()? {
@@ -197,5 +212,25 @@ mod tests {
         };
         let read = latest_batches(&read_page, Sequence(3)..Sequence(10), Timestamp(0)).await;
         assert_eq!(read.ok().map(|(batches, is_all)| (batches.len(), is_all)), Some((7, false)));
+    }
+
+    #[test]
+    fn a_rollup_whose_history_is_unknown_is_not_called_healthy() {
+        let status = |lacks_history, backlog| {
+            let health = Health {
+                rollup: "kestrel".parse().unwrap(),
+                backlog,
+                backlog_limit: 4,
+                balance: Amount::ZERO,
+                funded_batches: None,
+                last_accepted_at: None,
+                late: Vec::new(),
+                at_risk: Vec::new(),
+                failing: Vec::new(),
+                lacks_history,
+            };
+            health.verdict(10).err().map_or(0, |failure| failure.exit as u8)
+        };
+        assert_eq!([status(false, 0), status(true, 0), status(true, 4)], [0, 5, 1]);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A claimed job that fails is a *strike* against each of its kinds. The strike goes if its lease ends
 //! with no slash, or if the machine proves a job of that kind with as much work. Two strikes bar the
-//! kind for a time, and then it is tried again.
+//! kind for a time, if one flaw may explain both, and then it is tried again.
 //!
 //! Any operator can submit jobs that fail. So every bar rests on a job that another machine has proved,
 //! and it takes jobs of two rollups to bar a whole proof system. Without that evidence the machine only
@@ -71,12 +71,26 @@ struct Record {
 struct Strike {
     lease: LeaseId,
     work: Work,
+    /// The most work in a job of its kind that was proved later. It is less than `work`.
+    proved_since: Work,
     began_at: Instant,
     failed_at: Instant,
     ran_out_of_time: bool,
     is_slashed: bool,
     /// Whether the failure was this machine's own, since another has proved the job.
     is_own_fault: bool,
+}
+
+impl Strike {
+    /// Whether this and an `earlier` strike point to a flaw in proving their `kind`, and not to accidents.
+    fn seconds(&self, earlier: &Strike, kind: Kind) -> bool {
+        // One pause or crash of the machine makes all of its jobs run out of time, whatever their size.
+        let is_one_outage = self.ran_out_of_time && self.began_at < earlier.failed_at;
+        let was_sound_between =
+            (self.ran_out_of_time || earlier.ran_out_of_time) && self.work <= earlier.proved_since;
+        let is_one_rollup = self.lease.job.batch.rollup == earlier.lease.job.batch.rollup;
+        !is_one_outage && !was_sound_between && (kind.rollup.is_some() || !is_one_rollup)
+    }
 }
 
 fn kinds_of(Assignment { lease, task, .. }: &Assignment) -> impl Iterator<Item = Kind> + use<> {
@@ -104,19 +118,18 @@ impl Record {
             it.is_own_fault || (is_wary && !it.ran_out_of_time && is_alike)
         };
         let strikes = Vec::from_iter(self.strikes.iter().filter(counts));
-        let [first, .., last] = strikes[..] else { return false };
-        // One pause of the machine makes all of its jobs run out of time.
-        let seconds_first = |it: &&Strike| {
-            (!it.ran_out_of_time || it.began_at >= first.failed_at)
-                && (kind.rollup.is_some()
-                    || it.lease.job.batch.rollup != first.lease.job.batch.rollup)
-        };
+        let mut pairs = (0..strikes.len()).flat_map(|late| (0..late).map(move |it| [it, late]));
+        let pair = pairs.find(|&[early, late]| strikes[late].seconds(strikes[early], kind));
+        let Some((pair, last)) = pair.zip(strikes.last()) else { return false };
+        let [first, second] = pair.map(|index| strikes[index]);
+        // The time between two outages is no time of failing.
+        let since = if first.ran_out_of_time || second.ran_out_of_time { second } else { first };
         let least = strikes.iter().map(|it| it.work).fold(first.work, Work::min);
         let may_fit = offer.work < least && offer.work <= self.proved.max(Work(least.0 / 2));
         let bar =
-            ((last.failed_at - first.failed_at) * BAR_FACTOR).clamp(SHORTEST_BAR, LONGEST_BAR);
+            ((last.failed_at - since.failed_at) * BAR_FACTOR).clamp(SHORTEST_BAR, LONGEST_BAR);
         let is_over = now >= last.failed_at + bar || self.retry_at.is_some_and(|at| now >= at);
-        strikes[1..].iter().any(seconds_first) && !may_fit && !is_over
+        !may_fit && !is_over
     }
 
     /// Whether the job's bond waits already, so that another try risks nothing.
@@ -137,7 +150,11 @@ impl Failures {
             let record = self.record_mut(kind, now);
             record.proved = record.proved.max(job.work);
             let cleared = record.strikes.extract_if(.., |strike| strike.work <= job.work).count();
-            self.has_changed |= cleared > 0;
+            let mut has_changed = cleared > 0;
+            for strike in record.strikes.iter_mut().filter(|it| it.proved_since < job.work) {
+                (strike.proved_since, has_changed) = (job.work, true);
+            }
+            self.has_changed |= has_changed;
         }
     }
 
@@ -150,6 +167,7 @@ impl Failures {
         let strike = Strike {
             lease,
             work,
+            proved_since: Work(0),
             began_at,
             failed_at,
             ran_out_of_time,
@@ -161,11 +179,14 @@ impl Failures {
             let record = self.record_mut(kind, failed_at);
             record.retry_at = None;
             let strikes = &mut record.strikes;
+            // A lease begins once, however many runs take it up.
+            let began_at =
+                strikes.iter().find(|it| it.lease == lease).map_or(began_at, |it| it.began_at);
             strikes.retain(|earlier| earlier.lease.job != lease.job);
             if strikes.len() == MOST_STRIKES {
                 strikes.remove(1);
             }
-            strikes.push(strike);
+            strikes.push(Strike { began_at, ..strike });
             if record.waited_at.is_none_or(|at| at + TIME_BETWEEN_WAITS <= failed_at)
                 && record.bars(kind, job, failed_at, true)
             {

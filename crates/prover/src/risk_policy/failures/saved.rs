@@ -42,6 +42,7 @@ fn next<T: FromStr>(words: &mut SplitWhitespace<'_>) -> Option<T> {
 fn line(kind: &Kind, record: &Record, strike: &Strike, now: Now) -> String {
     let Strike { lease, work: Work(work), ran_out_of_time, is_slashed, is_own_fault, .. } = strike;
     let [began, failed] = [strike.began_at, strike.failed_at].map(|it| now.date(it));
+    let since = strike.proved_since.0;
     let stopped = record.retry_at.map_or("-".into(), |at| now.date(at - SHORTEST_BAR).to_string());
     let scope = match kind.rollup {
         None => String::new(),
@@ -50,7 +51,7 @@ fn line(kind: &Kind, record: &Record, strike: &Strike, now: Now) -> String {
     };
     let (proved, system, place) = (record.proved.0, kind.system, kind.place as usize);
     format!(
-        "{lease} {work} {began} {failed} {ran_out_of_time} {is_slashed} {is_own_fault} \
+        "{lease} {work} {since} {began} {failed} {ran_out_of_time} {is_slashed} {is_own_fault} \
          {proved} {stopped} {system} {place} {scope}\n"
     )
 }
@@ -77,6 +78,7 @@ impl Failures {
         let strike = Strike {
             lease: next(words)?,
             work: Work(next(words)?),
+            proved_since: Work(next(words)?),
             began_at: now.moment(next(words)?)?,
             failed_at: now.moment(next(words)?)?,
             ran_out_of_time: next(words)?,

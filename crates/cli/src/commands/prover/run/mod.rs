@@ -11,14 +11,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_client::{Client, Error};
+use coppice_market::RefusalCode;
 use coppice_prover::until_answered;
 use futures::FutureExt;
 use serde_json::json;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use self::last_network::LastNetwork;
 use self::reporter::Reporter;
-use self::shift::{Shift, Stop};
+use self::shift::{Proviso, Shift, Stop};
 use super::settings::{FileOption, Settings, WorkOptions};
 use crate::failure::Outcome;
 use crate::metrics;
@@ -90,7 +92,8 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
 }
 
 /// While the URLs are silent it works on its last network, where leases may be running out. But the
-/// URLs may serve another network by now. So it stakes nothing until they answer, and then follows them.
+/// URLs may serve another network by now. So it stakes no more than before until they answer, and then
+/// follows them.
 async fn work_where_the_urls_lead(
     shift: &Shift,
     client: &Client,
@@ -100,14 +103,15 @@ async fn work_where_the_urls_lead(
     let (last_network, stake) = (LastNetwork::of(shift.account, options), shift.settings.stake);
     let named = async {
         let network = until_answered(|| client.network()).await?;
-        last_network.clone().note(network);
+        last_network.clone().note(network, stake.unwrap_or_default());
         Ok::<_, Error>(network)
     };
     let named = named.shared();
     let guess = async {
         sleep(WAIT_FOR_URLS).await;
         tracing::warn!("no answer yet from {}", options.urls().join(", "));
-        last_network.find(options).await
+        let guess = last_network.find(options).await;
+        (last_network.earlier_stake(&guess).await, guess)
     };
     let first = async {
         tokio::select! {
@@ -116,35 +120,40 @@ async fn work_where_the_urls_lead(
             guess = guess => Some(guess),
         }
     };
-    let Some(guess) = stop.allow(first).await? else {
-        return shift.work(client, stake, stop).await;
+    let Some((most_stake, guess)) = stop.allow(first).await? else {
+        return shift.work(client, None, stop).await;
     };
 
     let (guessed, early) = (guess.network().await?, stop.with_own_shutdown());
-    tracing::warn!("working on the network {guessed} until a URL answers, and staking nothing");
-    let mut work = Box::pin(shift.work(&guess, None, &early));
+    tracing::warn!(%most_stake, "working on the network {guessed} until a URL answers");
+    let proviso = Proviso { most_stake, lifted: CancellationToken::new() };
+    let mut work = Box::pin(shift.work(&guess, Some(&proviso), &early));
     let ended = tokio::select! {
         ended = &mut work => ended,
         named = named.clone() => {
-            if named == Ok(guessed) && stake.is_none() {
-                return work.await;
+            if named == Ok(guessed) {
+                proviso.lifted.cancel();
+            } else {
+                early.shutdown.cancel();
             }
-            early.shutdown.cancel();
             work.await
         }
     };
-    match ended {
-        // A refusal there says nothing of the network that the URLs serve.
-        Err(failure) if failure.code != name::IN_USE && !stop.shutdown.is_cancelled() => {
-            tracing::warn!("left the network {guessed}: {}", failure.message);
+    if let Err(failure) = ended {
+        // It goes on only if the URLs lead elsewhere, or if their answer would let it stake enough.
+        let is_held_back = stake > Some(most_stake)
+            && failure.code == <&str>::from(RefusalCode::InsufficientStake);
+        let may_go_on = is_held_back || early.shutdown.is_cancelled();
+        if !may_go_on || failure.code == name::IN_USE || stop.shutdown.is_cancelled() {
+            return Err(failure);
         }
-        ended => ended?,
+        tracing::warn!("left the network {guessed}: {}", failure.message);
     }
     if stop.shutdown.is_cancelled() {
         return Ok(());
     }
     let client = options.builder().network(stop.allow(named).await??).build()?;
-    shift.work(&client, stake, stop).await
+    shift.work(&client, None, stop).await
 }
 
 async fn heed(mut signals: StopSignals, stop: &Stop) -> Infallible {

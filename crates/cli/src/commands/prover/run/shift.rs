@@ -49,6 +49,14 @@ impl Stop {
     }
 }
 
+/// What holds on a network that no URL has named yet.
+pub(super) struct Proviso {
+    /// No more is staked than the owner has chosen to stake there before.
+    pub(super) most_stake: Amount,
+    /// Cancelled once the URLs name that network.
+    pub(super) lifted: CancellationToken,
+}
+
 pub(super) struct Shift {
     pub(super) settings: Settings,
     pub(super) account: Address,
@@ -66,7 +74,7 @@ impl Shift {
     pub(super) async fn work(
         &self,
         client: &Client,
-        stake_target: Option<Amount>,
+        proviso: Option<&Proviso>,
         stop: &Stop,
     ) -> Outcome {
         let &Shift { ref settings, account, ref home, ref reporter, .. } = self;
@@ -98,11 +106,15 @@ impl Shift {
             self.output.print_event(&start, text);
             let signer = signer.clone().on_machine(machine);
             let watch = reporter.keep_up(client, signer.machine(), self.interval);
-            let daemon = Daemon::new(signer, executor.clone(), Config { slots, stake_target })
+            let config = Config { slots, stake_target: settings.stake };
+            let mut daemon = Daemon::new(signer, executor.clone(), config)
                 .with_caution(caution.clone())
                 .keeping_inputs_in(home.join(format!("{INPUTS}/{network}/{account}-{machine}")))
                 .observed_by(reporter.clone())
                 .interrupted_by(stop.interrupted.clone());
+            if let Some(Proviso { most_stake, lifted }) = proviso {
+                daemon = daemon.staking_at_most(*most_stake, lifted.clone());
+            }
             let ended = tokio::select! {
                 ended = Box::pin(daemon.run(stop.shutdown.clone())) => ended,
                 never = watch => match never {},
