@@ -130,9 +130,25 @@ class Prover:
         return ids == list(task.children)
 
 
+async def minimum_stake(wallet):
+    """The minimum in force. An amendment may have replaced the genesis file's."""
+
+    async def ask(stub):
+        try:
+            rules = (await stub.GetRules(Empty())).rules
+        except grpc.RpcError as error:
+            if error.code() != grpc.StatusCode.UNIMPLEMENTED:
+                raise
+            # Release 0.1 has no amendments.
+            return wallet.genesis["rules"]["minimum_stake"]
+        return next(rule.value for rule in rules if rule.name == "minimum_stake")
+
+    return await wallet.network.call(ask)
+
+
 async def main():
     wallet = await Wallet.open()
-    shortfall = wallet.genesis["rules"]["minimum_stake"] - (await wallet.account()).stake
+    shortfall = await minimum_stake(wallet) - (await wallet.account()).stake
     if shortfall > 0:
         await wallet.fund()
         await wallet.order(stake=shortfall)

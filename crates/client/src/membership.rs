@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use coppice_market::{Consent, Membership, Proposal, RefusalCode};
+use coppice_market::{Consent, Membership, Proposal, RefusalCode, Stage};
 use coppice_protocol::{ApiError, GenesisFile, MarketStatus, Wire};
+use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -52,15 +53,66 @@ impl Client {
     /// Keeps this client and its clones on the present coordinators, wherever it started. It never
     /// ends: spawn it beside anything that runs for long.
     pub async fn follow_membership(self) {
+        // The last change that was agreed. Its members may be all who are left at the next look.
+        let mut agreed: Option<Proposal> = None;
         loop {
-            if let Ok(membership) = self.local_membership().await {
+            if let Ok(membership) = Box::pin(self.look_for_members(agreed.as_ref())).await {
                 self.take_in(&membership);
+                if agreed.as_ref().is_none_or(|it| it.serial <= membership.latest().serial) {
+                    agreed = Some(membership.latest().clone());
+                }
                 let _ = timeout(CONFIRMING, self.confirm_if_news(&membership)).await;
             }
             sleep(SHORTEST_PAUSE).await;
             let pause = self.transport.jitter(LONGEST_PAUSE);
-            let _ = timeout(pause, self.transport.trouble.notified()).await;
+            let _ = timeout(pause, self.until_members_are_in_doubt()).await;
         }
+    }
+
+    /// A coordinator ends its streams when a change is agreed. A client that has none is told nothing.
+    async fn until_members_are_in_doubt(&self) {
+        while timeout(SHORTEST_PAUSE, self.transport.trouble.notified()).await.is_err()
+            && self.transport.has_a_stream()
+        {}
+    }
+
+    /// Asks the known members. If they are silent or handing over, it asks the `agreed` ones too.
+    async fn look_for_members(&self, agreed: Option<&Proposal>) -> Result<Membership, Error> {
+        let from_successors = async {
+            loop {
+                sleep(SHORTEST_PAUSE / 2).await;
+                if let Some(agreed) = agreed
+                    && let Some(membership) = self.completed(agreed).await
+                {
+                    return membership;
+                }
+            }
+        };
+        let known = tokio::select! {
+            biased;
+            known = self.local_membership() => known?,
+            later = from_successors => return Ok(later),
+        };
+        match known.stage() {
+            Some(Stage::Joint) => Ok(self.completed(known.latest()).await.unwrap_or(known)),
+            _ => Ok(known),
+        }
+    }
+
+    /// A chain that has reached the era of `change`, from one of its new places. Until there is one,
+    /// no other call goes there: a newcomer counts for nothing, and may never come.
+    async fn completed(&self, change: &Proposal) -> Option<Membership> {
+        let genesis = self.genesis().await.ok()?;
+        let ask = |stub| checked_membership(stub, &genesis, true);
+        let places = self.transport.beyond_the_round(&urls_of(change));
+        let mut answers: FuturesUnordered<_> =
+            places.into_iter().map(|index| self.transport.ask_once(index, ask)).collect();
+        while let Some(answer) = answers.next().await {
+            if let Some(chain) = answer.ok().filter(|it| it.present().serial >= change.serial) {
+                return Some(chain);
+            }
+        }
+        None
     }
 
     async fn ask_membership(&self, local: bool) -> Result<Membership, Error> {

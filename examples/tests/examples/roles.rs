@@ -4,7 +4,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use coppice_market::{Amount, Policy, Span};
+use coppice_market::{Amount, Change, Policy, RuleValue, Span};
 use coppice_proof::{Address, BatchId};
 use coppice_protocol::{GenesisFile, Key, keystore};
 use coppice_testbed::{Cluster, FUNDS, eventually};
@@ -142,4 +142,20 @@ async fn a_prover_that_is_killed_takes_up_its_leases_again_from_its_keystore() -
     let _second = Program::start(&mut command)?;
     market.expect_proofs().await?;
     market.close(key.address()).await
+}
+
+#[tokio::test]
+async fn the_prover_stakes_the_minimum_that_is_in_force() -> Result<()> {
+    let Some(python) = Python::find().await? else { return Ok(()) };
+    let brisk = |GenesisFile { rules, .. }: &mut GenesisFile| {
+        (rules.unbonding_delay, rules.slash_delay) = (Span::seconds(1), Span::seconds(1));
+    };
+    let cluster = Cluster::builder(1).genesis(brisk).start().await;
+    let value = cluster.genesis().rules.minimum_stake.0 * 3;
+    cluster.amend(vec![Change::Set(RuleValue { name: "minimum_stake".into(), value })]).await;
+    let mut command = python.script("python/prover.py");
+    let mut prover = Program::start(command.env("COPPICE_RPC_URL", cluster.urls().join(",")))?;
+    let address = prover.line().await?.trim_start_matches("proving as ").parse()?;
+    assert_eq!(cluster.client().account(address).await?.stake, Amount(value));
+    Ok(())
 }

@@ -40,7 +40,7 @@ pub(crate) struct Arguments {
 
 /// The coordinators are listed even without a majority, since that is when it matters most.
 pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) -> Outcome {
-    let client = network.client()?;
+    let client = network.client_that_stays()?;
     let progress = output.spinner("asking the coordinators");
     let is_overdue = wait && timeout(network.patience(), until_whole(&client)).await.is_err();
     let statuses = async {

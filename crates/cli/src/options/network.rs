@@ -8,9 +8,14 @@ use std::time::Duration;
 
 use coppice_client::{Builder, Client, Roots};
 use coppice_protocol::{NetworkId, RpcUrl};
+use futures::FutureExt;
+use tokio::time::sleep;
 
 use super::keystore::usual_home;
 use crate::failure::Outcome;
+
+/// A command that ends sooner asks for no members. No change that brings in new ones is so quick.
+const BRIEF_COMMAND: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct NetworkOptions {
@@ -35,9 +40,21 @@ pub(crate) struct NetworkOptions {
 }
 
 impl NetworkOptions {
-    /// A client that goes on to other coordinators as the members change.
+    /// A client that goes on to other coordinators as the members change, if its command lasts.
+    pub(crate) fn client(&self) -> Outcome<Client> {
+        self.following_after(BRIEF_COMMAND)
+    }
+
+    /// The same for a command that is sure to last, which looks for the other members at once.
     pub(crate) fn lasting_client(&self) -> Outcome<Client> {
-        self.client().inspect(|client| _ = tokio::spawn(client.clone().follow_membership()))
+        self.following_after(Duration::ZERO)
+    }
+
+    fn following_after(&self, delay: Duration) -> Outcome<Client> {
+        let client = self.client_that_stays()?;
+        let following = client.clone().follow_membership();
+        tokio::spawn(sleep(delay).then(|()| following));
+        Ok(client)
     }
 
     /// Takes from a config file what no flag or variable gave.
@@ -64,7 +81,8 @@ impl NetworkOptions {
         env::var_os("COPPICE_HOME").map_or_else(usual_home, PathBuf::from)
     }
 
-    pub(crate) fn client(&self) -> Outcome<Client> {
+    /// Only for a command that sees to changes of members by itself.
+    pub(crate) fn client_that_stays(&self) -> Outcome<Client> {
         static CHECK: Once = Once::new();
         CHECK.call_once(|| self.warn_if_dev_is_absent());
         Ok(self.builder().build()?)

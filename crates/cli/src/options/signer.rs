@@ -43,10 +43,15 @@ impl SignerOptions {
         }
     }
 
+    /// The owner that the user chose, or else the `usual` one.
+    pub(crate) fn owner_or(&self, usual: Option<Address>) -> Outcome<Option<Address>> {
+        let chosen = self.owner.as_ref().map(|owner| self.keystore.resolve(owner)).transpose()?;
+        Ok(chosen.or(usual))
+    }
+
     /// Signs with `key`, for the owner that the user chose, or else for the `usual` one.
     pub(crate) fn signer_with(&self, key: Key, usual: Option<Address>) -> Outcome<Signer> {
-        let chosen = self.owner.as_ref().map(|owner| self.keystore.resolve(owner)).transpose()?;
-        Ok(match chosen.or(usual) {
+        Ok(match self.owner_or(usual)? {
             Some(owner) => Signer::with_hot_key(self.network.client()?, owner, key),
             None => Signer::new(self.network.client()?, key),
         })
@@ -110,8 +115,19 @@ impl OrderOptions {
         done: &str,
         output: Output,
     ) -> Outcome {
+        self.conclude_with(signer, instruction, async { done.to_owned() }, output).await
+    }
+
+    /// The same, where what was `done` is found out once the order has applied.
+    pub(crate) async fn conclude_with(
+        &self,
+        signer: &Signer,
+        instruction: Instruction,
+        done: impl Future<Output = String>,
+        output: Output,
+    ) -> Outcome {
         self.give(signer, instruction).await?;
-        report(signer, done, output).await;
+        report(signer, &done.await, output).await;
         Ok(())
     }
 

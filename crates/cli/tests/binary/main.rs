@@ -4,6 +4,7 @@
 mod answers;
 mod backend;
 mod ceremony;
+mod changes;
 mod coordinator;
 #[cfg(target_os = "linux")]
 mod dev;

@@ -7,7 +7,7 @@ use crate::network::{Network, flags};
 use crate::user::{FAILED, UNREACHABLE, eventually};
 
 /// Takes in two members, and gives their URLs.
-fn grow(network: &mut Network, ports: &PortBlock) -> Vec<String> {
+pub(crate) fn grow(network: &mut Network, ports: &PortBlock) -> Vec<String> {
     let (admin, mut newcomers, mut urls) = (&network.founder, String::new(), Vec::new());
     for number in [1, 2] {
         let [rpc, peer] =

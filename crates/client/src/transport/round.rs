@@ -87,6 +87,17 @@ impl Transport {
         }
     }
 
+    /// Indexes for those of `members` that the round lacks. They stay out of it.
+    pub(crate) fn beyond_the_round(&self, members: &[RpcUrl]) -> Vec<Index> {
+        let state = &mut *self.state.lock();
+        let lacking = Vec::from_iter(members.iter().filter(|url| !state.reaches(url)));
+        let index_of = |url| {
+            let known = state.urls.iter().position(|it| it == url);
+            known.unwrap_or_else(|| state.new_index(url))
+        };
+        lacking.into_iter().map(index_of).collect()
+    }
+
     /// Takes the coordinators at `members` into the round, and those at `gone` out of it. Each
     /// newcomer gets a random place, so it becomes the home of its share of all clients.
     pub(crate) fn revise(&self, serial: u64, members: &[RpcUrl], gone: &[RpcUrl]) {
@@ -126,9 +137,14 @@ impl State {
     }
 
     fn add(&mut self, place: usize, url: &RpcUrl) {
-        self.round.insert(place, self.urls.len());
+        let index = self.new_index(url);
+        self.round.insert(place, index);
+    }
+
+    fn new_index(&mut self, url: &RpcUrl) -> Index {
         self.urls.push(url.clone());
         self.channels.push(None);
+        self.urls.len() - 1
     }
 
     fn next_look_home(&mut self) -> Instant {

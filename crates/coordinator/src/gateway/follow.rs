@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Reads;
+use super::same_members::SameMembers;
 use crate::replica::Replica;
 
 /// A reader that finds nothing for itself looks again no sooner than this.
@@ -82,6 +83,7 @@ pub struct Follower<C> {
     cursor: C,
     news: watch::Receiver<u64>,
     patience: Duration,
+    members: SameMembers,
 }
 
 impl Reads {
@@ -121,7 +123,8 @@ impl Reads {
     }
 
     fn follow<C>(self: &Arc<Self>, cursor: C, news: watch::Receiver<u64>) -> Follower<C> {
-        Follower { reads: self.clone(), cursor, news, patience: Duration::ZERO }
+        let members = SameMembers::as_now(&self.replica);
+        Follower { reads: self.clone(), cursor, news, patience: Duration::ZERO, members }
     }
 }
 
@@ -133,7 +136,8 @@ impl<C: Cursor> Follower<C> {
         &mut self,
         turn: impl Fn() -> Turn,
     ) -> Result<(C::Page, Option<Turn::Output>), ApiError> {
-        let Follower { reads, cursor, news, patience } = self;
+        let Follower { reads, cursor, news, patience, members } = self;
+        members.check(&reads.replica)?;
         let deadline = Instant::now() + std::mem::replace(patience, PULSE / 2);
         reads
             .replica

@@ -14,6 +14,7 @@ mod relay;
 mod repeats;
 mod resend;
 mod roll_call;
+mod same_members;
 mod tree;
 mod vetting_limit;
 mod work;

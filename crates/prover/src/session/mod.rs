@@ -96,6 +96,9 @@ pub(crate) struct Session<'a> {
     /// The machine's totals at the latest welcome.
     tally: Option<Tally>,
     is_welcomed: bool,
+    /// Leases that had ended and are listed again, as after a restore. Until a look or a notice has
+    /// settled them, their bonds may be at risk uncounted, so no offer is taken.
+    relisted: BTreeSet<LeaseId>,
 }
 
 impl<'a> Session<'a> {
@@ -135,6 +138,7 @@ impl<'a> Session<'a> {
             input_cache,
             tally: None,
             is_welcomed: false,
+            relisted: BTreeSet::new(),
         }
     }
 
@@ -234,6 +238,9 @@ impl<'a> Session<'a> {
             input_cache.release_inherited();
         }
         let (binding, was_misled) = self.promises.learn(finding, self.book.is_drained());
+        if !self.promises.doubts_the_list() {
+            self.relisted.clear();
+        }
         if was_misled || !binding.is_empty() {
             tracing::warn!(
                 "a coordinator kept quiet about open leases, or said that they had ended"
@@ -279,7 +286,10 @@ impl<'a> Session<'a> {
             Notice::Lapsed(lease) if self.book.is_claiming(lease) => {}
             Notice::Lapsed(_) if self.rests_until().is_some() => {}
             Notice::Lapsed(_) => self.upkeep.review(),
-            Notice::Ended(record) => self.book.ended(record.lease, record.outcome),
+            Notice::Ended(record) => {
+                self.relisted.remove(&record.lease);
+                self.book.ended(record.lease, record.outcome);
+            }
             Notice::Slowdown(factor) => {
                 tracing::debug!(factor, "the coordinator changed its tempo")
             }
@@ -300,8 +310,11 @@ impl<'a> Session<'a> {
         let (leases, mut offers): (Vec<_>, _) = open.partition(|it| it.expires_at.is_some());
         let (known, mut new): (Vec<_>, _) =
             leases.into_iter().partition(|it| self.book.knows(it.lease));
+        self.relisted =
+            known.iter().map(|it| it.lease).filter(|&it| !self.book.holds(it)).collect();
+        let is_first = !std::mem::replace(&mut self.is_welcomed, true);
         // An earlier run may have had more slots. Its other leases take a second coordinator's word.
-        if !std::mem::replace(&mut self.is_welcomed, true) || new.len() > self.room() {
+        if is_first || new.len() > self.room() || !self.relisted.is_empty() {
             self.promises.doubt_the_list(self.signer.instance());
         }
         new.truncate(self.room());

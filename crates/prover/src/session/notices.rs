@@ -67,7 +67,7 @@ impl Session<'_> {
             && self.executor.systems().contains(&notice.task.profile.system)
             && self.risk_policy.as_ref().is_none_or(|it| it.would_take(&notice, Instant::now()));
         let is_free = !self.book.is_draining() && self.room() > self.running_ahead().count();
-        if !is_wanted || !is_free || self.book.knows(lease) {
+        if !is_wanted || !is_free || !self.relisted.is_empty() || self.book.knows(lease) {
             return;
         }
         let job = Arc::new(Job::on_notice(notice, self.signer.client().clone(), inputs));

@@ -23,7 +23,9 @@ impl Session<'_> {
     }
 
     pub(super) fn has_room_for_an_offer(&self) -> bool {
-        self.room() > 0 && self.spare_input_bytes() < MOST_SPARE_INPUT_BYTES
+        self.room() > 0
+            && self.relisted.is_empty()
+            && self.spare_input_bytes() < MOST_SPARE_INPUT_BYTES
     }
 
     pub(super) fn most_postponed(&self) -> usize {

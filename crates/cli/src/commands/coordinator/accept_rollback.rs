@@ -21,7 +21,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { network }: Arguments, output: Output) -> Outcome {
-    network.client()?.accept_rollback().await?;
+    network.client_that_stays()?.accept_rollback().await?;
     // A new client reads the notes again, so this fails if they could not be changed.
     let membership = network.client()?.agreed_membership().await?;
     output.print(&Listing::of(&membership), Listing::of(&membership));

@@ -1,5 +1,6 @@
 //! `coppice prover run`
 
+mod awaited;
 mod last_network;
 mod name;
 mod reporter;
@@ -73,14 +74,14 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let Settings { keystore, owner, rpc_url, network, .. } = &settings;
     signing.network.fall_back_on(rpc_url, *network);
     let key = signing.keystore.unlock_at(&signing.keystore.path_or(keystore.as_deref())?)?;
-    let signer = signing.signer_with(key.clone(), *owner)?;
-    let (account, conditions) = (signer.account(), settings.conditions()?);
+    let account = signing.owner_or(*owner)?.unwrap_or(key.address());
+    let (client, conditions) = (signing.network.client_that_stays()?, settings.conditions()?);
     let (signals, reporter) = (StopSignals::listen_as_daemon()?, Arc::<Reporter>::default());
     let (home, stop) = (signing.network.notes_home(), Stop::default());
     let interval = serve_metrics(&settings, spare_ports, &reporter).await?;
     let shift = Shift { settings, account, key, conditions, home, reporter, interval, output };
     tokio::select! {
-        ended = Box::pin(work_where_the_urls_lead(&shift, signer.client(), &signing.network, &stop)) => ended?,
+        ended = Box::pin(work_where_the_urls_lead(&shift, &client, &signing.network, &stop)) => ended?,
         never = heed(signals, &stop) => match never {},
     }
     let (earned, lost) = shift.reporter.summary();

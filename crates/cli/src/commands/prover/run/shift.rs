@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use coppice_client::{Client, Signer};
 use coppice_market::{Amount, Conditions};
-use coppice_proof::Address;
-use coppice_protocol::Key;
+use coppice_proof::{Address, Systems};
+use coppice_protocol::{GenesisFile, Key};
 use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestExecutor, until_answered};
 use serde_json::json;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::awaited;
 use super::name::Name;
 use super::reporter::Reporter;
 use crate::commands::prover::settings::Settings;
@@ -69,21 +70,55 @@ impl Shift {
         stake_target: Option<Amount>,
         stop: &Stop,
     ) -> Outcome {
-        let &Shift { ref settings, account, ref home, ref reporter, .. } = self;
-        let start = async {
-            let genesis = until_answered(|| client.genesis()).await?;
-            let following =
-                AbortOnDropHandle::new(tokio::spawn(client.clone().follow_membership()));
-            let catalog = until_answered(|| settings.catalog(client)).await?;
-            let name = match settings.machine {
-                Some(machine) => Name::given(account, machine)?,
-                None => Name::at_start(client, account, home).await?,
+        let &Shift { ref settings, account, ref home, .. } = self;
+        loop {
+            let start = async {
+                let genesis = until_answered(|| client.genesis()).await?;
+                let following =
+                    AbortOnDropHandle::new(tokio::spawn(client.clone().follow_membership()));
+                let catalog = until_answered(|| settings.catalog(client)).await?;
+                let awaited =
+                    until_answered(|| awaited::among(settings.backends.keys(), &catalog, client))
+                        .await?;
+                let name = match settings.machine {
+                    Some(machine) => Name::given(account, machine)?,
+                    None => Name::at_start(client, account, home).await?,
+                };
+                Outcome::Ok((genesis, catalog, awaited, name, following))
             };
-            Outcome::Ok((genesis, catalog, name, following))
-        };
-        let (genesis, catalog, mut name, _following) = stop.allow(start).await??;
+            let (genesis, catalog, awaited, name, _following) = stop.allow(start).await??;
+            let systems = settings.systems_but(&catalog, &awaited)?;
+            let added = Box::pin(awaited::until_one_is_added(&awaited, client));
+            if !awaited.is_empty() && awaited.len() == settings.backends.len() && !settings.stand_in
+            {
+                stop.shutdown.run_until_cancelled(added).await;
+            } else {
+                // It finishes its leases with the systems that it has, and then begins again with more.
+                let own = stop.with_own_shutdown();
+                let mut work =
+                    Box::pin(self.prove(client, &genesis, systems, name, stake_target, &own));
+                tokio::select! {
+                    ended = &mut work => return ended,
+                    () = added => own.shutdown.cancel(),
+                }
+                work.await?;
+            }
+            if stop.shutdown.is_cancelled() {
+                return Ok(());
+            }
+        }
+    }
 
-        let systems = settings.systems(&catalog)?;
+    async fn prove(
+        &self,
+        client: &Client,
+        genesis: &GenesisFile,
+        systems: Systems,
+        mut name: Name,
+        stake_target: Option<Amount>,
+        stop: &Stop,
+    ) -> Outcome {
+        let &Shift { ref settings, account, ref home, ref reporter, .. } = self;
         reporter.watch(&systems);
         let (executor, slots) =
             (Arc::new(HonestExecutor::new(systems)), settings.slots.unwrap_or(1));
