@@ -226,7 +226,7 @@ impl Story {
         *self = Story::new(Caution::default());
         self.risk_policy.failures = failures;
         for &job in jobs {
-            let held = Assignment { expires_at: Some(coppice_market::Timestamp(1)), ..job.clone() };
+            let held = Assignment { expires_at: Some(coppice_market::LeaseTime(1)), ..job.clone() };
             self.risk_policy.follow(job.lease, Step::Resumed(&held), self.now);
         }
     }

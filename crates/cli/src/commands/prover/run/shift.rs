@@ -103,8 +103,7 @@ impl Shift {
             } else {
                 // It finishes its leases with the systems that it has, and then begins again with more.
                 let own = stop.with_own_shutdown();
-                let mut work =
-                    Box::pin(self.prove(client, &genesis, systems, name, stake_target, &own));
+                let mut work = Box::pin(self.prove(client, &genesis, systems, name, proviso, &own));
                 tokio::select! {
                     ended = &mut work => return ended,
                     () = added => own.shutdown.cancel(),
@@ -123,7 +122,7 @@ impl Shift {
         genesis: &GenesisFile,
         systems: Systems,
         mut name: Name,
-        stake_target: Option<Amount>,
+        proviso: Option<&Proviso>,
         stop: &Stop,
     ) -> Outcome {
         let &Shift { ref settings, account, ref home, ref reporter, .. } = self;
