@@ -14,8 +14,17 @@
 | Keep exact sums for each class of machine | A staker can make thousands of classes, and each decision would read them all |
 | Count no machine with conditions as room | If every machine refuses one spam rollup, nobody has any room |
 
-**Wrong guesses.** The first version made the long jobs' batch take 1,901 s, against 1,245 s before: when the best machine was another's room, the job waited though others were idle. It also had no reserve, so seed 1 of the survey still had two late batches.
+**Wrong guesses.** The first version made the long jobs' batch take 1,901 s, against 1,245 s before: when the best machine was another's room, the job waited though others were idle. It had no reserve, which seemed to be why seed 1 of the survey had two late batches. There the long jobs begin before the second fleet has announced itself, and one second later none is late.
+The reserve that was then added had rules of its own. An independent model, testing it, found that it idled one of three slots and made a batch late. It is now a part of the one reserve.
+
+**The survey.** Of seeds 500001 to 500230, 212 are feasible, and three had late batches, before the last two changes:
+
+| seed | cause | now |
+|---|---|---|
+| 500223 | The search gave up after 32 unwilling machines, and a lot seldom fell on the few fast willing ones | On time: it also looks at the reach's main score |
+| 500105 | Not traced. It is late with no conditions too, and on 0.2.0 | Open |
+| 500121 | Not traced. The late rollups use more than equal shares, and are in time alone | Open |
 
 **Left.** Reaches are taken to be nested, which keeps too much room where they are not. Machines that are barred by an objection still count as within reach.
 
-**Tests.** `a_rollup_does_not_lend_a_share_of_machines_that_refuse_it`, `machines_that_refuse_a_rollup_are_not_its_room`, and the survey's `--conditions`.
+**Tests.** `a_rollup_does_not_lend_a_share_of_machines_that_refuse_it`, `machines_that_refuse_a_rollup_are_not_its_room`, `a_refused_rollup_that_rests_keeps_no_slot_from_a_batch_that_needs_all`, and the survey's `--conditions`.

@@ -10,9 +10,10 @@ use coppice_proof::{Capabilities, RollupName, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::{Fleet, Machine, main_score, speed_at};
+use crate::forecast::Forecast;
 use crate::pool::Pool;
 use crate::room::{Room, Vacancy};
-use crate::{MachineId, Params, Ratio, Requirements, reserve};
+use crate::{MachineId, Params, Ratio, Requirements};
 
 /// Each long job is held against the room of so many narrow rollups: those that use most. As many more have a reserve.
 const MAX_NARROW_ROOMS: usize = 16;
@@ -45,17 +46,21 @@ impl NarrowRoom {
         self.taken = self.taken + speed.times(self.is_used_by(fleet, machine, work).into());
     }
 
-    /// Whether such a job leaves it its `vacancy`. The first always does, or a small reach might never start one.
+    /// Whether such a job leaves it what is `kept`: a vacancy, and its part of that job's [reserve](crate::reserve).
+    /// The first always does, or a small reach might never start one.
     pub(crate) fn is_left_by(
         &self,
-        fleet: &Fleet,
+        Forecast { fleet, params, .. }: Forecast<'_>,
         (machine, slot): (MachineId, Ratio),
         work: Span,
-        vacancy: impl Fn(&Room) -> Vacancy,
+        kept: impl Fn(&Room) -> (Vacancy, Ratio),
     ) -> bool {
-        self.taken == Ratio::ZERO
-            || !self.is_used_by(fleet, machine, work)
-            || self.capacity - self.taken - slot >= vacancy(&self.room).rounded_to(slot)
+        if self.taken == Ratio::ZERO || !self.is_used_by(fleet, machine, work) {
+            return true;
+        }
+        let (left, (vacancy, reserve)) = (self.capacity - self.taken, kept(&self.room));
+        left - slot >= vacancy.rounded_to(slot)
+            && left >= reserve.min(self.capacity * params.most_headroom)
     }
 }
 
@@ -110,7 +115,8 @@ impl Pool {
             let forecast = self.forecast(name);
             let (requirements, capacity) =
                 (forecast.rollup.requirements?, forecast.rollup.reach?.capacity);
-            let room = reserve::within(forecast, capacity);
+            let tolerance = forecast.rollup.terms.window.scaled(1, 2) / forecast.usual_pace();
+            let room = Room { tolerance, kept: Default::default(), held: Ratio::ZERO };
             Some(NarrowRoom { requirements, room, capacity, taken: Ratio::ZERO })
         });
         let mut rooms = Vec::from_iter(rooms.chain(reserves));

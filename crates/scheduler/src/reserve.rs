@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Ratio;
 use crate::forecast::Forecast;
-use crate::room::Room;
 use crate::shares::Demand;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,18 +36,13 @@ impl Reserve {
         self.needed = demands.fold(Ratio::ZERO, |sum, demand| sum + demand.needs[0]);
     }
 
-    /// The capacity that has to be idle for a job of this `work` to start, in a rollup with this `demand`.
-    pub(crate) fn against(&self, forecast: Forecast<'_>, work: Span, demand: Demand) -> Ratio {
-        self.size(forecast, work, demand) - self.held
-    }
-
-    /// The capacity that such a job leaves idle or to short jobs.
+    /// The capacity that a job of this `work` leaves idle or to short jobs, in a rollup with this `demand`.
     pub(crate) fn size(&self, forecast: Forecast<'_>, work: Span, demand: Demand) -> Ratio {
         let Forecast { params, fleet, rollup, .. } = forecast;
         let time = work * forecast.usual_pace();
         let shorter = self.shortest_window.filter(|&window| window < rollup.terms.window);
         let [busy, free] = fleet.capacity(params);
-        let capacity = busy + free;
+        let capacity = rollup.reach.map_or(busy + free, |reach| reach.capacity);
         let goes_first = time <= params.very_long_wait && demand.least <= capacity;
         let least = match shorter {
             Some(window) if time > window.scaled(1, 2).max(params.long_wait) => {
@@ -64,13 +58,4 @@ impl Reserve {
         let spare = capacity - self.needed.max(demand.needs[0]);
         spare.min(capacity * params.most_headroom).max(capacity * least)
     }
-}
-
-/// The reserve of one narrow rollup within its [reach](crate::reach), which has this `capacity`. A long
-/// job's rollup spares more of it, the better it can wait.
-pub(crate) fn within(forecast: Forecast<'_>, capacity: Ratio) -> Room {
-    let Forecast { params, rollup, .. } = forecast;
-    let tolerance = rollup.terms.window.scaled(1, 2).max(params.long_wait) / forecast.usual_pace();
-    let kept = [Ratio::ZERO, params.least_reserve, params.most_headroom].map(|it| capacity * it);
-    Room { tolerance, kept, held: Ratio::ZERO }
 }

@@ -145,6 +145,8 @@ struct Candidate<'a> {
     room: Vacancy,
     /// The capacity that has to be idle before it starts. So a fleet of a few slots keeps none.
     reserve: Ratio,
+    /// That, and what short jobs hold.
+    whole_reserve: Ratio,
 }
 
 impl<'a> Candidate<'a> {
@@ -163,9 +165,23 @@ impl<'a> Candidate<'a> {
         let params = forecast.params;
         let growth = job.slot_growth(params);
         let room = shares.room(id.batch.rollup, work * growth, params);
-        let reserve = reserve.against(forecast, work * growth, shares.get(id.batch.rollup).demand);
+        let whole_reserve =
+            reserve.size(forecast, work * growth, shares.get(id.batch.rollup).demand);
+        let reserve = whole_reserve - reserve.held;
         let idle = forecast.fleet.idle(batch.needs());
-        Candidate { forecast, shares, batch, idle, id, job, is_race, work, room, reserve }
+        Candidate {
+            forecast,
+            shares,
+            batch,
+            idle,
+            id,
+            job,
+            is_race,
+            work,
+            room,
+            reserve,
+            whole_reserve,
+        }
     }
 
     /// What to do with it, if it is number `rank` in line for a faster machine.
@@ -268,14 +284,12 @@ impl<'a> Candidate<'a> {
     }
 
     fn leaves_room_in_reaches(&self, (score, machine): Scored) -> bool {
-        let Forecast { params, fleet, .. } = self.forecast;
-        let (work, slot) = (self.work * self.job.slot_growth(params), Ratio::ONE / score);
-        let vacancy =
-            |room: &Room| room.against(work, self.shares.patience(self.id.batch.rollup), params);
-        self.shares
-            .narrow_rooms
-            .iter()
-            .all(|it| it.is_left_by(fleet, (machine, slot), work, vacancy))
+        let (Candidate { forecast, shares, .. }, name) = (self, self.id.batch.rollup);
+        let (work, slot) = (self.work * self.job.slot_growth(forecast.params), Ratio::ONE / score);
+        let kept = |room: &Room| {
+            (room.against(work, shares.patience(name), forecast.params), self.whole_reserve)
+        };
+        shares.narrow_rooms.iter().all(|it| it.is_left_by(*forecast, (machine, slot), work, kept))
     }
 
     /// Machines far slower than the usual are of no use to a short window, so they keep no room.

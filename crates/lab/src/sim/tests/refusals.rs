@@ -34,3 +34,17 @@ fn a_rollup_does_not_lend_a_share_of_machines_that_refuse_it() {
 fn machines_that_refuse_a_rollup_are_not_its_room() {
     nobody_is_late_beside("every = '10m', burst = 2, weight = 60, window = '1h'", 0.8);
 }
+
+#[test]
+fn a_refused_rollup_that_rests_keeps_no_slot_from_a_batch_that_needs_all() {
+    let text = r#"
+        duration = "1m"
+        work = { leaf = "125s", merge = "1s" }
+        rollups = [
+            { name = "quiet", every = "1h", start = "59s", window = "1m", transactions = 1, backlog_limit = 9, stop = "59s" },
+            { name = "tern", every = "1h", start = "5s", leaves = 3, window = "4m", transactions = 3, backlog_limit = 9 },
+        ]
+        provers = [{ name = "willing", count = 2, stake = 500 }, { name = "picky", stake = 500, refuse = ["quiet"] }]"#;
+    let report = simulate(&Scenario::parse(text, Overrides::default()).unwrap(), &Rules::default());
+    assert_eq!((report.service.finalized, report.service.late), (1, 0), "{report}");
+}
