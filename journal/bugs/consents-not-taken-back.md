@@ -10,6 +10,7 @@
 | A finished `coordinator remove`, run again by a majority, gave up a later change and retired its newcomer for good | Its list was the present members, which is a cancel | A request that holds both now and after the change under way signs nothing |
 | After a removal, two consents of three members "lacked a majority" | Consents were counted only when one came | They are counted again when the quorum changes |
 | `cancel --wait` never ended if the change was completed first. A second independent model found this | A new era voids all pledges, and the wait looked only for a rival change | The wait ends once no pledge is left |
+| It also found that a finished `replace A C` still cancelled `replace C D`, and that `add` left its signer's own cancel standing | The first fix covered only requests that hold afterwards | Only `cancel` ever signs for the present members |
 
 **Cost.** If a majority cancels while only pledges exist, that is a change with the same members, and begins an era.
 

@@ -137,6 +137,9 @@ fn a_consent_can_be_taken_back_and_a_finished_command_cancels_nothing() {
     by_both(add);
     let [_, listing] = by_both(remove);
     assert!(listing.contains("joining"), "{listing}");
+    by(0, "coordinator cancel");
+    by(0, add);
+    assert!(by(1, "coordinator cancel").contains("joining"), "node 0 still backs the cancel");
 
     by_both("rules set price=1500");
     by(0, "rules set price=90000");

@@ -37,26 +37,31 @@ impl ConsentOptions {
         newcomers: Vec<Member>,
         output: Output,
     ) -> Outcome {
-        self.decide(output, |membership| {
+        self.decide(output, |membership, is_pledged| {
             let members = members_after(membership, leavers, newcomers.clone())?;
             let has_it = |it: &Proposal| {
-                !leavers.iter().any(|&leaver| it.includes(leaver))
+                leavers.iter().all(|&leaver| !it.includes(leaver) || newcomers.iter().any(|new| new.address == leaver))
                     && newcomers.iter().all(|newcomer| it.members.contains(newcomer))
             };
             let (present, latest) = (membership.present(), membership.latest());
-            Ok(match membership.propose(members) {
-                proposal if has_same_members(&proposal, latest) => latest.clone(),
+            let backs_a_rival = membership.transition.is_some() && is_pledged;
+            match membership.propose(members) {
+                proposal if has_same_members(&proposal, latest) && !backs_a_rival => Ok(latest.clone()),
                 // A consent to the present members would cancel the other change that is under way.
-                _ if has_it(present) && has_it(latest) => present.clone(),
-                proposal => proposal,
-            })
+                proposal if !has_same_members(&proposal, present) => Ok(proposal),
+                _ if has_it(latest) => Ok(present.clone()),
+                _ => {
+                    let advice = "a later change undoes this one; to give that up, run `coppice coordinator cancel`";
+                    Err(Failure::new(Exit::Refused, "change_under_way", advice))
+                }
+            }
         })
         .await
     }
 
     /// Consents to the members that there are. That gives up a change, and replaces the signer's consent to one.
     pub(super) async fn cancel(self, output: Output) -> Outcome {
-        self.decide(output, |membership| {
+        self.decide(output, |membership, _| {
             let (present, latest) = (membership.present(), membership.latest());
             if !has_same_members(present, latest) || !membership.pledges.is_empty() {
                 return Ok(membership.propose(present.members.clone()));
@@ -71,16 +76,19 @@ impl ConsentOptions {
         .await
     }
 
-    /// Signs for the proposal that is chosen, unless that has been agreed already.
+    /// Signs for the proposal that is chosen, unless that has been agreed already. The choice is told whether the signer has a pledge.
     async fn decide(
         self,
         output: Output,
-        choose: impl FnOnce(&Membership) -> Outcome<Proposal>,
+        choose: impl FnOnce(&Membership, bool) -> Outcome<Proposal>,
     ) -> Outcome {
         let client = self.network.lasting_client()?;
         let signer = Signer::new(client.clone(), self.keystore.unlock()?);
         let membership = client.agreed_membership().await?;
-        let proposal = choose(&membership)?;
+        let proposal = choose(
+            &membership,
+            membership.pledges.iter().any(|it| it.coordinator == signer.account()),
+        )?;
         if proposal.serial > membership.latest().serial {
             signer.consent(proposal.clone()).await?;
         }
