@@ -106,6 +106,8 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A drill's shares meet in the ledger](shares.md) · `ccb0c83`
 - [Whole coordinators in a seeded simulation](seeded-simulation.md) · `ff21e1a`
 - [Fuzzing on stable Rust, through public seams](fuzzing.md) · `2756fbe`
+- [Checks that had been eased](bent-checks.md)
+- [Overload, and a long run, on real processes](overload-on-real-processes.md)
 - [Can the tests fail? Fifteen planted bugs](planted-bugs.md) · `2756fbe`
 - [Real power cuts, partitions and full disks](power-cuts.md)
 - [Failover under load, and two things that made it slow](failover.md) · `977a0f6`

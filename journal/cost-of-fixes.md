@@ -85,3 +85,6 @@ The runs with 1.3 MB were cut off by too short a time limit on both commits, and
 | availability | A drain, or a change of members, waits for a repair, an absent worker or the history store | [drains](bugs/drain-without-evidence.md), [leavers](bugs/leaver-with-an-absent-worker.md), [stores](bugs/whole-before-seeing-the-store.md) |
 | time | Finality takes one more sync and commit | [custody](bugs/final-before-safe.md) |
 | time | A give-back takes one more round trip | [forgeries](bugs/give-back-overtakes-forgery.md) |
+| availability | Three members grow to five only while all three serve | [absent members](bugs/absent-member-and-restores.md) |
+| availability | A node links no worker until it has reached a majority | [revoked workers](bugs/revoked-worker-still-served.md) |
+| disk | Five nodes on one file system need about nine times the free space | [ballast](bugs/promised-space-not-held.md) |

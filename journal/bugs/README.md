@@ -6,6 +6,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Lost data, and damage that lasts
 
+- [A node served the history that a restore had given up](history-of-a-dead-log.md)
+- [A final proof that turned up again never reached the store](found-proof-not-sealed.md)
 - [The old machine of a founder that had moved forked the network](old-host-of-a-mover.md)
 - [A backup from before the upgrade still forked the network](backup-of-an-earlier-release.md)
 - [A snapshot of a volume brought its seal back](seal-in-a-snapshot.md)
@@ -13,7 +15,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Leads to lost data in storage, and what became of each](leads-to-lost-data.md)
 - [One restored founder of three forked the network](restored-founder-forks.md)
 - [A restored node kept only the first of two changes, and forked](second-proof-dropped.md)
-- [A member that missed a change can start the old era with restored machines](absent-member-and-restores.md)
+- [A member that missed a growth started the old era with restored machines](absent-member-and-restores.md)
 - [Giving up the history stores lost final proofs](proofs-only-in-the-store.md)
 - [A drain ended with 0 while its worker had the only copies](drain-without-evidence.md)
 - [A batch became final though its proof could never be read](final-before-safe.md)
@@ -62,7 +64,20 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
-- [Two alerts stay silent, and the explorer miscounts](alerts-that-stay-silent.md)
+- [A cancel cancelled nothing, and a finished command cancelled another change](consents-not-taken-back.md)
+- [Stake moved twice, and settings that had been made were refused](every-kind-of-order.md)
+- [The explorer counted batches twice, and missed far rewinds](explorer-miscounts.md)
+- [The explorer and curl could not tell a restored node's answers](json-without-an-era.md)
+- [A repeat by a rollup's ninth former operator was refused](ninth-former-operator.md)
+- [Provers of another proof system kept `CoppiceNoProvers` silent](other-provers-hide-the-alert.md)
+- [Estimates ignored the batches of a rollup's former proof system](quote-ignores-former-system.md)
+- [After an undone rewind, a raw client's batch was proved on the dead fork](raw-client-on-the-dead-fork.md)
+- [The repeat of a consent that had applied was refused](repeated-consent-refused.md)
+- [A resumed audit did not say what it had not checked](resumed-audit-said-too-little.md)
+- [`CoppiceProverLosing` missed a slash from while the daemon was down](slash-while-down-raises-no-alert.md)
+- [Other accounts broke the clients of release 0.1.0](strangers-break-old-clients.md)
+- [A daemon staked on a network that it had guessed, or found none after an upgrade](daemon-guesses-its-network.md)
+- [A farm's stopped machine counted on panels either not at all, or for ever](farms-on-panels.md)
 - [A repeat of a request that had applied got `not_authorized`](repeat-refused-for-its-key.md)
 - [A batch passed `--dry-run`, and was then refused](dry-run-and-submission-differ.md)
 - [An abandoned batch was not told as abandoned](abandoned-batch-not-told.md)
@@ -119,13 +134,25 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [One outrun call took a prover from its worker](lost-hedge-leaves-the-worker.md)
 - [A command could crash as it exited](crash-at-exit.md)
 - [A batch that raced a change of terms was never accepted](opinion-outlived-its-terms.md)
-- [A restored node passed its gate with an old log (open)](restored-node-passes-its-gate.md)
+- [A restored node passed its gate with an old log](restored-node-passes-its-gate.md)
 - [Behind a proxy, the errors did not say what to do](behind-a-proxy.md)
 - [A call that the network lacked was retried, and reported as unreachable](unimplemented-call-retried.md)
 - [The right password did not open some keystores of ethers and geth](foreign-keystores.md)
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [A cut of 0.75 s paused writes for 3 s](append-lost-in-a-short-cut.md)
+- [The EVM batcher stopped after an abandon, and at blocks that overfilled a leaf](batcher-stops.md)
+- [An account that kept giving orders could not submit a batch](busy-account-stalls-its-batch.md)
+- [The runbook's restore with kept anchors never ended](kept-anchors-restore-never-ends.md)
+- [One node from an era that was rolled back kept clients waiting](node-from-a-lost-era.md)
+- [A note of the members held up a whole client for 5 s](note-holds-the-client.md)
+- [One signal to a zkVM's runner failed a sound leaf](one-death-of-a-runner.md)
+- [One dead sector, or one flipped bit, stopped a node until a person acted](one-sector-stops-a-node.md)
+- [Nodes on one tight file system accepted batches for which they held no space](promised-space-not-held.md)
+- [After a rollback to 0.1, a consent failed falsely, and a wiped node exits (open)](rollback-to-the-first-release.md)
+- [A rollup's health could not be read while the history store was out](rollup-check-needed-the-store.md)
+- [Claims that were given back at once grew history without end](wasted-claims-fill-disks.md)
 - [A small network that restarted during a change waited for its operator](no-seal-after-a-change.md)
 - [A node on a thin line never caught up](catching-up-on-a-thin-line.md)
 - [A consent to move a majority cut the clients off](clients-leave-a-mover-early.md)
@@ -240,10 +267,22 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A request with a head of 40 kB was taken, where the bound is 32 KiB](long-request-head.md)
 - [A page of another site could not resume a stream of events](preflight-refused.md)
 - [A restart of a large market at rest could take minutes](slow-restart-at-rest.md)
-- [A node that is cut off while it catches up follows a key that is removed meanwhile (open)](thief-leads-a-node-that-catches-up.md)
+- [A node that is cut off while it catches up follows a key that is removed meanwhile](thief-leads-a-node-that-catches-up.md)
 
 ## Slashes
 
+- [A claim around the due time had no time for a free give-back](claim-after-due.md)
+- [A forger escaped by changing its keys twice](forger-changes-keys-twice.md)
+- [A forger escaped by giving its job back through a lying gateway](give-back-through-a-lying-gateway.md)
+- [Honest provers were slashed before anybody reported the jam](jam-noticed-too-late.md)
+- [A last call was made only once, and its check counted time that a holder never had](last-call-made-once.md)
+- [Two last-moment proofs were neither paid nor slashed](last-moment-proofs.md)
+- [Without races, a program's lease was cut to save the deadline](lease-cut-for-the-deadline.md)
+- [A moment of missing inputs excused a staller's whole lease](moment-excuses-whole-lease.md)
+- [A daemon on a new disk had no time to fetch its rollup's program](no-time-for-the-program.md)
+- [A waiting bond could not leave before an amendment](notice-ignores-waiting-bond.md)
+- [An operator's program could have honest provers slashed](program-fails-after-due.md)
+- [A restarted daemon forgot which kinds of job it fails](restart-forgets-failures.md)
 - [A daemon that was stopped just after a restart left its lease](stop-before-the-welcome.md)
 - [A restarted daemon took a live clone's name, and its own lease expired](restart-takes-a-clones-name.md)
 - [A machine that failed every merge went on claiming merges](one-kind-of-job-always-fails.md)
@@ -311,6 +350,11 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [A daemon that stopped cleanly let its offers lapse](clean-stop-lapses-offers.md)
+- [A batch in the custody of the new members waited for their next verdicts](custody-after-a-change-of-members.md)
+- [A frozen member delayed a gateway's first long proof by half a second](first-long-proof-waited.md)
+- [Overtime was too scarce for a hard job, and too plentiful for an endless one](overtime-by-share.md)
+- [A rollup's share and room were machines that refuse it](shares-of-unwilling-machines.md)
 - [A batch waited for fast machines that refuse it](waits-for-machines-that-refuse.md)
 - [One prover that refuses a rollup hung its panels](refusal-hangs-panel.md)
 - [A flood of costly checks made another rollup late](costly-neighbour.md)
@@ -359,6 +403,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Tests and tools
 
+- [The simulation took a node that kept being killed for sound](liveness-check-missed-kills.md)
 - [The simulation demanded a slash that the rules excuse](check-forgot-missing-inputs.md)
 - [The case `lost_change` failed when one founder had not joined the fork](founder-missed-the-fork.md)
 - [Tests could hang with no limit, or fail for starting too early](tests-hang-or-race.md)
