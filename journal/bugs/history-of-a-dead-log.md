@@ -15,6 +15,7 @@
 | Serve nothing from before a gap until its edge is checked | A node with the only copy of those pages would serve none while its peers repair |
 
 **Wrong guess.** That the store's catalog could be taken up again by its last volume. The node had by then sealed true volumes after the false ones, so it took up both, for ever.
+And that a peer with the same last page proves an edge. A second independent model restored a disk whose dead history was idle: it claimed that true pages were empty, and a volume closed the gap. A volume's link is now followed back too.
 
 **Left.** The dead pages are served between the snapshot and the check: about a second, and the time to read the gap once. The node is not whole meanwhile.
 

@@ -26,6 +26,7 @@ pub(crate) async fn check_return(
     let others =
         Vec::from_iter((from..from + count).map(|it| Entry { amount: Amount(7), ..payment(it) }));
     others.iter().for_each(|entry| world.commit(vec![Event::Entry(*entry)]));
+    wait(20).await;
     for &node in returners {
         world.cut_power(node).await;
         world.disks[node] = dead[node].backup();
@@ -35,7 +36,6 @@ pub(crate) async fn check_return(
     let all = Vec::from_iter((0..from).map(payment).chain(others));
     for &node in returners {
         world.until_whole(node).await;
-        wait(5).await;
         assert_eq!(world.node(node).ledger(0, None, 1_000).await.as_ref(), Ok(&all));
     }
 }

@@ -33,18 +33,22 @@ impl Storage {
     }
 
     /// Whether all the edges are known to be on the chain. A peer with the same page is enough for
-    /// that until the gap is closed. Only the chain itself, followed back from the head, disowns one.
+    /// that until a fill or a volume closes the gap. Only the chain itself, followed back from the head, disowns one.
     pub(in crate::storage) async fn check_lineage(&self) -> Result<bool, Stopped> {
         let Ok(edges) = self.edges().await else { return Ok(false) };
         let mut is_known = true;
         for (&start, &edge) in edges.iter().filter(|(_, edge)| edge.end() > 0) {
-            if self.fetch_excerpt(&(edge.end() - 1..edge.end()), edge).await.is_some() {
-                continue;
-            }
-            let mut link = self.history.coverage().await?.head;
+            let mut link = match self.link_in_store(start).await {
+                Ok(Some(link)) => link,
+                Ok(None)
+                    if self.fetch_excerpt(&(edge.end() - 1..edge.end()), edge).await.is_some() =>
+                {
+                    continue;
+                }
+                Ok(None) | Err(Unknown) => self.history.coverage().await?.head,
+            };
             while link.end() > start
-                && let Some(Excerpt { before, .. }) =
-                    self.excerpt(&(start..link.end()), link).await?
+                && let Some(before) = self.step_back_from(link, start).await
             {
                 link = before;
             }
@@ -54,6 +58,16 @@ impl Storage {
             is_known &= link == edge;
         }
         Ok(is_known)
+    }
+
+    /// A link before `link`, by the pages from `start` on that this node or a peer has.
+    async fn step_back_from(&self, link: Link, start: u64) -> Option<Link> {
+        let pages = start..link.end();
+        let (own, range) = (self.pages_back(&pages).await.unwrap_or_default(), pages.clone());
+        match self.pool.run(move || Excerpt::check(&range, link, own)).await {
+            Some(own) => Some(own.before),
+            None => Some(self.fetch_excerpt(&pages, link).await?.before),
+        }
     }
 
     /// Whether the `excerpt`, which is the last of its gap, joins the pages before it.

@@ -25,7 +25,9 @@ impl Storage {
                 (repair.skips, repair.stage)
             };
             if stage == Stage::Reconciling {
-                let has_no_gaps = self.check_lineage().await? & self.fill_gaps().await?;
+                // False pages must not be served meanwhile, and a volume may close a gap at any time.
+                self.check_lineage().await?;
+                let has_no_gaps = self.fill_gaps().await? && self.check_lineage().await?;
                 if !has_no_gaps && self.gauge.is_below(Watermark::History) {
                     sleep(ROUND).await;
                     continue;

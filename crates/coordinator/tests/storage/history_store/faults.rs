@@ -157,6 +157,14 @@ async fn a_disk_whose_catalog_names_history_that_was_given_up_serves_none_of_it(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_disk_that_was_idle_in_a_history_that_was_given_up_hides_no_entry() {
+    let mut scene = Scene::of(3, 3, 20).await;
+    let backup = back_up(&scene.world).await;
+    (0..30).for_each(|_| scene.world.commit(Vec::new()));
+    check_return(&mut scene.world, backup, (20 * PAYMENTS_PER_ROUND, 400), &[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn history_that_was_rolled_back_is_not_taken_up_again() {
     let mut scene = Scene::of(3, 3, 20).await;
     for node in 0..3 {

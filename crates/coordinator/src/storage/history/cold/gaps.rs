@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use coppice_protocol::codec::encode;
 
 use crate::machine::disk::Change;
-use crate::storage::history::{Coverage, Excerpt, Key, lineage::Edges};
+use crate::storage::history::{Coverage, Excerpt, Key, Link, lineage::Edges};
+use crate::storage::lookup::{Lookup, Unknown};
 use crate::storage::{Stopped, Storage};
 
 /// Repair fills the table with one part in so many of the local bound. The rest of a gap is only sealed.
@@ -26,6 +27,12 @@ impl Storage {
         let Some(cold) = &self.cold else { return Ok(Edges::new()) };
         let (gaps, catalog) = (self.coverage().await?.gaps, cold.catalog().await);
         Ok(gaps.iter().filter_map(|gap| Some((gap.start, catalog.edge_at(gap.start)?))).collect())
+    }
+
+    /// The last link of the store's volume that has this `page`, if one has.
+    pub(in crate::storage) async fn link_in_store(&self, page: u64) -> Lookup<Link> {
+        let Some(cold) = &self.cold else { return Ok(None) };
+        Ok(cold.volume_at(page).await.or(Err(Unknown))?.map(|volume| volume.last))
     }
 
     /// Whether repair may copy pages to the table.
