@@ -33,7 +33,7 @@ pub(crate) fn time_to_final(
 pub(crate) fn times_to_final<'a>(
     forecast: Forecast<'a>,
     shares: &'a Shares,
-) -> impl Iterator<Item = (BatchId, Option<Span>)> + use<'a> {
+) -> impl Iterator<Item = (BatchId, &'a Batch, Option<Span>)> + use<'a> {
     let (mut backlog, mut latest, mut supply) = (Backlog::default(), None, None);
     forecast.rollup.batches.iter().map(move |(&id, batch)| {
         let requirements = Requirements::of(id, batch);
@@ -44,8 +44,13 @@ pub(crate) fn times_to_final<'a>(
         if batch.lowest_unproved().is_some() {
             backlog.push(forecast, batch);
         }
-        (id, time)
+        (id, &**batch, time)
     })
+}
+
+/// The wait for all of these `times`. It is unknown if any of them is.
+pub(crate) fn longest(mut times: impl Iterator<Item = Option<Span>>) -> Option<Span> {
+    times.try_fold(Span::ZERO, |longest, time| Some(longest.max(time?)))
 }
 
 /// A rollup's earlier batches: the work left in them, and the time that the oldest has to go.

@@ -214,3 +214,25 @@ fn estimates_wait_for_the_open_batches_of_the_former_proof_system() {
     }
     assert_eq!(estimates(&world), [None; 3], "the former system is suspended");
 }
+
+#[test]
+fn a_batch_that_only_another_system_s_batch_makes_late_is_listed_as_at_risk() {
+    let slow = BatchTerms { window: WINDOW.scaled(10, 1), ..moved() };
+    for (window, is_at_risk) in [(slow.window, false), (Span::seconds(120), true)] {
+        let mut world = World::new(Policy::Race, 0);
+        world.join_only(ADA, system());
+        world.join_only(BEN, other_system());
+        world.submit(kestrel(0)).unwrap();
+        world.set_terms(1, slow.clone()).unwrap();
+        let mut long = world.submission(kestrel(1), "a long job");
+        long.finding.manifest.leaves[0].work = coppice_proof::Work(300_000);
+        world.apply(Command::Submit(long)).unwrap();
+        world.set_terms(2, BatchTerms { window, ..registered() }).unwrap();
+        world.admit(kestrel(2));
+
+        let views = [0, 1, 2].map(|it| world.market.batch(kestrel(it)).unwrap());
+        assert_eq!(views.each_ref().map(BatchView::is_at_risk), [false, false, is_at_risk]);
+        let at_risk = Vec::from_iter(views.into_iter().filter(BatchView::is_at_risk));
+        assert_eq!(world.market.batches_at_risk(None).batches, at_risk);
+    }
+}
