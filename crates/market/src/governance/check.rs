@@ -142,7 +142,9 @@ impl Market {
         if changes.iter().all(Change::is_urgent) {
             let cancels = changes.contains(&Change::CancelPending);
             require(!cancels || pending > 0, || "no amendment is pending".into())?;
-            let mut present = self.as_it_stands();
+            // A system that is about to resume can be suspended again.
+            let suspended = self.after_pending_amendments().suspended;
+            let mut present = Projection { suspended, ..self.as_it_stands() };
             return changes.iter().try_for_each(|change| present.apply(change));
         }
         if let Some(urgent) = changes.iter().find(|it| it.is_urgent()) {

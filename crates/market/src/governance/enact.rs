@@ -6,7 +6,7 @@ use coppice_proof::{Address, BatchId, SystemName};
 use coppice_scheduler::{Ending, LeaseEvent};
 
 use crate::lease::Phase;
-use crate::{AmendmentStatus, Amount, Change, Event, LeaseId, LeaseOutcome, Market};
+use crate::{Amendment, AmendmentStatus, Amount, Change, Event, LeaseId, LeaseOutcome, Market};
 
 impl Market {
     /// Enacts each amendment whose notice period has ended.
@@ -40,13 +40,21 @@ impl Market {
                 self.scheduler.add_system(system.name);
             }
             Change::RetireSystem(system) => _ = self.governance.retired.insert(system),
-            Change::SuspendSystem(system) => _ = self.governance.suspended.insert(system),
-            Change::ResumeSystem(system) => _ = self.governance.suspended.remove(&system),
-            Change::CancelPending => {
-                let statuses = self.governance.amendments.iter_mut().map(|it| &mut it.status);
-                let pending = statuses.filter(|status| **status == AmendmentStatus::Pending);
-                pending.for_each(|status| *status = AmendmentStatus::Cancelled);
+            Change::SuspendSystem(system) => {
+                self.governance.suspended.insert(system);
+                self.cancel_pending_from(|it| it.changes.contains(&Change::ResumeSystem(system)));
             }
+            Change::ResumeSystem(system) => _ = self.governance.suspended.remove(&system),
+            Change::CancelPending => self.cancel_pending_from(|_| true),
+        }
+    }
+
+    /// Cancels a pending amendment, and the later ones, which were checked against it.
+    fn cancel_pending_from(&mut self, is_first: impl Fn(&Amendment) -> bool) {
+        let amendments = self.governance.amendments.iter_mut();
+        let pending = amendments.filter(|it| it.status == AmendmentStatus::Pending);
+        for agreed in pending.skip_while(|it| !is_first(&it.amendment)) {
+            agreed.status = AmendmentStatus::Cancelled;
         }
     }
 

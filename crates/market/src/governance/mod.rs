@@ -53,6 +53,7 @@ pub enum Change {
     #[display("retire {_0}")]
     RetireSystem(SystemName),
     /// Stops a proof system: its leases are excused, its open batches wait, and it takes no new ones.
+    /// It cancels a pending amendment that would resume the system, and the later ones.
     #[display("suspend {_0}")]
     SuspendSystem(SystemName),
     /// Ends a suspension.

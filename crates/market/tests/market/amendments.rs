@@ -105,18 +105,22 @@ fn it_takes_a_majority_of_matching_consents_and_then_the_notice_period() {
 fn a_consent_that_is_replaced_used_or_a_day_old_counts_no_more() {
     let mut world = World::new(Policy::Race, 0);
     let replaced = world.consent_to(COORDINATORS[0], &[set("price", 5)]);
+    let overtaken = world.consent_to(COORDINATORS[0], &[set("price", 7)]);
     let withheld = world.consent_to(COORDINATORS[4], &[set("price", 5)]);
     world.apply(replaced.clone()).unwrap();
     world.wait(Span::seconds(1));
     world.apply(world.consent_to(COORDINATORS[0], &[set("price", 6)])).unwrap();
     world.repeat(replaced);
+    assert_eq!(refused(world.apply(overtaken)), RefusalCode::StaleConsent);
     world.agree_to(&[set("price", 6)]);
     assert_eq!(refused(world.apply(withheld)), RefusalCode::StaleConsent);
 
     let old = world.consent_to(COORDINATORS[0], &[set("price", 7)]);
+    let as_old = world.consent_to(COORDINATORS[4], &[set("price", 7)]);
     world.apply(old.clone()).unwrap();
     world.wait_in_steps(Span::seconds(24 * 3_600), Span::seconds(1));
     world.repeat(old);
+    assert_eq!(refused(world.apply(as_old)), RefusalCode::StaleConsent);
     for coordinator in &COORDINATORS[1..3] {
         world.apply(world.consent_to(*coordinator, &[set("price", 7)])).unwrap();
     }
@@ -357,4 +361,31 @@ fn a_prover_whose_bond_waits_on_an_unproved_job_can_leave_before_an_amendment_to
         world.order(ADA, Instruction::Withdraw(STAKE)).unwrap();
         assert_eq!(world.market.rules().price, Rules::default().price);
     }
+}
+
+#[test]
+fn a_suspension_cancels_a_pending_resumption_and_the_amendments_behind_it() {
+    let mut world = World::new(Policy::Race, 0);
+    let (suspend, resume) = ([Change::SuspendSystem(system())], [Change::ResumeSystem(system())]);
+    world.agree_to(&suspend);
+    for changes in [&[set("price", 5)], &resume, &[set("price", 6)]] {
+        world.agree_to(changes);
+    }
+    let cancelled = |world: &World| {
+        let all = world.market.amendments().iter();
+        let cancelled = all.filter(|it| it.status == AmendmentStatus::Cancelled);
+        Vec::from_iter(cancelled.map(|it| it.amendment.serial))
+    };
+    world.agree_to(&[Change::SuspendSystem(other_system())]);
+    assert!(cancelled(&world).is_empty());
+    world.agree_to(&suspend);
+    assert_eq!(cancelled(&world), [3, 4]);
+    let needless = world.consent_to(COORDINATORS[0], &suspend);
+    assert_eq!(refused(world.apply(needless)), RefusalCode::BadAmendment);
+
+    world.amend(&[Change::ResumeSystem(other_system())]);
+    assert_eq!(world.market.rules().price, Amount(5));
+    assert_eq!(refused(world.submit(kestrel(0))), RefusalCode::SystemSuspended);
+    world.amend(&resume);
+    world.submit(kestrel(0)).unwrap();
 }
