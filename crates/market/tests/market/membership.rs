@@ -106,12 +106,14 @@ fn a_consent_is_worth_nothing_once_it_is_replaced_spent_or_a_day_old() {
     let mut world = World::new(Policy::Timeout, 0);
     let (regretted, wanted) = (world.propose(&[STRANGER]), world.propose(&SUCCESSORS));
     let saved = COORDINATORS.map(|coordinator| world.sign_consent(coordinator, &regretted));
+    let overtaken = world.sign_consent(COORDINATORS[0], &world.propose(&NEWCOMERS));
     world.apply(saved[0].clone()).unwrap();
     world.apply(saved[1].clone()).unwrap();
 
     world.wait(Span(250));
     world.consent(COORDINATORS[0], &wanted).unwrap();
     world.repeat(saved[0].clone());
+    assert_eq!(refused(world.apply(overtaken)), RefusalCode::StaleConsent);
 
     world.clocks_read(world.market.now() + DAY);
     assert_eq!(refused(world.apply(saved[2].clone())), RefusalCode::StaleConsent);
@@ -251,7 +253,7 @@ fn a_consent_counts_only_in_the_era_in_which_it_was_given() {
     let (stayers, leaver) = (&COORDINATORS[..3], COORDINATORS[4]);
     world.agree(stayers);
     let next = world.propose(&[stayers, &NEWCOMERS].concat());
-    let early = world.sign_consent(stayers[0], &next);
+    let [early, withheld] = [0, 2].map(|it| world.sign_consent(stayers[it], &next));
     world.consent(leaver, &next).unwrap();
     world.apply(early.clone()).unwrap();
     world.wait(Span(250));
@@ -260,6 +262,7 @@ fn a_consent_counts_only_in_the_era_in_which_it_was_given() {
 
     assert_eq!(world.market.membership().pledges, []);
     world.repeat(early);
+    assert_eq!(refused(world.apply(withheld)), RefusalCode::StaleConsent);
     stayers[..2].iter().for_each(|&it| _ = world.consent(it, &next).unwrap());
     let change = world.market.membership().transition.as_ref().unwrap();
     assert_eq!(change.agreement.consents.len(), 2);
