@@ -18,6 +18,7 @@
 **What is left.** Two things, each the price of a promise.
 
 - Where a rollup's share of a busy fleet is a few slots, stallers can hold them all, for a bond each. Until its lease ends a staller looks like an honest prover on an endless job, so more slots for the one are more for the other.
+  `no_minority_keeps_a_hard_job_from_its_overtime_in_a_busy_fleet` is expected to fail.
 - Overtime that was granted in an idle fleet runs to its end. To take it back would break a lease's terms, and cost an honest prover hours of work. `an_endless_job_that_had_the_fleet_to_itself_goes_back_to_its_share` is expected to fail.
 
 **Tests.** `no_minority_keeps_a_hard_job_from_its_overtime_beside_another_rollup`, `an_endless_job_holds_only_its_share_of_a_busy_fleet`, `another_rollup_s_endless_job_does_not_keep_a_hard_one_from_its_overtime`,

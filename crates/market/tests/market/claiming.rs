@@ -78,6 +78,25 @@ fn a_forgery_costs_the_same_whether_its_offer_is_claimed_open_lapsed_or_gone_to_
     assert_eq!(gone, claimed);
 }
 
+// Known issue: an offer has no bond to keep, so it ends with its give-back until a majority's receipts are in the log.
+#[test]
+#[should_panic(expected = "the forger has escaped")]
+fn a_forgery_under_an_unclaimed_offer_is_slashed_though_a_lying_gateway_gives_the_offer_back() {
+    let is_slashed_with = |receipts| {
+        let (mut world, offer) = offered();
+        let forgery = (&as_claim(&world, &offer, false).signed).into();
+        let now = Some(world.market.lease_time());
+        COORDINATORS.into_iter().take(receipts).for_each(|by| give(&mut world, by, forgery, now));
+        let cause = FailureCause::Other;
+        let report = GiveBack { lease: offer.lease, terms: None, cause, objection: None };
+        world.apply(Command::VotedGiveBack(signed(ADA, report), Vec::new())).unwrap();
+        _ = send(&mut world, &offer, false);
+        !world.slashes().is_empty()
+    };
+    assert!(is_slashed_with(3));
+    assert!(is_slashed_with(2), "the forger has escaped");
+}
+
 #[test]
 fn a_lapsed_offer_needs_a_claim_of_its_own() {
     let (mut world, offer) = offered();

@@ -1,7 +1,7 @@
 //! A report of missing inputs covers every kind of input, however short.
 
 use coppice_market::*;
-use coppice_proof::{Position, Settings};
+use coppice_proof::{Address, Position, Settings};
 
 use crate::long_proofs::report_missing;
 use crate::punctual::is_slashed;
@@ -71,8 +71,8 @@ fn a_merge_is_excused_for_a_short_child_and_not_for_its_batch_s_data() {
     assert!(is_slashed_without(held_at(1).0, &merge, Blob::of(b"transactions")));
 }
 
-/// Ada has a lease of ten times its job. Her inputs are missing at one moment, so long `before` it expires.
-fn with_a_moment_s_outage(before: Span) -> (World, Assignment) {
+/// Ada has a lease of ten times its job. The `reporters` miss her inputs at one moment, so long `before` it expires.
+fn with_a_moment_s_outage(reporters: &[Address], before: Span) -> (World, Assignment) {
     let mut world = World::new(Policy::Race, 0);
     world.join(ADA, 1);
     world.submit(kestrel(0)).unwrap();
@@ -80,7 +80,7 @@ fn with_a_moment_s_outage(before: Span) -> (World, Assignment) {
     world.announce(ADA, 0).unwrap();
     assert!(before < lease.time_allowed);
     world.wait(lease.time_allowed - before);
-    report_missing(&mut world, &COORDINATORS, lease.lease.job);
+    report_missing(&mut world, reporters, lease.lease.job);
     world.wait(before - Span::seconds(3));
     (world, lease)
 }
@@ -88,20 +88,38 @@ fn with_a_moment_s_outage(before: Span) -> (World, Assignment) {
 #[test]
 fn missing_inputs_excuse_no_silence_if_they_were_back_in_time_for_the_job() {
     for (before, is_excused) in [(120, false), (60, false), (30, true), (4, true)] {
-        let (mut world, lease) = with_a_moment_s_outage(Span::seconds(before));
+        let (mut world, lease) = with_a_moment_s_outage(&COORDINATORS, Span::seconds(before));
         world.wait(Span::seconds(20));
         assert_eq!(is_slashed(&world, &lease), !is_excused, "{before} s before the expiry");
     }
 }
 
-#[test]
-fn they_excuse_a_prover_that_says_that_it_ran_out_of_time_whenever_they_came_back() {
-    let (mut world, lease) = with_a_moment_s_outage(Span::seconds(120));
+/// Ada reports that she ran out of time, and Ben proves the job at once.
+fn plead_before_a_quick_win(world: &mut World, lease: &Assignment) {
     let cause = FailureCause::OutOfTime;
     let report = GiveBack { lease: lease.lease, terms: None, cause, objection: None };
     world.apply(Command::GiveBack(signed(ADA, report))).unwrap();
     world.join(BEN, 1);
     world.prove_everything(BEN);
     world.wait(Span::seconds(20));
+}
+
+#[test]
+fn they_excuse_a_prover_that_says_that_it_ran_out_of_time_whenever_they_came_back() {
+    let (mut world, lease) = with_a_moment_s_outage(&COORDINATORS, Span::seconds(120));
+    plead_before_a_quick_win(&mut world, &lease);
     assert_eq!(world.outcome(&lease), Some(LeaseOutcome::GivenBack));
+}
+
+// Known issue: a limit, since the log has just the same of a slow prover that lost its first seconds to the outage.
+#[test]
+#[should_panic(expected = "the staller has kept its bond")]
+fn a_moment_of_missing_inputs_excuses_no_staller_that_gives_its_job_back() {
+    let is_slashed_after = |reporters| {
+        let (mut world, lease) = with_a_moment_s_outage(reporters, Span::seconds(120));
+        plead_before_a_quick_win(&mut world, &lease);
+        is_slashed(&world, &lease)
+    };
+    assert!(is_slashed_after(&[]));
+    assert!(is_slashed_after(&COORDINATORS), "the staller has kept its bond");
 }

@@ -315,10 +315,15 @@ fn slots_of_an_endless_job(steps: usize) -> usize {
     let mut story = Story::new(16, HOUR.scaled(24, 1), Some(ENDLESS));
     story.fleet.submit("hard", 0, LEAF, MERGE);
     (0..steps).for_each(|_| story.step());
+    slots_in_a_busy_fleet(&mut story, 2)[360..].iter().sum::<usize>().div_ceil(360)
+}
+
+/// Seven other rollups want every slot for so many `hours`. Returns the slots of `hard`, every 10 s.
+fn slots_in_a_busy_fleet(story: &mut Story, hours: usize) -> Vec<usize> {
     let others = Vec::from_iter((0..7).map(|number| format!("sound-{number}")));
     others.iter().for_each(|name| story.fleet.register(name, WINDOW, false));
     let mut held = Vec::new();
-    for _ in 0..720 {
+    for _ in 0..hours * 360 {
         for name in &others {
             let rollup = story.fleet.world.market.rollup(name.parse().unwrap()).unwrap();
             for _ in rollup.next_batch().sequence.0..rollup.next_final.0 + 4 {
@@ -330,7 +335,7 @@ fn slots_of_an_endless_job(steps: usize) -> usize {
             story.endings.keys().filter(|it| it.1.job.batch.rollup.as_str() == "hard").count(),
         );
     }
-    held[360..].iter().sum::<usize>().div_ceil(360)
+    held
 }
 
 #[test]
@@ -345,6 +350,21 @@ fn an_endless_job_holds_only_its_share_of_a_busy_fleet() {
 fn an_endless_job_that_had_the_fleet_to_itself_goes_back_to_its_share() {
     let slots = slots_of_an_endless_job(4_000);
     assert!(slots <= 3, "it holds more than its share of two: {slots}");
+}
+
+// Known issue: where a rollup's share of a busy fleet is a few slots, stallers can hold all of its overtime.
+#[test]
+#[should_panic(expected = "stallers have made the hard job late")]
+fn no_minority_keeps_a_hard_job_from_its_overtime_in_a_busy_fleet() {
+    let is_in_time = |gang| {
+        let story = Story::new(16, HOUR.scaled(2, 1), Some(50));
+        let mut story = story.with_gang(gang, Trick::PleadAndStall);
+        let batch = story.fleet.submit("hard", 0, LEAF, MERGE);
+        slots_in_a_busy_fleet(&mut story, 2);
+        story.outcome(batch) == Some(BatchChange::Final)
+    };
+    assert!(is_in_time(0));
+    assert!((1..8).rev().all(is_in_time), "stallers have made the hard job late");
 }
 
 #[test]
