@@ -256,11 +256,17 @@ fn check_authority(command: &Command, before: &Market, events: &[Event]) {
 /// Only a majority agrees an amendment, and only an urgent one gives provers no time to leave.
 fn check_consents(command: &Command, before: &Market, after: &Market) {
     let Some(agreed) = after.amendments().get(before.amendments().len()) else { return };
-    let Command::Amend(last) = command else { panic!("only a consent agrees an amendment") };
+    let (last, members) = match command {
+        Command::Amend(last) => (Some(last.signer), before),
+        Command::Ready(_) if before.membership().quorum() != after.membership().quorum() => {
+            (None, after)
+        }
+        _ => panic!("only a consent or a change of members agrees an amendment"),
+    };
     let mut pledges = before.rulebook().pledges;
     pledges.retain(|it| it.consent.amendment == agreed.amendment);
-    let consents = |it| it == last.signer || pledges.iter().any(|pledge| pledge.coordinator == it);
-    assert!(is_majority(before, consents), "a minority amended the rules");
+    let consents = |it| Some(it) == last || pledges.iter().any(|pledge| pledge.coordinator == it);
+    assert!(is_majority(members, consents), "a minority amended the rules");
     let has_notice = agreed.due_at >= before.lease_time() + before.rules().unbonding_delay;
     assert!(has_notice || agreed.amendment.changes.iter().all(Change::is_urgent));
 }
