@@ -28,6 +28,9 @@ pub(super) struct Stories {
     given_back: BTreeMap<LeaseId, bool>,
     /// Those that no majority has cleared. They end later, and a forgery still counts meanwhile.
     pub(super) uncleared: BTreeSet<LeaseId>,
+    /// Until when each one's bond waits for the job to be proved.
+    waits_until: BTreeMap<LeaseId, LeaseTime>,
+    won_at: BTreeMap<JobId, LeaseTime>,
     /// Those that were given back for lack of time, which a slow winner excuses.
     out_of_time: BTreeSet<LeaseId>,
     /// How long each job's winner took.
@@ -195,9 +198,23 @@ impl Stories {
             && has_program
             && id.job.position.is_leaf()
             && lease.term.is_none_or(|term| before.lease_time() < term.expires_at);
-        self.given_back
-            .entry(id)
-            .or_insert(objects || lease.term.is_none() || elapsed.0 <= to_due.0 / 4);
+        let is_free = objects || lease.term.is_none() || elapsed.0 <= to_due.0 / 4;
+        if !*self.given_back.entry(id).or_insert(is_free) && !self.waits_until.contains_key(&id) {
+            self.start_waiting(id, lease.due_at - lease.offered_at, before);
+        }
+    }
+
+    /// A late give-back's bond takes the place of its prover's earlier ones on that job.
+    fn start_waiting(&mut self, id: LeaseId, to_due: Span, market: &Market) {
+        let (now, prover) = (market.lease_time(), |it| self.open.get(&it).map(Assignment::prover));
+        for (&earlier, until) in self.waits_until.iter_mut().filter(|it| it.0.job == id.job) {
+            if prover(earlier) == prover(id) {
+                *until = now.min(*until);
+            }
+        }
+        let batch = market.batch(id.job.batch).expect("it has an open lease").record;
+        let wait = market.rules().bond_wait(batch.admission.deadline - batch.sealed_at, to_due);
+        self.waits_until.insert(id, now + wait);
     }
 
     /// No question may panic either.
@@ -283,15 +300,26 @@ impl Stories {
             && self.open.remove(&record.lease).is_some()
     }
 
-    fn ended(&mut self, record: &LeaseRecord, command: &Command, market: &Market) {
+    fn close(&mut self, record: &LeaseRecord, market: &Market) -> Assignment {
         let lease = self.open.remove(&record.lease).expect("a lease ends once");
         assert_eq!((record.prover, record.machine), (lease.prover(), lease.machine));
+        if matches!(record.outcome, LeaseOutcome::Won { .. }) {
+            self.won_after.insert(lease.lease.job, record.ended_at - record.offered_at);
+            self.won_at.insert(lease.lease.job, market.lease_time());
+        }
+        lease
+    }
+
+    fn was_free_at_the_win(&self, id: LeaseId) -> bool {
+        let ends = [self.waits_until.get(&id), self.abandoned.get(&id.job.batch)];
+        ends.into_iter().flatten().any(|end| Some(end) <= self.won_at.get(&id.job))
+    }
+
+    fn ended(&mut self, record: &LeaseRecord, command: &Command, market: &Market) {
+        let lease = self.close(record, market);
         let found_valid = found_valid(&lease, command);
         let abandoned_at = self.abandoned.get(&lease.lease.job.batch).copied();
         let is_proved = self.paid.contains(&lease.lease.job);
-        if matches!(record.outcome, LeaseOutcome::Won { .. }) {
-            self.won_after.insert(lease.lease.job, record.ended_at - record.offered_at);
-        }
         let is_unchecked = self.abstained_on.contains(&lease.lease);
         let is_in_doubt = |kind| self.is_in_doubt(&lease, kind, market);
         let has_waited_in_vain = has_waited_in_vain(&lease, market);
@@ -300,8 +328,13 @@ impl Stories {
         let is_deserved = match record.outcome {
             LeaseOutcome::Expired { .. } if is_unpromised => false,
             LeaseOutcome::Expired { .. } if self.is_received(lease.lease, market) => false,
-            LeaseOutcome::GivenBack if is_uncleared => true,
-            LeaseOutcome::Forged { .. } if is_uncleared => found_valid == Some(false),
+            LeaseOutcome::GivenBack if is_uncleared && self.was_free_at_the_win(lease.lease) => {
+                true
+            }
+            LeaseOutcome::Forged { slashed } => {
+                let takes_verdicts = is_uncleared || !self.given_back.contains_key(&lease.lease);
+                takes_verdicts && found_valid == Some(false) && slashed >= lease.bond
+            }
             outcome if self.given_back.contains_key(&lease.lease) => {
                 let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
                 let is_free = self.given_back[&lease.lease] || !is_proved || is_waived;
@@ -328,7 +361,6 @@ impl Stories {
             LeaseOutcome::GivenBack | LeaseOutcome::Unknown => false,
             LeaseOutcome::Won { reward } => found_valid == Some(true) && reward == lease.reward,
             LeaseOutcome::Discharged => found_valid == Some(true),
-            LeaseOutcome::Forged { slashed } => found_valid == Some(false) && slashed >= lease.bond,
             LeaseOutcome::Expired { slashed } => {
                 let settles_at = lease.expires_at.map(|at| at + market.rules().slash_delay);
                 let was_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
