@@ -28,10 +28,11 @@ impl Promise for OneHolder {
             }
         }
         let policy = story.run.rules.policy;
-        let live = most_live_leases(job, story);
-        let may_be_longest = job.leases.iter().any(|it| it.id.attempt >= ATTEMPTS_TO_LONGEST)
-            && job.leases.iter().any(|it| it.give_back_sent.is_some());
-        if live > policy.for_lease(may_be_longest).most_live_leases() {
+        let can_grow = job.leases.iter().any(|it| it.give_back_sent.is_some());
+        let may_be_longest = |it: &LeaseStory| can_grow && it.id.attempt >= ATTEMPTS_TO_LONGEST;
+        let shorter = most_live(job.leases.iter().filter(|it| !may_be_longest(it)), story);
+        let counts = [(shorter, policy), (most_live_leases(job, story), policy.for_lease(true))];
+        if let Some((live, _)) = counts.iter().find(|(live, by)| *live > by.most_live_leases()) {
             found.add(format!("{} had {live} live leases under the {policy} policy", job.id));
         }
     }
@@ -41,12 +42,16 @@ impl Promise for OneHolder {
 ///
 /// A valid proof ends no term here. Nothing is granted after a win, so terms that overlap later were all live at the win.
 pub(crate) fn most_live_leases(job: &JobStory, story: &Story) -> usize {
+    most_live(job.leases.iter(), story)
+}
+
+fn most_live<'a>(leases: impl Iterator<Item = &'a LeaseStory> + Clone, story: &Story) -> usize {
     let term = |lease: &LeaseStory| {
         let expiry = earliest_expiry(lease, story).or(Some(Duration::ZERO));
         let ends = [expiry, lease.forged_at(), lease.give_back_sent];
         Some(lease.granted?.0..ends.into_iter().flatten().min()?)
     };
-    let terms = job.leases.iter().filter_map(term);
+    let terms = leases.filter_map(term);
     let live_at = |moment| terms.clone().filter(|term| term.contains(&moment)).count();
     terms.clone().map(|term| live_at(term.start)).max().unwrap_or(0)
 }

@@ -57,6 +57,22 @@ fn more_live_leases_than_the_policy_allows() {
 }
 
 #[test]
+fn only_a_job_s_longest_leases_may_pass_its_policy_s_bound() {
+    let with_rival = |attempt| {
+        let mut history = truth();
+        let (_, (lease, prover)) = history.expired_lease();
+        let claimed = history.claimed((lease, prover));
+        let longest = LeaseId { attempt: 99, ..lease };
+        history.grant(claimed + seconds(1), LeaseId { attempt, ..lease });
+        history.grant(claimed + seconds(1), longest);
+        history.add_step(claimed + seconds(2), (longest, STRANGER), Step::GivingBack);
+        history
+    };
+    with_rival(98).holds();
+    with_rival(7).breaks("one_holder", "2 live leases under the timeout policy");
+}
+
+#[test]
 fn a_race_as_wide_as_it_may_be_and_one_wider() {
     let with_rivals = |rivals: usize| {
         let mut history = truth();
