@@ -85,7 +85,15 @@ fn any_eligible(
     let params = forecast.params;
     let may_take = |machine| forecast.may_take(machine, id, batch);
     let by_lot = || idle.by_lot(params).take(params.draws).find(|it| may_take(it.1));
-    idle.best(params, may_take).or_else(by_lot)
+    let usual = || usual_in_reach(forecast, idle).find(|it| may_take(it.1));
+    idle.best(params, may_take).or_else(by_lot).or_else(usual)
+}
+
+/// The idle machines at about the score at which a narrow rollup's reach does most of its work. A
+/// few fast ones there may be behind many that are unwilling, and a lot would seldom fall on them.
+fn usual_in_reach(forecast: Forecast<'_>, idle: Idle<'_>) -> impl Iterator<Item = Scored> {
+    let score = forecast.rollup.reach.and_then(|reach| reach.main_score);
+    score.into_iter().flat_map(move |score| idle.around(score, forecast.params))
 }
 
 /// Whether the rollup's first waiting job must leave this idle `machine` to other rollups.
@@ -137,6 +145,8 @@ struct Candidate<'a> {
     room: Vacancy,
     /// The capacity that has to be idle before it starts. So a fleet of a few slots keeps none.
     reserve: Ratio,
+    /// That, and what short jobs hold.
+    whole_reserve: Ratio,
 }
 
 impl<'a> Candidate<'a> {
@@ -155,9 +165,23 @@ impl<'a> Candidate<'a> {
         let params = forecast.params;
         let growth = job.slot_growth(params);
         let room = shares.room(id.batch.rollup, work * growth, params);
-        let reserve = reserve.against(forecast, work * growth, shares.get(id.batch.rollup).demand);
+        let whole_reserve =
+            reserve.size(forecast, work * growth, shares.get(id.batch.rollup).demand);
+        let reserve = whole_reserve - reserve.held;
         let idle = forecast.fleet.idle(batch.needs());
-        Candidate { forecast, shares, batch, idle, id, job, is_race, work, room, reserve }
+        Candidate {
+            forecast,
+            shares,
+            batch,
+            idle,
+            id,
+            job,
+            is_race,
+            work,
+            room,
+            reserve,
+            whole_reserve,
+        }
     }
 
     /// What to do with it, if it is number `rank` in line for a faster machine.
@@ -260,14 +284,12 @@ impl<'a> Candidate<'a> {
     }
 
     fn leaves_room_in_reaches(&self, (score, machine): Scored) -> bool {
-        let Forecast { params, fleet, .. } = self.forecast;
-        let (work, slot) = (self.work * self.job.slot_growth(params), Ratio::ONE / score);
-        let vacancy =
-            |room: &Room| room.against(work, self.shares.patience(self.id.batch.rollup), params);
-        self.shares
-            .narrow_rooms
-            .iter()
-            .all(|it| it.is_left_by(fleet, (machine, slot), work, vacancy))
+        let (Candidate { forecast, shares, .. }, name) = (self, self.id.batch.rollup);
+        let (work, slot) = (self.work * self.job.slot_growth(forecast.params), Ratio::ONE / score);
+        let kept = |room: &Room| {
+            (room.against(work, shares.patience(name), forecast.params), self.whole_reserve)
+        };
+        shares.narrow_rooms.iter().all(|it| it.is_left_by(*forecast, (machine, slot), work, kept))
     }
 
     /// Machines far slower than the usual are of no use to a short window, so they keep no room.
@@ -314,8 +336,9 @@ impl<'a> Candidate<'a> {
         // It may be that none of the best few may take it.
         let draws =
             if self.forecast.may_all_take(self.id.batch, self.batch) { 0 } else { params.draws };
-        let fresh =
-            self.idle.best(params, |it| self.is_fresh(it)).or_else(|| self.by_lot(draws).min());
+        let usual = usual_in_reach(self.forecast, self.idle).filter(|it| self.is_other_owner(it.1));
+        let fresh = self.idle.best(params, |it| self.is_fresh(it));
+        let fresh = fresh.or_else(|| self.by_lot(draws).chain(usual).min());
         let any = || self.idle.best(params, |it| self.is_free(it));
         let Some((score, machine)) = fresh else {
             return any().filter(|_| job.was_deferred);
