@@ -64,6 +64,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [The list of batches at risk left out one that waited for another proof system](at-risk-by-system.md)
+- [A suspension was refused during a pending resumption, which then applied](suspend-during-a-resume.md)
+- [Three clients took no account of amendments](clients-that-missed-an-amendment.md)
 - [A cancel cancelled nothing, and a finished command cancelled another change](consents-not-taken-back.md)
 - [Stake moved twice, and settings that had been made were refused](every-kind-of-order.md)
 - [The explorer counted batches twice, and missed far rewinds](explorer-miscounts.md)
@@ -271,6 +274,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
+- [A change of members stranded clients, and honest daemons were slashed](clients-stranded-by-a-change-of-members.md)
+- [After a restore, a daemon ignored the leases that it had won, and was slashed](won-leases-ignored-after-a-restore.md)
 - [A claim around the due time had no time for a free give-back](claim-after-due.md)
 - [A forger escaped by changing its keys twice](forger-changes-keys-twice.md)
 - [A forger escaped by giving its job back through a lying gateway](give-back-through-a-lying-gateway.md)
