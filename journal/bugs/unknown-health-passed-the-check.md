@@ -6,8 +6,10 @@
 
 **Cause.** The price of a batch comes from the latest one, which was in the store. No price meant no trouble.
 
-**Fix.** With no known trouble and unread history, the check exits with 5. A known trouble still gives 1, and the figures are still printed.
+**Fix.** A quote gives the price instead. If there is none either, the check exits with 5. A known trouble still gives 1, and the figures are still printed.
 
-**Cost.** A sound rollup's check does not succeed while it needs a store that is out.
+**Wrong guess.** To exit with 5 for any unread history fails a sound rollup in every outage, as the case `outage_commands` showed.
 
-**Test.** `a_rollup_whose_history_is_unknown_is_not_called_healthy`.
+**What remains.** The quote knows neither the data nor any work that a batch states for itself. A late batch that is final and already in the store is missed, and the output says so.
+
+**Test.** `a_rollup_whose_costs_are_unknown_is_not_called_healthy`.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use coppice_client::{Client, Error};
-use coppice_market::{Amount, BatchRecord, BatchView, Span, Timestamp};
+use coppice_market::{Amount, BatchRecord, BatchView, QuoteQuery, Span, Timestamp};
 use coppice_proof::{BatchId, RollupName, Sequence};
 use coppice_protocol::BatchesQuery;
 use coppice_telemetry::Scrape;
@@ -55,7 +55,10 @@ impl Health {
             current.filter(|it| is_so(it)).map(|it| it.record.admission.batch).collect()
         };
         let latest = batches.first().map(|it| it.record.admission);
-        let cost = latest.map(|it| it.fee.saturating_add(it.handling_fee));
+        let cost = match latest {
+            None if !has_final_batches => quoted_cost(client, name).await,
+            latest => latest.map(|it| it.fee.saturating_add(it.handling_fee)),
+        };
         Ok(Self {
             rollup: name,
             backlog: rollup.next_sequence.0.saturating_sub(rollup.next_final.0),
@@ -70,13 +73,13 @@ impl Health {
         })
     }
 
-    /// Succeeds only if the rollup is known to be well. A known trouble comes before what is unknown.
+    /// A balance that cannot be judged is no success. A known trouble comes before what is unknown.
     pub(super) fn verdict(&self, least_funded: u64) -> Outcome {
         match self.troubles(least_funded).as_slice() {
-            [] if self.lacks_history => Err(Failure::new(
+            [] if self.lacks_history && self.funded_batches.is_none() => Err(Failure::new(
                 Exit::Unreachable,
                 "unavailable",
-                "the final batches cannot be read, so one may be late or the balance low; try again",
+                "the final batches cannot be read, so the balance may be low; try again",
             )),
             [] => Ok(()),
             troubles => Err(Failure::new(Exit::Failed, "unhealthy", troubles.join("; "))),
@@ -120,6 +123,21 @@ impl Health {
             scrape.gauges(&format!("coppice_rollup_{name}"), help, "rollup", value);
         }
     }
+}
+
+/// What a batch costs with the tree and work of the rollup's terms, and no data. That needs no history.
+async fn quoted_cost(client: &Client, rollup: RollupName) -> Option<Amount> {
+    let query = QuoteQuery {
+        rollup,
+        data_bytes: 0,
+        witness_bytes: 0,
+        sealed_at: None,
+        tree: None,
+        leaves: Vec::new(),
+        leaf_work: None,
+        merge_work: None,
+    };
+    client.quote(query).await.ok().map(|it| it.fee.saturating_add(it.handling_fee))
 }
 
 fn is_current(record: &BatchRecord, now: Timestamp) -> bool {
@@ -215,7 +233,7 @@ mod tests {
     }
 
     #[test]
-    fn a_rollup_whose_history_is_unknown_is_not_called_healthy() {
+    fn a_rollup_whose_costs_are_unknown_is_not_called_healthy() {
         let status = |lacks_history, backlog| {
             let health = Health {
                 rollup: "kestrel".parse().unwrap(),
