@@ -21,7 +21,10 @@ impl Storage {
         let view = self.history.view().await?;
         for gap in view.coverage.gaps.iter().filter(|gap| gap.start > 0) {
             let keys = Key::Page(0).encode()..Key::Page(gap.start).encode();
-            if let Some((key, row)) = view.read(|table| table.last(keys)).await?
+            let last = view.read(|table| table.last(keys)).await?;
+            if last.is_none() && view.coverage.covers(&(0..gap.start)) {
+                edges.insert(gap.start, Link::default());
+            } else if let Some((key, row)) = last
                 && let Some(Key::Page(number)) = decode(&key)
                 && view.coverage.covers(&(number..gap.start))
             {
@@ -32,13 +35,12 @@ impl Storage {
         Ok(edges)
     }
 
-    /// Whether all the edges are known to be on the chain. A peer with the same page is enough for
-    /// that until the gap is closed. Only the chain itself, followed back from the head, disowns one.
+    /// Whether all the edges are known to be on the chain. Only the chain itself, followed back from the head, disowns one.
     pub(in crate::storage) async fn check_lineage(&self) -> Result<bool, Stopped> {
         let Ok(edges) = self.edges().await else { return Ok(false) };
         let mut is_known = true;
-        for (&start, &edge) in edges.iter().filter(|(_, edge)| edge.end() > 0) {
-            if self.fetch_excerpt(&(edge.end() - 1..edge.end()), edge).await.is_some() {
+        for (&start, &edge) in &edges {
+            if self.is_vouched_for(start, edge).await? {
                 continue;
             }
             let mut link = self.history.coverage().await?.head;
@@ -54,6 +56,16 @@ impl Storage {
             is_known &= link == edge;
         }
         Ok(is_known)
+    }
+
+    /// A peer with the same page does not show that no other comes before `start`. So that is enough
+    /// only while a fill is still to compare them, and none is if the store has the page at `start`.
+    async fn is_vouched_for(&self, start: u64, edge: Link) -> Result<bool, Stopped> {
+        if self.coverage().await?.has(start) {
+            return Ok(self.link_in_store(start).await == Some(edge));
+        }
+        let Some(page) = edge.end().checked_sub(1) else { return Ok(true) };
+        Ok(self.fetch_excerpt(&(page..edge.end()), edge).await.is_some())
     }
 
     /// Whether the `excerpt`, which is the last of its gap, joins the pages before it.

@@ -26,6 +26,8 @@ impl Storage {
             };
             if stage == Stage::Reconciling {
                 let has_no_gaps = self.check_lineage().await? & self.fill_gaps().await?;
+                // The store may have closed a gap meanwhile, and then no fill has compared its edge.
+                let has_no_gaps = has_no_gaps && self.check_lineage().await?;
                 if !has_no_gaps && self.gauge.is_below(Watermark::History) {
                     sleep(ROUND).await;
                     continue;

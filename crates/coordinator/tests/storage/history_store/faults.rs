@@ -156,6 +156,41 @@ async fn a_disk_whose_catalog_names_history_that_was_given_up_serves_none_of_it(
     check_return(&mut scene.world, backup, (20 * PAYMENTS_PER_ROUND, 400), &[0]).await;
 }
 
+/// Its last page is a true one. What is false is that the entries after it have none.
+#[tokio::test(start_paused = true)]
+async fn a_disk_from_an_idle_history_that_was_given_up_omits_nothing_though_the_store_has_its_gap()
+{
+    for rounds in [2, 0] {
+        let mut scene = Scene::of(3, 3, rounds).await;
+        let (world, from) = (&mut scene.world, rounds * PAYMENTS_PER_ROUND);
+        world.commit(Vec::new());
+        let (entries, backups) = back_up(world).await;
+        (0..5).for_each(|_| world.commit(Vec::new()));
+        let (_, dead) = back_up(world).await;
+        for node in 0..3 {
+            world.cut_power(node).await;
+        }
+        world.roll_back(entries);
+        world.disks = backups;
+        // Each start seals the newest pages.
+        for (node, serials) in [(0, 0..3), (1, 3..20), (2, 0..0), (0, 0..0)] {
+            serials.for_each(|it| world.commit(vec![Event::Entry(payment(from + it))]));
+            world.restart(node).await;
+            wait(5).await;
+            world.node(node).flush().await.unwrap();
+        }
+
+        world.cut_power(0).await;
+        world.disks[0] = dead[0].backup();
+        world.start(0).await;
+        world.install_snapshot(0);
+        world.until_whole(0).await;
+        let own = (1..from + 20).step_by(3).map(payment).collect();
+        let account = Some(crate::world::address(1));
+        assert_eq!(world.node(0).ledger(0, account, 1_000).await, Ok(own), "{rounds}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn history_that_was_rolled_back_is_not_taken_up_again() {
     let mut scene = Scene::of(3, 3, 20).await;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use coppice_protocol::codec::encode;
 
 use crate::machine::disk::Change;
-use crate::storage::history::{Coverage, Excerpt, Key, lineage::Edges};
+use crate::storage::history::{Coverage, Excerpt, Key, Link, lineage::Edges};
 use crate::storage::{Stopped, Storage};
 
 /// Repair fills the table with one part in so many of the local bound. The rest of a gap is only sealed.
@@ -26,6 +26,18 @@ impl Storage {
         let Some(cold) = &self.cold else { return Ok(Edges::new()) };
         let (gaps, catalog) = (self.coverage().await?.gaps, cold.catalog().await);
         Ok(gaps.iter().filter_map(|gap| Some((gap.start, catalog.edge_at(gap.start)?))).collect())
+    }
+
+    /// What stands for all before this `page`, by the volume that has it.
+    pub(in crate::storage) async fn link_in_store(&self, page: u64) -> Option<Link> {
+        let volume = self.cold.as_ref()?.volume_at(page).await.ok()??;
+        let mut link = if volume.pages.start == page { volume.before } else { volume.last };
+        while link.end() > page {
+            let range = page..link.end();
+            let pages = self.pages_back(&range).await?;
+            link = self.pool.run(move || Excerpt::check(&range, link, pages)).await?.before;
+        }
+        Some(link)
     }
 
     /// Whether repair may copy pages to the table.
