@@ -133,3 +133,18 @@ async fn a_leaver_that_is_only_far_away_bars_no_growth() {
     stage.change_to(&stayers, &[stayers[0], stayers[1], 3]).await;
     stage.change_to(&stayers, &[stayers[0], stayers[1], 3, 4, 5]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leaver_that_stalls_as_its_replacement_goes_joint_bars_no_growth() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.start(3).await;
+    stage.agree_by(&[1, 2], &[1, 2, 3]).await;
+    while stage.nodes.iter().all(|it| it.reads.local_membership().stage() != Some(Joint)) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    stage.behave(0, CutOff);
+    sleep(Duration::from_secs(4)).await;
+    stage.behave(0, Sound);
+    stage.until_anchored_at(1, &[1, 2, 3]).await;
+    stage.change_to(&[1, 2], &[1, 2, 3, 4, 5]).await;
+}
