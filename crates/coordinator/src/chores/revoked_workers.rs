@@ -56,13 +56,18 @@ impl RevokedWorkers {
         forgotten
     }
 
-    /// Whether enough peers have answered, since the start, to make a majority with this coordinator.
-    pub(crate) fn has_heard_enough(&self, membership: &Membership) -> bool {
+    /// Whether a majority has answered since the start, and nobody knows of more than the `listed` names.
+    pub(crate) fn is_complete(&self, listed: &BTreeSet<MachineName>, known: &Membership) -> bool {
+        // A node with no data knows only the founders, but for its anchor.
+        let eras = [known.present().addresses(), self.peers.trusted().present().addresses()];
         let (own, answers) = (self.identity.address(), self.answers.lock());
-        let members = membership.present().addresses();
-        let heard = members.iter().filter(|it| **it == own || answers.contains_key(it));
-        // Nobody answers a newcomer, or remembers anything for it.
-        !members.contains(&own) || 2 * heard.count() > members.len()
+        let has_answered = |members: &BTreeSet<Address>| {
+            let heard = members.iter().filter(|it| **it == own || answers.contains_key(it));
+            // Nobody answers a newcomer, or remembers anything for it.
+            !members.contains(&own) || 2 * heard.count() > members.len()
+        };
+        eras.iter().all(has_answered)
+            && answers.values().flat_map(|(names, _)| names).all(|(name, _)| listed.contains(name))
     }
 
     /// Takes in the names that a `member` has revoked, and answers with all that it ever has.

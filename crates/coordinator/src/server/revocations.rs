@@ -52,20 +52,14 @@ impl Revocations {
     /// `is_current` only once they have been heard.
     pub(super) async fn share(self, node: &Node, is_current: CancellationToken) -> Infallible {
         loop {
-            match self.share_once(node).await {
-                Ok(())
-                    if node.revoked_workers.has_heard_enough(&node.core.replica.membership()) =>
-                {
-                    is_current.cancel()
-                }
-                Ok(()) => {}
-                Err(error) => tracing::debug!(%error, "cannot share the revoked workers"),
+            if let Err(error) = self.share_once(node, &is_current).await {
+                tracing::debug!(%error, "cannot share the revoked workers");
             }
             sleep(if is_current.is_cancelled() { SHARING_INTERVAL } else { FIRST_INTERVAL }).await;
         }
     }
 
-    async fn share_once(&self, node: &Node) -> io::Result<()> {
+    async fn share_once(&self, node: &Node, is_current: &CancellationToken) -> io::Result<()> {
         let (reader, writer, members) = (self.clone(), self.clone(), &node.revoked_workers);
         let text = spawn_blocking(move || reader.read()).await??;
         let own = BTreeSet::from_iter(text.lines().filter_map(|line| line.trim().parse().ok()));
@@ -76,6 +70,9 @@ impl Revocations {
         members.of_others.lock().extend(&saved);
 
         let forgotten = members.exchange(&own).await;
+        if members.is_complete(&own, &node.core.replica.membership()) {
+            is_current.cancel();
+        }
         let mut lines = Vec::from_iter(forgotten.iter().map(MachineName::to_string));
         let line = |(member, name, stamp): &Revocation| format!("{member} {name} {stamp}");
         lines.extend(members.of_others.lock().difference(&saved).map(line));

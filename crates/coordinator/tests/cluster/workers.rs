@@ -221,6 +221,39 @@ async fn a_coordinator_that_has_lost_its_list_of_revoked_workers_gets_it_back_fr
 }
 
 #[tokio::test]
+async fn a_restored_newcomer_with_no_data_waits_for_the_revocations_too() {
+    let mut cluster = Cluster::start(1).await;
+    let newcomer = cluster.recruit();
+    cluster.restart(newcomer);
+    cluster.change_to(&[0, newcomer]).await;
+    let anchored = async || cluster.status(newcomer).await.filter(|it| it.anchor == 1);
+    eventually("the anchor", anchored).await;
+    let worker = cluster.issue_worker(newcomer);
+    cluster.kill(0);
+    cluster.wipe(newcomer);
+    cluster.restart(newcomer);
+    cluster.restart_worker(worker);
+    until_probe_says(&mut cluster, worker, "has yet to reach a majority").await;
+    // A worker may have dialled before the first look at the members.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(cluster.worker_status(worker).await, None);
+}
+
+/// Of four, the node hears of the revocation before it has heard a majority.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_that_cannot_save_a_peer_s_revocation_links_its_own_workers() {
+    let mut cluster = Cluster::start(4).await;
+    let [own, peers] = [0, 1].map(|node| Revocations::of(cluster.config(node)).unwrap());
+    (0..4).for_each(|node| cluster.kill(node));
+    std::os::unix::fs::symlink("no/such/folder", &own.path).unwrap();
+    peers.add("gone".parse().unwrap()).unwrap();
+    (0..2).for_each(|node| cluster.restart(node));
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    (2..4).for_each(|node| cluster.restart(node));
+    cluster.add_worker(0).await;
+}
+
+#[tokio::test]
 async fn two_workers_share_neither_a_name_nor_a_directory() {
     let mut cluster = Cluster::start(1).await;
     let (first, second) = (cluster.add_worker(0).await, cluster.issue_worker(0));
