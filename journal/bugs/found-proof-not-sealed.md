@@ -13,3 +13,5 @@
 **What is left.** A node that is wiped while the proof is still lost does not learn what its volume lacks, so only the others take it up. A forgery's bytes that turn up are not sealed again, nor is anything of a sole coordinator's.
 
 **Test.** `a_final_proof_that_turns_up_after_its_page_was_sealed_outlives_every_disk`
+
+`a_node_that_was_wiped_while_a_final_proof_was_written_off_fetches_it_once_it_turns_up` is expected to fail.

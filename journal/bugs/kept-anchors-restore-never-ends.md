@@ -10,3 +10,5 @@ To give that up takes `--trust-disk`. Our tests of this restore passed that flag
 **Fix.** The first step names it. To do without the newcomer unasked would lose writes whenever a member is merely down.
 
 **Test.** `crates/coordinator/tests/simulated/overruled.rs` and the outside case `restores` follow the steps as they now stand.
+
+**Open.** An independent model, testing these steps, found that no node serves if the restored members are no majority of the lost era, as after a growth from one to two. `a_restored_founder_that_is_no_majority_of_its_anchor_serves_on_its_operator_s_word` is expected to fail.

@@ -102,3 +102,17 @@ async fn a_member_leaves_once_its_absent_worker_is_revoked_or_is_back_with_an_em
         assert!(has_left(&stage));
     }
 }
+
+// Known issue: a leaver that is silent for a minute counts as dead. See `journal/bugs/leaver-with-an-absent-worker.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has taken the last copy with it")]
+async fn no_member_leaves_in_a_pause_while_its_absent_worker_may_have_the_only_copy() {
+    let (mut stage, root, _) = with_absent_workers().await;
+    replace_in_vain(&mut stage).await;
+    stage.behave(0, Manner::Vanished);
+    sleep(90 * SECOND).await;
+    stage.behave(0, Manner::Sound);
+    sleep(40 * SECOND).await;
+    let is_kept = !has_left(&stage) || stage.nodes[3].reads.inputs(root).await.is_ok();
+    assert!(is_kept, "it has taken the last copy with it");
+}

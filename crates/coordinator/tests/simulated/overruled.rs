@@ -91,3 +91,20 @@ async fn proof_of_an_overruled_change_stops_no_member_on_a_new_machine() {
     stage.nodes[1].show_promotion(Promotion::after(&kept.membership(), 0).unwrap()).await;
     stage.assert_paid(&MEMBERS, payee).await;
 }
+
+// Known issue: with `--trust-disk` the boot gate still wants a majority of the anchor's members.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the founder never serves")]
+async fn a_restored_founder_that_is_no_majority_of_its_anchor_serves_on_its_operator_s_word() {
+    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let backups = stage.back_up_each(&[0]);
+    stage.change_to(&[0], &[0, 1]).await;
+    stage.nodes[1].stop().await;
+    stage.behave(1, CutOff);
+    stage.trusts_disks = true;
+    for (node, backup) in backups {
+        stage.swap_disks(node, Some(backup)).await;
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(120)).await;
+    assert!(stage.nodes[0].status().ready, "the founder never serves");
+}

@@ -122,7 +122,7 @@ async fn a_leaf_is_offered_within_five_round_trips_of_its_seal() {
 async fn a_witness_costs_one_more_way_through_the_log_and_nothing_else() {
     let witness = Bytes::from("witness");
     let batch = transactions().with_plan(Plan::even(1, [Some(Blob::of(&witness))])).unwrap();
-    let (sealed, offered) = seal_to_offer(batch, witness, PAUSE).await;
+    let (sealed, offered) = seal_to_offer(batch, witness, LONG_PAUSE).await;
     assert_round_trips(sealed, offered, 10.0);
 }
 

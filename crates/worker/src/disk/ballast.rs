@@ -404,7 +404,8 @@ mod tests {
         let ballasts = folders.each_ref().map(|folder| Ballast::of(folder.path(), true));
         assert!(ballasts.iter().all(|ballast| ballast.capacity().is_ok()));
         ballasts[0].most_unused.store(10 << 30, Relaxed);
-        assert!(ballasts[0].capacity().unwrap().share.unwrap() <= sure_share(5, 0, 10 << 30));
+        let Capacity { free, share, .. } = ballasts[0].capacity().unwrap();
+        assert!((free / 9..=sure_share(5, 0, 10 << 30)).contains(&share.unwrap()));
     }
 
     #[test]

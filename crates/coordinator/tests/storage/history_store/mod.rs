@@ -2,6 +2,7 @@
 
 mod evidence;
 mod faults;
+mod old_bucket;
 mod scene;
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
@@ -270,8 +271,8 @@ async fn history_is_sealed_past_a_lost_keepsake_also_by_a_wiped_node() {
     assert!(scene.world.node(2).lost().is_some());
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_final_proof_that_turns_up_after_its_page_was_sealed_outlives_every_disk() {
+/// The batch's final proof is written off, and its page is sealed without it.
+async fn sealed_without_a_proof() -> (Scene, crate::story::Batch) {
     let (mut scene, lost) = (Scene::of(3, 3, 0).await, crate::story::Batch::prove(0));
     scene.world.commit(lost.finality());
     for first in 0..60 {
@@ -281,7 +282,12 @@ async fn a_final_proof_that_turns_up_after_its_page_was_sealed_outlives_every_di
     wait(120).await;
     assert!(scene.world.node(0).lost().is_some());
     assert!(scene.world.node(0).history_store().unwrap().stored_bytes > 0);
+    (scene, lost)
+}
 
+#[tokio::test(start_paused = true)]
+async fn a_final_proof_that_turns_up_after_its_page_was_sealed_outlives_every_disk() {
+    let (mut scene, lost) = sealed_without_a_proof().await;
     lost.vet(&scene.world, &[0]).await;
     wait(600).await;
     for node in 0..3 {
@@ -289,5 +295,34 @@ async fn a_final_proof_that_turns_up_after_its_page_was_sealed_outlives_every_di
         scene.world.wipe(node).await;
         scene.world.until_whole(node).await;
     }
-    lost.check_on(&scene.world, 0).await;
+    for node in 0..3 {
+        scene.world.cut_power(node).await;
+    }
+    for node in 0..3 {
+        scene.world.restart(node).await;
+        wait(30).await;
+        lost.check_on(&scene.world, node).await;
+        scene.world.cut_power(node).await;
+    }
+    scene.world.restart(0).await;
+    let proof = scene.world.node(0).final_proof(lost.id).await.unwrap().unwrap();
+    for bucket in &scene.buckets {
+        let objects = bucket.contents().await;
+        assert!(objects.iter().any(|(_, bytes)| bytes.windows(proof.len()).any(|it| it == proof)));
+    }
+}
+
+// Known issue: a volume does not say what it lacks, so a wiped node takes it to be complete.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the wiped node has no copy")]
+async fn a_node_that_was_wiped_while_a_final_proof_was_written_off_fetches_it_once_it_turns_up() {
+    let (mut scene, lost) = sealed_without_a_proof().await;
+    scene.world.wipe(2).await;
+    scene.world.until_whole(2).await;
+    lost.vet(&scene.world, &[0]).await;
+    wait(600).await;
+    scene.world.set_conduct(&[0, 1, 2], Conduct::Unreachable);
+    lost.check_on(&scene.world, 1).await;
+    let proof = scene.world.node(2).final_proof(lost.id).await;
+    assert!(matches!(proof, Ok(Some(_))), "the wiped node has no copy");
 }
