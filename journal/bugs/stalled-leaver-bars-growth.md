@@ -6,8 +6,8 @@
 
 **Cause.** The change completed without its endorsement, so it counted as uninformed for good. The wait for a leaver ended after 3 s of silence.
 
-**Fix.** That wait outlasts 10 s of silence.
+**Fix.** That wait outlasts 8 s of silence.
 
-**Cost.** A member that dies just before its removal delays that by up to 10 s. One that stalls for longer still counts as down.
+**Cost.** A member that dies just before its removal delays that by up to 8 s. One that stalls for longer still counts as down.
 
 **Test.** `a_leaver_that_stalls_as_its_replacement_goes_joint_bars_no_growth`
