@@ -404,8 +404,9 @@ mod tests {
         let ballasts = folders.each_ref().map(|folder| Ballast::of(folder.path(), true));
         assert!(ballasts.iter().all(|ballast| ballast.capacity().is_ok()));
         ballasts[0].most_unused.store(10 << 30, Relaxed);
-        let Capacity { free, share, .. } = ballasts[0].capacity().unwrap();
-        assert!((free / 9..=sure_share(5, 0, 10 << 30)).contains(&share.unwrap()));
+        // Any other node on this machine counts too, so only the least share is certain.
+        let share = ballasts[0].capacity().unwrap().share.unwrap();
+        assert!((LEAST_SHARED_BYTES..=sure_share(5, 0, 10 << 30)).contains(&share));
     }
 
     #[test]
