@@ -21,7 +21,10 @@ impl Storage {
         let view = self.history.view().await?;
         for gap in view.coverage.gaps.iter().filter(|gap| gap.start > 0) {
             let keys = Key::Page(0).encode()..Key::Page(gap.start).encode();
-            if let Some((key, row)) = view.read(|table| table.last(keys)).await?
+            let last = view.read(|table| table.last(keys)).await?;
+            if last.is_none() && view.coverage.covers(&(0..gap.start)) {
+                edges.insert(gap.start, Link::default());
+            } else if let Some((key, row)) = last
                 && let Some(Key::Page(number)) = decode(&key)
                 && view.coverage.covers(&(number..gap.start))
             {
@@ -37,9 +40,10 @@ impl Storage {
     pub(in crate::storage) async fn check_lineage(&self) -> Result<bool, Stopped> {
         let Ok(edges) = self.edges().await else { return Ok(false) };
         let mut is_known = true;
-        for (&start, &edge) in edges.iter().filter(|(_, edge)| edge.end() > 0) {
+        for (&start, &edge) in &edges {
             let mut link = match self.link_in_store(start).await {
                 Ok(Some(link)) => link,
+                Ok(None) if edge.end() == 0 => continue,
                 Ok(None)
                     if self.fetch_excerpt(&(edge.end() - 1..edge.end()), edge).await.is_some() =>
                 {
