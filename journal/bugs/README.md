@@ -6,6 +6,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Lost data, and damage that lasts
 
+- [A disk from an idle history that was given up omitted payments](idle-dead-history.md)
+- [An old bucket brings nothing back to a node that has used another](old-bucket-given-back.md)
 - [A node served the history that a restore had given up](history-of-a-dead-log.md)
 - [A final proof that turned up again never reached the store](found-proof-not-sealed.md)
 - [The old machine of a founder that had moved forked the network](old-host-of-a-mover.md)
@@ -64,6 +66,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [`rollup check` passed a rollup that could not pay, while the history store was out](unknown-health-passed-the-check.md)
 - [The list of batches at risk left out one that waited for another proof system](at-risk-by-system.md)
 - [A suspension was refused during a pending resumption, which then applied](suspend-during-a-resume.md)
 - [Three clients took no account of amendments](clients-that-missed-an-amendment.md)
@@ -144,6 +147,11 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [A leaver that stalled for three seconds barred growth to five](stalled-leaver-bars-growth.md)
+- [The wait for revocations shut out good workers, and let in a revoked one](wait-for-revocations.md)
+- [A worker never finds its moved coordinator](moved-coordinator-strands-worker.md)
+- [Crashes that had nothing to do with its jobs barred a sound daemon](crashes-bar-a-sound-daemon.md)
+- [A daemon whose URL was silent at its start idled](silent-url-idles-the-daemon.md)
 - [A cut of 0.75 s paused writes for 3 s](append-lost-in-a-short-cut.md)
 - [The EVM batcher stopped after an abandon, and at blocks that overfilled a leaf](batcher-stops.md)
 - [An account that kept giving orders could not submit a batch](busy-account-stalls-its-batch.md)

@@ -125,6 +125,19 @@ fn a_consent_can_be_taken_back_and_a_finished_command_cancels_nothing() {
     let remove = "coordinator remove $(coppice wallet address node-2)";
     let mut waiting = admin.start(&format!("coppice {remove} --account node-0 --wait"));
     eventually("it is pledged", || admin.run("coppice coordinator list").contains("1 of 2"));
+    let address = admin.run("coppice wallet address node-2");
+    let listed = admin.json("coppice coordinator list")["coordinators"].as_array().unwrap().clone();
+    let member = listed
+        .iter()
+        .find(|it| it["address"].as_str().unwrap().eq_ignore_ascii_case(&address))
+        .unwrap();
+    let [url, peer] = ["rpc_url", "peer"].map(|field| member[field].as_str().unwrap());
+    let card = format!("{address},{},{peer}", url.rsplit(['/', '@']).next().unwrap());
+    admin.fails(
+        &format!("coppice coordinator add {card} --account node-0"),
+        REFUSED,
+        "stale_consent",
+    );
     by(0, "coordinator cancel");
     assert_eq!(waiting.end(), Some(REFUSED));
     assert!(by(1, remove).contains("1 of 2 consents"), "node 0 still backs it");

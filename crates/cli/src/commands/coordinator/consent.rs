@@ -37,18 +37,22 @@ impl ConsentOptions {
         newcomers: Vec<Member>,
         output: Output,
     ) -> Outcome {
-        self.decide(output, |membership, is_pledged| {
+        self.decide(output, |membership, pledged| {
             let members = members_after(membership, leavers, newcomers.clone())?;
             let has_it = |it: &Proposal| {
                 leavers.iter().all(|&leaver| !it.includes(leaver) || newcomers.iter().any(|new| new.address == leaver))
                     && newcomers.iter().all(|newcomer| it.members.contains(newcomer))
             };
             let (present, latest) = (membership.present(), membership.latest());
-            let backs_a_rival = membership.transition.is_some() && is_pledged;
+            let backs_a_rival = pledged.is_some_and(|it| !has_it(it));
             match membership.propose(members) {
                 proposal if has_same_members(&proposal, latest) && !backs_a_rival => Ok(latest.clone()),
                 // A consent to the present members would cancel the other change that is under way.
                 proposal if !has_same_members(&proposal, present) => Ok(proposal),
+                _ if backs_a_rival => {
+                    let advice = "you have consented to undo this; to take that back, run `coppice coordinator cancel`";
+                    Err(Failure::new(Exit::Refused, "stale_consent", advice))
+                }
                 _ if has_it(latest) => Ok(present.clone()),
                 _ => {
                     let advice = "a later change undoes this one; to give that up, run `coppice coordinator cancel`";
@@ -76,23 +80,23 @@ impl ConsentOptions {
         .await
     }
 
-    /// Signs for the proposal that is chosen, unless that has been agreed already. The choice is told whether the signer has a pledge.
+    /// Signs for the proposal that is chosen, unless that has been agreed already. The choice is told what the signer backs now.
     async fn decide(
         self,
         output: Output,
-        choose: impl FnOnce(&Membership, bool) -> Outcome<Proposal>,
+        choose: impl FnOnce(&Membership, Option<&Proposal>) -> Outcome<Proposal>,
     ) -> Outcome {
         let client = self.network.lasting_client()?;
         let signer = Signer::new(client.clone(), self.keystore.unlock()?);
         let membership = client.agreed_membership().await?;
-        let proposal = choose(
-            &membership,
-            membership.pledges.iter().any(|it| it.coordinator == signer.account()),
-        )?;
-        if proposal.serial > membership.latest().serial {
+        let pledge = membership.pledges.iter().find(|it| it.coordinator == signer.account());
+        let proposal = choose(&membership, pledge.map(|it| &it.consent.proposal))?;
+        let latest = membership.latest();
+        if proposal.serial > latest.serial {
             signer.consent(proposal.clone()).await?;
         }
-        report(&client, &proposal, self.wait, output).await
+        let is_under_way = membership.transition.is_some() && has_same_members(&proposal, latest);
+        report(&client, if is_under_way { latest } else { &proposal }, self.wait, output).await
     }
 }
 
@@ -139,15 +143,21 @@ fn members_after(
 
 async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
     let (mut said, mut incomplete_since) = (Vec::new(), None);
+    // A majority may agree on the same again, in place of their cancels.
+    let is_it = |it: &Proposal| {
+        it.serial >= proposal.serial
+            && it.version == proposal.version
+            && has_same_members(it, proposal)
+    };
     loop {
         let membership = client.agreed_membership().await?;
-        let has_begun = membership.eras.iter().any(|era| era.agreement.proposal == *proposal);
+        let has_begun = membership.eras.iter().any(|era| is_it(&era.agreement.proposal));
         if has_begun && membership.awaited().is_empty() {
             anchoring(client, proposal).await?;
             return Ok(());
         }
         let latest = membership.latest();
-        if !has_begun && latest.serial >= proposal.serial && latest != proposal {
+        if !has_begun && latest.serial >= proposal.serial && !is_it(latest) {
             let advice = "a majority agreed on another change; see `coppice coordinator list`";
             return Err(Failure::new(Exit::Refused, "stale_consent", advice));
         }
