@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use coppice_consensus::{SimulatedDisk, SimulatedMemory};
@@ -136,6 +136,8 @@ pub(crate) struct Host {
     /// Its memory is from a backup or another machine, so its watermark may be as old as its disk.
     pub(crate) has_old_tmpfs: bool,
     restarts_at: Duration,
+    /// The longest ledger with which its node has failed. Such a node is gone before the next inspection.
+    pub(crate) last_ledger: Arc<AtomicU64>,
 }
 
 impl Host {
@@ -171,6 +173,7 @@ impl Host {
             has_lost_tmpfs: false,
             has_old_tmpfs: false,
             restarts_at: Duration::ZERO,
+            last_ledger: Arc::default(),
         };
         host.ail(|_| {});
         host
@@ -395,7 +398,7 @@ impl Host {
         let tmpfs = self.tmpfs.clone();
         let has_to_found = std::mem::take(&mut self.has_to_found);
         let (time, skew) = (TIMELINE.timestamp(now), self.skew.clone());
-        let anchor = self.anchor.clone();
+        let (anchor, last_ledger) = (self.anchor.clone(), self.last_ledger.clone());
         let boot = BootId(self.draws.random());
         Process::start(now, boot.0, async move {
             let wall_clock = Arc::new(MachineClock { said: time, at: Instant::now(), skew });
@@ -428,7 +431,10 @@ impl Host {
             if let Some(peers) = peers {
                 serve_workers(node.clone(), peers, &network, place);
             }
-            serve(node, &network, place, stop).await
+            serve(node.clone(), &network, place, stop).await.inspect_err(|_| {
+                let length = node.inspect(|market, _| market.supply().next_serial);
+                last_ledger.fetch_max(length, Ordering::Relaxed);
+            })
         })
     }
 }

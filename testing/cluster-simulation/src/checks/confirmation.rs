@@ -3,6 +3,7 @@
 //! One replica's word may come from damaged memory, so an answer waits for a majority's digests.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -21,6 +22,17 @@ pub(super) struct Confirmations {
 }
 
 impl Confirmations {
+    /// A node may apply an entry, confirm it and fail, all within one tick.
+    pub(super) fn inspect_failed(&mut self, world: &World) {
+        for host in world.hosts() {
+            let length = host.last_ledger.load(Ordering::Relaxed);
+            if length > 0 {
+                let known = self.lengths.entry(world.plot.keys[host.number].address()).or_default();
+                *known = length.max(*known);
+            }
+        }
+    }
+
     /// A change of members can make a majority too, so this counts anew on each tick.
     pub(super) fn inspect(&mut self, world: &World, node: Address, market: &Market) {
         let length = self.lengths.entry(node).or_default();

@@ -68,6 +68,7 @@ impl Inspector {
     pub(crate) fn inspect(&mut self, world: &World) -> Result<(), Violation> {
         let nodes: Vec<_> =
             world.hosts().filter_map(|host| Some((host.number, host.node()?))).collect();
+        self.confirmations.inspect_failed(world);
         for (number, node) in nodes {
             self.forks.inspect(world, number, &node).map_err(broke("one_history"))?;
             if let Err(evidence) = self.gates.inspect(&world.host(number), &node) {
