@@ -10,7 +10,7 @@ The wiped node is sent the log of 0.1, which the members keep for about a minute
 
 **Fix,** of the first. The command runs the earlier release as a child, where it used to become it. If that fails, and the network has switched, it reports the switch.
 
-**Cost.** One more process while the command runs.
+**Cost.** One more process while the command runs. An independent model found that it outlived a SIGTERM, and consented. It now ends with its parent, except at a SIGKILL. That has no test.
 
 **Open.** The wiped node must be started again by hand. No fix has been tried. The members could drop the log up to a switch at once, so that no node with a later anchor ever falls back.
 

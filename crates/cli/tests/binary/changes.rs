@@ -3,7 +3,7 @@
 use coppice_lab::live::cluster::PortBlock;
 use nix::sys::signal::Signal;
 
-use crate::network::{Network, backend_flag, flags};
+use crate::network::{Network, flags};
 use crate::restored::grow;
 use crate::user::eventually;
 
@@ -59,21 +59,4 @@ fn a_repeated_transfer_names_no_fee_that_it_did_not_burn() {
     network.founder.run("coppice rules set order_fee=7 --account node-0 --wait");
     assert!(!user.run(&format!("{transfer} --nonce 1")).contains("A fee of 7 "));
     assert!(user.run(&transfer).contains("A fee of 7 "));
-}
-
-#[test]
-fn a_daemon_takes_up_a_proof_system_when_its_notice_period_ends() {
-    let (network, backend) = (Network::with_rules(1, &BRISK), backend_flag("flaw"));
-    let owners = [network.newcomer(), network.newcomer()];
-    network.founder.run(&format!("coppice rules add{backend} --account node-0"));
-    let run = format!("coppice prover run --stake 5000000{backend}");
-    let daemons = [owners[0].start(&run), owners[1].start(&format!("{run} --stand-in"))];
-    for (owner, mut daemon) in owners.iter().zip(daemons) {
-        daemon.read_until("Proving for");
-        eventually("the system is announced", || {
-            String::from_utf8_lossy(&owner.attempt("coppice prover status --json").stdout)
-                .contains("example")
-        });
-        assert_eq!(daemon.stop(Signal::SIGTERM), Some(0));
-    }
 }

@@ -18,6 +18,7 @@ use super::consent::{POLL, report};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::options::{NetworkOptions, NodeOptions};
 use crate::output::Output;
+use crate::runtime::StopSignals;
 
 const EXAMPLES: &str = "\
 First install the new release on every coordinator, and restart the nodes one at a time. They go on
@@ -108,7 +109,15 @@ async fn run_previous(key: &Key) -> Outcome<process::Output> {
         let mut command = Command::from(releases.previous_command(&previous, key)?);
         command.stdout(Stdio::piped()).kill_on_drop(true).spawn()?.wait_with_output().await
     };
-    Ok(run.await.with_context(|| format!("cannot run {}", previous.display()))?)
+    // A signal that ended only this process would leave the child to consent.
+    let mut signals = StopSignals::listen()?;
+    tokio::select! {
+        ended = run => Ok(ended.with_context(|| format!("cannot run {}", previous.display()))?),
+        () = signals.next() => {
+            let advice = "it was stopped, and may have consented; see `coppice coordinator list`";
+            Err(Failure::new(Exit::Unreachable, "unsettled", advice))
+        }
+    }
 }
 
 /// Gives a child's output and exit status as this process's own.

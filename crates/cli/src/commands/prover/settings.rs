@@ -163,22 +163,11 @@ impl Settings {
 
     /// Starts those proof systems.
     pub(super) fn systems(&self, catalog: &Catalog) -> Outcome<Systems> {
-        self.systems_but(catalog, &[])
-    }
-
-    /// The same without the `awaited` ones.
-    pub(super) fn systems_but(
-        &self,
-        catalog: &Catalog,
-        awaited: &[SystemName],
-    ) -> Outcome<Systems> {
-        let mut backends = self.backends.clone();
-        backends.retain(|name, _| !awaited.contains(name));
         let is_wanted = |name: SystemName| match name.as_str() {
             StandIn::NAME => self.stand_in || self.backends.is_empty(),
             _ => self.backends.contains_key(&name),
         };
-        Ok(catalog.start_systems(&backends, Purpose::Prove)?.only(is_wanted))
+        Ok(catalog.start_systems(&self.backends, Purpose::Prove)?.only(is_wanted))
     }
 
     /// The template, with each example that has a value here replaced by it.

@@ -1,6 +1,5 @@
 //! `coppice prover run`
 
-mod awaited;
 mod last_network;
 mod name;
 mod reporter;

@@ -14,7 +14,6 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::awaited;
 use super::name::Name;
 use super::reporter::Reporter;
 use crate::commands::prover::settings::Settings;
@@ -79,41 +78,20 @@ impl Shift {
         stop: &Stop,
     ) -> Outcome {
         let &Shift { ref settings, account, ref home, .. } = self;
-        loop {
-            let start = async {
-                let genesis = until_answered(|| client.genesis()).await?;
-                let following =
-                    AbortOnDropHandle::new(tokio::spawn(client.clone().follow_membership()));
-                let catalog = until_answered(|| settings.catalog(client)).await?;
-                let awaited =
-                    until_answered(|| awaited::among(settings.backends.keys(), &catalog, client))
-                        .await?;
-                let name = match settings.machine {
-                    Some(machine) => Name::given(account, machine)?,
-                    None => Name::at_start(client, account, home).await?,
-                };
-                Outcome::Ok((genesis, catalog, awaited, name, following))
+        let start = async {
+            let genesis = until_answered(|| client.genesis()).await?;
+            let following =
+                AbortOnDropHandle::new(tokio::spawn(client.clone().follow_membership()));
+            let catalog = until_answered(|| settings.catalog(client)).await?;
+            let name = match settings.machine {
+                Some(machine) => Name::given(account, machine)?,
+                None => Name::at_start(client, account, home).await?,
             };
-            let (genesis, catalog, awaited, name, _following) = stop.allow(start).await??;
-            let systems = settings.systems_but(&catalog, &awaited)?;
-            let added = Box::pin(awaited::until_one_is_added(&awaited, client));
-            if !awaited.is_empty() && awaited.len() == settings.backends.len() && !settings.stand_in
-            {
-                stop.shutdown.run_until_cancelled(added).await;
-            } else {
-                // It finishes its leases with the systems that it has, and then begins again with more.
-                let own = stop.with_own_shutdown();
-                let mut work = Box::pin(self.prove(client, &genesis, systems, name, proviso, &own));
-                tokio::select! {
-                    ended = &mut work => return ended,
-                    () = added => own.shutdown.cancel(),
-                }
-                work.await?;
-            }
-            if stop.shutdown.is_cancelled() {
-                return Ok(());
-            }
-        }
+            Outcome::Ok((genesis, catalog, name, following))
+        };
+        let (genesis, catalog, name, _following) = stop.allow(start).await??;
+        let systems = settings.systems(&catalog)?;
+        Box::pin(self.prove(client, &genesis, systems, name, proviso, stop)).await
     }
 
     async fn prove(
