@@ -10,3 +10,7 @@
 ## A check that was wrong
 
 Seed 40000015 broke `answers_are_confirmed`. Two nodes applied a win, confirmed it, and were stopped by failing disks within one tick. The check looked only at nodes that ran between ticks. It now also counts the ledger with which a node has failed.
+
+## A test that once failed in CI
+
+`a_twin_from_another_process_comes_first` passed 201 runs of 201, three at a time on six cores, beside a full run of CI.
