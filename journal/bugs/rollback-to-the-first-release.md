@@ -8,9 +8,9 @@ A node that was wiped just after the second switch exited with status 2. A start
 **Cause.** Release 0.2.1 carries out the rollback a second after it takes over, in place of the switch's own change. So the command, which sends its consent again across the switch, finds that change gone.
 The wiped node is sent the log of 0.1, which the members keep for about a minute, and so falls back to 0.1.1. That release rejects an anchor that has a rollback.
 
-**Fix,** of the first. The command runs the earlier release as a child, where it used to become it. If that fails, and the network has switched, it reports the switch.
+**Fix,** of the first. After a refusal, release 0.2.1's command looks whether the network has switched, and then reports that.
 
-**Cost.** One more process while the command runs. An independent model found that it outlived a SIGTERM, and consented. It now ends with its parent, except at a SIGKILL. That has no test.
+**Tried first.** To look in the later release, which ran the earlier as a child. [That child outlived its parent](upgrade-child-outlives-its-command.md).
 
 **Open.** The wiped node must be started again by hand. No fix has been tried. The members could drop the log up to a switch at once, so that no node with a later anchor ever falls back.
 

@@ -1,6 +1,7 @@
 //! Crashes at each point of the hand-over. The node is alone, so no peer can make up for a loss.
 
 use std::path::Path;
+use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -25,6 +26,8 @@ const UPGRADE_SERIAL: u64 = 3;
 const GLANCE: Duration = Duration::from_millis(1);
 /// Many times as long as a node takes to execute another release, once it has listened.
 const WATCH: Duration = Duration::from_secs(3);
+/// Many times as long as a killed process takes to end, and less than a command waits for an answer.
+const LAST_BREATH: Duration = Duration::from_mins(1);
 /// What a crash or a bad disk may leave of the state that the carrier saves, as shell commands.
 const MISHAPS: [&str; 3] = ["true", "rm -f data/handover-*", "truncate -cs 100 data/handover-*"];
 /// What a node logs as it goes from the latest release to the carrier, and back.
@@ -90,9 +93,14 @@ impl Lone<'_> {
         self.fund_an_account().await?;
         self.try_during_a_change_of_members().await?;
         // The command cannot end, since no release takes over.
-        let _consent =
-            spawn_briefly(self.node.terminal.command(&self.options.program(LATEST), UPGRADE)?)?;
+        let mut consent = self.node.terminal.command(&self.options.program(LATEST), UPGRADE)?;
+        consent.stderr(Stdio::piped());
+        let mut consent = spawn_briefly(consent)?;
         ensure!(exit_of(&mut carrier).await?.success(), "{}", self.node.terminal.end_of_log());
+        consent.start_kill()?;
+        // The pipe stays open for as long as any child of the command lives.
+        let ended = timeout(LAST_BREATH, consent.wait_with_output()).await;
+        ended.context("the earlier release's command outlives the one that was killed")??;
         self.node.terminal.shell("tar -cSf switch.tar data anchor.toml").await
     }
 

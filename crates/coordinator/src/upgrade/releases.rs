@@ -61,13 +61,8 @@ impl Releases {
 
     /// Becomes the `previous` release, which will execute this one again. Returns only if that fails.
     pub fn execute_previous(&self, previous: &Path, key: &Key) -> io::Error {
-        execute(previous, self.previous_command(previous, key))
-    }
-
-    /// This process's command line, for the `previous` release.
-    pub fn previous_command(&self, previous: &Path, key: &Key) -> io::Result<Command> {
         let successors = [std::slice::from_ref(&self.own), &self.successors].concat();
-        command(previous, env::args_os().skip(1), &successors, key)
+        execute(previous, env::args_os().skip(1), &successors, key)
     }
 
     /// Whether a later release waits for its turn.
@@ -82,27 +77,26 @@ impl Releases {
         };
         // The operator vouched for the disk as it was at the first start.
         let arguments = env::args_os().skip(1).filter(|argument| argument != "--trust-disk");
-        execute(next, command(next, arguments, later, key))
+        execute(next, arguments, later, key)
     }
 }
 
 /// The key goes through a pipe, since nobody is there to type a password at the switch.
-fn command(
+fn execute(
     program: &Path,
     arguments: impl Iterator<Item = OsString>,
     successors: &[PathBuf],
     key: &Key,
-) -> io::Result<Command> {
-    let (reader, mut writer) = io::pipe()?;
-    writer.write_all(key.secret())?;
-    let mut command = Command::new(program);
-    command.args(arguments).stdin(reader).env(EXECUTED_BY, VERSION.to_string());
-    command.env(SUCCESSORS, env::join_paths(successors).map_err(io::Error::other)?);
-    Ok(command)
-}
-
-fn execute(program: &Path, command: io::Result<Command>) -> io::Error {
-    let cause = command.map_or_else(|cause| cause, |mut command| command.exec());
+) -> io::Error {
+    let prepare = || {
+        let (reader, mut writer) = io::pipe()?;
+        writer.write_all(key.secret())?;
+        let mut command = Command::new(program);
+        command.args(arguments).stdin(reader).env(EXECUTED_BY, VERSION.to_string());
+        command.env(SUCCESSORS, env::join_paths(successors).map_err(io::Error::other)?);
+        io::Result::Ok(command)
+    };
+    let cause = prepare().map_or_else(|cause| cause, |mut command| command.exec());
     io::Error::new(cause.kind(), format!("cannot execute {}: {cause}", program.display()))
 }
 

@@ -1,8 +1,6 @@
 //! `coppice coordinator upgrade`
 
 use std::collections::BTreeSet;
-use std::io::{self, Write};
-use std::process::{self, Stdio};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -18,7 +16,6 @@ use super::consent::{POLL, report};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::options::{NetworkOptions, NodeOptions};
 use crate::output::Output;
-use crate::runtime::StopSignals;
 
 const EXAMPLES: &str = "\
 First install the new release on every coordinator, and restart the nodes one at a time. They go on
@@ -61,17 +58,9 @@ pub(crate) async fn run(
     let membership = between_switches(&client, &genesis).await?;
     let mut proposal = membership.latest().clone();
     if genesis.rules_version(&proposal) + 1 < VERSION {
-        let ended = run_previous(&key).await?;
-        if ended.status.code() != Some(Exit::Refused as i32) {
-            end_as(&ended);
-        }
-        // A rollback that follows the switch at once makes that release call its own consent stale.
-        proposal = client.agreed_membership().await?.latest().clone();
-        if proposal.version == membership.latest().version {
-            end_as(&ended);
-        }
-        tracing::warn!("that refusal does not count, since the network has switched");
-    } else if genesis.rules_version(&proposal) < VERSION {
+        return leave_to_previous(&key);
+    }
+    if genesis.rules_version(&proposal) < VERSION {
         check_members(&membership)?;
         check_nodes(&client, &config, key.address()).await?;
         try_on_a_copy(&config).await?;
@@ -97,7 +86,7 @@ async fn between_switches(client: &Client, genesis: &GenesisFile) -> Outcome<Mem
 }
 
 /// Only the release that follows the network's rules can try their migration.
-async fn run_previous(key: &Key) -> Outcome<process::Output> {
+fn leave_to_previous(key: &Key) -> Outcome {
     let releases = Releases::find();
     let previous = releases.previous()?;
     tracing::warn!(
@@ -105,26 +94,8 @@ async fn run_previous(key: &Key) -> Outcome<process::Output> {
          switched, a majority runs this command again",
         PREVIOUS.name
     );
-    let run = async {
-        let mut command = Command::from(releases.previous_command(&previous, key)?);
-        command.stdout(Stdio::piped()).kill_on_drop(true).spawn()?.wait_with_output().await
-    };
-    // A signal that ended only this process would leave the child to consent.
-    let mut signals = StopSignals::listen()?;
-    tokio::select! {
-        ended = run => Ok(ended.with_context(|| format!("cannot run {}", previous.display()))?),
-        () = signals.next() => {
-            let advice = "it was stopped, and may have consented; see `coppice coordinator list`";
-            Err(Failure::new(Exit::Unreachable, "unsettled", advice))
-        }
-    }
-}
-
-/// Gives a child's output and exit status as this process's own.
-fn end_as(child: &process::Output) -> ! {
-    let _ = io::stdout().write_all(&child.stdout);
     drop(crate::Cleanup);
-    process::exit(child.status.code().unwrap_or(Exit::Failed as i32))
+    Err(anyhow::Error::from(releases.execute_previous(&previous, key)).into())
 }
 
 fn refusal(code: &str, advice: impl std::fmt::Display) -> Outcome {
