@@ -1,6 +1,6 @@
 //! Where the trust anchor is kept. It must outlive the loss or rollback of the data directory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -46,11 +46,11 @@ pub trait AnchorStore: Send + Sync {
     /// The rollback that the node's operator has installed. A majority has signed it.
     fn rollback(&self) -> Option<Rollback>;
 
-    /// The workers that may have blobs of this node's.
-    fn workers(&self) -> BTreeSet<MachineName>;
+    /// The workers that may have blobs of this node's, each with the address that it last advertised.
+    fn workers(&self) -> BTreeMap<MachineName, String>;
 
     /// Replaces them, atomically and durably.
-    async fn save_workers(&self, names: &BTreeSet<MachineName>) -> io::Result<()>;
+    async fn save_workers(&self, roll: &BTreeMap<MachineName, String>) -> io::Result<()>;
 }
 
 /// A store for simulated machines.
@@ -61,7 +61,7 @@ pub struct MemoryAnchors {
     is_copy: AtomicBool,
     promotions: Mutex<Vec<Promotion>>,
     rollback: Option<Rollback>,
-    workers: Mutex<BTreeSet<MachineName>>,
+    workers: Mutex<BTreeMap<MachineName, String>>,
 }
 
 impl MemoryAnchors {
@@ -149,12 +149,12 @@ impl AnchorStore for MemoryAnchors {
         self.rollback.clone()
     }
 
-    fn workers(&self) -> BTreeSet<MachineName> {
+    fn workers(&self) -> BTreeMap<MachineName, String> {
         self.workers.lock().clone()
     }
 
-    async fn save_workers(&self, names: &BTreeSet<MachineName>) -> io::Result<()> {
-        self.workers.lock().clone_from(names);
+    async fn save_workers(&self, roll: &BTreeMap<MachineName, String>) -> io::Result<()> {
+        self.workers.lock().clone_from(roll);
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! The trust anchor's file, which is outside the data directory, and the files beside it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -28,7 +28,7 @@ pub(super) struct AnchorFile {
     overruled: Mutex<BTreeSet<Digest>>,
     promotions: Mutex<Vec<Promotion>>,
     rollback: Option<Rollback>,
-    workers: Mutex<BTreeSet<MachineName>>,
+    workers: Mutex<BTreeMap<MachineName, String>>,
 }
 
 impl AnchorFile {
@@ -134,23 +134,27 @@ impl AnchorStore for AnchorFile {
         self.rollback.clone()
     }
 
-    fn workers(&self) -> BTreeSet<MachineName> {
+    fn workers(&self) -> BTreeMap<MachineName, String> {
         self.workers.lock().clone()
     }
 
-    async fn save_workers(&self, names: &BTreeSet<MachineName>) -> io::Result<()> {
+    async fn save_workers(&self, roll: &BTreeMap<MachineName, String>) -> io::Result<()> {
         let path = self.path.with_extension(WORKERS);
-        let text: String = names.iter().map(|it| it.to_string() + "\n").collect();
+        let text: String = roll.iter().map(|(name, at)| format!("{name} {at}") + "\n").collect();
         tokio::task::spawn_blocking(move || write(&path, &text)).await??;
-        self.workers.lock().clone_from(names);
+        self.workers.lock().clone_from(roll);
         Ok(())
     }
 }
 
 /// A damaged list stops no node, since each worker is listed again when it links.
-fn read_workers(anchor: &Path) -> BTreeSet<MachineName> {
+fn read_workers(anchor: &Path) -> BTreeMap<MachineName, String> {
     let bytes = fs::read(anchor.with_extension(WORKERS)).unwrap_or_default();
-    String::from_utf8_lossy(&bytes).lines().filter_map(|line| line.parse().ok()).collect()
+    let parse = |line: &str| {
+        let mut words = line.split_whitespace();
+        Some((words.next()?.parse().ok()?, words.next().unwrap_or_default().into()))
+    };
+    String::from_utf8_lossy(&bytes).lines().filter_map(parse).collect()
 }
 
 /// Installs `rollback` for the next start of the node with this `config`, and says where the file is.
@@ -331,7 +335,8 @@ mod tests {
     async fn the_names_of_workers_outlast_a_restart() {
         let folder = tempfile::tempdir().unwrap();
         let (config, genesis, _) = founder(folder.path());
-        let names = BTreeSet::from(["oak", "ash"].map(|it| it.parse().unwrap()));
+        let names =
+            BTreeMap::from(["oak", "ash"].map(|it| (it.parse().unwrap(), format!("{it}:1"))));
         AnchorFile::open(&config, &genesis).unwrap().save_workers(&names).await.unwrap();
         assert_eq!(AnchorFile::open(&config, &genesis).unwrap().workers(), names);
     }

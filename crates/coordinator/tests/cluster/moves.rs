@@ -58,6 +58,23 @@ async fn the_leader_serves_at_its_old_port_after_the_consent_and_then_at_its_new
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn workers_follow_their_coordinator_whether_they_ran_during_its_move_or_not() {
+    let mut cluster = Cluster::start(1).await;
+    let [running, down] = [cluster.add_worker(0).await, cluster.add_worker(0).await];
+    let roll = cluster.config(0).data_dir.with_added_extension("anchor.workers");
+    let has_both = async || fs::read_to_string(&roll).ok().filter(|it| it.lines().count() == 2);
+    eventually("the workers to be on the roll", has_both).await;
+    cluster.kill_worker(down);
+    cluster.give_new_port(0);
+    agree_to_cards(&mut cluster, 1, &[0]).await;
+    cluster.stop(0);
+    cluster.restart(0);
+    cluster.listed(running).await;
+    cluster.restart_worker(down);
+    cluster.listed(down).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_of_two_members_may_move_before_the_consent_and_the_other_after_it() {
     let mut cluster = Cluster::start(2).await;
     cluster.stop(0);

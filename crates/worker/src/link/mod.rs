@@ -10,6 +10,7 @@ mod coordinator_end;
 mod framing;
 mod peers;
 mod rpc;
+mod summons;
 mod worker_end;
 
 use std::io;
@@ -27,6 +28,7 @@ use tonic::Status;
 
 pub use self::coordinator_end::accept;
 pub use self::peers::{Dial, MAX_WORKERS, PeerName, Peers};
+pub use self::summons::{Home, summon};
 pub use self::worker_end::Uplink;
 use crate::blobs::Content;
 use crate::{Answer, Lane, Origin, Source, Sweep, WorkerStatus};

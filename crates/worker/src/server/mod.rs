@@ -25,10 +25,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::config::Config;
+use self::dial::SUMMONS_NAME;
 pub use self::dial::{Dialler, LINK_NAME, PEER_NAME, peer_name, seat};
 pub use self::error::WorkerError;
 use crate::disk::{Ballast, DiskFailure, SegmentFiles, claim_directory, outlast_full_disks};
-use crate::link::Peers;
+use crate::link::{Home, PeerName, Peers};
 use crate::{Backends, Checkers, LocalWorker, Parts, Port, Process, Source, ThreadPool};
 
 /// The version of what is in a worker's data directory.
@@ -72,8 +73,15 @@ async fn run_once(
     let process = Process::new(worker.clone(), genesis);
 
     let transfers = heavy.handle().clone();
-    let for_peers = move |visitor, stream| {
-        serve_peer(peers.clone(), worker.clone(), transfers.clone(), visitor, stream)
+    let home = Arc::new(Home::new(config.coordinator.clone()));
+    let summoned = home.clone();
+    let for_peers = move |visitor, stream: Secured| async move {
+        let session = stream.get_ref().1;
+        let caller = peer_name(session.peer_certificates())?;
+        match session.server_name() {
+            Some(SUMMONS_NAME) if caller == (coordinator, None) => summoned.hear(stream).await.ok(),
+            _ => serve_peer(peers, worker, transfers, visitor, caller, stream).await,
+        }
     };
     let (tls, limits) = (acceptor(&certificate), config.limits.fit_host());
     public.handle().spawn(http::serve(
@@ -85,7 +93,10 @@ async fn run_once(
     ));
     tracing::info!(%name, listen = %config.listen, %coordinator, "listening");
 
-    let home = Source { coordinator, worker: None, address: config.coordinator.clone() };
+    let dial_home = async || {
+        let place = Source { coordinator, worker: None, address: home.next() };
+        dialler.connect(&place, LINK_NAME).await
+    };
     let runtimes = [Handle::current(), public.handle().clone(), heavy.handle().clone()];
     let leave = async {
         stop.cancelled().await;
@@ -96,7 +107,7 @@ async fn run_once(
     tokio::select! {
         left = leave => left,
         failure = upkeep => Err(failure.into()),
-        never = process.link(|| dialler.connect(&home, LINK_NAME)) => match never {},
+        never = process.link(dial_home) => match never {},
         never = trim_when_quiet(&runtimes) => match never {},
     }
 }
@@ -154,9 +165,9 @@ async fn serve_peer(
     worker: Arc<LocalWorker>,
     transfers: Handle,
     visitor: Arc<Visitor>,
+    caller: PeerName,
     mut stream: Secured,
 ) -> Option<()> {
-    let caller = peer_name(stream.get_ref().1.peer_certificates())?;
     peers.admits(caller).await.then_some(())?;
     let _seat = seat(&visitor, caller);
     move_socket(stream.get_mut().0.socket.exempt(), &transfers).ok()?;

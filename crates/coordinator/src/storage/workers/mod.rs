@@ -337,7 +337,7 @@ impl Workers {
     ) -> Result<(), Abstention> {
         at.stays()?;
         if at.is_remote() {
-            self.roll.set(at.worker.status().name, true).await;
+            self.roll.set(&*at.worker, true).await;
         }
         let stored = at.worker.store(blob, origin, until);
         match at.is_remote() {

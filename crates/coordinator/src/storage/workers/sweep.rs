@@ -98,7 +98,7 @@ impl Workers {
                 amended: self.built_in.checkers.amended(),
             }
         };
-        self.roll.set(at.worker.status().name, !draining.contains(&number)).await;
+        self.roll.set(&*at.worker, !draining.contains(&number)).await;
         let blobs = sweep.needs.blobs.clone();
         let held = timeout(PATIENCE, at.worker.sweep(sweep)).await.ok()?.ok()?;
         (at.worker.status().disk_delay < HUNG_DISK).then_some(())?;

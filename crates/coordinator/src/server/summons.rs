@@ -1,0 +1,44 @@
+//! A coordinator that has moved calls its absent workers, whose settings still name its old place.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use coppice_market::{Membership, Proposal};
+use coppice_proof::Address;
+use coppice_protocol::tls::Certificate;
+use coppice_worker::Source;
+use coppice_worker::server::Dialler;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::Node;
+
+/// The pause between two rounds. A worker that has restarted goes for about this long without a link.
+const SUMMONS_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) async fn summon_absent_workers(node: &Node, certificate: Certificate) -> Infallible {
+    let (dialler, coordinator) = (Dialler { certificate, routes: [].into() }, node.address());
+    loop {
+        sleep(SUMMONS_INTERVAL).await;
+        let places = places_since_a_move(&node.core.replica.membership.lock(), coordinator);
+        let Some(places) = places else { continue };
+        let summon = async |(name, address)| {
+            let worker = Source { coordinator, worker: Some(name), address };
+            if let Err(error) = dialler.summon(&worker, &places).await {
+                tracing::debug!(%name, %error, "an absent worker took no summons");
+            }
+        };
+        join_all(node.workers().absent().into_iter().map(|worker| summon(worker))).await;
+    }
+}
+
+/// A member that has never moved has none, so its workers keep to the route that their operator chose.
+fn places_since_a_move(chain: &Membership, own: Address) -> Option<Vec<String>> {
+    let place =
+        |era: &Proposal| Some(era.members.iter().find(|it| it.address == own)?.peer.clone());
+    let mut places =
+        Vec::from_iter([chain.latest(), chain.present()].into_iter().filter_map(place));
+    places.dedup();
+    let mut ever = chain.agreements().filter_map(|agreed| place(&agreed.proposal));
+    ever.any(|earlier| Some(&earlier) != places.first()).then_some(places)
+}
