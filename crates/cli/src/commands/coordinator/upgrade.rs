@@ -53,16 +53,29 @@ pub(crate) async fn run(
     network.fall_back_on(&urls, Some(genesis.id()));
     let client = network.lasting_client()?;
     let membership = client.agreed_membership().await?;
-    let mut proposal = membership.latest().clone();
-    if genesis.rules_version(&proposal) < VERSION {
-        check_members(&membership)?;
-        check_nodes(&client, &config, key.address()).await?;
-        try_on_a_copy(&config).await?;
-        let unchanged = membership.propose(proposal.members);
-        proposal = Proposal { version: VERSION, ..unchanged };
-        Signer::new(client.clone(), key).consent(proposal.clone()).await?;
+    let consent = async {
+        let mut proposal = membership.latest().clone();
+        if genesis.rules_version(&proposal) < VERSION {
+            check_members(&membership)?;
+            check_nodes(&client, &config, key.address()).await?;
+            try_on_a_copy(&config).await?;
+            let unchanged = membership.propose(proposal.members);
+            proposal = Proposal { version: VERSION, ..unchanged };
+            Signer::new(client.clone(), key).consent(proposal.clone()).await?;
+        }
+        report(&client, &proposal, wait, output).await
+    };
+    match consent.await {
+        // A rollback that follows the switch at once takes the place of the change that made it.
+        Err(refusal) if matches!(refusal.exit, Exit::Refused) => {
+            let latest = client.agreed_membership().await?.latest().clone();
+            match genesis.rules_version(&latest) < VERSION {
+                true => Err(refusal),
+                false => report(&client, &latest, wait, output).await,
+            }
+        }
+        ended => ended,
     }
-    report(&client, &proposal, wait, output).await
 }
 
 fn refusal(code: &str, advice: impl std::fmt::Display) -> Outcome {
