@@ -19,6 +19,10 @@ impl RunError for NodeError {
         )
     }
 
+    fn at_a_stop_between_runs() -> Result<(), Self> {
+        Ok(())
+    }
+
     fn calls_for_restart(&self, is_first_run: bool) -> bool {
         match self {
             NodeError::Consensus(Fatal::InUse(_)) => !is_first_run,

@@ -28,7 +28,7 @@ pub(super) async fn summon_absent_workers(node: &Node, certificate: Certificate)
                 tracing::debug!(%name, %error, "an absent worker took no summons");
             }
         };
-        join_all(node.workers().absent().into_iter().map(|worker| summon(worker))).await;
+        join_all(node.workers().absent().into_iter().map(&summon)).await;
     }
 }
 

@@ -21,7 +21,7 @@ const PATIENCE: u32 = 3;
 const SHORT_RUN: Duration = Duration::from_secs(10);
 
 /// Why one run of a server has ended.
-pub trait RunError: Display {
+pub trait RunError: Display + Sized {
     /// Whether a full disk could be the cause.
     fn may_be_disk_failure(&self) -> bool;
 
@@ -29,6 +29,9 @@ pub trait RunError: Display {
     fn calls_for_restart(&self, _is_first_run: bool) -> bool {
         false
     }
+
+    /// How a server ends that is asked to stop while it waits to start again.
+    fn at_a_stop_between_runs() -> Result<(), Self>;
 
     /// It goes by the text, since that is all that Raft and the table pass on.
     fn says_disk_is_full(&self) -> bool {
@@ -68,7 +71,7 @@ pub async fn outlast_full_disks<E: RunError, Run: Future<Output = Result<(), E>>
             };
             short_runs = if began.elapsed() < SHORT_RUN { short_runs + 1 } else { 0 };
             if stop.run_until_cancelled(wait).await.is_none() {
-                return Ok(());
+                return E::at_a_stop_between_runs();
             }
             if is_full && short_runs >= PATIENCE {
                 ballast.give_up_one();

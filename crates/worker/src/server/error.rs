@@ -48,4 +48,29 @@ impl RunError for WorkerError {
     fn may_be_disk_failure(&self) -> bool {
         matches!(self, WorkerError::Storage(_) | WorkerError::DataDirectory(_))
     }
+
+    /// Success would let its disk be deleted.
+    fn at_a_stop_between_runs() -> Result<(), Self> {
+        Err(WorkerError::Undrained)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+    use std::time::Duration;
+
+    use nix::errno::Errno;
+
+    use super::*;
+    use crate::disk::{Ballast, outlast_full_disks};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_worker_that_is_stopped_while_it_waits_for_space_has_not_drained() {
+        let folder = tempfile::tempdir().unwrap();
+        let run = |_, _| ready(Err(WorkerError::DataDirectory(Errno::ENOSPC.into())));
+        let stop = tokio::time::sleep(Duration::from_millis(1_500));
+        let ended = outlast_full_disks(&Ballast::of(folder.path(), false), stop, run).await;
+        assert!(matches!(ended, Err(WorkerError::Undrained)), "{ended:?}");
+    }
 }
