@@ -15,6 +15,7 @@ use std::sync::LazyLock;
 use std::{fs, io};
 
 use nix::sys::signal::{Signal, killpg};
+use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::{Pid, getpgid};
 use parking_lot::Mutex;
 
@@ -80,6 +81,14 @@ pub(super) fn kill(leader: &mut Child) {
         groups.remove(&group);
         tell_watchdog(groups);
     }
+}
+
+/// Whether a `leader` has failed or been killed. It is not reaped. One that has succeeded may have been
+/// only a launcher.
+pub(super) fn has_crashed(leader: &Child) -> bool {
+    let flags = WaitPidFlag::WEXITED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT;
+    let status = waitid(Id::Pid(pid(leader.id())), flags);
+    matches!(status, Ok(WaitStatus::Signaled(..) | WaitStatus::Exited(_, 1..)))
 }
 
 /// Makes the group's processes the kernel's first choice when memory runs out. Processes that they

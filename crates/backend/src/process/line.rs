@@ -219,7 +219,7 @@ impl Shared {
         }
     }
 
-    /// The program has closed a pipe, as it does when it ends by itself.
+    /// The program has ended by itself, or has closed a pipe as it then does.
     fn note_exit(&self) {
         for _ in 0..TICKS_TO_EXIT {
             let mut life = self.0.lock();
@@ -238,6 +238,7 @@ impl Shared {
 
     /// Time is counted in ticks, so that a pause of the whole machine is not the program's fault.
     fn enforce_deadlines(&self) {
+        let mut ticks_since_a_crash = 0;
         loop {
             let asleep_since = Instant::now();
             thread::sleep(4 * TICK);
@@ -245,6 +246,13 @@ impl Shared {
             let mut life = self.0.lock();
             if life.death.is_some() {
                 return;
+            }
+            // A process that the program has started can keep the pipes open. Last replies get time to be read.
+            ticks_since_a_crash +=
+                4 * u32::from(life.child.as_ref().is_some_and(group::has_crashed));
+            if ticks_since_a_crash >= TICKS_TO_EXIT {
+                drop(life);
+                return self.note_exit();
             }
             life.open.values_mut().for_each(|open| open.since += paused_for);
             if let Some(open) = life.open.values().find(|open| open.since.elapsed() > open.allowed)
@@ -284,6 +292,15 @@ impl Life {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_crash_is_noticed_though_a_helper_of_the_program_keeps_its_pipes_open() {
+        let program = Program::new("sh", ["-c", "exec 3<&0; sleep 600 & exit 7"]);
+        let deadlines = Deadlines { check: Duration::from_mins(1), ..Deadlines::default() };
+        let reply =
+            Line::open(&program).unwrap().call(call::Kind::Ping(Empty {}), &deadlines, &|| false);
+        assert_eq!(reply, Err("it ended (exit status: 7)".into()));
+    }
 
     #[test]
     fn a_program_that_is_slow_to_die_holds_up_nobody() {
