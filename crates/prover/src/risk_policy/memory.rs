@@ -1,13 +1,14 @@
 //! Which of a rollup's jobs need more memory than this machine has. There is no I/O here.
 //!
 //! A self-test repeats a job that the backend has proved, so it cannot find this out. Each rollup has
-//! its own limits, so an operator's hungry jobs keep the machine from no other rollup.
+//! its own limits, so an operator's hungry jobs keep the machine from no other rollup. They are limits of
+//! one proof system with one set of settings, and say nothing of the rollup's other terms.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use coppice_market::Assignment;
-use coppice_proof::{JobId, RollupName, Work};
+use coppice_proof::{JobId, RollupName, Settings, SystemName, Work};
 use tokio::time::Instant;
 
 /// How long a limit holds after the latest failure. One more job is then tried, at the risk of a bond.
@@ -17,7 +18,10 @@ const MOST_KINDS: usize = 1_024;
 
 /// What is known of each rollup's leaves, and of its merges.
 #[derive(Default)]
-pub(super) struct Memory(BTreeMap<(RollupName, bool), Kind>);
+pub(super) struct Memory(BTreeMap<Key, Kind>);
+
+/// The last part says whether the jobs are leaves.
+type Key = (RollupName, SystemName, Settings, bool);
 
 struct Kind {
     /// The most work in a job that was proved.
@@ -29,27 +33,28 @@ struct Kind {
     used_at: Instant,
 }
 
-fn kind_of(job: JobId) -> (RollupName, bool) {
-    (job.batch.rollup, job.position.is_leaf())
+fn kind_of(offer: &Assignment) -> Key {
+    let (job, profile) = (offer.lease.job, &offer.task.profile);
+    (job.batch.rollup, profile.system, profile.settings.clone(), job.position.is_leaf())
 }
 
 impl Memory {
     pub(super) fn rules_out(&self, offer: &Assignment, now: Instant) -> bool {
-        self.0.get(&kind_of(offer.lease.job)).is_some_and(|kind| {
+        self.0.get(&kind_of(offer)).is_some_and(|kind| {
             kind.limit.is_some_and(|limit| limit <= offer.work)
                 && kind.failed.is_some_and(|(.., at)| now < at + LIMIT_LIFETIME)
         })
     }
 
-    pub(super) fn proved(&mut self, &Assignment { lease, work, .. }: &Assignment, now: Instant) {
-        let kind = self.kind_mut(lease.job, now);
+    pub(super) fn proved(&mut self, offer: &Assignment, now: Instant) {
+        let (kind, work) = (self.kind_mut(kind_of(offer), now), offer.work);
         kind.proved = kind.proved.max(work);
         kind.failed.take_if(|(_, failed, _)| *failed <= work);
         kind.limit.take_if(|limit| *limit <= work);
     }
 
-    pub(super) fn ran_out(&mut self, &Assignment { lease, work, .. }: &Assignment, now: Instant) {
-        let kind = self.kind_mut(lease.job, now);
+    pub(super) fn ran_out(&mut self, offer: &Assignment, now: Instant) {
+        let (kind, &Assignment { lease, work, .. }) = (self.kind_mut(kind_of(offer), now), offer);
         if work > kind.proved
             && let Some((earlier, its_work, _)) = kind.failed.replace((lease.job, work, now))
             && earlier != lease.job
@@ -59,13 +64,13 @@ impl Memory {
         }
     }
 
-    fn kind_mut(&mut self, job: JobId, now: Instant) -> &mut Kind {
-        if self.0.len() >= MOST_KINDS && !self.0.contains_key(&kind_of(job)) {
-            let oldest = self.0.iter().min_by_key(|(_, kind)| kind.used_at).map(|(&key, _)| key);
+    fn kind_mut(&mut self, key: Key, now: Instant) -> &mut Kind {
+        if self.0.len() >= MOST_KINDS && !self.0.contains_key(&key) {
+            let oldest = self.0.iter().min_by_key(|(_, kind)| kind.used_at).map(|it| it.0.clone());
             self.0.remove(&oldest.expect("the map is full"));
         }
         let new = Kind { proved: Work(0), failed: None, limit: None, used_at: now };
-        let kind = self.0.entry(kind_of(job)).or_insert(new);
+        let kind = self.0.entry(key).or_insert(new);
         kind.used_at = now;
         kind
     }
@@ -96,6 +101,9 @@ mod tests {
         {
             assert!(!memory.rules_out(&other, now));
         }
+        let mut moved = large.clone();
+        moved.task.profile.system = "frugal".parse().unwrap();
+        assert!(!memory.rules_out(&moved, now), "other terms");
         memory.proved(&large, now);
         assert!(!memory.rules_out(&large, now));
     }
