@@ -190,6 +190,10 @@ proof_system!(Backend {
         outages.reduce(|first, next| next.and(first))?
     }
 
+    fn takes_calls(&self) -> bool {
+        self.supervisors().into_iter().any(|supervisor| supervisor.process().is_ok())
+    }
+
     fn doubt(&self) {
         self.supervisors().into_iter().for_each(Supervisor::doubt);
     }

@@ -176,6 +176,11 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
         None
     }
 
+    /// Whether a call would reach it, as one does while it is being tested. This never blocks.
+    fn takes_calls(&self) -> bool {
+        self.outage().is_none()
+    }
+
     /// Says that it has let a job down. A remote system is then out until it has passed a test.
     fn doubt(&self) {}
 

@@ -10,7 +10,7 @@ use coppice_market::FailureCause;
 use coppice_proof::{Cancelled, LeafInput, ProofSystem, ProveError};
 use tokio::time::timeout;
 
-use super::{HonestExecutor, Setback, TRIES, blame, blocking, cause_in, until_fit};
+use super::{HonestExecutor, Setback, TRIES, blame, blocking, cause_in, until};
 use crate::{GaveUp, Job};
 
 /// An execution has its lease's time, and at least this. A zkVM may need a minute to load a program.
@@ -45,7 +45,7 @@ impl HonestExecutor {
         match execute().await? {
             Err(setback) if !self.is_the_jobs_fault(&setback) => {
                 let _turn = self.turn_for_second_try(job).await;
-                until_fit(&**system).await;
+                until(|| system.outage().is_none()).await;
                 execute().await?.map_err(in_backends_words)
             }
             outcome => outcome.map_err(in_backends_words),

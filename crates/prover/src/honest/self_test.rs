@@ -42,6 +42,10 @@ pub(super) struct SelfTestPolicy {
     latest_failure: Option<JobId>,
     /// The jobs whose failures started a test, newest first.
     tested: VecDeque<JobId>,
+    /// Whether a test is called for, and has not begun. The backend gets no new job meanwhile.
+    pub(super) is_due: bool,
+    /// How many jobs are having their second try. A test waits for them, since it would take their time and memory.
+    pub(super) second_tries: usize,
 }
 
 impl SelfTestPolicy {
