@@ -91,13 +91,21 @@ impl From<Error> for Halt {
 }
 
 impl Editor {
-    /// The `first` batch that has the new terms, and those terms.
+    /// The first batch that has the new terms, and those terms. They were `meant` for some batch, and
+    /// may be `put_off` to a later one, but not past a change that they are to cancel.
     fn edit(
         &mut self,
         rollup: &AgreedRollup,
-        first: Sequence,
+        meant: Sequence,
+        put_off: Sequence,
     ) -> Result<(Sequence, BatchTerms), Halt> {
-        let start = first.max(rollup.next.sequence);
+        let (first, start) = if self.cancel_later {
+            let start = meant.max(rollup.next.sequence);
+            let pending = rollup.versions.iter().map(|it| it.from).filter(|&from| from > start);
+            (pending.fold(put_off, Sequence::min), start)
+        } else {
+            (put_off, put_off.max(rollup.next.sequence))
+        };
         let terms = self.terms(rollup, start).map_err(Halt::Input)?;
         let mut later = rollup.versions.iter().filter(|it| it.from > start);
         if let Some(pending) = later.find(|it| it.terms != terms && !self.cancel_later) {
@@ -158,7 +166,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let mut first = from;
     let began_at = signer.client().agreed_rollup(name).await?.next.sequence;
     let answer = loop {
-        let edit = |rollup: &_| editor.edit(rollup, first.unwrap_or(began_at));
+        let edit =
+            |rollup: &_| editor.edit(rollup, from.unwrap_or(began_at), first.unwrap_or(began_at));
         match signer.change_terms(name, edit).await {
             // The rollup's batcher has been quicker. The next try leaves room for as many batches again.
             Err(Halt::Network(it)) if from.is_none() && it.is(RefusalCode::AlreadyAccepted) => {
@@ -190,4 +199,38 @@ pub(super) async fn upload(
     let advice = "Only the upload is missing. Finish it with `coppice rollup set-terms --program`.";
     let answer = signer.upload_program(name, program).await;
     answer.map_err(|error| Failure::from(error).once_applied().advising(advice))
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_market::{Registration, TermsVersion};
+    use coppice_proof::{Address, Digest, StandInSettings, State, Work};
+
+    use super::*;
+
+    #[test]
+    fn a_cancellation_is_not_put_off_past_the_change_that_it_cancels() {
+        let registration = Registration {
+            name: "heron".parse().unwrap(),
+            profile: StandInSettings::new(Work(1), Work(1)).profile("0".parse().unwrap()),
+            start: State(Digest::ZERO),
+            window: Span::seconds(60),
+            backlog_limit: 9,
+            thrifty: false,
+        };
+        let present = registration.terms();
+        let pending = TermsVersion {
+            from: Sequence(8),
+            terms: BatchTerms { backlog_limit: 1, ..present.clone() },
+            program: None,
+            awaits_program: false,
+            declaration: None,
+        };
+        let (operator, next) = (Address::ZERO, "heron/6".parse().unwrap());
+        let rollup = AgreedRollup { registration, operator, next, versions: vec![pending] };
+        let (changes, backends) = Default::default();
+        let mut editor = Editor { changes, cancel_later: true, backends, program: None };
+        let edited = editor.edit(&rollup, Sequence(2), Sequence(10)).ok();
+        assert_eq!(edited, Some((Sequence(8), present)));
+    }
 }
