@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::network::Network;
+use crate::network::{Network, backend_flag};
 use crate::prover::{HOPELESS, ONE_LONG_JOB};
 use crate::user::{BAD_INPUT, Terminal, User, eventually};
 
@@ -66,6 +66,21 @@ fn a_crashed_daemon_gets_its_name_and_lease_back_though_an_earlier_name_is_free(
     let (restarted, same_name) = start(&owner, "");
     assert_eq!(same_name, name);
     eventually("it resumes", || restarted.log().contains("took up a lease from an earlier run"));
+}
+
+#[test]
+fn a_crashed_daemon_s_name_is_not_taken_by_one_that_lacks_its_proof_system() {
+    let network = Network::with_backend(1, &[HOPELESS]);
+    let owner = owner(&network);
+    let (mut crashed, name) = start(&owner, "");
+    network.newcomer().run(ONE_LONG_JOB);
+    let lease = || owner.json("coppice prover status")["prover"]["assignments"][0].clone();
+    eventually("it holds a lease", || lease()["expires_at"].is_u64());
+
+    crashed.stop(Signal::SIGKILL);
+    let (_neighbour, other_name) = start(&owner, &backend_flag("flaw"));
+    assert_ne!(other_name, name);
+    assert_eq!(start(&owner, "").1, name);
 }
 
 #[test]

@@ -161,13 +161,17 @@ impl Settings {
         client.catalog(&Vec::from_iter(self.backends.keys().copied())).await
     }
 
-    /// Starts those proof systems.
-    pub(super) fn systems(&self, catalog: &Catalog) -> Outcome<Systems> {
-        let is_wanted = |name: SystemName| match name.as_str() {
+    /// Whether it is set to run the proof system of this `name`.
+    pub(super) fn runs(&self, name: SystemName) -> bool {
+        match name.as_str() {
             StandIn::NAME => self.stand_in || self.backends.is_empty(),
             _ => self.backends.contains_key(&name),
-        };
-        Ok(catalog.start_systems(&self.backends, Purpose::Prove)?.only(is_wanted))
+        }
+    }
+
+    /// Starts those proof systems.
+    pub(super) fn systems(&self, catalog: &Catalog) -> Outcome<Systems> {
+        Ok(catalog.start_systems(&self.backends, Purpose::Prove)?.only(|it| self.runs(it)))
     }
 
     /// The template, with each example that has a value here replaced by it.

@@ -10,15 +10,17 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::Duration;
 
 use coppice_client::Client;
 use coppice_market::{LeaseId, MAX_MACHINES, OpenPhase};
-use coppice_proof::{Address, Digest, MachineName};
+use coppice_proof::{Address, Digest, MachineName, SystemName};
 use coppice_protocol::AttemptsQuery;
 use coppice_prover::until_answered;
 use tokio::time::{sleep, timeout};
 
+use crate::commands::prover::settings::Settings;
 use crate::failure::{Failure, Outcome};
 
 /// The code of every failure to get or keep a name.
@@ -51,9 +53,19 @@ impl Name {
         })
     }
 
-    /// A default name. One whose daemon has crashed comes first.
-    pub(super) async fn at_start(client: &Client, account: Address, home: &Path) -> Outcome<Name> {
-        let leases = leases_of_defaults(client, account).await?;
+    /// A default name. One whose daemon has crashed comes first, unless it has a lease in a proof system
+    /// that these `settings` lack. That name is another daemon's, and is left to it.
+    pub(super) async fn at_start(
+        client: &Client,
+        account: Address,
+        home: &Path,
+        settings: &Settings,
+    ) -> Outcome<Name> {
+        let mut leases = leases_of_defaults(client, account).await?;
+        let foreign =
+            BTreeSet::from_iter(leases.iter().filter(|it| !settings.runs(it.2)).map(|it| it.0));
+        leases.retain(|it| !foreign.contains(&it.0));
+        let defaults = || defaults().filter(|name| !foreign.contains(name));
         let busy = || defaults().filter(|&name| leases.iter().any(|it| it.0 == name));
         let is_noted = |&name: &MachineName| note_path(home, account, name).exists();
         let name = if let Some(own) = Name::first_free(account, busy().filter(is_noted)) {
@@ -75,7 +87,8 @@ impl Name {
         account: Address,
         home: &Path,
     ) -> Outcome<Name> {
-        _ = fs::remove_file(note_path(home, account, self.machine));
+        let note = note_path(home, account, self.machine);
+        thread::spawn(|| fs::remove_file(note));
         let mut leases = leases_of_defaults(client, account).await?;
         leases.retain(|it| it.0 != self.machine);
         let orphan = Name::orphan(client, account, &leases).await;
@@ -89,10 +102,10 @@ impl Name {
     async fn orphan(
         client: &Client,
         account: Address,
-        leases: &[(MachineName, LeaseId)],
+        leases: &[(MachineName, LeaseId, SystemName)],
     ) -> Option<Name> {
         let search = async {
-            let mut unsettled = VecDeque::from_iter(leases.iter().copied());
+            let mut unsettled = VecDeque::from_iter(leases.iter().map(|it| (it.0, it.1)));
             while let Some((name, lease)) = unsettled.pop_front() {
                 let query = AttemptsQuery { job: lease.job, from: lease.attempt };
                 let page = until_answered(|| client.attempts(query)).await;
@@ -115,13 +128,13 @@ impl Name {
         timeout(SILENCE_PATIENCE, search).await.ok()?
     }
 
-    /// A note that cannot be made costs only the wait for a silent lease.
+    /// A note that cannot be made costs only the wait for a silent lease, so no lease waits for the disk.
     fn note(name: Option<Name>, account: Address, home: &Path) -> Outcome<Name> {
         let name = name.ok_or_else(|| {
             Failure::bad_input(IN_USE, "every default name is taken; use --machine")
         })?;
-        _ = fs::create_dir_all(home.join(NOTES));
-        _ = File::create(note_path(home, account, name.machine));
+        let (folder, note) = (home.join(NOTES), note_path(home, account, name.machine));
+        thread::spawn(|| fs::create_dir_all(folder).and_then(|()| File::create(note).map(drop)));
         Ok(name)
     }
 
@@ -160,11 +173,13 @@ fn note_path(home: &Path, account: Address, machine: MachineName) -> PathBuf {
 async fn leases_of_defaults(
     client: &Client,
     account: Address,
-) -> Outcome<Vec<(MachineName, LeaseId)>> {
+) -> Outcome<Vec<(MachineName, LeaseId, SystemName)>> {
     let (prover, names) =
         (until_answered(|| client.prover(account)).await?, BTreeSet::from_iter(defaults()));
     let open = prover.into_iter().flat_map(|prover| prover.assignments);
-    Ok(open.filter_map(|it| Some((*names.get(&it.machine?)?, it.lease))).collect())
+    Ok(open
+        .filter_map(|it| Some((*names.get(&it.machine?)?, it.lease, it.task.profile.system)))
+        .collect())
 }
 
 /// This host's names, in order. Hosts that share a name seldom share a machine id.

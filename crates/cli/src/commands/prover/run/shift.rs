@@ -85,7 +85,7 @@ impl Shift {
             let catalog = until_answered(|| settings.catalog(client)).await?;
             let name = match settings.machine {
                 Some(machine) => Name::given(account, machine)?,
-                None => Name::at_start(client, account, home).await?,
+                None => Name::at_start(client, account, home, settings).await?,
             };
             Outcome::Ok((genesis, catalog, name, following))
         };
