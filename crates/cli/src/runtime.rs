@@ -40,6 +40,13 @@ pub(crate) fn this_program() -> Outcome<PathBuf> {
     Ok(std::env::current_exe().context("cannot find this program's own file")?)
 }
 
+/// A daemon calls this first. Supervisors and certificate tools send SIGHUP to ask for a reload, and a
+/// node follows its certificate's files unasked.
+pub(crate) fn ignore_hangups() -> Outcome {
+    // The handler outlasts the stream.
+    Ok(signal(SignalKind::hangup()).map(drop).context("cannot listen for signals")?)
+}
+
 /// Ctrl-C and SIGTERM. Once this exists, they no longer end the process by themselves.
 pub(crate) struct StopSignals {
     interrupt: Signal,
@@ -54,14 +61,6 @@ impl StopSignals {
             interrupt: listen(SignalKind::interrupt())?,
             terminate: listen(SignalKind::terminate())?,
         })
-    }
-
-    /// The same for a daemon, which SIGHUP does not end either. Supervisors and certificate tools send
-    /// that signal to ask for a reload, and a node follows its certificate's files unasked.
-    pub(crate) fn listen_as_daemon() -> Outcome<Self> {
-        // The handler outlasts the stream.
-        drop(signal(SignalKind::hangup()).context("cannot listen for signals")?);
-        Self::listen()
     }
 
     /// Waits for the next of either signal.

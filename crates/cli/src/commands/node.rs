@@ -9,7 +9,7 @@ use futures::FutureExt;
 use crate::failure::Outcome;
 use crate::options::{NodeOptions, guard_secrets, misnamed_backend};
 use crate::output::Output;
-use crate::runtime::StopSignals;
+use crate::runtime::{StopSignals, ignore_hangups};
 
 const USAGE: &str = "\
 coppice node [OPTIONS] --config <FILE>
@@ -42,6 +42,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    ignore_hangups()?;
     guard_secrets();
     let key = inherited_key().context("cannot take the key from the other release's program")?;
     let (config, key) = arguments.node.load_with(key)?;
@@ -50,7 +51,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         return Ok(());
     }
     let config = Config { trust_disk: arguments.trust_disk, ..config };
-    let mut signals = StopSignals::listen_as_daemon()?;
+    let mut signals = StopSignals::listen()?;
     let releases = Releases::find();
     let misnamed = misnamed_backend(config.backends.clone(), config.genesis.clone());
     let mut outcome = Ok(());

@@ -16,7 +16,7 @@ use crate::failure::Outcome;
 use crate::metrics;
 use crate::options::NetworkOptions;
 use crate::output::Output;
-use crate::runtime::StopSignals;
+use crate::runtime::{StopSignals, ignore_hangups};
 
 const READ_INTERVAL: Duration = Duration::from_secs(2);
 /// After this long with no answer, the last reading is withdrawn. No alert rests on stale figures.
@@ -49,7 +49,8 @@ struct Monitor {
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { name, metrics_listen, network } = arguments;
-    let (client, mut signals) = (network.lasting_client()?, StopSignals::listen_as_daemon()?);
+    ignore_hangups()?;
+    let (client, mut signals) = (network.lasting_client()?, StopSignals::listen()?);
     let listener = metrics::listen(metrics_listen, 0).await?;
     let url = format!("http://{}/metrics", listener.local_addr().unwrap_or(metrics_listen));
     let text = format!("The metrics of {name} are at {url}");

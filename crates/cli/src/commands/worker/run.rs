@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 
 use crate::failure::Outcome;
 use crate::options::{BackendOptions, misnamed_backend};
-use crate::runtime::StopSignals;
+use crate::runtime::{StopSignals, ignore_hangups};
 
 const EXAMPLES: &str = "\
 On SIGTERM or Ctrl-C the worker drains: it takes no more uploads, and stops once its blobs have moved
@@ -34,12 +34,12 @@ pub(crate) struct Arguments {
 }
 
 pub(super) async fn run(Arguments { config, data_dir, backends }: Arguments) -> Outcome {
+    ignore_hangups()?;
     let mut config =
         Config::load(&if config.is_dir() { config.join(Config::FILE) } else { config })?;
     config.data_dir = data_dir.unwrap_or(config.data_dir);
     config.backends.extend(backends.programs());
-    let (mut signals, (drain, asked_to_drain)) =
-        (StopSignals::listen_as_daemon()?, oneshot::channel());
+    let (mut signals, (drain, asked_to_drain)) = (StopSignals::listen()?, oneshot::channel());
     let two_signals = async {
         signals.next().await;
         _ = drain.send(());

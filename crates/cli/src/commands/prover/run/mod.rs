@@ -26,7 +26,7 @@ use crate::failure::Outcome;
 use crate::metrics;
 use crate::options::{NetworkOptions, SignerOptions};
 use crate::output::Output;
-use crate::runtime::StopSignals;
+use crate::runtime::{StopSignals, ignore_hangups};
 
 /// How often to ask why there is no work: for a probe, and for the log alone.
 const WATCHED_INTERVAL: Duration = Duration::from_secs(2);
@@ -69,6 +69,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
 }
 
 async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output) -> Outcome {
+    ignore_hangups()?;
     // One config file serves every daemon of a host, so its port is only the first of several.
     let spare_ports = if work.metrics_listen.is_some() { 0 } else { SPARE_METRICS_PORTS };
     let settings = work.over(file.load(&signing.keystore)?);
@@ -77,7 +78,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let key = signing.keystore.unlock_at(&signing.keystore.path_or(keystore.as_deref())?)?;
     let account = signing.owner_or(*owner)?.unwrap_or(key.address());
     let (client, conditions) = (signing.network.client_that_stays()?, settings.conditions()?);
-    let (signals, reporter) = (StopSignals::listen_as_daemon()?, Arc::<Reporter>::default());
+    let (signals, reporter) = (StopSignals::listen()?, Arc::<Reporter>::default());
     let (home, stop) = (signing.network.notes_home(), Stop::default());
     let interval = serve_metrics(&settings, spare_ports, &reporter).await?;
     let shift = Shift { settings, account, key, conditions, home, reporter, interval, output };

@@ -1,0 +1,11 @@
+# SIGHUP ended a node or a daemon that was starting
+
+**Found by** an independent model, testing daemons and backends on bad hosts.
+
+**How it showed.** A SIGHUP in the first second killed the process. As a container's first process, it also lost a SIGTERM of that second.
+
+**Cause.** The handlers were set after the key had been unlocked.
+
+**Fix.** SIGHUP is ignored from the start. The stop signals still have their default meaning until then, so that they end a prompt for the password. A container's first process therefore still loses an early SIGTERM.
+
+**Test.** Only the finder's script, since it depends on timing.
