@@ -65,8 +65,9 @@ impl Pool {
         if spared_until <= self.now.lease {
             return;
         }
-        let most = self.rollups[&id.batch.rollup].terms.window.scaled(1, SPARINGS_PER_WINDOW);
-        let Some(job) = self.batch_mut(id.batch).jobs.get_mut(&id.position) else { return };
+        let batch = self.batch_mut(id.batch);
+        let most = batch.window.scaled(1, SPARINGS_PER_WINDOW);
+        let Some(job) = batch.jobs.get_mut(&id.position) else { return };
         for attempt in job.attempts.iter_mut().filter(|it| it.serial < offers) {
             if attempt.state == State::Timely && !attempt.is_silent {
                 attempt.spared_until = spared_until.min(attempt.expected_at + most);

@@ -150,6 +150,19 @@ fn an_outage_spares_a_lease_only_as_far_as_its_window_allows() {
 }
 
 #[test]
+fn that_window_is_its_batch_s_own_whatever_the_next_batch_has() {
+    let mut world = World::with(Span(200), Span(10_000), TICK);
+    let lease = world.offer();
+    world.answer_after(TICK, lease, LeaseEvent::Claimed);
+    let (system, window) = ("stand-in".parse().unwrap(), Span(600_000));
+    let later = RollupTerms { system, window, hurry: true, backlog_limit: 3 };
+    world.scheduler.set_terms(world.next.rollup, later);
+    world.scheduler.spare_leases(world.now.lease + Span(3_000));
+    let wait = world.time_to_race_of(lease, None);
+    assert!(wait < Span(1_500), "{wait:?}");
+}
+
+#[test]
 fn across_continents_a_brief_job_is_raced_once_its_round_trips_are_over() {
     let world = || World::across_continents(Span(3_000));
     assert_eq!(world().time_to_race(None), Span(600));

@@ -50,8 +50,8 @@ impl Reads {
         let mut entries = self.storage.recent_slashes(query.account, before, size + 1).await?;
         if let Some(upgrade) = self.fully_indexed_since()
             && entries.get(size).is_none_or(|oldest| oldest.time <= upgrade)
+            && let Some(unindexed) = self.find_unindexed_slashes(query.account, upgrade).await?
         {
-            let unindexed = self.find_unindexed_slashes(upgrade).await?;
             unindexed.add_to(&mut entries, query.account, before, size + 1);
         }
         let next = cut(&mut entries, size);
@@ -72,14 +72,37 @@ impl Reads {
         is_upgraded.then(|| era.map_or(Timestamp(u64::MAX), |era| era.since))
     }
 
-    /// Searches once in the life of the process.
+    /// Searches one `account` or all, each once in the life of the process. An account that can have no
+    /// such slash gets nothing, and waits for no other's search.
     async fn find_unindexed_slashes(
+        &self,
+        account: Option<Address>,
+        upgrade: Timestamp,
+    ) -> Result<Option<MutexGuard<'_, UnindexedSlashes>>, ApiError> {
+        let Some(account) = account else {
+            return self.search_all_provers(upgrade).await.map(Some);
+        };
+        let read = |market: &Market| {
+            (market.prover(account).map(|it| it.tally), market.supply().next_serial)
+        };
+        let (tally, length) = read(&self.replica.market());
+        let Some(tally) = tally.filter(|&it| UnindexedSlashes::are_possible(it)) else {
+            return Ok(None);
+        };
+        let mut slashes = self.unindexed_slashes.lock().await;
+        if !slashes.is_complete {
+            slashes.search(&self.storage, (account, tally), length, upgrade).await?;
+        }
+        Ok(Some(slashes))
+    }
+
+    async fn search_all_provers(
         &self,
         upgrade: Timestamp,
     ) -> Result<MutexGuard<'_, UnindexedSlashes>, ApiError> {
         let mut slashes = self.unindexed_slashes.lock().await;
+        let (mut from, size) = (Address::ZERO, ProversQuery::default().page_size());
         while !slashes.is_complete {
-            let (from, size) = (slashes.next_prover(), ProversQuery::default().page_size());
             let read = |market: &Market| (market.provers(from, size), market.supply().next_serial);
             let (page, length) = read(&self.replica.market());
             for prover in page.provers {
@@ -87,7 +110,7 @@ impl Reads {
                     .search(&self.storage, (prover.address, prover.tally), length, upgrade)
                     .await?;
             }
-            slashes.is_complete = page.next.is_none();
+            (slashes.is_complete, from) = (page.next.is_none(), page.next.unwrap_or(from));
         }
         Ok(slashes)
     }

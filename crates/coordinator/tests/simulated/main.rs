@@ -53,6 +53,7 @@ mod rogue;
 mod round_trips;
 mod seals;
 mod silence;
+mod slash_lists;
 mod slow_disk;
 mod slow_lines;
 mod space;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_consensus::{SimulatedDisk, SimulatedMemory};
 use coppice_coordinator::machine::MemoryAnchors;
+use coppice_coordinator::machine::disk::{Disk, HistoryStore};
 use coppice_coordinator::machine::{AnchorStore, ThreadPool, WallClock};
 use coppice_coordinator::{Machine, Node, Settings};
 use coppice_market::*;
@@ -59,6 +60,7 @@ pub(crate) struct Stage {
     /// That of the nodes that boot from now on.
     pub(crate) heavy_runtime: Handle,
     pub(crate) retention: Duration,
+    pub(crate) history_store: Option<HistoryStore>,
     /// Whether they are told to trust their disks.
     pub(crate) trusts_disks: bool,
     genesis: GenesisFile,
@@ -168,6 +170,7 @@ impl Stage {
             check_time,
             heavy_runtime: Handle::current(),
             retention: Duration::ZERO,
+            history_store: None,
         };
         for number in 0..size {
             stage.start(number).await;
@@ -281,7 +284,7 @@ impl Stage {
             boot: BootId(self.boots),
             network: Arc::new(Plug { links: self.network.clone(), owner: key.address() }),
             log_disk: self.log_disks[number].open_with_watermark(&self.memories[number]),
-            disk: self.disks[number].open(),
+            disk: Disk { history_store: self.history_store.clone(), ..self.disks[number].open() },
             anchor: self.anchors[number].clone(),
             wall_clock: self.clocks[number].clone(),
             heavy_runtime: self.heavy_runtime.clone(),

@@ -3,7 +3,7 @@
 use crate::lease::Phase;
 use crate::{
     AgreedAmendment, AmendmentConsent, AmendmentPledge, AmendmentStatus, Change, LeaseTime, Market,
-    Preview, Receipt, Refusal, Signed, Span,
+    Preview, Receipt, Refusal, Rules, Signed, Span,
 };
 
 /// A consent cannot be taken back from whoever has seen it, so it must not last for ever.
@@ -104,7 +104,8 @@ impl Market {
             phase => phase.term().map_or(lease.lapses_at + lease.time_allowed, |it| it.expires_at),
         });
         let leases_end = expiries.fold(now, LeaseTime::max).min(now + LONGEST_WAIT_FOR_LEASES);
-        let end = leases_end + self.rules.slash_delay + self.longest_unbonding().scaled(2, 1);
+        let unbonding = self.longest_unbonding_before(self.amendments().len() as u64 + 1);
+        let end = leases_end + self.rules.slash_delay + unbonding.scaled(2, 1);
         self.governance.pending().map(|it| it.due_at).fold(end, LeaseTime::max)
     }
 
@@ -112,10 +113,21 @@ impl Market {
     /// can leave before each amendment that has been agreed since. That leaves half a delay to spare.
     pub(crate) fn last_call_to_leave(&self, offered_at: LeaseTime) -> Option<LeaseTime> {
         let next = self.governance.pending().find(|it| offered_at <= it.agreed_at)?;
-        Some(next.due_at.before(self.longest_unbonding().scaled(3, 2)))
+        Some(next.due_at.before(self.longest_unbonding_before(next.amendment.serial).scaled(3, 2)))
     }
 
-    fn longest_unbonding(&self) -> Span {
-        self.rules.unbonding_delay.max(self.after_pending_amendments().rules.unbonding_delay)
+    /// The longest delay that a prover can meet who leaves before the amendment with this `serial`. It
+    /// never grows once that is agreed, so a last call is never sooner than the notice period allowed for.
+    fn longest_unbonding_before(&self, serial: u64) -> Span {
+        let (mut rules, mut longest) = (Rules::clone(&self.rules), self.rules.unbonding_delay);
+        let earlier = self.governance.pending().filter(|it| it.amendment.serial < serial);
+        for change in earlier.flat_map(|it| &it.amendment.changes) {
+            if let Change::Set(rule) = change
+                && rules.set(rule).is_ok()
+            {
+                longest = longest.max(rules.unbonding_delay);
+            }
+        }
+        longest
     }
 }

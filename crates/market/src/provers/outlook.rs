@@ -1,6 +1,6 @@
 //! Why a prover is or is not getting work: the scheduler, seen from one machine.
 
-use coppice_proof::{Address, Capabilities, SystemName};
+use coppice_proof::{Address, BatchId, Capabilities, SystemName};
 use serde::{Deserialize, Serialize};
 
 use super::Prover;
@@ -21,7 +21,7 @@ pub enum Outlook {
     Stopped,
     /// It let an offer lapse, or its prover has wasted too many.
     Paused,
-    /// No open batch uses a proof system that it runs, or they need capabilities that it lacks.
+    /// No open batch uses a proof system that it runs, or it may take none of their jobs.
     NoDemand,
     /// Jobs are waiting, but the coordinators could not check more proofs.
     HeldBack,
@@ -98,21 +98,39 @@ impl Market {
                 (Outlook::NoDemand, text)
             }
             Standing::Ready => {
-                let in_system = |system| {
-                    let open = demand.get(&system).into_iter().flatten();
-                    let wanted = open.filter(|&(&(_, price), rollups)| {
-                        rollups.iter().any(|&it| machine.conditions.allow(it, price))
-                    });
-                    match wanted.map(|((needs, _), _)| needs.without(machine.capabilities)).min() {
-                        Some(Capabilities::NONE) => self.among_the_idle(prover, index, system),
-                        Some(lacking) => incapable(lacking),
-                        None if demand.contains_key(&system) => declined(),
-                        None => no_demand(),
-                    }
-                };
+                let in_system = |system| self.in_system(prover, index, system, demand);
                 let best = machine.systems().map(in_system).max_by_key(|(outlook, _)| *outlook);
                 best.unwrap_or_else(no_systems)
             }
+        }
+    }
+
+    /// The outlook of a machine that is ready, in one of its systems.
+    fn in_system(
+        &self,
+        prover: &Prover,
+        index: u16,
+        system: SystemName,
+        demand: &Demand,
+    ) -> Explained {
+        let Some(open) = demand.get(&system) else { return no_demand() };
+        let machine = prover.machine(index);
+        let wanted = open.iter().flat_map(|(&(needs, price), batches)| {
+            let allowed =
+                batches.iter().filter(move |it| machine.conditions.allow(it.rollup, price));
+            allowed.map(move |&batch| (needs.without(machine.capabilities), batch))
+        });
+        let may_take = |(lacking, batch): (Capabilities, BatchId)| {
+            lacking == Capabilities::NONE
+                && !self.scheduler.is_barred(system, prover.id(index), batch)
+        };
+        if wanted.clone().any(may_take) {
+            return self.among_the_idle(prover, index, system);
+        }
+        match wanted.map(|(lacking, _)| lacking).min() {
+            Some(Capabilities::NONE) => barred(),
+            Some(lacking) => incapable(lacking),
+            None => declined(),
         }
     }
 
@@ -203,6 +221,12 @@ fn no_demand() -> Explained {
 fn declined() -> Explained {
     let text = "It is ready, but the next batches are of rollups that it refuses, or pay less than its \
                 floor. Its record is not harmed.";
+    (Outlook::NoDemand, text.into())
+}
+
+fn barred() -> Explained {
+    let text = "It is ready, but its objections bar it from the open batches. A bar ends by itself, and \
+                other rollups' batches are open to it. Its record is not harmed.";
     (Outlook::NoDemand, text.into())
 }
 

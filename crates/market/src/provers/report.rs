@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use coppice_proof::{Address, Capabilities, MachineName, SystemName};
+use coppice_proof::{Address, BatchId, Capabilities, MachineName, SystemName};
 use coppice_scheduler::Ratio;
 use serde::{Deserialize, Serialize};
 
@@ -93,10 +93,8 @@ pub struct ProverSummary {
     pub performance: Vec<Performance>,
 }
 
-/// For each proof system, the rollups whose oldest open batch has these needs and this price. Each list
-/// stops at one more than a machine can refuse.
-pub(super) type Demand =
-    BTreeMap<SystemName, BTreeMap<(Capabilities, Amount), Vec<coppice_proof::RollupName>>>;
+/// For each proof system, the batches with these needs and this price that are their rollups' oldest open ones.
+pub(super) type Demand = BTreeMap<SystemName, BTreeMap<(Capabilities, Amount), Vec<BatchId>>>;
 
 impl Market {
     /// How an account is doing as a prover. Any address has a report.
@@ -164,10 +162,7 @@ impl Market {
             let oldest = self.batch_id(rollup.registration.name, rollup.next_final);
             let Some(batch) = oldest.map(|id| self.rollups.batch(id)) else { continue };
             let kinds = demand.entry(batch.profile.system).or_default();
-            let rollups = kinds.entry((batch.needs(), batch.tariff.price)).or_default();
-            if rollups.len() <= crate::Conditions::MAX_REFUSED_ROLLUPS {
-                rollups.push(rollup.registration.name);
-            }
+            kinds.entry((batch.needs(), batch.tariff.price)).or_default().push(batch.id());
         }
         demand
     }

@@ -231,3 +231,22 @@ fn an_early_give_back_that_nobody_has_cleared_is_still_free_and_earns_nothing() 
     assert_eq!(world.outcome(&lease), Some(LeaseOutcome::GivenBack));
     assert_eq!(world.market.account(ADA).stake, STAKE);
 }
+
+#[test]
+fn a_pending_rise_of_the_unbonding_delay_frees_no_waiting_bond() {
+    use crate::amendments::set;
+    let rise = || set("unbonding_delay", 1_000_000_000);
+    for amendments in [vec![rise()], vec![set("price", 5), rise()]] {
+        let mut world = World::new(Policy::Race, 0);
+        world.join(ADA, 1);
+        world.submit(kestrel(0)).unwrap();
+        let (lease, cause) = (world.take(ADA).lease, FailureCause::Other);
+        world.announce(ADA, 0).unwrap();
+        world.wait(Span::seconds(30));
+        amendments.into_iter().for_each(|change| world.agree_to(&[change]));
+        let report = GiveBack { lease, terms: None, cause, objection: None };
+        world.apply(Command::GiveBack(signed(ADA, report))).unwrap();
+        world.wait(Span::seconds(2));
+        assert!(world.market.account(ADA).bonded > Amount::ZERO);
+    }
+}

@@ -327,3 +327,20 @@ fn an_objection_at_the_last_moment_saves_the_bond_and_suspends_its_prover_though
     play(&mut world, &[], &[ADA], 5);
     assert!(world.story().contains(&(BatchChange::Final, 1)));
 }
+
+#[test]
+fn an_objector_is_in_line_only_while_some_open_batch_does_not_bar_it() {
+    let mut world = with_a_program(0);
+    world.submit(kestrel(0)).unwrap();
+    join(&mut world, ADA);
+    let offer = world.offer_to(ADA);
+    object(&mut world, &offer, InvalidInput).unwrap();
+    let ProverReport { outlook, explanation, .. } = world.market.prover_report(ADA);
+    assert!(outlook == Outlook::NoDemand && explanation.contains("objection"), "{explanation}");
+
+    let tern = BatchId::new("tern".parse().unwrap(), Sequence(0));
+    world.order(OPERATOR, Instruction::Register(registration(tern.rollup, 0))).unwrap();
+    world.submit(tern).unwrap();
+    start(&mut world, ADA, 3);
+    assert!(world.market.prover_report(ADA).outlook > Outlook::NoDemand);
+}

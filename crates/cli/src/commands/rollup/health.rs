@@ -4,7 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use coppice_client::{Client, Error};
-use coppice_market::{Amount, BatchRecord, BatchView, QuoteQuery, Span, Timestamp};
+use coppice_market::{
+    Admission, AgreedAmendment, AmendmentStatus, Amount, BatchRecord, BatchView, QuoteQuery,
+    RollupView, Rules, Span, Timestamp,
+};
 use coppice_proof::{BatchId, RollupName, Sequence};
 use coppice_protocol::BatchesQuery;
 use coppice_telemetry::Scrape;
@@ -38,7 +41,12 @@ pub(super) struct Health {
 
 impl Health {
     pub(super) async fn read(client: &Client, name: RollupName) -> Result<Self, Error> {
-        let (rollup, market) = tokio::try_join!(client.rollup(name), client.market())?;
+        let (rollup, market, genesis, rulebook) = tokio::try_join!(
+            client.rollup(name),
+            client.market(),
+            client.genesis(),
+            client.rulebook()
+        )?;
         let read_page = |end, limit| {
             client.recent_batches(BatchesQuery { rollup: name, before: Some(end), limit })
         };
@@ -55,9 +63,10 @@ impl Health {
             current.filter(|it| is_so(it)).map(|it| it.record.admission.batch).collect()
         };
         let latest = batches.first().map(|it| it.record.admission);
-        let cost = match latest {
+        let cost = match batches.first() {
             None if !has_final_batches => quoted_cost(client, name).await,
-            latest => latest.map(|it| it.fee.saturating_add(it.handling_fee)),
+            latest => latest
+                .map(|it| present_cost(&it.record, &rollup, &genesis.rules, &rulebook.amendments)),
         };
         Ok(Self {
             rollup: name,
@@ -123,6 +132,39 @@ impl Health {
             scrape.gauges(&format!("coppice_rollup_{name}"), help, "rollup", value);
         }
     }
+}
+
+/// What a `batch` would cost under the rules in force. Its record lacks its work and its witnesses, so
+/// each part of what it paid is scaled by how the `amendments` have since changed that part's price.
+fn present_cost(
+    batch: &BatchRecord,
+    rollup: &RollupView,
+    first_rules: &Rules,
+    amendments: &[AgreedAmendment],
+) -> Amount {
+    let Admission { admitted_at, fee, handling_fee, tree, .. } = batch.admission;
+    let is_later = |it: &AgreedAmendment| match it.status {
+        AmendmentStatus::InForce { since, .. } => since > admitted_at,
+        AmendmentStatus::Pending | AmendmentStatus::Cancelled => false,
+    };
+    let Some(earlier) = amendments.iter().position(is_later) else {
+        return fee.saturating_add(handling_fee);
+    };
+    let version = rollup.versions.iter().rfind(|it| it.from <= rollup.next_sequence);
+    let declaration = version.map_or(rollup.declaration, |it| it.declaration);
+    let profile = rollup.next_profile();
+    let [then, now] = [&amendments[..earlier], amendments].map(|amendments| {
+        let rules = first_rules.clone().amended_by(amendments);
+        let deposit = rules.deposit(&profile, declaration, tree.jobs() as u64);
+        [deposit, rules.price, rules.handling_fee(&profile, tree, declaration, batch.data.size)]
+    });
+    let deposit = then[0].min(fee);
+    let paid = [deposit, fee.saturating_sub(deposit), handling_fee];
+    let parts = paid.into_iter().zip(then).zip(now).map(|((paid, then), now)| match then {
+        Amount::ZERO => now,
+        _ => paid.scaled(now.0, then.0),
+    });
+    parts.fold(Amount::ZERO, Amount::saturating_add)
 }
 
 /// What a batch costs with the tree and work of the rollup's terms, and no data. That needs no history.

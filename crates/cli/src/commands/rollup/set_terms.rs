@@ -90,7 +90,80 @@ impl From<Error> for Halt {
     }
 }
 
+impl From<Halt> for Failure {
+    fn from(halt: Halt) -> Failure {
+        match halt {
+            Halt::Network(it) => Failure::from(it).if_unanswered("It is safe to run this again."),
+            Halt::Input(failure) => failure,
+        }
+    }
+}
+
+impl Halt {
+    /// Whether the rollup's batcher has been quicker than the order.
+    fn is_overtaken(&self) -> bool {
+        matches!(self, Halt::Network(it) if it.is(RefusalCode::AlreadyAccepted))
+    }
+}
+
 impl Editor {
+    /// Orders the terms for the next batch, or for a later one if a batcher keeps overtaking the order.
+    /// Returns that batch.
+    async fn order_ahead_of_batcher(
+        &mut self,
+        signer: &Signer,
+        name: RollupName,
+    ) -> Result<Sequence, Halt> {
+        let meant = signer.client().agreed_rollup(name).await?.next.sequence;
+        // The first try may have waited for a program's key, so it says nothing of how long an order
+        // takes. But a cancellation has no try to spare, since the change that it cancels may start.
+        let (mut put_off, mut counted_from) = (meant, self.cancel_later.then_some(meant));
+        loop {
+            match self.order(signer, name, meant, put_off).await {
+                Err(halt) if halt.is_overtaken() => {}
+                answer => return answer,
+            }
+            // The next try leaves room for as many batches again.
+            let next = signer.client().agreed_rollup(name).await?.next.sequence;
+            put_off = Sequence(next.0 + next.0.saturating_sub(counted_from.get_or_insert(next).0));
+        }
+    }
+
+    /// Returns once the next batch has the terms that were ordered for the `first`. Each try either
+    /// gives it those, or is overtaken by a batch that brings the `first` nearer. So this ends.
+    async fn bring_forward(
+        &mut self,
+        signer: &Signer,
+        name: RollupName,
+        mut first: Sequence,
+    ) -> Result<(), Halt> {
+        loop {
+            let rollup = signer.client().agreed_rollup(name).await?;
+            let next = rollup.next.sequence;
+            if first <= next || rollup.terms_of_batch(next) == rollup.terms_of_batch(first) {
+                return Ok(());
+            }
+            match self.order(signer, name, next, next).await {
+                Err(halt) if halt.is_overtaken() => {}
+                answer => first = answer?,
+            }
+        }
+    }
+
+    /// Orders one [edit](Self::edit), and returns its first batch.
+    async fn order(
+        &mut self,
+        signer: &Signer,
+        name: RollupName,
+        meant: Sequence,
+        put_off: Sequence,
+    ) -> Result<Sequence, Halt> {
+        let mut first = put_off;
+        let edit = |rollup: &_| self.edit(rollup, meant, put_off).inspect(|it| first = it.0);
+        signer.change_terms(name, edit).await?;
+        Ok(first)
+    }
+
     /// The first batch that has the new terms, and those terms. They were `meant` for some batch, and
     /// may be `put_off` to a later one, but not past a change that they are to cancel.
     fn edit(
@@ -124,10 +197,16 @@ impl Editor {
         let (before, changes) = (rollup.terms_of_batch(start), &self.changes);
         let system = changes.system.unwrap_or(before.system);
         let is_stand_in = system.as_str() == StandIn::NAME;
-        // The stand-in takes no empty settings, so a rollup that returns to it has those that it registered.
-        let registered = Some(rollup.registration.terms()).filter(|_| is_stand_in);
-        let mut earlier = [before.clone()].into_iter().chain(registered);
-        let kept = earlier.find(|it| it.system == system).map(|it| it.settings).unwrap_or_default();
+        // The stand-in takes no empty settings, so a rollup that returns to it has those that it
+        // registered. They go without their program, which the network may no longer have.
+        let registered = rollup.registration.terms();
+        let kept = if before.system == system {
+            before.settings.clone()
+        } else if is_stand_in && registered.system == system {
+            Settings::new(registered.settings.own()).expect("a part of settings is short enough")
+        } else {
+            Settings::default()
+        };
         let settings = match (&changes.program, changes.settings.clone(), kept.program()) {
             (Some(path), key, _) => {
                 // The stand-in has no keys, and keeps its own settings.
@@ -163,27 +242,18 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     }
     let signer = signing.connect(false).await?;
     let mut editor = Editor { changes, cancel_later, backends, program: None };
-    let mut first = from;
-    let began_at = signer.client().agreed_rollup(name).await?.next.sequence;
-    let answer = loop {
-        let edit =
-            |rollup: &_| editor.edit(rollup, from.unwrap_or(began_at), first.unwrap_or(began_at));
-        match signer.change_terms(name, edit).await {
-            // The rollup's batcher has been quicker. The next try leaves room for as many batches again.
-            Err(Halt::Network(it)) if from.is_none() && it.is(RefusalCode::AlreadyAccepted) => {
-                let next = signer.client().agreed_rollup(name).await?.next.sequence;
-                first = Some(Sequence(next.0 + next.0.saturating_sub(began_at.0)));
-            }
-            answer => break answer,
-        }
+    let first = match from {
+        Some(from) => editor.order(&signer, name, from, from).await?,
+        None => editor.order_ahead_of_batcher(&signer, name).await?,
     };
-    answer.map_err(|halt| match halt {
-        Halt::Network(error) => Failure::from(error).if_unanswered("It is safe to run this again."),
-        Halt::Input(failure) => failure,
-    })?;
     let output = output.once_applied();
     if let Some(Keyed { program, .. }) = &editor.program {
         upload(&signer, name, program, output).await?;
+    }
+    if from.is_none() {
+        let advice = format!("The new terms hold from batch {first} at the latest.");
+        let answer = editor.bring_forward(&signer, name, first).await;
+        answer.map_err(|halt| Failure::from(halt).once_applied().advising(&advice))?;
     }
     super::show::show(signer.client(), name, output).await.map_err(Failure::once_applied)
 }
@@ -203,13 +273,13 @@ pub(super) async fn upload(
 
 #[cfg(test)]
 mod tests {
-    use coppice_market::{Registration, TermsVersion};
+    use coppice_market::{Blob, Registration, TermsVersion};
     use coppice_proof::{Address, Digest, StandInSettings, State, Work};
 
     use super::*;
 
-    #[test]
-    fn a_cancellation_is_not_put_off_past_the_change_that_it_cancels() {
+    /// A rollup on the stand-in, whose next batch is number 6.
+    fn heron() -> AgreedRollup {
         let registration = Registration {
             name: "heron".parse().unwrap(),
             profile: StandInSettings::new(Work(1), Work(1)).profile("0".parse().unwrap()),
@@ -218,19 +288,37 @@ mod tests {
             backlog_limit: 9,
             thrifty: false,
         };
-        let present = registration.terms();
-        let pending = TermsVersion {
-            from: Sequence(8),
-            terms: BatchTerms { backlog_limit: 1, ..present.clone() },
-            program: None,
-            awaits_program: false,
-            declaration: None,
-        };
         let (operator, next) = (Address::ZERO, "heron/6".parse().unwrap());
-        let rollup = AgreedRollup { registration, operator, next, versions: vec![pending] };
+        AgreedRollup { registration, operator, next, versions: Vec::new() }
+    }
+
+    fn version(from: u64, terms: BatchTerms) -> TermsVersion {
+        let from = Sequence(from);
+        TermsVersion { from, terms, program: None, awaits_program: false, declaration: None }
+    }
+
+    #[test]
+    fn a_cancellation_is_not_put_off_past_the_change_that_it_cancels() {
+        let mut rollup = heron();
+        let present = rollup.registration.terms();
+        rollup.versions.push(version(8, BatchTerms { backlog_limit: 1, ..present.clone() }));
         let (changes, backends) = Default::default();
         let mut editor = Editor { changes, cancel_later: true, backends, program: None };
         let edited = editor.edit(&rollup, Sequence(2), Sequence(10)).ok();
         assert_eq!(edited, Some((Sequence(8), present)));
+    }
+
+    #[test]
+    fn a_return_to_the_stand_in_names_no_program_that_nobody_uploads() {
+        let mut rollup = heron();
+        let plain = rollup.registration.terms();
+        rollup.registration.profile.settings =
+            Settings::with_program(Blob::of(b"guest"), plain.settings.own()).unwrap();
+        let system = "plonky2".parse().unwrap();
+        rollup.versions.push(version(3, BatchTerms { system, ..plain.clone() }));
+        let changes = Changes { system: Some(plain.system), ..Changes::default() };
+        let (cancel_later, backends) = Default::default();
+        let mut editor = Editor { changes, cancel_later, backends, program: None };
+        assert_eq!(editor.terms(&rollup, Sequence(6)).ok(), Some(plain));
     }
 }

@@ -24,9 +24,11 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { amount, order }: Arguments, output: Output) -> Outcome {
     let signer = order.signer().await?;
-    let amount = match amount {
-        Some(amount) => amount,
-        None => signer.client().agreed_rules().await?.minimum_stake,
-    };
-    order.conclude(&signer, Instruction::Stake(amount), &format!("Staked {amount}."), output).await
+    if let Some(amount) = amount {
+        let done = format!("Staked {amount}.");
+        return order.conclude(&signer, Instruction::Stake(amount), &done, output).await;
+    }
+    let least = signer.client().agreed_rules().await?.minimum_stake;
+    let done = format!("Staked {least}.");
+    order.conclude_for_any_amount(&signer, Instruction::Stake(least), &done, output).await
 }

@@ -1,11 +1,15 @@
 //! `coppice stake withdraw`
 
-use coppice_market::{Amount, Instruction, Span};
+use coppice_client::Signer;
+use coppice_market::{Amount, Instruction, RefusalCode, Span};
 
-use crate::failure::Outcome;
+use crate::failure::{Exit, Outcome};
 use crate::options::OrderOptions;
 use crate::output::Output;
 use crate::time::length;
+
+/// The network's clocks move in steps, so waiting this much longer saves asking again.
+const CLOCK_MARGIN: Span = Span(500);
 
 const EXAMPLES: &str = "\
 A prover can withdraw while it works, if what stays would pay for a forgery on each of its open
@@ -28,10 +32,33 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { amount, wait, order }: Arguments, output: Output) -> Outcome {
     let signer = order.signer().await?;
+    loop {
+        look_at_delay(&signer, amount, wait, output).await?;
+        // The delay was read on one coordinator's word. A final refusal is a majority's.
+        match withdraw(&signer, amount, &order, output).await {
+            Err(failure)
+                if wait
+                    && matches!(failure.exit, Exit::Refused)
+                    && failure.code == <&str>::from(RefusalCode::StillUnbonding) => {}
+            answer => return answer,
+        }
+        tokio::time::sleep(CLOCK_MARGIN.into()).await;
+    }
+}
+
+/// Warns of bonds while the unbonding delay runs, and can `wait` for its end.
+async fn look_at_delay(
+    signer: &Signer,
+    amount: Option<Amount>,
+    wait: bool,
+    output: Output,
+) -> Outcome {
     let client = signer.client();
     loop {
+        // The date slips while the lease clock stands still, so only an earlier time shows that it has passed.
+        let time = client.market().await?.time;
         let account = client.account(signer.account()).await?;
-        let left = account.withdrawable_at - client.market().await?.time;
+        let left = account.withdrawable_at - time;
         // Without a delay, or for too much, the order's own refusal gives the reason at once.
         if left == Span::ZERO || amount.unwrap_or(Amount(1)) > account.unbonding {
             break;
@@ -44,9 +71,18 @@ pub(crate) async fn run(Arguments { amount, wait, order }: Arguments, output: Ou
         }
         let text = format!("Waiting {} for the stake to unbond.", length(left));
         output.note(&serde_json::json!({ "withdrawable_at": account.withdrawable_at }), text);
-        // The network's clock moves in steps, so a moment more saves asking again.
-        tokio::time::sleep((left + Span(500)).into()).await;
+        tokio::time::sleep((left + CLOCK_MARGIN).into()).await;
     }
+    Ok(())
+}
+
+async fn withdraw(
+    signer: &Signer,
+    amount: Option<Amount>,
+    order: &OrderOptions,
+    output: Output,
+) -> Outcome {
+    let client = signer.client();
     let was_given = amount.is_some();
     // Asking for something, when nothing has unbonded, gets the refusal that explains why.
     let amount = match amount {
@@ -55,10 +91,10 @@ pub(crate) async fn run(Arguments { amount, wait, order }: Arguments, output: Ou
     };
     let done = format!("Withdrew {amount}.");
     match was_given {
-        true => order.conclude(&signer, Instruction::Withdraw(amount), &done, output).await,
+        true => order.conclude(signer, Instruction::Withdraw(amount), &done, output).await,
         false => {
             order
-                .conclude_for_any_amount(&signer, Instruction::Withdraw(amount), &done, output)
+                .conclude_for_any_amount(signer, Instruction::Withdraw(amount), &done, output)
                 .await
         }
     }

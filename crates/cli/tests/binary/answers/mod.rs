@@ -1,6 +1,7 @@
 //! An exit status is true whatever the network loses or delays, and though one coordinator lies.
 
 mod every_command;
+mod meanwhile;
 mod particulars;
 
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 //!
 //! Stored pages cannot be indexed anew. So such slashes are looked for among their prover's own entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_market::{Entry, Pot, Reason, Tally, Timestamp};
 use coppice_proof::Address;
@@ -10,20 +10,23 @@ use coppice_protocol::MAX_PAGE;
 
 use crate::storage::{Storage, Unavailable};
 
-/// A search of the provers, in order of address. It keeps its place if a call fails or is dropped.
+/// A search of the provers, in any order. It keeps its place in each if a call fails or is dropped.
 #[derive(Default)]
 pub(crate) struct UnindexedSlashes {
     /// Whether all provers have been searched. What is slashed from then on is indexed.
     pub(crate) is_complete: bool,
-    /// The prover that is being searched, and the last of its entries that has been read.
-    place: Option<(Address, Option<Entry>)>,
+    /// The forgers that have been searched.
+    searched: BTreeSet<Address>,
+    /// For those that are being searched, the last entry that has been read.
+    places: BTreeMap<Address, Option<Entry>>,
     found: BTreeMap<u64, Entry>,
 }
 
 impl UnindexedSlashes {
-    /// The prover with which the search goes on.
-    pub(crate) fn next_prover(&self) -> Address {
-        self.place.map_or(Address::ZERO, |(prover, _)| prover)
+    /// Whether a prover with this `tally` may have any. A bond is locked stake, so only a forgery can
+    /// leave a slash with no stake to take.
+    pub(crate) fn are_possible(tally: Tally) -> bool {
+        tally.forged > 0
     }
 
     /// Searches the entries of a `prover`, `until` the upgrade. It had this `tally` when the ledger had `length` entries.
@@ -34,17 +37,14 @@ impl UnindexedSlashes {
         length: u64,
         until: Timestamp,
     ) -> Result<(), Unavailable> {
-        self.place.take_if(|(searched, _)| *searched != prover);
-        let (_, last) = self.place.get_or_insert((prover, None));
-        // A bond is locked stake, so only a forgery can leave a slash with no stake to take.
-        let count = (tally.forged + tally.expired) as usize;
-        if tally.forged == 0
-            || count <= MAX_PAGE
-                && storage.recent_slashes(Some(prover), length, count).await?.len() == count
-        {
+        if !Self::are_possible(tally) || self.searched.contains(&prover) {
             return Ok(());
         }
-        while last.is_none_or(|it| it.time <= until) {
+        let count = (tally.forged + tally.expired) as usize;
+        let are_all_indexed = count <= MAX_PAGE
+            && storage.recent_slashes(Some(prover), length, count).await?.len() == count;
+        let last = self.places.entry(prover).or_default();
+        while !are_all_indexed && last.is_none_or(|it| it.time <= until) {
             let from = last.map_or(0, |it| it.serial + 1);
             let page = storage.ledger(from, Some(prover), MAX_PAGE).await?;
             if page.is_empty() {
@@ -59,6 +59,8 @@ impl UnindexedSlashes {
                 }
             }
         }
+        self.places.remove(&prover);
+        self.searched.insert(prover);
         Ok(())
     }
 
