@@ -10,13 +10,23 @@ use crate::shares::Share;
 use crate::{MachineId, Offer, Purpose, Ratio};
 
 impl Pool {
-    /// The terms of a lease of at least this `time`, if the fleet can spare the machine.
-    pub(crate) fn overtime(&self, job: JobId, machine: MachineId, time: Span) -> Option<Offer> {
-        self.can_spare(job.batch.rollup, self.fleet.speed(machine, &self.params)).then(|| {
-            let usual = self.terms(job, machine, Purpose::Prove);
-            let (to_expiry, to_reissue) = (usual.to_expiry.max(time), usual.to_reissue.max(time));
-            Offer { to_expiry, to_reissue, is_longest: true, is_overtime: true, ..usual }
-        })
+    /// The terms of a lease of at least this `time`, if the fleet can spare the machine. So much of the
+    /// fleet works overtime `elsewhere`, in other proof systems.
+    pub(crate) fn overtime(
+        &self,
+        job: JobId,
+        machine: MachineId,
+        time: Span,
+        elsewhere: Ratio,
+    ) -> Option<Offer> {
+        self.can_spare(job.batch.rollup, self.fleet.speed(machine, &self.params), elsewhere).then(
+            || {
+                let usual = self.terms(job, machine, Purpose::Prove);
+                let (to_expiry, to_reissue) =
+                    (usual.to_expiry.max(time), usual.to_reissue.max(time));
+                Offer { to_expiry, to_reissue, is_longest: true, is_overtime: true, ..usual }
+            },
+        )
     }
 
     /// Whether a slot of this `speed` may work overtime for the rollup.
@@ -24,19 +34,20 @@ impl Pool {
     /// A rollup's overtime holds [its part](Self::part_for_overtime). All of it together may just
     /// pass half of the fleet: a minority of stallers cannot hold that, and a newcomer finds nearly half.
     /// Beyond half, a rollup gets only its first slot, so that no other's endless job shuts it out.
-    /// The fleet's first is always allowed, or a small one would never find out about the job.
-    fn can_spare(&self, rollup: RollupName, speed: Ratio) -> bool {
-        let Pool { params, fleet, in_overtime: all, .. } = self;
+    /// A system's first is always allowed, or a small fleet would never find out about the job.
+    fn can_spare(&self, rollup: RollupName, speed: Ratio, elsewhere: Ratio) -> bool {
+        let Pool { params, fleet, .. } = self;
+        let (all, is_first) = (self.in_overtime + elsewhere, self.in_overtime == Ratio::ZERO);
         let total = fleet.total_speed(params);
         let headroom = total * params.most_headroom;
-        if *all == Ratio::ZERO || *all + speed > total - headroom {
-            return *all == Ratio::ZERO;
+        if is_first || all + speed > total - headroom {
+            return is_first;
         }
         let own = self.overtime_of(rollup);
         let is_within_share = own + speed <= total * self.part_for_overtime(rollup);
         match own == Ratio::ZERO {
-            true => is_within_share || *all + speed <= headroom,
-            false => is_within_share && *all <= total * Ratio::of(1, 2),
+            true => is_within_share || all + speed <= headroom,
+            false => is_within_share && all <= total * Ratio::of(1, 2),
         }
     }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::fleet::{Fleet, Machine, main_score, speed_at};
 use crate::forecast::Forecast;
 use crate::pool::Pool;
-use crate::room::{Room, Vacancy};
+use crate::room::{Room, RoomInPart, Vacancy};
 use crate::{MachineId, Params, Ratio, Requirements};
 
 /// Each long job is held against the room of so many narrow rollups: those that use most. As many more have a reserve.
@@ -30,24 +30,22 @@ pub(crate) struct Reach {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct NarrowRoom {
     requirements: Requirements,
-    room: Room,
-    capacity: Ratio,
-    /// How much of that is held by jobs which it cannot outwait. One that ends counts until the next refresh.
-    taken: Ratio,
+    /// A job that ends counts until the next refresh.
+    part: RoomInPart,
 }
 
 impl NarrowRoom {
     fn is_used_by(&self, fleet: &Fleet, machine: MachineId, work: Span) -> bool {
-        self.room.tolerance < work && fleet.is_willing(machine, self.requirements)
+        self.part.room.tolerance < work && fleet.is_willing(machine, self.requirements)
     }
 
     /// A job of this `work` holds a slot of this `speed` on the machine.
     pub(crate) fn take(&mut self, fleet: &Fleet, machine: MachineId, work: Span, speed: Ratio) {
-        self.taken = self.taken + speed.times(self.is_used_by(fleet, machine, work).into());
+        self.part.taken =
+            self.part.taken + speed.times(self.is_used_by(fleet, machine, work).into());
     }
 
     /// Whether such a job leaves it what is `kept`: a vacancy, and its part of that job's [reserve](crate::reserve).
-    /// The first always does, or a small reach might never start one.
     pub(crate) fn is_left_by(
         &self,
         Forecast { fleet, params, .. }: Forecast<'_>,
@@ -55,12 +53,8 @@ impl NarrowRoom {
         work: Span,
         kept: impl Fn(&Room) -> (Vacancy, Ratio),
     ) -> bool {
-        if self.taken == Ratio::ZERO || !self.is_used_by(fleet, machine, work) {
-            return true;
-        }
-        let (left, (vacancy, reserve)) = (self.capacity - self.taken, kept(&self.room));
-        left - slot >= vacancy.rounded_to(slot)
-            && left >= reserve.min(self.capacity * params.most_headroom)
+        !self.is_used_by(fleet, machine, work)
+            || self.part.is_left_by(slot, kept(&self.part.room), params)
     }
 }
 
@@ -109,18 +103,17 @@ impl Pool {
                 let within = narrow.iter().filter(|it| it.2 <= capacity).map(|it| it.0);
                 let within = within.filter(|it| it.burst.tolerance <= own.burst.tolerance);
                 let room = Room::of(within, capacity, self.now.lease, &self.params).pop()?;
-                Some(NarrowRoom { requirements, room, capacity, taken: Ratio::ZERO })
+                Some(NarrowRoom { requirements, part: RoomInPart::new(room, capacity) })
             });
         let reserves = resting.iter().filter_map(|&name| {
             let forecast = self.forecast(name);
             let (requirements, capacity) =
                 (forecast.rollup.requirements?, forecast.rollup.reach?.capacity);
             let tolerance = forecast.rollup.terms.window.scaled(1, 2) / forecast.usual_pace();
-            let room = Room { tolerance, kept: Default::default(), held: Ratio::ZERO };
-            Some(NarrowRoom { requirements, room, capacity, taken: Ratio::ZERO })
+            Some(NarrowRoom { requirements, part: RoomInPart::for_reserve(tolerance, capacity) })
         });
         let mut rooms = Vec::from_iter(rooms.chain(reserves));
-        if let Some(least) = rooms.iter().map(|it| it.room.tolerance).min() {
+        if let Some(least) = rooms.iter().map(|it| it.part.room.tolerance).min() {
             self.each_slot_with_more_work(least, |machine, work, speed| {
                 rooms.iter_mut().for_each(|room| room.take(&self.fleet, machine, work, speed));
             });
@@ -129,7 +122,11 @@ impl Pool {
     }
 
     /// Visits the slots of the batches that have a job of over `least` work, and reads no other batch's jobs.
-    fn each_slot_with_more_work(&self, least: Span, mut visit: impl FnMut(MachineId, Span, Ratio)) {
+    pub(crate) fn each_slot_with_more_work(
+        &self,
+        least: Span,
+        mut visit: impl FnMut(MachineId, Span, Ratio),
+    ) {
         for (name, _) in self.shares.iter().filter(|(_, share)| share.held > Ratio::ZERO) {
             let forecast = self.forecast(name);
             let batches = forecast.rollup.open_batches().take(self.params.fleet_memory as usize);

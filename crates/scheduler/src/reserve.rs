@@ -32,6 +32,11 @@ impl Reserve {
         self.shortest_window = Some(self.shortest_window.map_or(window, |it| it.min(window)));
     }
 
+    /// The same reserve for another proof system, with this `shortest` window.
+    pub(crate) fn beside(&self, shortest: Span) -> Reserve {
+        Reserve { shortest_window: Some(shortest), needed: self.needed, held: Ratio::ZERO }
+    }
+
     pub(crate) fn refresh(&mut self, demands: impl Iterator<Item = Demand>) {
         self.needed = demands.fold(Ratio::ZERO, |sum, demand| sum + demand.needs[0]);
     }

@@ -51,6 +51,41 @@ impl Room {
     }
 }
 
+/// Room that has to be within one part of the fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RoomInPart {
+    pub room: Room,
+    /// The capacity of that part.
+    capacity: Ratio,
+    /// How much of that is held by jobs which its rollups cannot outwait.
+    pub taken: Ratio,
+}
+
+impl RoomInPart {
+    pub(crate) fn new(room: Room, capacity: Ratio) -> RoomInPart {
+        RoomInPart { room, capacity, taken: Ratio::ZERO }
+    }
+
+    /// For rollups with this `tolerance` that use nothing, and so have only a [reserve](crate::reserve).
+    pub(crate) fn for_reserve(tolerance: Span, capacity: Ratio) -> RoomInPart {
+        RoomInPart::new(Room { tolerance, kept: Default::default(), held: Ratio::ZERO }, capacity)
+    }
+
+    /// Whether one more such job, in a `slot` of this capacity, leaves the `vacancy` and this part's
+    /// share of the job's `reserve`. The first always does, or a small part might never start one.
+    pub(crate) fn is_left_by(
+        &self,
+        slot: Ratio,
+        (vacancy, reserve): (Vacancy, Ratio),
+        params: &Params,
+    ) -> bool {
+        let left = self.capacity - self.taken;
+        self.taken == Ratio::ZERO
+            || left - slot >= vacancy.rounded_to(slot)
+                && left >= reserve.min(self.capacity * params.most_headroom)
+    }
+}
+
 /// The capacity that one long job leaves idle.
 #[derive(Clone, Copy)]
 pub(crate) struct Vacancy {

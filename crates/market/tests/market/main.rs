@@ -42,6 +42,7 @@ mod receipts;
 mod renewals;
 mod reputation;
 mod sabotage;
+mod shared_machines;
 mod space;
 mod storms;
 mod succession;

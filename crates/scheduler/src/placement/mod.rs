@@ -290,6 +290,10 @@ impl<'a> Candidate<'a> {
             (room.against(work, shares.patience(name), forecast.params), self.whole_reserve)
         };
         shares.narrow_rooms.iter().all(|it| it.is_left_by(*forecast, (machine, slot), work, kept))
+            && shares
+                .neighbours
+                .iter()
+                .all(|it| it.is_left_by(*forecast, shares, name, (machine, slot), work))
     }
 
     /// Machines far slower than the usual are of no use to a short window, so they keep no room.

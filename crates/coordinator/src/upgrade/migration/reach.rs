@@ -10,6 +10,7 @@ pub(super) fn step(state: &mut Tree) -> Result<(), String> {
         ("rollups.*.requirements", Value::Null),
         ("rollups.*.reach", Value::Null),
         ("shares.narrow_rooms", Value::Array(Vec::new())),
+        ("shares.neighbours", Value::Array(Vec::new())),
         ("shares.active.*.checks_ahead", 0.into()),
         ("shares.active.*.demand.unreached", 0.into()),
     ];
