@@ -51,8 +51,10 @@ impl ReadBarrier {
 
 async fn release(node: Arc<Node>, readers: Vec<Reader>) {
     let caught_up = timeout(leader::TIMEOUT, async {
-        node.applied_through(read_index(&node).await?).await;
-        Ok(())
+        let entry = read_index(&node).await?;
+        node.applied_through(entry).await;
+        // The leader's key may lead another log by now, whose length says nothing of this one.
+        if node.lineage.lock().contradicts(entry) { Err(Unavailable::NoLeader) } else { Ok(()) }
     });
     let outcome = caught_up.await.unwrap_or(Err(Unavailable::TimedOut));
     readers.into_iter().for_each(|reader| _ = reader.send(outcome));

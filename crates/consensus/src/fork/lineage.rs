@@ -40,6 +40,11 @@ impl Lineage {
         Some(LogId::new(first.leader_id, index))
     }
 
+    /// Whether another entry is known to have been applied in the place of `entry`.
+    pub(crate) fn contradicts(&self, entry: LogId) -> bool {
+        self.id_at(entry.index).is_some_and(|applied| applied != entry)
+    }
+
     /// Whether `push` could have made it. A peer's is checked before it is used.
     pub(super) fn is_well_formed(&self) -> bool {
         let rises =

@@ -171,7 +171,7 @@ pub(crate) async fn check_snapshot(
     };
     // Raft ignores a snapshot that ends at or before its commit point.
     let replaces = held.commit_point.is_none_or(|point| last.index > point.index);
-    if held.contradicts(last) || diverges(lineage, committed) || replaces && !continues {
+    if held.contradicts(last) || lineage.contradicts(committed) || replaces && !continues {
         let index = committed.index.min(last.index);
         return Err(node.forks.refuse(vote.leader_id.node_id, index, "snapshot"));
     }
@@ -193,15 +193,11 @@ pub(crate) async fn check_candidate(
     let Some(committed) = held.committed else { return Ok(()) };
     // A leader before the present one may have written where another entry was committed later.
     let newest = ballot.last_log_id.filter(|last| last.leader_id >= held.vote.leader_id);
-    if diverges(applied, committed)
+    if applied.contradicts(committed)
         || applied.last().into_iter().chain(newest).any(|entry| held.contradicts(entry))
     {
         let index = committed.index.min(ballot.last_log_id.map_or(0, |last| last.index));
         return Err(node.forks.refuse(candidate, index, "request for a vote"));
     }
     node.forks.check(candidate)
-}
-
-fn diverges(lineage: &Lineage, committed: LogId) -> bool {
-    lineage.id_at(committed.index).is_some_and(|theirs| theirs != committed)
 }

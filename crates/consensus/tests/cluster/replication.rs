@@ -259,3 +259,27 @@ fn junk_from_a_peer_changes_nothing() {
         assert_eq!(cluster.running[&1].journal.numbers.lock().len(), 1);
     });
 }
+
+#[test]
+fn no_read_passes_on_the_word_of_a_former_leader_that_now_leads_another_log() {
+    simulate(async {
+        let mut cluster = Cluster::started(3).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        for _ in 0..20 {
+            cluster.write(leader, 1).await;
+        }
+        let mut fork = Cluster::new(1, LAN, 0);
+        fork.config.peers = crate::harness::members([leader]);
+        let mut fork = fork.launch().await;
+        while fork.status(leader).term <= cluster.status(leader).term {
+            fork.kill(leader);
+            fork.start(leader).await;
+            fork.settle().await;
+        }
+
+        cluster.kill(leader);
+        cluster.kill(followers[1]);
+        cluster.network.lock().listening.extend(fork.network.lock().listening.clone());
+        assert!(cluster.replica(followers[0]).read_barrier().await.is_err());
+    });
+}
