@@ -112,6 +112,8 @@ pub(crate) struct Host {
     pub(crate) has_served_since_reboot: bool,
     /// It has had a true leader since then, and so has been past its boot gate.
     pub(crate) has_been_led: bool,
+    /// It has rebooted, and has neither served nor had its operator's word since.
+    pub(crate) may_get_word: bool,
     /// A write may have failed with no warning since it last started.
     has_had_full_disk: bool,
     /// A read or a sync may have failed since it last started.
@@ -156,6 +158,7 @@ impl Host {
             has_served: false,
             has_served_since_reboot: false,
             has_been_led: false,
+            may_get_word: false,
             tmpfs: SimulatedMemory::default(),
             has_had_full_disk: false,
             has_had_failing_disk: false,
@@ -303,7 +306,7 @@ impl Host {
         self.disks.storage.with(|disk| disk.cut_power());
         (self.reboots, self.has_been_led) = (self.reboots + 1, false);
         (self.tmpfs, self.has_served_since_reboot) = (SimulatedMemory::default(), false);
-        self.has_lost_tmpfs = true;
+        (self.has_lost_tmpfs, self.may_get_word) = (true, true);
     }
 
     /// Puts in other disks. Half the time the machine stays up, with the last disk's watermark.
@@ -379,7 +382,7 @@ impl Host {
             && status.ready
         {
             (self.has_served, self.has_served_since_reboot) = (true, true);
-            self.has_old_tmpfs = false;
+            (self.has_old_tmpfs, self.may_get_word) = (false, false);
             let reached = if status.repairing.is_some() { Memory::LogOnly } else { Memory::Whole };
             self.memory = self.memory.max(reached);
             self.has_old_disk &= self.memory != Memory::Whole;

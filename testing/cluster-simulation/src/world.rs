@@ -275,19 +275,22 @@ impl World {
         true
     }
 
-    /// The operators of a network of one or two give their word after a reboot, and only truthfully.
-    /// No larger network gets any.
+    /// The operators of a network of one or two give their word once after a reboot, and only truthfully.
+    /// No larger network gets any, and nor does a process that has only restarted.
     fn resume_small_eras(&self) {
-        let is_gated = |host: &RefMut<Host>| host.node().is_some_and(|it| !it.is_past_gate());
-        let gated = self.hosts().filter(is_gated).map(|it| (it.anchor.clone(), it.has_old_disk));
-        for (store, has_old_disk) in Vec::from_iter(gated) {
+        let is_due = |host: &RefMut<Host>| {
+            host.may_get_word && host.node().is_some_and(|it| !it.is_past_gate())
+        };
+        for number in Vec::from_iter(self.hosts().filter(is_due).map(|it| it.number)) {
             let eras = self.hosts().map(|it| it.anchor.saved().latest().clone());
             let latest = eras.max_by_key(|it| it.serial).expect("there are members");
+            let mut host = self.host(number);
             // A machine that has only rebooted may have done so before it saved the latest change.
             if latest.members.len() <= Membership::SMALL_ERA
-                && (!has_old_disk || store.saved().latest().serial == latest.serial)
+                && (!host.has_old_disk || host.anchor.saved().latest().serial == latest.serial)
             {
-                store.seal().now_or_never();
+                host.anchor.seal().now_or_never();
+                host.may_get_word = false;
             }
         }
     }
