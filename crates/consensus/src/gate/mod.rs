@@ -125,6 +125,8 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         let has_listened = node.peers.transport.has_listened();
         let comparing = comparison::compare(node, contacts_in(node, &earlier));
         let ((latest, contacts), ()) = join(probe(node, &earlier), comparing).await;
+        let answered = latest.keys().copied().collect();
+        let has_listened = has_listened && node.peers.transport.has_asked(&answered);
         let knows_members = has_listened && has_assurance(node, &latest);
         let waiting = match conclude(&earlier, &latest, config.trust_disk) {
             Ok(floor) if knows_members => return (floor, latest),

@@ -80,6 +80,12 @@ pub trait Transport: Send + Sync + 'static {
         true
     }
 
+    /// Whether the transport has had its own answers from these `nodes`, which have answered the boot gate.
+    /// Any of them may know why this start [needs an assurance](Self::needs_assurance).
+    fn has_asked(&self, _nodes: &BTreeSet<NodeId>) -> bool {
+        true
+    }
+
     /// Whether the members may have changed since the disks in reach, for all that the transport knows.
     /// A peer may have proved that this node's disk `is_backup`. The boot gate then wants an assurance.
     fn needs_assurance(&self, _is_backup: bool) -> bool {

@@ -5,12 +5,13 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
+use coppice_market::Proposal;
 use coppice_proof::{Digest, MachineName};
 use coppice_protocol::{Anchor, GenesisFile, Promotion, Rollback};
 use parking_lot::Mutex;
 
 /// Holds one [`Anchor`], and beside it its seal, the changes that it has given up, at most two
-/// [`Promotion`]s, at most one [`Rollback`] and the names of the node's workers.
+/// [`Promotion`]s, at most one forewarning, at most one [`Rollback`] and the names of the node's workers.
 #[async_trait]
 pub trait AnchorStore: Send + Sync {
     /// The anchor that was saved last.
@@ -43,6 +44,12 @@ pub trait AnchorStore: Send + Sync {
     /// Replaces them with one or two, durably. A crash may leave one of the old in place of one of the new.
     async fn save_promotions(&self, promotions: &[Promotion]) -> io::Result<()>;
 
+    /// The last growth that was about to go joint. The anchor may have passed it since.
+    fn forewarning(&self) -> Option<Proposal>;
+
+    /// Replaces it, atomically and durably.
+    async fn save_forewarning(&self, growth: &Proposal) -> io::Result<()>;
+
     /// The rollback that the node's operator has installed. A majority has signed it.
     fn rollback(&self) -> Option<Rollback>;
 
@@ -60,6 +67,7 @@ pub struct MemoryAnchors {
     is_sealed: AtomicBool,
     is_copy: AtomicBool,
     promotions: Mutex<Vec<Promotion>>,
+    forewarning: Mutex<Option<Proposal>>,
     rollback: Option<Rollback>,
     workers: Mutex<BTreeSet<MachineName>>,
 }
@@ -74,6 +82,7 @@ impl MemoryAnchors {
             is_sealed,
             is_copy,
             promotions,
+            forewarning: Mutex::default(),
             rollback,
             workers,
         }
@@ -142,6 +151,15 @@ impl AnchorStore for MemoryAnchors {
 
     async fn save_promotions(&self, promotions: &[Promotion]) -> io::Result<()> {
         *self.promotions.lock() = promotions.to_vec();
+        Ok(())
+    }
+
+    fn forewarning(&self) -> Option<Proposal> {
+        self.forewarning.lock().clone()
+    }
+
+    async fn save_forewarning(&self, growth: &Proposal) -> io::Result<()> {
+        *self.forewarning.lock() = Some(growth.clone());
         Ok(())
     }
 

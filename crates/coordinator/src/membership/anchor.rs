@@ -23,7 +23,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::{Member, Membership, Proposal};
 use coppice_proof::Address;
-use coppice_protocol::{Anchor, codec};
+use coppice_protocol::{Anchor, Promotion, codec};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -36,8 +36,8 @@ use crate::peers::{Confirmation, Topic, node_id};
 pub(super) const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause between rounds while the boot gate waits for them.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// How many promotions an answer shows: the first that counts, and the latest.
-const MOST_SHOWN: usize = 2;
+/// How many promotions an answer shows: the first that counts, the latest, and a forewarning.
+const MOST_SHOWN: usize = 3;
 
 /// What a coordinator says when it is asked who the members are.
 #[derive(Serialize, Deserialize)]
@@ -52,10 +52,15 @@ pub(super) type Standings = BTreeMap<Address, Option<Standing>>;
 
 impl Reconfigurer {
     /// The proofs that this node holds follow its standing, so nobody takes its old anchor for the latest.
+    /// So does its forewarning, as a promotion that nobody has endorsed.
     pub(crate) fn answer_standing(&self) -> Bytes {
+        // This is read before the anchor, whose renewal makes it lapse.
+        let forewarning =
+            self.forewarning().map(|proposal| Promotion { proposal, endorsements: Vec::new() });
         let (anchored, latest) = (self.anchor.saved().membership(), self.replica.membership());
         let standing = codec::encode(&Standing { anchored, latest });
-        self.promotions.lock().iter().fold(standing, |all, it| codec::encode_after(&all, it))
+        let proofs = self.promotions.lock();
+        proofs.iter().chain(&forewarning).fold(standing, |all, it| codec::encode_after(&all, it))
     }
 
     pub(super) async fn ask_standing(&self, member: &Member) -> Option<Standing> {
@@ -68,16 +73,22 @@ impl Reconfigurer {
         let call = self.peers.call(peer, Lane::Control, question);
         let answer = timeout(ASKING_INTERVAL, call).await.ok()?.ok()?;
         let (standing, mut rest): (Standing, _) = postcard::take_from_bytes(&answer).ok()?;
+        let mut forewarning = None;
         for _ in 0..MOST_SHOWN {
-            let Ok((proof, after)) = postcard::take_from_bytes(rest) else { break };
-            self.hear_promotion(proof);
+            let Ok((shown, after)) = postcard::take_from_bytes::<Promotion>(rest) else { break };
+            match shown.endorsements.is_empty() {
+                true => forewarning = Some(shown.proposal),
+                false => self.hear_promotion(shown),
+            }
             rest = after;
         }
         // Every membership has the founders' era, and its methods rely on that.
         let has_eras = !standing.anchored.eras.is_empty() && !standing.latest.eras.is_empty();
-        let standing = (has_eras && !self.is_lost(&standing.anchored)).then_some(standing)?;
-        self.hear_chain(&standing.anchored);
-        Some(standing)
+        let standing = (has_eras && !self.is_lost(&standing.anchored)).then_some(standing);
+        standing.iter().for_each(|it| self.hear_chain(&it.anchored));
+        let anchored_at = standing.as_ref().map_or(0, |it| it.anchored.latest().serial);
+        self.peers.note_standing(peer, anchored_at, forewarning);
+        standing
     }
 
     /// Saves each era once consensus has dropped those who left. Until then a boot gate may need
@@ -144,6 +155,8 @@ impl Reconfigurer {
     /// Says whether the others have confirmed the trusted anchor.
     async fn confirm_once(&self) -> bool {
         let (anchor, standings) = self.survey_members().await;
+        // Their answers count only for the proofs that they show, since they may never have been members.
+        join_all(self.peers.unheard_newcomers().iter().map(|it| self.ask_standing(it))).await;
         self.listening_since.lock().get_or_insert_with(Instant::now);
         // The others' markets may be further on than any anchor.
         let (mut enrolled, mut voters) = (Vec::new(), BTreeSet::new());

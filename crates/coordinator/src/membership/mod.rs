@@ -13,10 +13,12 @@
 //! its way back, if need be after an [`introduction`]. One that has forgotten a change is stopped by
 //! proof of the [`later_era`], unless a majority has signed for a [`rollback`], or its own anchor has
 //! [`overruled`] that change. It may have to choose between [`branches`]. Where nobody may be there to
-//! show that proof, it waits for a [`seal`] on its anchor. And a network grows only once enough members are [`informed`].
+//! show that proof, it waits for a [`seal`] on its anchor. And a network grows only once enough members are [`informed`],
+//! if only by a [`forewarning`].
 
 mod anchor;
 mod branches;
+mod forewarning;
 mod informed;
 mod introduction;
 mod later_era;
@@ -61,6 +63,8 @@ pub(crate) struct Reconfigurer {
     pub(crate) listening_since: Mutex<Option<Instant>>,
     /// Proofs of changes that the saved anchor lacks: the first that was shown, and the latest if that is another.
     pub(crate) promotions: Mutex<Vec<Promotion>>,
+    /// The serial of the change for which this node had all the data when it last looked.
+    pub(crate) ready_for: Mutex<Option<u64>>,
     /// Held while the anchor is saved, so that no older one takes its place.
     pub(crate) saving_anchor: tokio::sync::Mutex<()>,
 }
@@ -68,6 +72,7 @@ pub(crate) struct Reconfigurer {
 impl Reconfigurer {
     pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks) {
         self.review_promotions(self.anchor.promotions());
+        self.heed_own_forewarning();
         tasks.spawn_urgent(self.clone().watch_seal());
         tasks.spawn_urgent(self.clone().listen_for_later_era());
         tasks.spawn_urgent(self.clone().mind_promotion());
@@ -87,6 +92,7 @@ impl Reconfigurer {
         tasks.spawn(self.clone().steer());
         tasks.spawn(self.clone().report_readiness());
         tasks.spawn(self.clone().endorse_promotions());
+        tasks.spawn(self.clone().save_forewarnings());
     }
 
     pub(crate) fn is_past_gate(&self) -> bool {

@@ -4,6 +4,9 @@
 //! The members may then make a rival change, and each anchor gives way to it, one after another. A member
 //! that is late still shows the lost changes. So each node saves their digests before its anchor drops them.
 //!
+//! A lost change whose serial is still unused could be made again, and would then have the same proof. So no
+//! gateway takes a consent to it, and no node gets ready for it.
+//!
 //! A newcomer, or a member on a new machine, never had those changes, and takes a majority's word for them.
 //! Unlike a [rollback](super::rollback), this voids no change of which the members never knew.
 
@@ -89,10 +92,9 @@ impl Reconfigurer {
         (overruled == known || self.anchor.save_overruled(&overruled).await.is_ok()) && is_answered
     }
 
-    /// While its serial is unused, `change` can be made again with the same digest. Its proof must count then.
+    /// Such a change is never made again, so its proof can only be of the history that was given up.
     pub(super) fn is_overruled(&self, change: &Proposal) -> bool {
         self.anchor.overruled().contains(&change.digest())
-            && change.serial <= self.anchor.saved().latest().serial
     }
 
     /// Whether `chain` parts from the saved anchor, and has only changes that the anchor has dropped.
@@ -100,8 +102,7 @@ impl Reconfigurer {
         let overruled = self.anchor.overruled();
         !overruled.is_empty() && {
             let lacked = lacked_by(&self.anchor.saved(), chain);
-            lacked.first().is_some_and(|it| self.is_overruled(it))
-                && lacked.iter().all(|it| overruled.contains(&it.digest()))
+            !lacked.is_empty() && lacked.iter().all(|it| overruled.contains(&it.digest()))
         }
     }
 }

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use super::{Confirmation, Peers, contacts, node_id};
 
 /// Far more than the members of two eras. It bounds what a voter that lies can add.
-const MOST_REPORTED: usize = 256;
+pub(super) const MOST_REPORTED: usize = 256;
 
 /// A member's contact, as consensus carries it: `address@host:port`. It holds the address because a
 /// node must know a member's certificate before its market has heard of that member.

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
+use coppice_market::Proposal;
 use coppice_proof::{Digest, MachineName};
 use coppice_protocol::durable::is_machine_fault;
 use coppice_protocol::{Anchor, GenesisFile, Malformed, Promotion, Rollback};
@@ -16,6 +17,7 @@ use crate::machine::AnchorStore;
 use crate::{Config, NodeError};
 
 /// These take the place of the extension in the name of the anchor's file.
+const FOREWARNING: &str = "forewarning.toml";
 const OVERRULED: &str = "overruled";
 const PROMOTIONS: [&str; 2] = ["promotion.toml", "last-promotion.toml"];
 const ROLLBACK: &str = "rollback.toml";
@@ -27,6 +29,7 @@ pub(super) struct AnchorFile {
     saved: Mutex<Anchor>,
     overruled: Mutex<BTreeSet<Digest>>,
     promotions: Mutex<Vec<Promotion>>,
+    forewarning: Mutex<Option<Proposal>>,
     rollback: Option<Rollback>,
     workers: Mutex<BTreeSet<MachineName>>,
 }
@@ -44,6 +47,9 @@ impl AnchorFile {
         let promotions = PROMOTIONS.map(|name| read_beside(&path, name, Promotion::from_toml));
         let promotions = promotions.into_iter().filter_map(Result::transpose);
         let promotions = promotions.collect::<Result<Vec<_>, _>>()?.into();
+        let forewarning = read_beside(&path, FOREWARNING, |text| {
+            toml::from_str::<Proposal>(text).map_err(|error| Malformed::new(error.message()))
+        })?;
         let workers = read_workers(&path).into();
         let rollback = read_beside(&path, ROLLBACK, |text| {
             let rollback = Rollback::from_toml(text)?;
@@ -55,7 +61,16 @@ impl AnchorFile {
             Err(error) if error.kind() != ErrorKind::StorageFull => Err(failed(&path, error)),
             _ => {
                 let (seal, saved) = (SealFile::of(&path, &config.watermark_dir), anchor.into());
-                Ok(AnchorFile { path, seal, saved, overruled, promotions, rollback, workers })
+                Ok(AnchorFile {
+                    path,
+                    seal,
+                    saved,
+                    overruled,
+                    promotions,
+                    forewarning: forewarning.into(),
+                    rollback,
+                    workers,
+                })
             }
         }
     }
@@ -127,6 +142,18 @@ impl AnchorStore for AnchorFile {
             tokio::task::spawn_blocking(move || write(&path, &text)).await??;
         }
         *self.promotions.lock() = promotions.to_vec();
+        Ok(())
+    }
+
+    fn forewarning(&self) -> Option<Proposal> {
+        self.forewarning.lock().clone()
+    }
+
+    async fn save_forewarning(&self, growth: &Proposal) -> io::Result<()> {
+        let path = self.path.with_extension(FOREWARNING);
+        let text = toml::to_string(growth).map_err(io::Error::other)?;
+        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
+        *self.forewarning.lock() = Some(growth.clone());
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coppice_market::Stage::{Joint, Learning};
 use coppice_market::{Consent, RefusalCode};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::later_eras::Backups;
 use crate::network::Manner::{CutOff, Sound, Straggling};
@@ -29,6 +29,15 @@ impl Stage {
             self.start(node).await;
         }
         self.agree_by(signers, &FIVE).await;
+    }
+
+    async fn until_forewarned(&self) {
+        let saved = async {
+            while self.anchors[..3].iter().any(|it| it.forewarning().is_none()) {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        timeout(LONG_SILENCE, saved).await.expect("the founders are forewarned");
     }
 
     /// Node 0 returns only if the change `serial` needs it. Then two of the five are restored, out of the newcomers' reach.
@@ -79,6 +88,30 @@ async fn nor_do_they_if_it_can_show_them_an_earlier_change() {
     stage.complete_and_restore(2, backups).await;
 }
 
+/// Three grow to five, and node 0 is cut off before it has saved the promotion.
+async fn lose_one_as_the_change_goes_joint() -> (Stage, Backups) {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.agree_on_five(&[1, 2]).await;
+    stage.until_forewarned().await;
+    // Node 0 has no time to see the others beyond these backups, so it cannot prove them old.
+    let backups = stage.back_up_each(&[1, 2]);
+    let own = stage.back_up(0);
+    while stage.nodes.iter().all(|it| it.reads.local_membership().stage() != Some(Joint)) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    stage.swap_disks(0, Some(own)).await;
+    stage.behave(0, CutOff);
+    sleep(LONG_SILENCE).await;
+    assert_eq!(stage.anchors[0].saved().latest().serial, 0);
+    (stage, backups)
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_they_if_it_has_only_its_forewarning() {
+    let (mut stage, backups) = lose_one_as_the_change_goes_joint().await;
+    stage.complete_and_restore(1, backups).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn nor_do_they_if_it_left_as_the_change_went_joint() {
     let (mut stage, backups) = three_with_one_away().await;
@@ -90,8 +123,55 @@ async fn nor_do_they_if_it_left_as_the_change_went_joint() {
     }
     stage.behave(0, CutOff);
     sleep(LONG_SILENCE).await;
-    assert_eq!((stage.anchors[0].saved().latest().serial, stage_of(1)), (0, Some(Joint)));
+    assert_eq!((stage.anchors[0].saved().latest().serial, stage_of(1)), (0, None));
     stage.complete_and_restore(1, backups).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_growth_ends_though_a_member_dies_as_it_goes_joint_and_that_one_can_be_replaced() {
+    let (mut stage, _) = lose_one_as_the_change_goes_joint().await;
+    stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
+    stage.change_to(&[1, 2, 3], &[1, 2, 3, 4, 5]).await;
+}
+
+/// The founders have saved their forewarnings, the newcomers are cut off, and the power fails.
+async fn cut_power_once_forewarned() -> Stage {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.agree_on_five(&[1, 2]).await;
+    stage.until_forewarned().await;
+    stage.all_behave(&[3, 4], CutOff);
+    stage.cut_power(&[0, 1, 2]).await;
+    stage.assert_stopped(&[0, 1, 2]).await;
+    stage
+}
+
+#[tokio::test(start_paused = true)]
+async fn forewarned_members_start_with_no_operator_once_the_newcomers_answer() {
+    let mut stage = cut_power_once_forewarned().await;
+    stage.cut_power(&[3, 4]).await;
+    stage.until_anchored_at(1, &FIVE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forewarning_gives_way_to_the_operators_word_and_lapses_with_a_cancellation() {
+    let mut stage = cut_power_once_forewarned().await;
+    for founder in [0, 1] {
+        stage.anchors[founder].seal().await.unwrap();
+    }
+    stage.until_these_serve(&[0, 1, 2]).await;
+    stage.change_to(&[0, 1], &[0, 1, 2]).await;
+    stage.cut_power(&[0, 1, 2]).await;
+    stage.until_these_serve(&[0, 1, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_that_never_came_holds_up_no_start() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.start(3).await;
+    stage.agree_by(&[1, 2], &FIVE).await;
+    sleep(LONG_SILENCE).await;
+    stage.cut_power(&[0, 1, 2, 3]).await;
+    stage.until_these_serve(&[0, 1, 2]).await;
 }
 
 /// The dead founder's machine may be started again, and then answers for the founders' era.

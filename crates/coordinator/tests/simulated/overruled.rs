@@ -1,10 +1,15 @@
 //! Every disk is restored from before a change of members, the anchors are kept, and a rival change follows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use coppice_coordinator::machine::MemoryAnchors;
+use coppice_market::{Consent, RefusalCode};
+use coppice_proof::Address;
 use coppice_protocol::{Anchor, Promotion};
+use coppice_telemetry::Monitored;
 use coppice_testbed::eventually;
+use tokio::time::sleep;
 
 use crate::network::Manner::CutOff;
 use crate::stage::{Stage, key};
@@ -55,17 +60,33 @@ async fn a_member_that_lost_its_disk_before_its_anchor_gave_way_stops_nobody() {
     }
 }
 
-/// The second lost change could be the true successor of the rival, which these nodes have forgotten.
 #[tokio::test(start_paused = true)]
-async fn proof_of_an_overruled_change_stops_the_members_only_while_its_serial_is_unused() {
+async fn no_proof_of_an_overruled_change_stops_the_members() {
     let (stage, kept) = overrule(2).await;
-    let proof_after = |serial| Promotion::after(&kept.membership(), serial).unwrap();
-    stage.nodes[0].show_promotion(proof_after(0)).await;
+    for proof in Promotion::all_in(&kept.membership()) {
+        stage.nodes[0].show_promotion(proof).await;
+    }
     let payee = stage.pay_through(0, "payee").await;
     stage.assert_paid(&MEMBERS, payee).await;
+}
 
-    stage.nodes[0].show_promotion(proof_after(1)).await;
-    stage.assert_stopped(&[0]).await;
+/// Machines that were then restored would ignore its proof. They do heed that of another change.
+#[tokio::test(start_paused = true)]
+async fn an_overruled_change_is_not_made_again() {
+    let (mut stage, kept) = overrule(2).await;
+    let (signed_at, lease_time) = stage.nodes[0].inspect(|it, _| (it.now(), it.lease_time()));
+    let consent = Consent { proposal: kept.present().clone(), signed_at, lease_time };
+    let refusal = stage.nodes[0].writes.send(stage.sign(&key(0), consent)).await.unwrap_err();
+    assert!(refusal.is(RefusalCode::BadMembers), "{refusal}");
+
+    let ((disk, anchor), overruled) = (stage.back_up_machine(0), stage.anchors[0].overruled());
+    stage.change_to(&[0, 1, 2], &MEMBERS).await;
+    stage.all_behave(&MEMBERS, CutOff);
+    stage.anchors[0] = Arc::new(MemoryAnchors::new(anchor));
+    stage.anchors[0].save_overruled(&overruled).await.unwrap();
+    stage.swap_disks(0, Some(disk)).await;
+    stage.nodes[0].show_promotion(stage.promotion_after(1, 1)).await;
+    assert!(stage.nodes[0].readiness().is_err_and(|why| why.contains("change 2")));
 }
 
 /// Its anchor never had the lost change, so it has only the members' word that they have given that up.
@@ -92,19 +113,32 @@ async fn proof_of_an_overruled_change_stops_no_member_on_a_new_machine() {
     stage.assert_paid(&MEMBERS, payee).await;
 }
 
-// Known issue: with `--trust-disk` the boot gate still wants a majority of the anchor's members.
+/// A founder grows to three, which take a payment. Out of their reach, it is told to trust a disk from before that.
+async fn trust_a_founder_s_backup() -> (Stage, Address) {
+    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let backup = stage.back_up(0);
+    stage.change_to(&[0], &[0, 1, 2]).await;
+    let payee = stage.pay_through(0, "payee").await;
+    stage.all_behave(&[1, 2], CutOff);
+    stage.trusts_disks = true;
+    stage.swap_disks(0, Some(backup)).await;
+    sleep(Duration::from_secs(120)).await;
+    (stage, payee)
+}
+
+/// Two of three have lost their data, so the runbook has every member start with `--trust-disk`.
+#[tokio::test(start_paused = true)]
+async fn a_restored_founder_that_is_first_to_trust_its_disk_waits_for_the_last_copy() {
+    let (mut stage, payee) = trust_a_founder_s_backup().await;
+    stage.cut_power(&[2]).await;
+    stage.swap_disks(1, None).await;
+    stage.assert_paid(&[0, 1, 2], payee).await;
+}
+
+// Known issue: a limit, since the founder sees the same as in the run above, where it must wait. It takes a rollback.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the founder never serves")]
 async fn a_restored_founder_that_is_no_majority_of_its_anchor_serves_on_its_operator_s_word() {
-    let mut stage = Stage::new(1, 0, |_| {}).await;
-    let backups = stage.back_up_each(&[0]);
-    stage.change_to(&[0], &[0, 1]).await;
-    stage.nodes[1].stop().await;
-    stage.behave(1, CutOff);
-    stage.trusts_disks = true;
-    for (node, backup) in backups {
-        stage.swap_disks(node, Some(backup)).await;
-    }
-    tokio::time::sleep(std::time::Duration::from_secs(120)).await;
+    let (stage, _) = trust_a_founder_s_backup().await;
     assert!(stage.nodes[0].status().ready, "the founder never serves");
 }
