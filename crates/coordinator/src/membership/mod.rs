@@ -14,7 +14,7 @@
 //! proof of the [`later_era`], unless a majority has signed for a [`rollback`], or its own anchor has
 //! [`overruled`] that change. It may have to choose between [`branches`]. Where nobody may be there to
 //! show that proof, it waits for a [`seal`] on its anchor. And a network grows only once enough members are [`informed`],
-//! if only by a [`forewarning`].
+//! if only by a [`forewarning`]. A mover stops the machine that it has [`left_behind`].
 
 mod anchor;
 mod branches;
@@ -22,6 +22,7 @@ mod forewarning;
 mod informed;
 mod introduction;
 mod later_era;
+mod left_behind;
 mod overruled;
 mod readiness;
 mod retirement;
@@ -67,6 +68,8 @@ pub(crate) struct Reconfigurer {
     pub(crate) ready_for: Mutex<Option<u64>>,
     /// Held while the anchor is saved, so that no older one takes its place.
     pub(crate) saving_anchor: tokio::sync::Mutex<()>,
+    /// Set once this node's key has called from the place to which it has moved.
+    pub(crate) is_left_behind: tokio::sync::SetOnce<()>,
 }
 
 impl Reconfigurer {
@@ -85,6 +88,7 @@ impl Reconfigurer {
         tasks.spawn_urgent(self.clone().confirm_anchor());
         tasks.spawn_urgent(self.clone().introduce_self());
         tasks.spawn_urgent(self.clone().relay_promotion());
+        tasks.spawn_urgent(self.clone().call_places_left());
         tasks.spawn(self.clone().renew_anchor());
         tasks.spawn(self.clone().report_anchor());
         tasks.spawn(self.clone().learn_overruled());

@@ -30,6 +30,7 @@ mod introductions;
 mod last_report;
 mod later_eras;
 mod leavers;
+mod left_behind;
 mod lying_gateway;
 mod lying_holder;
 mod membership;

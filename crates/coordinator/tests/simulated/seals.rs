@@ -261,7 +261,7 @@ async fn bring_back_a_seal(has_watermark: bool) {
     stage.assert_stopped(&[0]).await;
 }
 
-// Known issue: the old machine of a sole member that has moved keeps its watermark and its seal, and serves if nobody calls it.
+// Known issue: a limit, since a mover's old machine that nobody can reach is, byte for byte, a network of one that was stopped for a backup.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "serves")]
 async fn the_machine_that_a_sole_founder_has_left_serves_nothing() {

@@ -275,6 +275,19 @@ impl Stage {
         self.nodes[number] = self.boot(number).await;
     }
 
+    /// Starts the key of a running node on a second machine. Peers still reach the first.
+    pub(crate) async fn boot_twin(
+        &mut self,
+        number: usize,
+        (disk, memory, anchor): (SimulatedDisk, SimulatedMemory, MemoryAnchors),
+    ) -> Arc<Node> {
+        (self.log_disks[number], self.memories[number]) = (disk, memory);
+        (self.anchors[number], self.disks[number]) = (Arc::new(anchor), MemoryDisk::default());
+        let twin = self.boot(number).await;
+        self.behave(number, Manner::Sound);
+        twin
+    }
+
     async fn boot(&mut self, number: usize) -> Arc<Node> {
         let key = key(number);
         let machine = Machine {
