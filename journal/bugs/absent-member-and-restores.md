@@ -35,7 +35,7 @@ An earlier fix stays. The seal names its own inode, so restored *files* need [an
 
 **Cost.** A bare majority can add only one member to three or five. Three grow to five only while all three serve.
 After one of three was replaced while it was dead, the network grows to four, and further only once another of them has a new key.
-If a needed member dies in the joint stage, which takes about a second, the network serves but the change waits until that key runs again.
+A needed member that died in the joint stage [froze the change](growth-waits-for-a-dead-member.md), so members now save a forewarning before that stage.
 
 **The fix's own bug.** An independent model, testing it, found that a leaver 120 ms away missed the end of the change, and so counted as uninformed: three healthy members could not grow to five. A change now waits up to 10 s for a running leaver's endorsement (`a_leaver_that_is_only_far_away_bars_no_growth`).
 

@@ -10,8 +10,16 @@
 
 **Cost.** A node that is down is also dialled at its old places.
 
-**What remains.** If that machine is cut off too, or its key still answers at the new place, nobody calls it, and it serves. It was stopped when its files were read, so nothing on it differs from a network of one that
+**With no fault at all.** While the key answered at its new place, nobody called the old one. So the mover now calls each place that it had as the only member, once a second (`coordinator/membership/left_behind.rs`).
+A sole member that gets such a call from another process with its own key, and with an anchor as recent, exits. The mover dials for good, which is the cost.
+
+| other option | verdict |
+|---|---|
+| The old machine breaks its seal when it sees the consent | Not built. It may be stopped before the consent. And it cannot tell a move from a mistyped card, after which it must restart with no person |
+| The mover sends an introduction | Not built. An old machine that saw the consent has the same anchor. One that did not would catch up, and supersede the mover |
+
+**What remains.** If that machine is cut off, or is back at another address, nobody reaches it, and it serves. It was stopped when its files were read, so nothing on it differs from a network of one that
 was stopped for a backup. That one must restart with no person. So the old machine's data must be deleted after a move.
 
-**Test.** `the_old_place_is_kept_behind_the_new_one_and_is_first_after_a_move_back`. It used to demand that the place be given up.
+**Test.** `the_old_place_is_kept_behind_the_new_one_and_is_first_after_a_move_back`. It used to demand that the place be given up. `simulated/left_behind.rs` has the mover's call.
 `the_machine_that_a_sole_founder_has_left_serves_nothing` shows what remains, and is expected to fail.

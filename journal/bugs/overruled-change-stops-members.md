@@ -21,8 +21,8 @@ change in its anchor, and shows it. The others had dropped that change on purpos
 **Later newcomers.** An independent model, reading the code, noted that a node whose anchor never had the lost change still stopped at its proof. In each era a node now asks the members what they have overruled.
 It saves what a majority names, of the present era or the one before. That costs one call to each member at each start and change.
 
-**What still needs a rollback.** Any node stops at the bare proof of a second lost change,
-until that serial is used: the same change could be made again, with the same digest and signatures. Members that had done so and been restored would hold the same bytes, and must stop.
+**A second lost change.** At first its proof still stopped any node, until its serial was used: the same change could be made again, with the same digest and signatures, and members that had done so and been restored must stop.
+Now it cannot be made again. Gateways refuse a consent to it, and no node gets ready for it. So its proof is ignored. The cost is that operators who want just that change must make another first.
 
-**Tests.** `a_member_that_lost_its_disk_before_its_anchor_gave_way_stops_nobody`, `proof_of_an_overruled_change_stops_the_members_only_while_its_serial_is_unused`,
+**Tests.** `a_member_that_lost_its_disk_before_its_anchor_gave_way_stops_nobody`, `no_proof_of_an_overruled_change_stops_the_members`, `an_overruled_change_is_not_made_again`,
 `proof_of_an_overruled_change_stops_no_later_newcomer`, `proof_of_an_overruled_change_stops_no_member_on_a_new_machine`
