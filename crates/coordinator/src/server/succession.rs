@@ -8,7 +8,7 @@ use std::future::pending;
 use std::path::Path;
 use std::time::Duration;
 
-use coppice_market::{Proposal, VERSION};
+use coppice_market::{FIRST_VERSION, Proposal, VERSION};
 use coppice_protocol::{Anchor, GenesisFile};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -87,6 +87,9 @@ impl Succession {
         data_dir::take_over(data_dir, node).map_err(NodeError::DataDirectory)?;
         if self.has_own_snapshot {
             handover_file::remove(data_dir).map_err(NodeError::DataDirectory)?;
+        } else if !can_replay_from_the_start(node) {
+            node.core.replica.until_ready_is(true).await;
+            _ = node.core.log.consensus.drop_log().await;
         }
         pending().await
     }
@@ -116,6 +119,13 @@ async fn cannot_fork(node: &Node, change: &Proposal) -> bool {
     let is_anchored =
         trusted.present().serial >= change.serial && node.core.anchor.save(&trusted).await.is_ok();
     is_anchored || node.is_past_gate()
+}
+
+/// Whether a wiped member could apply the log's first entries. Release 0.1.1 rejects an anchor that has a rollback.
+fn can_replay_from_the_start(node: &Node) -> bool {
+    let chain = node.core.anchor.saved().membership();
+    node.genesis().rules_version(&chain.eras[0].agreement.proposal) > FIRST_VERSION
+        || !chain.was_rolled_back_after(0)
 }
 
 /// A snapshot that cannot be read is dealt with when the log is opened.
