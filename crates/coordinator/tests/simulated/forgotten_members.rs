@@ -307,7 +307,7 @@ async fn a_node_with_no_proof_of_a_rollback_keeps_no_client_waiting_that_has_acc
     assert_eq!(client.agreed_membership().await.unwrap().present().serial, skip);
 }
 
-// Known issue: a node from an era that was rolled back, with no proof of that, keeps clients waiting that never gave that era up.
+// Known issue: a limit, since a client that never gave that era up sees the same when removed keys sign a rollback.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the members are in dispute")]
 async fn a_node_with_no_proof_of_a_rollback_keeps_no_new_client_waiting() {
