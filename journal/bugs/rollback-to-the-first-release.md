@@ -1,4 +1,4 @@
-# After a rollback to 0.1, a consent failed falsely, and a wiped node exits (open)
+# After a rollback to 0.1, a consent failed falsely, and a wiped node exited
 
 **Found by** an independent model, testing restores.
 
@@ -12,6 +12,11 @@ The wiped node is sent the log of 0.1, which the members keep for about a minute
 
 **Tried first.** To look in the later release, which ran the earlier as a child. [That child outlived its parent](upgrade-child-outlives-its-command.md).
 
-**Open.** The wiped node must be started again by hand. No fix has been tried. The members could drop the log up to a switch at once, so that no node with a later anchor ever falls back.
+**Fix,** of the second. On a network that 0.1 founded, a node whose anchor has a rollback takes a snapshot as soon as it serves after the switch, and drops its log (`coordinator/server/succession.rs`).
+So a wiped node is sent that snapshot, and does not fall back.
 
-**Test.** Only the case `rollback_to_first_release`, which is expected to fail for the second part.
+**Cost.** On such a network a member that is behind at the switch takes a snapshot too. Other networks keep their logs as before.
+
+**What remains.** Release 0.2.1 does not do this, so a node that is wiped in the minute after the first switch must still be started again.
+
+**Test.** Only the case `rollback_to_first_release`.
