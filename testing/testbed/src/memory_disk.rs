@@ -48,6 +48,8 @@ pub struct Platter {
     pub fails_to_read: bool,
     /// The same for one segment.
     pub unreadable_segment: Option<SegmentId>,
+    /// The same for the reads that begin at one offset of a segment.
+    pub unreadable_place: Option<(SegmentId, u64)>,
     /// See [`Capacity::share`].
     pub share: Option<u64>,
     /// Every read of the table fails, though nothing is damaged.
@@ -270,6 +272,7 @@ impl Segments for MemoryDisk {
         }
         let mut disk = self.0.lock();
         break_if(disk.fails_to_read || disk.unreadable_segment == Some(segment))?;
+        break_if(disk.unreadable_place == Some((segment, range.start)))?;
         disk.bytes_read += range.end - range.start;
         let segment = disk.segments.get(&segment).ok_or(io::ErrorKind::NotFound)?;
         let bytes = segment.bytes.get(range.start as usize..range.end as usize);

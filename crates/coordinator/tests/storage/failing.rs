@@ -87,3 +87,27 @@ async fn a_segment_of_another_version_stops_the_start_and_is_left_untouched() {
     assert!(world.try_start_on(0, disk).await.unwrap_err().is_unknown_format());
     assert_eq!(world.blob_bytes(0), 48);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_read_at_the_start_gives_up_no_sound_copy_for_a_rotten_one() {
+    for fails_wholly in [false, true] {
+        let (mut world, data) = (World::of(1).await, noise(0, 300));
+        let blob = world.vet(&[0], &data).await;
+        world.need(&[blob]);
+        let length = world.blob_bytes(0) as u64;
+        world.disks[0].with(|disk| disk.flip(200));
+        world.restart(0).await;
+        world.vet(&[0], &noise(1, 300)).await;
+        world.vet(&[0], &data).await;
+
+        world.disks[0].with(|disk| match fails_wholly {
+            true => disk.unreadable_segment = Some(SegmentId(1)),
+            false => disk.unreadable_place = Some((SegmentId(1), length)),
+        });
+        world.leave_service();
+        world.restart(0).await;
+        world.disks[0].with(|it| (it.unreadable_segment, it.unreadable_place) = (None, None));
+        wait(30).await;
+        assert_eq!(world.node(0).read(blob).await, Ok(data), "{fails_wholly}");
+    }
+}

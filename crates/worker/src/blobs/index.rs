@@ -107,15 +107,16 @@ impl Index {
         self.next_segment = self.next_segment.max(segment.0 + 1);
     }
 
-    /// Takes in the `blobs` of a segment that was passed over, but for those that have been fetched again.
-    pub(super) fn inherit_late(&mut self, segment: SegmentId, blobs: Vec<(Digest, Place)>) {
+    /// Takes in these `blobs` of a segment that was passed over. A copy that has been saved or read meanwhile stays.
+    pub(super) fn inherit_late(&mut self, segment: SegmentId, blobs: BTreeMap<Digest, Place>) {
         let length = self.unread.remove(&segment).expect("it was passed over");
         self.inherit_segment(segment, length);
         let (keep_until, is_inherited) = (self.swept_at + LATE_SLACK, !self.is_released);
         for (digest, place) in blobs {
-            if self.place(&digest).is_none_or(|known| known.segment == segment) {
-                *self.locate(digest, place) =
-                    Entry { place, keep_until, is_inherited, is_verified: false };
+            if self.entries.get(&digest).is_none_or(|known| !known.is_verified) {
+                let entry = self.locate(digest, place);
+                entry.keep_until = entry.keep_until.max(keep_until);
+                entry.is_inherited |= is_inherited;
             }
         }
     }

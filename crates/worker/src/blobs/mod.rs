@@ -145,7 +145,11 @@ impl Blobs {
         for (segment, length) in unread {
             if self.disk.list().await.is_ok_and(|all| all.iter().all(|it| it.0 != segment)) {
                 self.index.lock().unread.remove(&segment);
-            } else if let Some(blobs) = reader::take_up(&*self.disk, segment, length).await? {
+            } else if let Some(blobs) = reader::take_up(&*self.disk, segment, length).await?
+                && let Some(blobs) =
+                    reader::choose_copies(&*self.disk, blobs, |it| self.index.lock().place(it))
+                        .await
+            {
                 self.index.lock().inherit_late(segment, blobs);
             }
         }

@@ -1,10 +1,10 @@
 //! Reading segments: a checked range of one blob, and the index of them all at start-up.
 
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, StorageFull};
-use std::{io, ops::Range};
+use std::{collections::BTreeMap, io, ops::Range};
 
 use bytes::{Buf, Bytes};
-use coppice_disk::{Trouble, unknown_format};
+use coppice_disk::{Trouble, is_damage, unknown_format};
 use coppice_proof::Digest;
 use futures::{StreamExt, stream};
 
@@ -66,27 +66,56 @@ pub(super) async fn recover(disk: &dyn Segments) -> Result<Index, DiskFailure> {
             .buffered(SEGMENTS_SCANNED_AT_ONCE);
 
     let mut index = Index::default();
-    let mut copies = Vec::new();
+    let mut scanned = Vec::new();
     while let Some((segment, length, blobs)) = scans.next().await {
-        let Some(blobs) = blobs? else {
-            index.pass_over(segment, length);
-            continue;
-        };
-        index.inherit_segment(segment, length);
-        for (digest, place) in blobs {
-            match index.place(&digest) {
-                None => index.inherit(digest, place),
-                Some(_) => copies.push((digest, place)),
-            }
-        }
+        scanned.push((segment, length, blobs?));
     }
-    // A second copy is a repair of a rotten first one, or a torn move of a sound one.
-    for (digest, place) in copies {
-        if read(disk, digest, place, &(0..place.length as usize)).await.is_ok() {
-            index.inherit(digest, place);
+    for (segment, length, blobs) in scanned {
+        if let Some(blobs) = blobs
+            && let Some(blobs) = choose_copies(disk, blobs, |digest| index.place(digest)).await
+        {
+            index.inherit_segment(segment, length);
+            blobs.into_iter().for_each(|(digest, place)| index.inherit(digest, place));
+        } else {
+            index.pass_over(segment, length);
         }
     }
     Ok(index)
+}
+
+/// Those of a segment's `blobs` that the index should name, in the place of any copies that are `known`.
+///
+/// A second copy is a repair of a rotten first one, or a torn move of a sound one. A copy is given up only
+/// if it is damaged, or the other has been read. If neither can be read, the segment must wait.
+pub(super) async fn choose_copies(
+    disk: &dyn Segments,
+    blobs: Vec<(Digest, Place)>,
+    known: impl Fn(&Digest) -> Option<Place>,
+) -> Option<BTreeMap<Digest, Place>> {
+    let mut chosen = BTreeMap::new();
+    for (digest, place) in blobs {
+        let mut best = place;
+        if let Some(rival) = chosen.get(&digest).copied().or_else(|| known(&digest)) {
+            let (first, second) = (place.min(rival), place.max(rival));
+            let is_second = match is_sound(disk, digest, second).await {
+                Some(is_sound) => is_sound,
+                None => !is_sound(disk, digest, first).await?,
+            };
+            best = if is_second { second } else { first };
+        }
+        if best == place {
+            chosen.insert(digest, place);
+        }
+    }
+    Some(chosen)
+}
+
+/// Nothing, if the disk fails to read the copy.
+async fn is_sound(disk: &dyn Segments, digest: Digest, place: Place) -> Option<bool> {
+    match read(disk, digest, place, &(0..place.length as usize)).await {
+        Ok(_) => Some(true),
+        Err(error) => is_damage(&error).then_some(false),
+    }
 }
 
 /// Makes a segment of an earlier run durable, and lists its blobs. Gives nothing if the disk fails to read it.
