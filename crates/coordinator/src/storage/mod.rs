@@ -244,10 +244,16 @@ impl Storage {
     }
 
     /// Leaves history up to the entry at `index`, whose time is `now` and whose [head](Self::head) is
-    /// `head`, to repair: the market's state has come from a snapshot, or the disk has no space. Call
-    /// it before anyone can see that state, whether the snapshot is this node's own or a peer's.
+    /// `head`, to repair, since the market's state has come from a snapshot. Call it before anyone can
+    /// see that state, whether the snapshot is this node's own or a peer's.
     pub fn skip_to(&self, index: u64, now: LeaseTime, head: Link) {
-        self.history.skip(index + 1, head);
+        self.history.take_up(index + 1, head);
+        self.lose_track(now);
+    }
+
+    /// Takes the place of [`Self::record`] while the disk has no space, and leaves the chapter to repair.
+    pub fn leave_out(&self, index: u64, now: LeaseTime, chapter: Chapter) {
+        self.history.skip(index + 1, self.head().after(index, chapter));
         self.lose_track(now);
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use coppice_proof::JobId;
 use coppice_testbed::MemoryDisk;
+use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::custody::staffed;
@@ -103,9 +104,7 @@ async fn a_member_leaves_once_its_absent_worker_is_revoked_or_is_back_with_an_em
     }
 }
 
-// Known issue: a leaver that is silent for a minute counts as dead. See `journal/bugs/leaver-with-an-absent-worker.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has taken the last copy with it")]
 async fn no_member_leaves_in_a_pause_while_its_absent_worker_may_have_the_only_copy() {
     let (mut stage, root, _) = with_absent_workers().await;
     replace_in_vain(&mut stage).await;
@@ -115,4 +114,39 @@ async fn no_member_leaves_in_a_pause_while_its_absent_worker_may_have_the_only_c
     sleep(40 * SECOND).await;
     let is_kept = !has_left(&stage) || stage.nodes[3].reads.inputs(root).await.is_ok();
     assert!(is_kept, "it has taken the last copy with it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leaver_that_dies_with_the_last_copy_leaves_once_the_others_agree_again() {
+    let (stage, ..) = with_absent_workers().await;
+    sleep(90 * SECOND).await;
+    stage.agree_by(&[1, 2], &[1, 2]).await;
+    sleep(10 * SECOND).await;
+    stage.behave(0, Manner::Vanished);
+    sleep(200 * SECOND).await;
+    assert!(!has_left(&stage), "it has left");
+
+    stage.agree_by(&[1, 2], &[0, 1, 2]).await;
+    sleep(10 * SECOND).await;
+    stage.agree_by(&[1, 2], &[1, 2]).await;
+    sleep(40 * SECOND).await;
+    assert_eq!(stage.nodes[1].reads.local_membership().present().members.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_write_off_a_member_leaves_though_one_that_stays_is_down() {
+    let stage = Stage::new(5, 1, |_| {}).await;
+    let hosts = join_all((0..5).map(|node| stage.add_worker(node, "oak"))).await;
+    sleep(5 * SECOND).await;
+    let (prover, leaves) = stage.lease_leaves("prover").await;
+    for held in &leaves {
+        assert!(has_won(&stage.deliver_at(&hosts[0], &prover, held.lease, proof_for(held)).await));
+    }
+    drop(hosts);
+    sleep(90 * SECOND).await;
+    stage.nodes[0].workers().give_up_on("oak".parse().unwrap()).await;
+    stage.behave(4, Manner::Vanished);
+    stage.agree_by(&[1, 2, 3], &[1, 2, 3, 4]).await;
+    sleep(120 * SECOND).await;
+    assert!(has_left(&stage));
 }

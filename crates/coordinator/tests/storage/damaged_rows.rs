@@ -114,7 +114,7 @@ async fn the_last_page_before_a_gap_is_checked_without_any_peer() {
     commit_payments(&mut world, 4..8);
     world.set_conduct(&[1, 2], Conduct::Unreachable);
     world.start(0).await;
-    world.install_snapshot(0);
+    world.replay_without_space(0);
     assert_eq!(world.node(0).ledger(2, None, 1).await, Ok(vec![payment(2)]));
     world.disks[0].with(|disk| disk.flip_in_cached_rows(address(2).as_bytes()));
     assert!(world.node(0).ledger(2, None, 1).await.is_err());

@@ -95,7 +95,8 @@ async fn a_node_alone_with_gaps_answers_only_what_they_cannot_affect() {
     assert_eq!(node.health().missing_chapters, 80);
     assert!(!node.health().is_whole());
 
-    assert_eq!(node.ledger(0, None, 10).await, payments(0..10));
+    // Nothing shows that what it had before a snapshot is this log's history.
+    assert_eq!(node.ledger(0, None, 10).await, Err(Unavailable::History));
     assert_eq!(node.ledger(170, None, 100).await, payments(170..200));
     assert_eq!(node.ledger(200, None, 100).await, payments([]));
     assert_eq!(node.ledger(30, None, 20).await, Err(Unavailable::History));

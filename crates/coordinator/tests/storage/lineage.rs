@@ -4,7 +4,7 @@ use coppice_market::{Amount, Entry, Event};
 use coppice_testbed::MemoryDisk;
 
 use crate::story::{commit_payments, payment};
-use crate::world::{World, wait};
+use crate::world::{World, address, wait};
 
 /// Restores every node from a backup, and commits so many other payments from the serial `from`.
 /// The `returners` then get back their disks of the dead history, and must come to list the true ledger.
@@ -60,4 +60,30 @@ async fn history_that_was_given_up_is_fetched_again_though_another_node_has_it_t
         commit_payments(&mut world, 20..60);
         check_return(&mut world, backup, (20, count), returners).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_stretch_with_no_page_between_two_gaps_hides_no_entry() {
+    let mut world = World::of(3).await;
+    commit_payments(&mut world, 0..20);
+    let (entries, backups) = back_up(&world).await;
+    for node in 1..3 {
+        world.cut_power(node).await;
+    }
+    world.wipe(0).await;
+    (0..10).for_each(|_| world.commit(Vec::new()));
+    world.node(0).flush().await.unwrap();
+    world.cut_power(0).await;
+
+    world.roll_back(entries);
+    for node in [1, 2] {
+        world.disks[node] = backups[node].clone();
+        world.restart(node).await;
+    }
+    commit_payments(&mut world, 20..60);
+    world.start(0).await;
+    world.install_snapshot(0);
+    world.until_whole(0).await;
+    let own = (1..60).step_by(3).map(payment).collect();
+    assert_eq!(world.node(0).ledger(0, Some(address(1)), 100).await, Ok(own));
 }

@@ -52,9 +52,13 @@ const START: State = State(Digest::ZERO);
 
 impl Batch {
     pub(crate) fn prove(sequence: u64) -> Self {
+        Self::prove_from(sequence, sequence)
+    }
+
+    /// Its transactions differ with `seed`.
+    pub(crate) fn prove_from(sequence: u64, seed: u64) -> Self {
         let id = BatchId::new("kestrel".parse().expect("a name"), Sequence(sequence));
-        let transactions =
-            Transactions::new((0..40).map(|number| noise(sequence * 40 + number, 150)));
+        let transactions = Transactions::new((0..40).map(|number| noise(seed * 40 + number, 150)));
         let transactions = transactions.expect("there are some");
         let settings =
             StandInSettings { proof_bytes: 20_000, ..StandInSettings::new(Work(1), Work(1)) };

@@ -44,6 +44,7 @@ pub(crate) enum Conduct {
     Trickles,
 }
 
+pub(crate) type Log = Vec<(LeaseTime, Vec<Event>)>;
 type Network = Arc<Mutex<BTreeMap<Address, (Arc<Storage>, Conduct)>>>;
 
 pub(crate) struct World {
@@ -54,7 +55,7 @@ pub(crate) struct World {
     pub(crate) systems: Systems,
     network: Network,
     upkeeps: BTreeMap<usize, JoinHandle<DiskFailure>>,
-    log: Vec<(LeaseTime, Vec<Event>)>,
+    pub(crate) log: Log,
     /// Nothing while the nodes are out of service.
     needed: Arc<Mutex<Option<Vec<Blob>>>>,
     began: Instant,
@@ -144,6 +145,13 @@ impl World {
         let head = (0..self.log.len()).fold(Head::default(), after);
         let last = self.log.len().saturating_sub(1) as u64;
         self.node(node).skip_to(last, time_since(self.began), head);
+    }
+
+    /// Applies the whole log, and leaves to repair what the node's history lacks of it.
+    pub(crate) fn replay_without_space(&self, node: usize) {
+        for (index, (time, _)) in self.log.iter().enumerate() {
+            self.node(node).leave_out(index as u64, *time, self.chapter(index));
+        }
     }
 
     pub(crate) async fn failure(&mut self, node: usize) -> String {

@@ -64,7 +64,7 @@ impl Census {
 }
 
 impl Storage {
-    /// Names the members that the others have agreed to remove, and that have long been silent. No
+    /// Names the members that have long been silent, and that the others have since agreed to remove. No
     /// census waits for them, or a dead member could never be replaced.
     pub fn note_dead_leavers(&self, members: BTreeSet<Address>) {
         self.losses.lock().dead_leavers = members;
@@ -72,7 +72,12 @@ impl Storage {
 
     /// Whether the `leavers` would take nothing with them that this node has written off. A write-off may
     /// rest on a worker that is only away, since it deletes nothing. A change of members cannot be undone.
-    pub(crate) async fn can_do_without(&self, leavers: BTreeSet<Address>) -> bool {
+    /// A member that stays takes nothing away, so it is not waited for if it is among the `silent`.
+    pub(crate) async fn can_do_without(
+        &self,
+        leavers: BTreeSet<Address>,
+        silent: &BTreeSet<Address>,
+    ) -> bool {
         let (blobs, keepsakes, leavers) = {
             let losses = self.losses.lock();
             (Vec::from_iter(losses.blobs()), losses.keepsakes(), &leavers - &losses.dead_leavers)
@@ -83,7 +88,7 @@ impl Storage {
         for leaver in leavers {
             let answer = timeout(PATIENCE, self.peers.ask::<()>(leaver, &Request::AwaitsNoWorker));
             if answer.await != Ok(Some(())) {
-                tracing::warn!(%leaver, "the change of members waits for a worker that may have the only copy of a blob; mend that worker, or revoke it to give the blob up");
+                tracing::warn!(%leaver, "the change of members waits for a worker that may have the only copy of a blob; mend that worker, or revoke it to give the blob up; if its coordinator has died, cancel the change and agree to it again");
                 sleep(PATIENCE).await;
                 return false;
             }
@@ -91,15 +96,28 @@ impl Storage {
         // In this order, a worker that has just come back is not missed.
         let is_lost = |keepsake| async move {
             let Ok(proved) = self.origin(keepsake).await else { return false };
-            self.census(keepsake, proved.as_ref()).await.shows_loss()
+            self.census_without(silent, keepsake, proved.as_ref()).await.shows_loss()
         };
         let censuses = stream::iter(keepsakes).map(is_lost).buffer_unordered(OBTAINED_AT_ONCE);
-        self.are_somewhere(&blobs).await.iter().all(|it| *it == Ok(false))
+        self.are_somewhere(silent, &blobs).await.iter().all(|it| *it == Ok(false))
             && censuses.all(ready).await
     }
 
     /// A final proof comes with what its batch had `proved`.
     pub(super) async fn census(&self, keepsake: Keepsake, proved: Option<&ProvedBatch>) -> Census {
+        self.census_without(&self.dead_leavers(), keepsake, proved).await
+    }
+
+    pub(super) fn dead_leavers(&self) -> BTreeSet<Address> {
+        self.losses.lock().dead_leavers.clone()
+    }
+
+    async fn census_without(
+        &self,
+        excused: &BTreeSet<Address>,
+        keepsake: Keepsake,
+        proved: Option<&ProvedBatch>,
+    ) -> Census {
         let (whole, parts) = match (keepsake, proved) {
             (Keepsake::Forgery(proof), _) => (Some(proof), Vec::new()),
             (_, proved) => (
@@ -109,7 +127,7 @@ impl Storage {
         };
         let blobs = Vec::from_iter(parts.iter().copied().chain(whole));
         let Findings { copies, is_somewhere, is_complete } =
-            self.canvass(Some(keepsake), &blobs).await;
+            self.canvass(excused, Some(keepsake), &blobs).await;
         let (of_parts, of_whole) = is_somewhere.split_at(parts.len());
         // Of a final proof whose system is unknown here, nothing can be said.
         let is_complete = is_complete && !blobs.is_empty();
@@ -117,21 +135,31 @@ impl Storage {
         Census { copies, has_makings: has_parts || of_whole == [true], is_complete }
     }
 
-    /// For each of `blobs`, whether any member has it.
-    pub(super) async fn are_somewhere(&self, blobs: &[Blob]) -> Vec<Result<bool, Unknown>> {
+    /// For each of `blobs`, whether any member has it. The `excused` are not asked.
+    pub(super) async fn are_somewhere(
+        &self,
+        excused: &BTreeSet<Address>,
+        blobs: &[Blob],
+    ) -> Vec<Result<bool, Unknown>> {
         let mut answers = Vec::new();
         for blobs in blobs.chunks(MAX_PREFIXES) {
-            let Findings { is_somewhere, is_complete, .. } = self.canvass(None, blobs).await;
+            let Findings { is_somewhere, is_complete, .. } =
+                self.canvass(excused, None, blobs).await;
             let answer = |is_had: bool| (is_had || is_complete).then_some(is_had).ok_or(Unknown);
             answers.extend(is_somewhere.into_iter().map(answer));
         }
         answers
     }
 
-    async fn canvass(&self, keepsake: Option<Keepsake>, blobs: &[Blob]) -> Findings {
+    async fn canvass(
+        &self,
+        excused: &BTreeSet<Address>,
+        keepsake: Option<Keepsake>,
+        blobs: &[Blob],
+    ) -> Findings {
         // A market that is out of date may name other members.
         let (is_current, mut peers) = (self.has_caught_up(), self.peers.all());
-        peers.retain(|peer| !self.losses.lock().dead_leavers.contains(peer));
+        peers.retain(|peer| !excused.contains(peer));
         let request = &Request::Trace(keepsake, blobs.to_vec());
         let ask = |peer| timeout(PATIENCE, self.peers.ask::<Trace>(peer, request));
         let (own, others) =

@@ -71,11 +71,10 @@ impl Losses {
         self.written_off.values().flatten()
     }
 
-    pub(super) fn note_found(&mut self, keepsake: Keepsake) {
+    /// Says whether it was written off.
+    pub(super) fn note_found(&mut self, keepsake: Keepsake) -> bool {
         self.suspected.remove(&keepsake);
-        if self.written_off.remove(&keepsake).is_some() {
-            tracing::info!(%keepsake, "a proof that was lost has turned up");
-        }
+        self.written_off.remove(&keepsake).is_some()
     }
 }
 
@@ -153,7 +152,7 @@ impl Storage {
             let (mut suspects, missing) = (self.unobtainable(), self.missing_blobs());
             suspects.extend(self.losses.lock().blobs.keys());
             let suspects = Vec::from_iter(&suspects & &missing);
-            let answers = self.are_somewhere(&suspects).await;
+            let answers = self.are_somewhere(&self.dead_leavers(), &suspects).await;
             let blobs = &mut self.losses.lock().blobs;
             let still_absent = |(blob, is_somewhere)| {
                 let absence = match (is_somewhere, blobs.get(&blob).copied()) {
@@ -174,7 +173,9 @@ impl Storage {
     pub(in crate::storage) async fn search_for_lost(&self) -> Result<(), Stopped> {
         let if_found = async |keepsake: Keepsake| {
             let proved = self.origin(keepsake).await.ok()?;
-            self.census(keepsake, proved.as_ref()).await.has_found_it().then_some(keepsake)
+            let is_found = self.salvage(keepsake, proved.as_ref()).await.is_some()
+                || self.census(keepsake, proved.as_ref()).await.has_found_it();
+            is_found.then_some(keepsake)
         };
         loop {
             sleep(SEARCH_PAUSE).await;

@@ -49,7 +49,13 @@ pub(super) struct Pin {
 impl Storage {
     /// A batch's final proof, if the batch is final. It is assembled now if it has not been yet.
     pub async fn final_proof(&self, batch: BatchId) -> Result<Option<Bytes>, Unavailable> {
-        self.serve(Keepsake::FinalProof(batch)).await
+        let proof = self.serve(Keepsake::FinalProof(batch));
+        if !self.doubt().await?.is_of_final_proofs {
+            return proof.await;
+        }
+        let Some((proved, _)) = self.finality(batch).await? else { return Ok(None) };
+        let proof = proof.await?.filter(|proof| self.is_final_proof_of(&proved, proof));
+        proof.map(Some).ok_or(Unavailable::History)
     }
 
     /// The bytes that a slash's evidence names as forged.
@@ -117,23 +123,17 @@ impl Storage {
         let (held, enough) = (self.hold(keepsakes).await?, self.peers.short_of_majority());
         let holders = self.poll(&held, enough).await;
         let safe = held.into_iter().zip(holders).filter(|(_, holders)| *holders >= enough);
-        let mut to_settle = Vec::new();
-        for (keepsake, _) in Vec::from_iter(safe) {
-            let was_lost = self.losses.lock().is_written_off(keepsake);
-            match &self.cold {
-                // A volume is made again from the peers' pages, and a sole node has none.
-                Some(cold) if was_lost && enough > 0 && !cold.make_good(keepsake).await => {}
-                _ => to_settle.push(keepsake),
-            }
-        }
-        let released = self.settle(to_settle).await?;
+        let released = self.settle(safe.map(|(keepsake, _)| keepsake).collect()).await?;
         for keepsake in &released {
             // Under the lock, or a sweep in between would find no reason to keep the blobs.
             let mut pins = self.pins.lock();
             if let Some(pin) = pins.remove(keepsake) {
                 self.workers.keep(&pin.blobs, pin.since + self.settings.retention);
             }
-            self.losses.lock().note_found(*keepsake);
+            if self.losses.lock().note_found(*keepsake) {
+                tracing::info!(%keepsake, "a proof that was lost has turned up");
+                self.cold.iter().for_each(|cold| cold.note_latecomer(*keepsake));
+            }
         }
         Ok(released.len())
     }

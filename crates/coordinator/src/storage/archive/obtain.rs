@@ -21,8 +21,15 @@ impl Storage {
             return Ok(Some(bytes));
         }
         let made = match keepsake {
-            Keepsake::FinalProof(batch) => self.make_final_proof(batch).await?,
-            Keepsake::Forgery(proof) => Some(self.find_named(keepsake, proof).await?),
+            Keepsake::FinalProof(batch) => self.make_final_proof(batch).await,
+            Keepsake::Forgery(proof) => self.find_named(keepsake, proof).await.map(Some),
+        };
+        let made = match made {
+            Err(failure @ Unavailable::Blob(_)) if self.cold.is_some() => {
+                let proved = self.origin(keepsake).await?;
+                Some(self.salvage(keepsake, proved.as_ref()).await.ok_or(failure)?)
+            }
+            made => made?,
         };
         if let Some(bytes) = &made {
             self.shelve(keepsake, bytes.clone()).await?;
@@ -101,6 +108,14 @@ impl Storage {
     /// The length of a batch's final proof, which sets the timeout for a peer to send it.
     pub(in crate::storage) fn final_proof_bytes(&self, proved: &ProvedBatch) -> u64 {
         self.parts_of(proved).into_iter().map(|(blob, prefix)| blob.size.min(prefix as u64)).sum()
+    }
+
+    /// Whether history shows that `copy` is the final proof of what was `proved`.
+    pub(in crate::storage) fn is_final_proof_of(&self, proved: &ProvedBatch, copy: &[u8]) -> bool {
+        match (proved.final_proof, self.systems().get(proved.profile.system)) {
+            (Some(named), _) => Blob::of(copy) == named,
+            (None, system) => system.is_ok_and(|system| is_made_of(copy, proved, &**system)),
+        }
     }
 
     /// A peer's copy of a final proof. The batch's data may be gone, and with it the means to check it

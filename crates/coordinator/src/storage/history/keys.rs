@@ -75,6 +75,8 @@ pub(in crate::storage) enum Key {
     Stocktaking,
     /// The digest of the history store's place, if all that the catalog names was seen there, and is not in doubt.
     Inventoried,
+    /// The edges that [the chain has yet to vouch for](super::lineage), if there are any.
+    Unchecked,
 }
 
 impl Key {

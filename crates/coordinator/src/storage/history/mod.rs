@@ -20,6 +20,7 @@ mod checked;
 mod cold;
 mod copies;
 mod coverage;
+mod doubts;
 #[cfg(test)]
 mod golden;
 mod keys;
@@ -47,6 +48,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 
+use self::doubts::Doubts;
 pub(crate) use self::recall::missing_from_history;
 pub(crate) use self::unindexed::UnindexedSlashes;
 use self::writer::{Eviction, Step, Writer};
@@ -73,8 +75,7 @@ pub(super) struct History {
     /// Starting afresh takes this exclusively, so that no view outlives the rows it speaks for.
     replacement: RwLock<()>,
     is_damaged: Arc<AtomicBool>,
-    /// Whether it has been [disowned](lineage) since the history store last gave up its catalog.
-    is_disowned: AtomicBool,
+    doubts: Arc<Mutex<Doubts>>,
     /// How many evictions have been queued. One waits for no view, since a client's stalled stream may
     /// hold that for long. A view that an eviction [has overtaken](View::is_overtaken) allows for it.
     evictions: Mutex<u64>,
@@ -101,8 +102,9 @@ impl History {
     pub(super) fn new(table: Arc<dyn Table>) -> (Self, Writer) {
         let (steps, queue) = mpsc::unbounded_channel();
         let (unconfirmed, head, replacement, is_damaged) = Default::default();
-        let (evictions, evicting, written_bytes) = Default::default();
-        let writer = Writer::new(table.clone(), queue, Arc::clone(&is_damaged));
+        let (evictions, evicting, written_bytes, doubts) = Default::default();
+        let writer =
+            Writer::new(table.clone(), queue, Arc::clone(&is_damaged), Arc::clone(&doubts));
         (
             Self {
                 table,
@@ -111,7 +113,7 @@ impl History {
                 head,
                 replacement,
                 is_damaged,
-                is_disowned: AtomicBool::new(false),
+                doubts,
                 evictions,
                 evicting,
                 written_bytes,
@@ -135,6 +137,12 @@ impl History {
     pub(super) fn skip(&self, end: u64, head: Link) {
         *self.head.lock() = head;
         self.queue(Step::Skip(first_page(end), head));
+    }
+
+    /// The same, for a `head` that may not follow from the one so far.
+    pub(super) fn take_up(&self, end: u64, head: Link) {
+        *self.head.lock() = head;
+        self.queue(Step::TakeUp(first_page(end), head));
     }
 
     pub(super) async fn room(&self) -> Result<(), Stopped> {
@@ -175,7 +183,6 @@ impl History {
 
     /// See [`lineage`].
     pub(super) async fn disown(&self) -> Result<(), Stopped> {
-        self.is_disowned.store(true, Relaxed);
         self.perform(Step::Disown).await
     }
 

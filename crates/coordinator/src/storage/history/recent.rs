@@ -6,8 +6,8 @@
 use coppice_market::Entry;
 use coppice_proof::Address;
 
-use super::View;
 use super::keys::{Key, Topic};
+use super::{View, lineage::Doubt};
 use crate::storage::{Storage, Unavailable};
 
 /// How far a page may turn out to be from its suggested start. Only a gap puts it further.
@@ -58,10 +58,13 @@ impl Storage {
         before: u64,
         steps: usize,
     ) -> Result<u64, Unavailable> {
-        let view = self.history.view().await?;
-        let (own, gaps) = (view.step_back(topic, before, steps).await, view.coverage.gaps.clone());
+        let (doubt, view) = (self.doubt().await?, self.history.view().await?);
+        let (own, gaps) =
+            (view.step_back(topic, before, steps, doubt).await, view.coverage.gaps.clone());
         drop(view);
-        let Some(cold) = &self.cold else { return Ok(own) };
+        let Some(cold) = self.cold.as_ref().filter(|_| doubt.spares_store_from(0)) else {
+            return Ok(own);
+        };
         Ok(cold.step_back(topic, own..before, &gaps, steps).await.unwrap_or(own))
     }
 
@@ -89,7 +92,7 @@ impl Storage {
 
 impl View<'_> {
     /// As [`Storage::step_back`], by the table alone.
-    async fn step_back(&self, topic: Topic, before: u64, steps: usize) -> u64 {
+    async fn step_back(&self, topic: Topic, before: u64, steps: usize, doubt: Doubt) -> u64 {
         let key = |position| Key::Pointer(topic, position).encode();
         // The record at a pointer's own position counts at once, and its others from the next step.
         let (mut position, mut passed, mut beside) = (before, 0, 0);
@@ -97,7 +100,8 @@ impl View<'_> {
             let row = self.read(|table| table.last(key(0)..key(position))).await;
             // Zero is always far enough back.
             let Ok(Some(row)) = row else { return 0 };
-            let Some(earlier) = self.follow(row).await else { return 0 };
+            let earlier = self.follow(row).await.filter(|it| it.pointer.page >= doubt.end);
+            let Some(earlier) = earlier else { return 0 };
             (position, passed) = (earlier.position, passed + beside + 1);
             beside = earlier.pointer.records - 1;
         }

@@ -8,6 +8,7 @@ use super::{
     View,
     checked::Followed,
     keys::{Key, Topic},
+    lineage::Doubt,
     page::Page,
     record::Record,
 };
@@ -106,12 +107,19 @@ impl Storage {
 
     /// What the table and the store have.
     async fn search_own(&self, search: Search) -> Result<Own, Unavailable> {
-        if let Some(own) = self.search_oldest(search).await {
+        let doubt = self.doubt().await?;
+        if doubt.spares_store_from(0)
+            && let Some(own) = self.search_oldest(search).await
+        {
             return Ok(own);
         }
-        let mut own = self.search_table(search).await?;
+        let mut own = self.search_table(search, doubt).await?;
         if let Some(cold) = &self.cold {
             for gap in std::mem::take(&mut own.gaps) {
+                if !doubt.spares_store_from(gap.start) {
+                    own.gaps.push(gap);
+                    continue;
+                }
                 let found = cold.search(search, &gap).await;
                 let (hits, lacking) = found.unwrap_or_else(|_| (Hits::new(), vec![gap]));
                 own.hits.extend(hits);
@@ -121,10 +129,10 @@ impl Storage {
         Ok(own)
     }
 
-    async fn search_table(&self, search: Search) -> Result<Own, Unavailable> {
+    async fn search_table(&self, search: Search, doubt: Doubt) -> Result<Own, Unavailable> {
         for _ in 0..MOST_ATTEMPTS {
             let view = self.history.view().await?;
-            let (hits, gaps) = match view.search_with_gaps(search).await {
+            let (hits, gaps) = match view.search_with_gaps(search, doubt).await {
                 Some(found) => found,
                 // This node's memory is suspect, so another coordinator had better answer.
                 None if view.has_met_damage.load(Relaxed) => break,
@@ -161,8 +169,12 @@ impl View<'_> {
     }
 
     /// What this node has, and the gaps that could hide anything before the end of that.
-    async fn search_with_gaps(&self, search: Search) -> Option<(Hits, Vec<Range<u64>>)> {
-        if self.coverage.gaps.is_empty() {
+    async fn search_with_gaps(
+        &self,
+        search: Search,
+        doubt: Doubt,
+    ) -> Option<(Hits, Vec<Range<u64>>)> {
+        if self.coverage.gaps.is_empty() && doubt.end == 0 {
             let hits = self.search(search).await?;
             return (!self.is_overtaken()).then_some((hits, Vec::new()));
         }
@@ -174,9 +186,14 @@ impl View<'_> {
             None => 0,
         };
         let hits = self.search(search).await?;
+        // False hits may have crowded out true ones.
+        hits.keys().all(|page| *page >= doubt.end).then_some(())?;
         let is_full = hits.len() == search.limit();
         let end = hits.keys().next_back().filter(|_| is_full).copied().unwrap_or(u64::MAX);
         let mut coverage = self.coverage.clone();
+        if doubt.end > 0 {
+            coverage.open(&(0..doubt.end));
+        }
         if self.is_overtaken() {
             self.history.coverage().await.ok()?.gaps.iter().for_each(|gap| coverage.open(gap));
         }

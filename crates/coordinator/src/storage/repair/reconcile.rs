@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use super::Stage;
 use crate::storage::{
     Stopped, Storage, Watermark,
-    history::{Excerpt, Link},
+    history::{Cold, Excerpt, Link},
     peers::Request,
 };
 
@@ -25,9 +25,10 @@ impl Storage {
                 (repair.skips, repair.stage)
             };
             if stage == Stage::Reconciling {
-                // False pages must not be served meanwhile, and a volume may close a gap at any time.
+                // A volume may close a gap at any time.
                 self.check_lineage().await?;
-                let has_no_gaps = self.fill_gaps().await? && self.check_lineage().await?;
+                let has_no_gaps = (self.fill_gaps().await? & self.settle_doubts().await?)
+                    && self.check_lineage().await?;
                 if !has_no_gaps && self.gauge.is_below(Watermark::History) {
                     sleep(ROUND).await;
                     continue;
@@ -75,7 +76,7 @@ impl Storage {
         }
     }
 
-    /// The end of a `gap`, for which `link` stands, from the first peer that has the true pages.
+    /// The end of a `gap`, for which `link` stands, from the first peer that has the true pages, or else from a former volume.
     pub(in crate::storage) async fn fetch_excerpt(
         &self,
         gap: &Range<u64>,
@@ -89,7 +90,10 @@ impl Storage {
             let (gap, pages) = (gap.clone(), self.peers.ask(peer, request).await?);
             self.pool.run(move || Excerpt::check(&gap, link, pages)).await
         };
-        self.peers.hedge_patiently(attempt).await
+        match self.peers.hedge_patiently(attempt).await {
+            None => self.cold.as_ref()?.former_excerpt(gap, link).await,
+            fetched => fetched,
+        }
     }
 
     /// Most of a damaged table can still be read, so it is given up only if a peer has it all.
@@ -100,6 +104,8 @@ impl Storage {
         if self.peers.ask_any::<()>(&Request::WholeBefore(next)).await.is_some() {
             self.lose_track(LeaseTime::default());
             self.history.start_afresh().await?;
+            // The new table does not call for what the store's volumes lack.
+            self.cold.iter().for_each(Cold::doubt_inventory);
         }
         Ok(())
     }

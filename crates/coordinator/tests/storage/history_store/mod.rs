@@ -1,5 +1,6 @@
 //! Old history moves to an object store, which may be out, forgetful or wrong.
 
+mod dead_history;
 mod evidence;
 mod faults;
 mod old_bucket;
@@ -312,9 +313,7 @@ async fn a_final_proof_that_turns_up_after_its_page_was_sealed_outlives_every_di
     }
 }
 
-// Known issue: a volume does not say what it lacks, so a wiped node takes it to be complete.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the wiped node has no copy")]
 async fn a_node_that_was_wiped_while_a_final_proof_was_written_off_fetches_it_once_it_turns_up() {
     let (mut scene, lost) = sealed_without_a_proof().await;
     scene.world.wipe(2).await;
@@ -325,4 +324,34 @@ async fn a_node_that_was_wiped_while_a_final_proof_was_written_off_fetches_it_on
     lost.check_on(&scene.world, 1).await;
     let proof = scene.world.node(2).final_proof(lost.id).await;
     assert!(matches!(proof, Ok(Some(_))), "the wiped node has no copy");
+}
+
+#[tokio::test(start_paused = true)]
+async fn keepsakes_that_turn_up_go_to_every_store_and_leave_the_disk() {
+    for nodes in [1, 3] {
+        let (mut scene, lost) = (Scene::of(nodes, nodes, 0).await, crate::story::Batch::prove(0));
+        let (forgery, world) = (noise(7, 500), &mut scene.world);
+        let named = coppice_market::Blob::of(&forgery);
+        world.commit(lost.finality());
+        world.commit(vec![Event::Slashed(Box::new(lost.forgery(named)))]);
+        crate::story::commit_payments(world, 0..3_000);
+        wait(200).await;
+        assert!(world.node(0).lost().is_some());
+
+        lost.vet(world, &[0]).await;
+        world.vet(&[0], &forgery).await;
+        wait(600).await;
+        for node in 0..nodes {
+            let kept = world.disks[node].scan(vec![3]..vec![6], 1).await.unwrap();
+            assert!(kept.is_empty(), "a row has stayed behind its page");
+            world.cut_power(node).await;
+        }
+        for node in 0..nodes {
+            world.wipe(node).await;
+            wait(30).await;
+            assert_eq!(world.node(node).forged_proof(named).await.as_ref(), Ok(&forgery));
+            lost.check_on(world, node).await;
+            world.cut_power(node).await;
+        }
+    }
 }

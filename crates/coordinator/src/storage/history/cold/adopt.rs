@@ -9,7 +9,11 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use bytes::Bytes;
 use tokio::time::sleep;
 
-use super::{Cold, Fault, catalog::Catalog, inventory::Inventory};
+use super::{
+    Cold, Fault,
+    catalog::{Catalog, Part},
+    objects::Root,
+};
 use crate::storage::{Storage, peers::Request};
 
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
@@ -19,13 +23,13 @@ const REREAD_PAUSE: Duration = Duration::from_secs(1);
 /// always the same as its own.
 const SHORT_PATIENCE: Duration = Duration::from_secs(15);
 /// The same for any other node, which would have to store all that it lacks again.
-const LONG_PATIENCE: Duration = Duration::from_secs(300);
+pub(super) const LONG_PATIENCE: Duration = Duration::from_secs(300);
 
 impl Storage {
     /// Leaves the table and the store with the same catalog. Nothing else is written before it first succeeds.
     pub(super) async fn adopt(&self, cold: &Cold, is_disowned: bool) -> Result<(), Fault> {
         let own = cold.catalog().await;
-        let signed = match cold.objects.get_catalog().await {
+        let signed = match cold.objects.get_root(Root::Catalog).await {
             Err(Fault::Unreadable(name)) if self.may_replace_unread(cold, &name).await? => {
                 tracing::error!(name, "the history store's unreadable catalog will be replaced");
                 return self.publish(cold, own).await;
@@ -36,17 +40,28 @@ impl Storage {
             // A node that knows of no volume has nothing to tell the store.
             return if own.0.is_empty() { Ok(()) } else { self.replace_damaged(cold, None).await };
         };
-        let Some(stored) = cold.verify(&signed)? else {
+        let Some(stored) = cold.verify(Root::Catalog, &signed)? else {
             return self.replace_damaged(cold, Some(signed)).await;
         };
         let objects = |it: &Catalog| Vec::from_iter(it.0.iter().map(|part| part.object));
         if objects(&stored) == objects(&own) {
             return Ok(());
         }
-        *cold.inventory.lock() = Inventory::Doubted;
+        cold.doubt_inventory();
         let mut larger = own;
         if stored.bytes() > larger.bytes() {
             let confirmed = self.confirm(cold, stored.clone(), is_disowned).await?;
+            let may_lack = |part: &Part| {
+                !confirmed.lacking(&part.pages).is_empty()
+                    || confirmed
+                        .0
+                        .iter()
+                        .any(|it| it.overlaps(&part.pages) && it.may_have_omissions())
+            };
+            let left_out = Vec::from_iter(larger.0.iter().filter(|it| may_lack(it)).cloned());
+            if !left_out.is_empty() {
+                cold.remember(Catalog(left_out)).await?;
+            }
             if objects(&confirmed) == objects(&stored) {
                 return Ok(self.install(cold, stored, signed).await?);
             }
@@ -57,13 +72,13 @@ impl Storage {
 
     /// Publishes the node's own catalog over what was `found`, if a second read finds the same.
     async fn replace_damaged(&self, cold: &Cold, found: Option<Bytes>) -> Result<(), Fault> {
-        let fault = cold.objects.damaged_catalog();
+        let fault = cold.objects.damaged_root(Root::Catalog);
         sleep(REREAD_PAUSE).await;
-        if cold.objects.get_catalog().await? != found {
+        if cold.objects.get_root(Root::Catalog).await? != found {
             return Err(fault);
         }
         tracing::error!(%fault, "the history store's catalog will be replaced");
-        *cold.inventory.lock() = Inventory::Doubted;
+        cold.doubt_inventory();
         self.publish(cold, cold.catalog().await).await
     }
 

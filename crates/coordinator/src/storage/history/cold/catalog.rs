@@ -12,7 +12,11 @@ use coppice_protocol::codec::{decode, decode_after, encode, encode_after};
 use coppice_protocol::{Purpose, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::{Cold, Fault, inventory::Inventory, objects::Extent, summary::Summary};
+use super::{
+    Cold, Fault,
+    objects::{Extent, Root},
+    summary::{Places, Summary},
+};
 use crate::machine::disk::Change;
 use crate::storage::{
     Stopped, Storage,
@@ -21,9 +25,17 @@ use crate::storage::{
 };
 
 const GROUP: usize = 8;
-const PURPOSE: Purpose = Purpose("Coppice catalog v1\n");
 /// The format of a catalog, and of all that it leads to.
 const FORMAT: &[u8] = &[1];
+
+impl Root {
+    fn purpose(self) -> Purpose {
+        match self {
+            Root::Catalog => Purpose("Coppice catalog v1\n"),
+            Root::Former => Purpose("Coppice former parts v1\n"),
+        }
+    }
+}
 
 /// The description of a volume, or of a group.
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,6 +56,10 @@ pub(super) struct Part {
 }
 
 impl Part {
+    pub(super) fn may_have_omissions(&self) -> bool {
+        self.summary.may_have(Places::of_omissions())
+    }
+
     pub(super) fn overlaps(&self, pages: &Range<u64>) -> bool {
         self.pages.start < pages.end && pages.start < self.pages.end
     }
@@ -156,7 +172,7 @@ impl Cold {
     /// in memory is not signed.
     pub(super) async fn draft(&self) -> Catalog {
         let (at_hand, signed) = (self.catalog().await, self.signed.lock().clone());
-        self.verify(&signed).ok().flatten().unwrap_or(at_hand)
+        self.verify(Root::Catalog, &signed).ok().flatten().unwrap_or(at_hand)
     }
 
     pub(super) fn walk<F>(
@@ -212,26 +228,19 @@ impl Cold {
         Ok(())
     }
 
-    /// Stores a copy of a `signed` catalog, which may be the only way to objects that its successor leaves out.
-    pub(super) async fn set_aside(&self, signed: Bytes) -> Result<(), Fault> {
-        let copy = Blob::of(&signed);
-        self.objects.put(copy, signed).await?;
-        tracing::warn!(copy = %copy.digest, "a catalog is set aside, since the next may name less");
-        Ok(())
-    }
-
-    fn sign(&self, catalog: &Catalog) -> Bytes {
+    pub(super) fn sign(&self, root: Root, catalog: &Catalog) -> Bytes {
         let payload = encode_after(FORMAT, catalog);
         let digest = Digest::of(&payload);
-        let signature = self.settings.key.sign(PURPOSE, self.settings.network, &digest.0);
+        let signature = self.settings.key.sign(root.purpose(), self.settings.network, &digest.0);
         [&signature.0[..], &payload].concat().into()
     }
 
     /// The catalog in `signed`, if this node signed it for this network.
-    pub(super) fn verify(&self, signed: &[u8]) -> Result<Option<Catalog>, Fault> {
+    pub(super) fn verify(&self, root: Root, signed: &[u8]) -> Result<Option<Catalog>, Fault> {
         let Some((signature, payload)) = signed.split_first_chunk() else { return Ok(None) };
         let digest = Digest::of(payload);
-        let signer = Signature(*signature).recover(PURPOSE, self.settings.network, &digest.0);
+        let signer =
+            Signature(*signature).recover(root.purpose(), self.settings.network, &digest.0);
         if signer.ok() != Some(self.settings.key.address()) {
             return Ok(None);
         }
@@ -248,12 +257,12 @@ impl Storage {
         };
         let rows = read.await;
         let signed = rows.iter().find_map(|(signed, _)| signed.clone()).unwrap_or_default();
-        let catalog = cold.verify(&signed).ok().flatten();
+        let catalog = cold.verify(Root::Catalog, &signed).ok().flatten();
         if catalog.is_some() {
             *cold.signed.lock() = signed;
         }
         if !rows.as_ref().is_ok_and(|(_, place)| *place == Some(cold.place())) {
-            *cold.inventory.lock() = Inventory::Doubted;
+            cold.doubt_inventory();
         }
         cold.catalog.send_replace(Some(catalog.unwrap_or_default()));
         // A damaged table will never give its copy.
@@ -267,15 +276,15 @@ impl Storage {
     /// an unreadable one may go.
     pub(super) async fn publish(&self, cold: &Cold, mut catalog: Catalog) -> Result<(), Fault> {
         cold.form_groups(&mut catalog).await?;
-        let (current, signed) = (cold.signed.lock().clone(), cold.sign(&catalog));
-        match cold.objects.get_catalog().await {
+        let (current, signed) = (cold.signed.lock().clone(), cold.sign(Root::Catalog, &catalog));
+        match cold.objects.get_root(Root::Catalog).await {
             Ok(Some(found)) if !found.is_empty() && found != current && found != signed => {
                 cold.set_aside(found).await?;
             }
             Ok(_) | Err(Fault::Unreadable(_)) => {}
             Err(fault) => return Err(fault),
         }
-        cold.objects.put_catalog(&signed).await?;
+        cold.objects.put_root(Root::Catalog, &signed).await?;
         Ok(self.install(cold, catalog, signed).await?)
     }
 

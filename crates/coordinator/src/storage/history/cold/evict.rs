@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, mem, sync::atomic::Ordering::Relaxed};
 use coppice_protocol::codec::decode;
 
 use super::catalog::{Direction, Part};
-use super::{Cold, Fault, volume::ReadBack};
+use super::{Cold, Fault, volume::Contents};
 use crate::storage::Storage;
 use crate::storage::history::{Key, page::Page, writer::Eviction};
 
@@ -30,11 +30,8 @@ impl Storage {
         while !self.history.is_damaged()
             && let Some(page) = self.next_to_evict(cold).await?
         {
-            let Some((volume, bytes)) = self.read_back_or_mend(cold, page).await? else { break };
-            let checked = volume.clone();
-            let found = self.pool.run(move || ReadBack::of(&checked, &bytes)).await;
-            self.evict(&volume, found.ok_or(Fault::UnknownFormat)?).await?;
-            (has_evicted, *evicted_bytes) = (true, evicted_bytes.saturating_add(volume.bytes));
+            let Some(bytes) = self.evict_volume(cold, page).await? else { break };
+            (has_evicted, *evicted_bytes) = (true, evicted_bytes.saturating_add(bytes));
         }
         if cold.table_bytes.load(Relaxed) > bound / 2 && *evicted_bytes >= bound / 16 {
             let compacted = self.history.table.compact().await;
@@ -59,14 +56,27 @@ impl Storage {
         Ok(oldest.filter(|page| *page < newest.pages.end))
     }
 
+    /// Evicts the volume with this `page`, and gives its length, unless it had to be mended.
+    pub(super) async fn evict_volume(&self, cold: &Cold, page: u64) -> Result<Option<u64>, Fault> {
+        let Some((volume, bytes)) = self.read_back_or_mend(cold, page).await? else {
+            return Ok(None);
+        };
+        let checked = volume.clone();
+        let found = self.pool.run(move || Contents::of(&checked, &bytes)).await;
+        self.evict(&volume, found.ok_or(Fault::UnknownFormat)?).await?;
+        Ok(Some(volume.bytes))
+    }
+
     /// Deletes the rows of what has just been read back from `volume`, and of nothing else.
-    async fn evict(&self, volume: &Part, found: ReadBack) -> Result<(), Fault> {
+    async fn evict(&self, volume: &Part, found: Contents) -> Result<(), Fault> {
         let step_from = |start, before| Eviction {
             pages: start..volume.pages.end,
             before,
             keys: Vec::new(),
             keepsakes: BTreeSet::new(),
         };
+        let stored = found.keepsakes.iter().filter(|(_, bytes)| bytes.is_some());
+        let stored = BTreeSet::from_iter(stored.map(|(keepsake, _)| *keepsake));
         let mut step = step_from(volume.pages.start, volume.before);
         for (number, row) in found.pages {
             let page: Page = decode(&row).ok_or(Fault::UnknownFormat)?;
@@ -80,7 +90,7 @@ impl Storage {
             for (topic, (position, _)) in page.pointers(number) {
                 step.keys.extend([Key::Pointer(topic, position), Key::Mirror(topic, position)]);
             }
-            step.keepsakes.extend(page.keepsakes().intersection(&found.keepsakes));
+            step.keepsakes.extend(page.keepsakes().intersection(&stored));
         }
         if volume.last != volume.before {
             step.keys.push(Key::Edge(volume.last.end()));

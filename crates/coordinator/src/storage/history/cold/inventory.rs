@@ -10,7 +10,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use bytes::Bytes;
 use coppice_proof::Digest;
 use coppice_protocol::codec::encode;
-use futures::future::join_all;
+use futures::{TryFutureExt, future::join_all};
 use tokio::time::Instant;
 
 use super::{Cold, Fault};
@@ -41,12 +41,21 @@ impl Cold {
         !matches!(*self.inventory.lock(), Inventory::OutOfReach | Inventory::Taken)
     }
 
+    /// Makes an inventory due.
+    pub(in crate::storage) fn doubt_inventory(&self) {
+        *self.inventory.lock() = Inventory::Doubted;
+    }
+
     /// Takes the inventory, if it is due. Whatever is damaged is then waiting to be mended.
-    pub(super) async fn take_inventory(&self) -> Result<bool, Fault> {
+    /// It is not taken until its `last_step` has succeeded too.
+    pub(super) async fn take_inventory(
+        &self,
+        last_step: impl Future<Output = Result<(), Fault>>,
+    ) -> Result<bool, Fault> {
         if *self.inventory.lock() == Inventory::Taken || self.is_damaged() {
             return Ok(false);
         }
-        let outcome = self.see_all_parts().await;
+        let outcome = self.see_all_parts().and_then(|()| last_step).await;
         let (damaged, mut inventory) = (self.damaged.lock(), self.inventory.lock());
         match (&outcome, *inventory) {
             (Ok(()), _) if damaged.is_empty() => {

@@ -1,6 +1,5 @@
 //! Finding objects that are missing or altered, and replacing them.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -9,8 +8,8 @@ use coppice_protocol::codec::{decode, encode};
 use tokio::time::{Instant, sleep};
 
 use super::catalog::{Catalog, Part};
-use super::{Cold, Fault, inventory::Inventory};
-use crate::storage::{Storage, keepsake::Keepsake};
+use super::{Cold, Fault};
+use crate::storage::Storage;
 
 /// The scrub makes two small reads in this time, since a store charges for each.
 const SCRUB_STEP: Duration = Duration::from_secs(1);
@@ -23,29 +22,12 @@ impl Cold {
     pub(super) fn blame<T>(&self, part: &Part, read: Result<T, Fault>) -> Result<T, Fault> {
         if let Err(fault @ (Fault::Damaged(_) | Fault::Unreadable(_))) = &read {
             let mut damaged = self.damaged.lock();
-            *self.inventory.lock() = Inventory::Doubted;
+            self.doubt_inventory();
             if damaged.insert(part.pages.start) {
                 tracing::error!(%fault, "the history store is damaged, and will be mended");
             }
         }
         read
-    }
-
-    /// Whether no volume lacks a `keepsake` that was written off, and has turned up. One that does is made
-    /// again, since a node that loses its disk takes its volumes to be complete.
-    pub(in crate::storage) async fn make_good(&self, keepsake: Keepsake) -> bool {
-        let Keepsake::FinalProof(batch) = keepsake else { return true };
-        let was_sealing = self.is_sealing.load(Relaxed);
-        match (self.volume_of(batch).await, self.holding(keepsake).await) {
-            (_, Ok(Some(_))) => true,
-            (Ok(None), Ok(None)) => !was_sealing,
-            (Ok(Some(volume)), Ok(None)) => {
-                self.incomplete.lock().insert(volume.pages.start);
-                self.damaged.lock().insert(volume.pages.start);
-                false
-            }
-            _ => false,
-        }
     }
 
     /// Reads every group and samples every volume, again and again. A read that fails has blamed its part.
@@ -114,7 +96,6 @@ impl Storage {
         cold: &Cold,
         page: u64,
     ) -> Result<Option<(Arc<Part>, Bytes)>, Fault> {
-        let is_incomplete = cold.incomplete.lock().contains(&page);
         // Each group on the way gives its place to its members.
         let mut catalog = cold.draft().await;
         let found = loop {
@@ -123,14 +104,17 @@ impl Storage {
             };
             let part = catalog.0.remove(place);
             match (cold.read_whole(&part).await, part.height) {
-                (Ok(bytes), 0) if !is_incomplete => break Some((part, bytes)),
+                (Ok(bytes), 0) => break Some((part, bytes)),
                 (Ok(bytes), 1..) => {
                     let members: Catalog = decode(&bytes).ok_or(Fault::UnknownFormat)?;
                     catalog.0.splice(place..place, members.0);
                 }
-                (Ok(_) | Err(Fault::Damaged(_) | Fault::Unreadable(_)), 0) => {
+                (Err(Fault::Damaged(_) | Fault::Unreadable(_)), 0) => {
                     let volume = self.make_volume(cold, &part.pages, part.last, u64::MAX).await?;
                     if volume.object != part.object {
+                        if volume.may_have_omissions() {
+                            cold.remember(Catalog(vec![part])).await?;
+                        }
                         catalog.insert(volume);
                         self.publish(cold, catalog).await?;
                     }
@@ -145,7 +129,6 @@ impl Storage {
                 (Err(fault), _) => return Err(fault),
             }
         };
-        cold.incomplete.lock().remove(&page);
         cold.damaged.lock().remove(&page);
         Ok(found)
     }

@@ -5,14 +5,16 @@
 //! | a [`volume`] | a range of pages, their pointers and their keepsakes | a digest in its group, or in the catalog |
 //! | a group | the descriptions of a few neighbouring volumes or groups | the same |
 //! | the [`catalog`] | the descriptions that are in no group yet | this node's signature, and the chain of pages |
+//! | the list of [`former`] parts | the descriptions that have left the catalog | the same |
 //!
-//! Only the catalog ever changes, and no object is deleted. The table has a copy of the catalog, so a
+//! Only the last two ever change, and no object is deleted. The table has a copy of the catalog, so a
 //! question about recent history never reaches the store. Each node has objects of its own, and no
 //! peer knows whether a node has a store.
 //!
 //! One task does all that changes the store, in turn:
 //!
 //! 1. [`adopt`], after each start and then each minute: make the store's catalog and the disk's the same.
+//!    Then make good those of the volumes' [`omissions`] that have turned up.
 //! 2. [`inventory`], after a start or a doubt: see that the store has all that the catalog names.
 //! 3. [`mend`]: replace an object that has failed its check.
 //! 4. [`seal`]: write a volume, from the table or from peers, and then a catalog that names it.
@@ -24,10 +26,12 @@
 mod adopt;
 mod catalog;
 mod evict;
+mod former;
 mod gaps;
 mod inventory;
 mod mend;
 mod objects;
+mod omissions;
 mod reads;
 mod seal;
 mod summary;
@@ -54,7 +58,7 @@ use tokio::{
 
 use self::{catalog::Catalog, inventory::Inventory, objects::Objects};
 use crate::machine::disk::HistoryStore;
-use crate::storage::{Stopped, Storage};
+use crate::storage::{Stopped, Storage, keepsake::Keepsake};
 
 /// The wait when there is nothing to do.
 const ROUND: Duration = Duration::from_secs(1);
@@ -100,6 +104,10 @@ pub(in crate::storage) struct Cold {
     catalog: watch::Sender<Option<Catalog>>,
     /// The same, as this node has signed it.
     signed: Mutex<Bytes>,
+    /// See [`former`].
+    former: Mutex<Catalog>,
+    /// The keepsakes that have turned up, until a volume is seen to have them.
+    latecomers: Mutex<BTreeSet<Keepsake>>,
     groups: Mutex<LruCache<Digest, Catalog>>,
     /// Whether the first attempt at adoption has ended. Until then no gap is filled.
     has_looked: AtomicBool,
@@ -110,10 +118,6 @@ pub(in crate::storage) struct Cold {
     unreadable_since: Mutex<BTreeMap<String, Instant>>,
     /// The first page of each volume or group that has failed a check, until it is mended.
     damaged: Mutex<BTreeSet<u64>>,
-    /// Those of the damaged volumes that are intact, but lack a final proof which has turned up since.
-    incomplete: Mutex<BTreeSet<u64>>,
-    /// Whether a volume is being made, which no catalog names yet.
-    is_sealing: AtomicBool,
     /// What has been stored again so far, of the pages of each damaged group.
     rebuilt: Mutex<BTreeMap<Blob, Catalog>>,
     /// What failed in the latest round.
@@ -136,8 +140,8 @@ impl Cold {
             inventory: Mutex::new(Inventory::Inherited(Instant::now())),
             unreadable_since: Mutex::default(),
             damaged: Mutex::default(),
-            incomplete: Mutex::default(),
-            is_sealing: AtomicBool::new(false),
+            former: Mutex::default(),
+            latecomers: Mutex::default(),
             rebuilt: Mutex::default(),
             trouble: Mutex::default(),
             filled_bytes: AtomicU64::new(0),
@@ -179,19 +183,20 @@ impl Storage {
     async fn move_history(&self, cold: &Cold) -> Stopped {
         // An earlier run may have left a volume's worth unsealed, and deletions uncompacted.
         let (mut sealed_at, mut evicted_bytes) = (None, u64::MAX);
-        let (mut adopted_at, mut saved_doubt) = (None::<Instant>, None);
+        let (mut adopted_at, mut saved_doubt, mut is_disowned) = (None::<Instant>, None, false);
         while !self.load_catalog(cold).await {
             cold.has_looked.store(true, Relaxed);
             *cold.trouble.lock() = Some(Fault::Table);
             sleep(ROUND).await;
         }
         loop {
-            let is_disowned = self.history.is_disowned.swap(false, Relaxed);
-            if is_disowned {
+            if self.history.doubts.lock().has_false_catalog {
                 // Adoption takes up again as much of the store as the chain vouches for.
                 cold.catalog.send_replace(Some(Catalog::default()));
+                cold.signed.lock().clear();
                 cold.is_adopted.store(false, Relaxed);
-                adopted_at = None;
+                self.history.doubts.lock().has_false_catalog = false;
+                (adopted_at, is_disowned) = (None, true);
                 self.lose_track(Default::default());
             }
             if let Ok(bytes) = self.history.table.size().await {
@@ -201,19 +206,21 @@ impl Storage {
             let mut steps = Vec::new();
             if adopted_at.is_none_or(|at| at.elapsed() >= ADOPTION_INTERVAL) {
                 let adopted = self.adopt(cold, is_disowned).await;
-                self.history.is_disowned.fetch_or(is_disowned && adopted.is_err(), Relaxed);
+                is_disowned &= adopted.is_err();
                 adopted_at = adopted.is_ok().then(Instant::now);
                 cold.is_adopted.fetch_or(adopted.is_ok(), Relaxed);
                 cold.has_looked.store(true, Relaxed);
                 steps.push(adopted.map(|()| false));
+                if adopted_at.is_some() {
+                    steps.push(cold.remember(Catalog::default()).await.map(|()| false));
+                    steps.push(self.fill_omissions(cold).await);
+                }
             }
-            steps.push(cold.take_inventory().await);
+            steps.push(cold.take_inventory(self.call_for_omissions(cold)).await);
             steps.push(self.save_doubt(cold, &mut saved_doubt).await.map_err(Fault::from));
             if cold.is_adopted.load(Relaxed) {
                 steps.push(self.mend_next(cold).await);
-                cold.is_sealing.store(true, Relaxed);
                 steps.push(self.seal_next(cold, &mut sealed_at).await);
-                cold.is_sealing.store(false, Relaxed);
                 steps.push(self.evict_old(cold, &mut evicted_bytes).await);
             }
             let is_busy = steps.iter().any(|step| matches!(step, Ok(true)));

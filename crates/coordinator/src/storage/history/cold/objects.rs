@@ -17,7 +17,6 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Fault;
 use crate::storage::key_locks::KeyLocks;
 
-const CATALOG: &str = "catalog";
 /// A few bytes that are written and read back, to tell one unreadable object from an outage.
 const CANARY: &str = "canary";
 /// An object counts as unreadable after this many failed reads, each followed by a sound canary.
@@ -34,6 +33,22 @@ const CACHE_BYTES: usize = 32 << 20;
 /// About what an entry takes beside its bytes.
 const ENTRY_BYTES: usize = 128;
 const MOST_CACHED_EXTENT_BYTES: usize = 256 << 10;
+
+/// An object that changes, and so has a fixed name and a signature.
+#[derive(Clone, Copy)]
+pub(super) enum Root {
+    Catalog,
+    Former,
+}
+
+impl Root {
+    fn name(self) -> &'static str {
+        match self {
+            Root::Catalog => "catalog",
+            Root::Former => "former",
+        }
+    }
+}
 
 /// Some of an object's bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,7 +106,7 @@ impl Objects {
 
     /// Finds the end of an outage, and its start if every reader gives up before a call's time limit.
     pub(super) async fn probe(&self) -> Infallible {
-        let mut names = [CANARY, CATALOG];
+        let mut names = [CANARY, Root::Catalog.name()];
         loop {
             sleep(PROBE_PAUSE).await;
             let answer = attempt(0, self.store.head(&self.path(names[0]))).await;
@@ -165,17 +180,17 @@ impl Objects {
         Ok(bytes)
     }
 
-    /// Replaces the catalog, and reads it back.
-    pub(super) async fn put_catalog(&self, bytes: &Bytes) -> Result<(), Fault> {
-        self.write(&self.path(CATALOG), bytes.clone()).await?;
-        let is_there = self.get_catalog().await?.as_ref() == Some(bytes);
-        is_there.then_some(()).ok_or_else(|| self.damaged_catalog())
+    /// Replaces a root, and reads it back.
+    pub(super) async fn put_root(&self, root: Root, bytes: &Bytes) -> Result<(), Fault> {
+        self.write(&self.path(root.name()), bytes.clone()).await?;
+        let is_there = self.get_root(root).await?.as_ref() == Some(bytes);
+        is_there.then_some(()).ok_or_else(|| self.damaged_root(root))
     }
 
-    /// What the store has in the catalog's place, which the caller checks. It gives nothing only if
+    /// What the store has in a root's place, which the caller checks. It gives nothing only if
     /// the store says that there is no such object.
-    pub(super) async fn get_catalog(&self) -> Result<Option<Bytes>, Fault> {
-        let path = self.path(CATALOG);
+    pub(super) async fn get_root(&self, root: Root) -> Result<Option<Bytes>, Fault> {
+        let path = self.path(root.name());
         let Some(found) = self.read(&path, 0, || self.store.get(&path)).await? else {
             return Ok(None);
         };
@@ -188,8 +203,8 @@ impl Objects {
         }
     }
 
-    pub(super) fn damaged_catalog(&self) -> Fault {
-        self.damaged(&self.path(CATALOG))
+    pub(super) fn damaged_root(&self, root: Root) -> Fault {
+        self.damaged(&self.path(root.name()))
     }
 
     fn damaged(&self, path: &Path) -> Fault {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use coppice_proof::{BatchId, Digest};
+use coppice_proof::Digest;
 use coppice_protocol::codec::decode;
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesOrdered};
 
@@ -61,31 +61,32 @@ impl Cold {
     pub(in crate::storage) async fn pages_back(&self, wanted: &Range<u64>) -> Option<Vec<Page>> {
         let volume = self.volume_at(wanted.end.checked_sub(1)?).await.ok()??;
         let keys = Key::Page(wanted.start).encode()..Key::Page(wanted.end).encode();
-        let rows = self.scan(&volume, keys, Direction::Backwards, usize::MAX).await.ok()?;
+        let rows = self.objects.scan(&volume, keys, Direction::Backwards, usize::MAX).await;
+        let rows = self.blame(&volume, rows).ok()?;
         rows.iter().map(|(_, row)| decode(row)).collect::<Option<Vec<Page>>>()
     }
 
     /// A keepsake's bytes, if a volume has them intact.
     pub(in crate::storage) async fn kept(&self, keepsake: Keepsake) -> Lookup<Bytes> {
-        self.keepsake_row(keepsake, Key::Kept).await
+        Ok(self.keepsake_row(keepsake, Key::Kept).await?.map(|(_, row)| row))
     }
 
     /// A keepsake's digest, if a volume has the keepsake.
     pub(in crate::storage) async fn holding(&self, keepsake: Keepsake) -> Lookup<Digest> {
         let row = self.keepsake_row(keepsake, Key::Held).await?;
-        row.map(|row| decode(&row).ok_or(Unknown)).transpose()
+        row.map(|(_, row)| decode(&row).ok_or(Unknown)).transpose()
     }
 
-    /// The volume with the page that calls for a batch's final proof, if that page has been sealed.
-    pub(super) async fn volume_of(&self, batch: BatchId) -> Result<Option<Arc<Part>>, Fault> {
-        let all = 0..u64::MAX;
-        let (topic, gaps) = (Topic::Proofs(batch), std::slice::from_ref(&all));
-        let wanted = Wanted { topic, positions: all.clone(), gaps };
-        let mut found = self.pointers(self.catalog().await, wanted, Direction::Forwards, 1).await?;
-        Ok(found.pop().map(|(volume, ..)| volume))
+    async fn row(&self, volume: &Part, key: Key) -> Result<Option<Bytes>, Fault> {
+        self.blame(volume, self.objects.row(volume, key).await)
     }
 
-    async fn keepsake_row(&self, keepsake: Keepsake, key: fn(Keepsake) -> Key) -> Lookup<Bytes> {
+    /// A row about a keepsake, and the volume that has it.
+    pub(super) async fn keepsake_row(
+        &self,
+        keepsake: Keepsake,
+        key: fn(Keepsake) -> Key,
+    ) -> Lookup<(Arc<Part>, Bytes)> {
         // Until then the store may have volumes that this node's catalog does not name.
         let mut lack = if self.is_adopted.load(Relaxed) { Ok(None) } else { Err(Unknown) };
         let places = Places::of_keepsake(keepsake);
@@ -93,7 +94,11 @@ impl Cold {
         let mut volumes = self.walk(self.catalog().await, Direction::Forwards, is_wanted);
         // Several volumes may have a forgery, so one that fails does not end the search.
         while let Some(volume) = volumes.next().await.transpose() {
-            match async { self.row(&*volume?, key(keepsake)).await }.await {
+            let read = async {
+                let volume = volume?;
+                Ok::<_, Fault>(self.row(&volume, key(keepsake)).await?.map(|row| (volume, row)))
+            };
+            match read.await {
                 Ok(Some(row)) => return Ok(Some(row)),
                 Ok(None) => {}
                 Err(_) => lack = Err(Unknown),
@@ -133,7 +138,8 @@ impl Cold {
             visited += next.len();
             let scan = |volume: Result<Arc<Part>, Fault>| async move {
                 let (volume, keys) = (volume?, key(positions.start)..key(positions.end));
-                Ok::<_, Fault>((self.scan(&volume, keys, direction, room).await?, volume))
+                let rows = self.objects.scan(&volume, keys, direction, room).await;
+                Ok::<_, Fault>((self.blame(&volume, rows)?, volume))
             };
             // Only the failure of a volume that is needed counts.
             let mut scans = FuturesOrdered::from_iter(next.into_iter().map(scan));

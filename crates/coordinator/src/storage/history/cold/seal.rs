@@ -104,8 +104,7 @@ impl Storage {
         let keepsakes = stream::iter(calls).map(|(keepsake, record)| self.gather(keepsake, record));
         // One that fails does not end the search for the others, so that all losses are found at once.
         let keepsakes: Vec<_> = keepsakes.buffered(KEEPSAKES_AT_ONCE).collect().await;
-        let keepsakes =
-            keepsakes.into_iter().filter_map(Result::transpose).collect::<Result<_, _>>()?;
+        let keepsakes = keepsakes.into_iter().collect::<Result<_, _>>()?;
         let range = before.end().max(stretch.start)..stretch.end;
         let contents = Contents { range, before, last, pages, keepsakes };
         let (volume, bytes) = self.pool.run(move || contents.bind()).await;
@@ -118,20 +117,27 @@ impl Storage {
         &self,
         keepsake: Keepsake,
         record: Record,
-    ) -> Result<Option<(Keepsake, Bytes)>, Fault> {
+    ) -> Result<(Keepsake, Option<Bytes>), Fault> {
         let (proved, is_pinned) = (record.proved(), self.pins.lock().contains_key(&keepsake));
+        let doubt = self.doubt().await?;
         let mut bytes = match proved.is_none() || is_pinned {
             true => self.obtain(keepsake).await.ok().flatten(),
             false => self.kept(keepsake).await.unwrap_or(None),
         };
+        if let Some(proved) = proved.as_ref().filter(|_| doubt.is_of_final_proofs) {
+            bytes = bytes.filter(|bytes| self.is_final_proof_of(proved, bytes));
+        }
         // Obtaining a final proof searches for its record, which takes two peers. Here one will do.
         if let (None, Some(proved)) = (&bytes, &proved) {
             bytes = self.copy(proved).await;
         }
-        if bytes.is_none() && self.is_lost(keepsake, proved.as_ref()).await? {
-            return Ok(None);
+        if bytes.is_none() {
+            bytes = self.salvage(keepsake, proved.as_ref()).await;
         }
-        Ok(Some((keepsake, bytes.ok_or(Fault::NoSource)?)))
+        if bytes.is_none() && !self.is_lost(keepsake, proved.as_ref()).await? {
+            return Err(Fault::NoSource);
+        }
+        Ok((keepsake, bytes))
     }
 
     /// About how many bytes a page takes, with its pointers and its keepsakes.

@@ -51,6 +51,11 @@ impl Places {
         }
     }
 
+    /// Only a volume that lacks a keepsake has this subject.
+    pub(super) fn of_omissions() -> Self {
+        Self::one("omissions", &(), 0)
+    }
+
     fn one(kind: &str, owner: &impl Serialize, place: u64) -> Self {
         let digest = Digest::of_value(kind, owner);
         let subject = u64::from_be_bytes(*digest.0.first_chunk().expect("a digest is longer"));

@@ -7,8 +7,9 @@
 //! ```
 //!
 //! It has pages, pointers, and keepsakes with their digests. The digests make mirrors needless.
+//! In the place of a keepsake that was written off, it has a pending row.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use coppice_market::Blob;
@@ -16,8 +17,9 @@ use coppice_proof::{Digest, encode_onto};
 use coppice_protocol::codec::{decode, encode};
 
 use super::catalog::{Direction, Part};
+use super::objects::{Extent, Objects};
 use super::summary::{Places, Summary};
-use super::{Cold, Fault, objects::Extent};
+use super::{Cold, Fault};
 use crate::machine::disk::Row;
 use crate::storage::history::{Key, Link, page::Page};
 use crate::storage::keepsake::Keepsake;
@@ -37,7 +39,8 @@ pub(super) struct Contents {
     pub(super) last: Link,
     /// Each page's number and row, which the chain has vouched for.
     pub(super) pages: Vec<(u64, Bytes)>,
-    pub(super) keepsakes: Vec<(Keepsake, Bytes)>,
+    /// All that those call for, with their bytes unless they are written off.
+    pub(super) keepsakes: Vec<(Keepsake, Option<Bytes>)>,
 }
 
 impl Contents {
@@ -53,6 +56,11 @@ impl Contents {
             rows.push((Key::Page(number).encode(), row));
         }
         for (keepsake, bytes) in self.keepsakes {
+            let Some(bytes) = bytes else {
+                places.push(Places::of_omissions());
+                rows.push((Key::Pending(keepsake).encode(), Bytes::new()));
+                continue;
+            };
             places.push(Places::of_keepsake(keepsake));
             rows.push((Key::Held(keepsake).encode(), encode(&Digest::of(&bytes))));
             rows.push((Key::Kept(keepsake).encode(), bytes));
@@ -61,6 +69,32 @@ impl Contents {
         let (bytes, index) = lay_out(rows);
         let (object, pages, before, last) = (Blob::of(&bytes), self.range, self.before, self.last);
         (Part { pages, before, last, bytes: object.size, height: 0, object, index, summary }, bytes)
+    }
+
+    /// What is in the whole `bytes` of `volume`, if every block passes the check that a reader will make.
+    pub(super) fn of(volume: &Part, bytes: &Bytes) -> Option<Self> {
+        let cut = |Extent { range, digest }: &Extent| {
+            bytes
+                .get(range.start as usize..range.end as usize)
+                .filter(|it| Digest::of(it) == *digest)
+        };
+        let (mut pages, mut keepsakes, mut link) = (Vec::new(), Vec::new(), volume.before);
+        for (_, _, extent) in decode::<Index>(cut(&volume.index)?)? {
+            for (key, row) in decode::<Block>(cut(&extent)?)? {
+                match decode(key)? {
+                    Key::Page(number) => {
+                        row.ends_with(&encode(&link)).then_some(())?;
+                        link = Link::to(number, row);
+                        pages.push((number, bytes.slice_ref(row)));
+                    }
+                    Key::Kept(keepsake) => keepsakes.push((keepsake, Some(bytes.slice_ref(row)))),
+                    Key::Pending(keepsake) => keepsakes.push((keepsake, None)),
+                    _ => {}
+                }
+            }
+        }
+        let (range, before, last) = (volume.pages.clone(), volume.before, volume.last);
+        (link == last).then_some(Self { range, before, last, pages, keepsakes })
     }
 }
 
@@ -88,56 +122,22 @@ fn lay_out(mut rows: Vec<Row>) -> (Bytes, Extent) {
     (bytes.into(), index)
 }
 
-/// What a volume was seen to have.
-#[derive(Default)]
-pub(super) struct ReadBack {
-    /// Each page's number and row, oldest first.
-    pub(super) pages: Vec<(u64, Bytes)>,
-    pub(super) keepsakes: BTreeSet<Keepsake>,
-}
-
-impl ReadBack {
-    /// What is in the whole `bytes` of `volume`, if every block passes the check that a reader will make.
-    pub(super) fn of(volume: &Part, bytes: &Bytes) -> Option<Self> {
-        let cut = |Extent { range, digest }: &Extent| {
-            bytes
-                .get(range.start as usize..range.end as usize)
-                .filter(|it| Digest::of(it) == *digest)
-        };
-        let (mut found, mut link) = (Self::default(), volume.before);
-        for (_, _, extent) in decode::<Index>(cut(&volume.index)?)? {
-            for (key, row) in decode::<Block>(cut(&extent)?)? {
-                match decode(key)? {
-                    Key::Page(number) => {
-                        row.ends_with(&encode(&link)).then_some(())?;
-                        link = Link::to(number, row);
-                        found.pages.push((number, bytes.slice_ref(row)));
-                    }
-                    Key::Kept(keepsake) => drop(found.keepsakes.insert(keepsake)),
-                    _ => {}
-                }
-            }
-        }
-        (link == volume.last).then_some(found)
-    }
-}
-
-impl Cold {
+impl Objects {
     /// The first `limit` rows in `keys` of a `volume`, in this `direction`, or about [`SCAN_BYTES`] of them.
     pub(super) async fn scan(
-        &self,
+        self: &Arc<Self>,
         volume: &Part,
         keys: Range<Vec<u8>>,
         direction: Direction,
         limit: usize,
     ) -> Result<Vec<Row>, Fault> {
         let keys = keys.start.as_slice()..keys.end.as_slice();
-        let index = self.extent(volume, &volume.index).await?;
+        let index = self.cached(volume.object, &volume.index).await?;
         let mut index: Index = decode(&index).ok_or(Fault::UnknownFormat)?;
         index.retain(|(first, last, _)| *first < keys.end && keys.start <= *last);
         let (mut rows, mut bytes) = (Vec::new(), 0);
         for (_, _, extent) in direction.order(index) {
-            let block = self.extent(volume, &extent).await?;
+            let block = self.cached(volume.object, &extent).await?;
             let mut found: Block = decode(&block).ok_or(Fault::UnknownFormat)?;
             found.retain(|(key, _)| keys.contains(key));
             for (key, value) in direction.order(found).into_iter().take(limit - rows.len()) {
@@ -151,20 +151,22 @@ impl Cold {
         Ok(rows)
     }
 
-    pub(super) async fn row(&self, volume: &Part, key: Key) -> Result<Option<Bytes>, Fault> {
+    pub(super) async fn row(
+        self: &Arc<Self>,
+        volume: &Part,
+        key: Key,
+    ) -> Result<Option<Bytes>, Fault> {
         let keys = key.encode()..[key.encode(), vec![0]].concat();
         Ok(self.scan(volume, keys, Direction::Forwards, 1).await?.pop().map(|(_, value)| value))
     }
+}
 
+impl Cold {
     /// Checks the store's copy of a volume's index, and of the block that `turn` comes to.
     pub(super) async fn sample(&self, volume: &Part, turn: usize) -> Result<(), Fault> {
         let index = self.blame(volume, self.objects.fetch(volume.object, &volume.index).await)?;
         let index: Index = decode(&index).ok_or(Fault::UnknownFormat)?;
         let Some(block) = turn.checked_rem(index.len()) else { return Ok(()) };
         self.blame(volume, self.objects.fetch(volume.object, &index[block].2).await).map(drop)
-    }
-
-    async fn extent(&self, volume: &Part, extent: &Extent) -> Result<Bytes, Fault> {
-        self.blame(volume, self.objects.cached(volume.object, extent).await)
     }
 }
