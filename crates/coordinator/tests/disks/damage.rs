@@ -118,3 +118,26 @@ async fn a_node_repairs_any_kind_of_file_that_is_emptied() {
 async fn a_node_repairs_any_kind_of_file_that_is_deleted() {
     recovers_from(|file, _, _| fs::remove_file(file).unwrap()).await;
 }
+
+/// Reading the start of this process's memory gives `EIO`, as a dead sector does.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_does_without_a_log_and_a_history_that_it_cannot_read() {
+    let mut cluster = Cluster::builder(3).start().await;
+    let data_dir = cluster.config(0).data_dir.clone();
+    let _world = World::new(&cluster, 1).await;
+    let entries = ledger(&cluster.client()).await;
+    cluster.whole(0).await;
+    cluster.stop(0);
+    for file in ["log/format-1/snapshot", "history/version"] {
+        _ = fs::remove_file(data_dir.join(file));
+        std::os::unix::fs::symlink("/proc/self/mem", data_dir.join(file)).unwrap();
+    }
+    for node in [1, 2] {
+        cluster.whole(node).await;
+    }
+    cluster.restart(0);
+    cluster.whole(0).await;
+    assert!(ledger(&cluster.client_of(0)).await.starts_with(&entries));
+    assert!(["log/damaged/1", "history.damaged-1"].iter().all(|it| data_dir.join(it).is_dir()));
+}
