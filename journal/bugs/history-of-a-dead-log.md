@@ -12,11 +12,18 @@
 |---|---|
 | Compare only when the gap closes | The dead pages are served for as long as repair takes, and a store's catalog can cover the gap with no fill |
 | Take a peer's word that the edge is false | One liar could have a sound table given up |
-| Serve nothing from before a gap until its edge is checked | A node with the only copy of those pages would serve none while its peers repair |
 
 **Wrong guess.** That the store's catalog could be taken up again by its last volume. The node had by then sealed true volumes after the false ones, so it took up both, for ever.
 And that a peer with the same last page proves an edge. A second independent model restored a disk whose dead history was idle: it claimed that true pages were empty, and a volume closed the gap. A volume's link is now followed back too.
 
-**Left.** The dead pages are served between the snapshot and the check: about a second, and the time to read the gap once. The node is not whole meanwhile.
+**Second fix.** The dead pages were still served between the snapshot and the check. And an edge was worked out from the last page before a gap, so a stretch with no page had none, and its node was never whole.
+Now the write that takes up a snapshot also saves how far history had come, and its head. Until the chain has been followed back to that, readers take all before it for a gap, and a final proof is served or sealed only if it matches its batch's record.
+We had feared for a node with the only copy. But peers still copy those pages, since they check them.
+
+**Cost.** From a snapshot until its gap has been read, older history needs two peers that agree. Two tests demanded that a node serve it with no peer in reach, which is just the state of a dead disk.
+One now demands the refusal. The other gets its gap from a full disk, which raises no doubt.
+
+**Left.** Both are by reading. A disk whose dead history is longer than the snapshot is compared only when the log has come as far. A node that loses its table while its catalog names dead volumes before true ones serves them until its next check of the edges.
 
 **Tests.** `history_that_was_given_up_is_fetched_again_though_another_node_has_it_too`, `a_disk_whose_catalog_names_history_that_was_given_up_serves_none_of_it`
+and `a_dead_history_is_served_at_no_moment_after_the_snapshot`, `a_dead_stretch_with_no_page_between_two_gaps_hides_no_entry`

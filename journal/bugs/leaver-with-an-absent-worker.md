@@ -16,11 +16,16 @@ To write nothing off meanwhile would have left every node `repairing` for good, 
 | Save nothing, and after a restart take every lacking blob to be on an absent worker | Not built. A network without workers that was restored from one backup could not change its members |
 | Save the names in the data directory | Not built. The workers outlive that directory |
 
-**Cost.** If the worker is gone, and something is written off, the change waits until the worker is revoked, or the leaver has been stopped for a minute. The log says so. A new worker costs one synced file.
+**Cost.** If the worker is gone, and something is written off, the change waits until the worker is revoked. The log says so. A new worker costs one synced file.
+
+**A pause.** A leaver that was silent for a minute counted as dead, so a pause ended that wait. No longer wait tells a pause from a death. Now its copies are given up only if the members agreed to the change during its silence, which the consents show.
+So a dead member is replaced as before. If a leaver dies during a change, and something is nowhere else, the change must be cancelled and agreed again, with a new key for any newcomer.
+
+**A member that stays.** The last census asked every member, so after a write-off one that was down held up the removal of any other. One that has been silent for a minute is now passed over, since it takes nothing away.
 
 **What is left.** Each of these needs every other copy to be lost first.
 
-- A leaver that is paused or cut off for a minute counts as dead. No node can tell the two apart, and a dead member must be replaceable. The others have agreed to remove it, and nothing on its disks is deleted.
+- A member that is paused or cut off when the others agree to remove it, and for a minute in all, counts as dead. That run is the same, for all the others, as the replacement of a dead member, which must succeed. Nothing on its disks is deleted.
 - A worker of 0.2.0 answers a failed read as it does absence. Its coordinator allows for that only for the blobs that it has seen there since its own start.
 - A worker that has been away since before 0.3.0, or that was added after the anchor's backup, is on no list. Nor is one that joins while the file cannot be written, after the next restart.
 

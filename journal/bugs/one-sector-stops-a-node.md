@@ -6,10 +6,13 @@
 |---|---|
 | A segment of blobs could not be read | The node does without it, fetches what it needs from its peers, and tries the segment every 10 s. Meanwhile a blob that is not in the index is *unknown*, and not absent, so nothing is written off. Missing memos are a gap, as after damage |
 | The last byte of `history/version` had a flipped bit, and so named another format | A number that is one bit off is put right, if the manifests pass their checksums and each journal begins with a sound write, whose end names the format too. Any other still stops the node |
+| The log could not be read, or the history opened | `server/dead_sectors.rs` looks for a file that gives `EIO`. If one still does after 10 s, and a majority of the members is whole without this node, the store is set aside, and the node starts as after damage. To go by time alone would set every log aside when all the disks fail at once |
 
 **Cost.** While a segment stays unreadable, no node can write anything off. Deleting its file ends that. A node whose every segment fails now starts, and reports a gap, where it used to wait.
 
-**What is left.** A dead sector in the log, or in what the history needs in order to open, still stops the start. The log's may hold a vote. The history's could be set aside once a peer is whole, which is not built.
+A node with such a file and no whole majority takes up to a minute to exit.
 
-**Tests.** `a_node_starts_without_a_segment_that_it_cannot_read_and_takes_it_up_later`, `a_flipped_bit_in_the_number_of_the_history_s_format_is_mended`. The three fault tests flip that byte again.
+**What is left.** A dead sector in the trust anchor, the key or the note of ownership still stops the start.
+
+**Tests.** `a_node_does_without_a_log_and_a_history_that_it_cannot_read`, `a_node_starts_without_a_segment_that_it_cannot_read_and_takes_it_up_later`, `a_flipped_bit_in_the_number_of_the_history_s_format_is_mended`. The three fault tests flip that byte again.
 `a_start_that_cannot_read_deletes_nothing` demanded the stop, and now demands that the node is not whole and writes nothing off.
