@@ -70,6 +70,12 @@ pub struct BatchOptions {
 }
 
 impl BatchOptions {
+    /// What to ask a quote for, if a batch of so many `data_bytes` is to be submitted with these.
+    pub fn query(self, rollup: RollupName, data_bytes: u64) -> QuoteQuery {
+        let Self { rewind, start, tree, max_fee } = self;
+        QuoteQuery { rewind, start, tree, max_fee, ..QuoteQuery::new(rollup, data_bytes) }
+    }
+
     pub(crate) fn submission(self, batch: BatchId, data: Blob, sealed_at: Timestamp) -> Submission {
         let Self { rewind, start, tree, max_fee } = self;
         Submission { batch, data, sealed_at, rewind, start, tree, max_fee }
@@ -255,15 +261,15 @@ impl Operator {
     /// Does as [`Operator::quote`], with these options.
     pub async fn quote_with(
         &self,
-        options @ BatchOptions { rewind, tree, .. }: BatchOptions,
+        options: BatchOptions,
         transactions: &Transactions,
     ) -> Result<Quote, Error> {
         let rollup = self.signer.client().rollup(self.registration.name).await?;
         let profile = rollup.next_profile();
         let transactions = &sealed(transactions, &profile)?;
         let (client, bytes) = (self.signer.client(), transactions.bytes().len() as u64);
-        let query = QuoteQuery { tree, ..QuoteQuery::new(self.registration.name, bytes) };
-        let (systems, start) = (self.systems(&profile).await?, rewind.map(|it| it.state));
+        let query = options.query(self.registration.name, bytes);
+        let (systems, start) = (self.systems(&profile).await?, options.rewind.map(|it| it.state));
         let quote = client.quote_for(rollup, query, systems, start, transactions).await?;
         self.signer.rehearse(options, self.next, transactions, quote).await
     }

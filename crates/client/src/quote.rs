@@ -41,7 +41,8 @@ impl Client {
             .unwrap_or(rollup.registration.profile.depth.tree());
         let profile = rollup.next_profile().for_tree(tree);
         let witness_bytes = LeafPlans::of(transactions.plan()).witness_bytes();
-        let query = QuoteQuery { witness_bytes, ..query };
+        let exact_start = query.exact_start && start.is_none();
+        let query = QuoteQuery { witness_bytes, exact_start, tree: Some(tree), ..query };
         let describe = tokio::task::spawn_blocking(move || {
             let system = systems.get(profile.system)?;
             system.wait_until_started();
@@ -57,7 +58,7 @@ impl Client {
 
 impl Signer {
     /// Takes each step of [`Signer::submit_with`] that comes before the signature, and gives the batch's
-    /// `quote` with the refusal that the submission would meet.
+    /// `quote` with the refusal that the submission would meet. Ask for that quote with [`BatchOptions::query`].
     pub async fn rehearse(
         &self,
         options: BatchOptions,

@@ -1,13 +1,20 @@
 //! What a rollup's next batch would cost, and when it should be final. It reserves nothing.
+//!
+//! A quote has no checks of its own. It supposes a submission by the operator, and has that judged.
 
-use coppice_proof::{BatchId, Manifest, Position, RollupName, StandInSettings, Tree, Work};
+use bytes::Bytes;
+use coppice_proof::{
+    BatchId, Digest, Manifest, Position, RollupName, StandInSettings, State, Tree, Work,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::PagedManifest;
 use crate::batch::{needs_of, timed_work};
 use crate::commands::{profile_of_batch, seal_time};
 use crate::rollup::Rollup;
-use crate::{Amount, BatchFees, Market, Refusal, Space, Span, Timestamp};
+use crate::{
+    Amount, BatchFees, Blob, Market, Refusal, Rewind, Signed, Span, Submission, Timestamp,
+};
 
 /// A batch that has not been sent. What is left out is as usual for its rollup: as registered for
 /// the stand-in, and as in the latest final batch for a backend.
@@ -29,6 +36,15 @@ pub struct QuoteQuery {
     pub leaf_work: Option<Work>,
     /// The work of every merge.
     pub merge_work: Option<Work>,
+    /// Its [`Submission::start`].
+    pub start: Option<State>,
+    /// Its [`Submission::rewind`].
+    pub rewind: Option<Rewind>,
+    /// Its [`Submission::max_fee`].
+    pub max_fee: Option<Amount>,
+    /// Whether the batch will name no start if the query names none. Otherwise it is taken to name the
+    /// right one, since a client of release 0.2 has no way to say that it will.
+    pub exact_start: bool,
 }
 
 impl QuoteQuery {
@@ -44,6 +60,10 @@ impl QuoteQuery {
             leaves,
             leaf_work,
             merge_work,
+            start: None,
+            rewind: None,
+            max_fee: None,
+            exact_start: true,
         }
     }
 
@@ -56,6 +76,30 @@ impl QuoteQuery {
             leaves,
             merge_work: Some(manifest.merge_work),
             ..self
+        }
+    }
+
+    /// The request that the `rollup`'s operator would sign for this batch at `time`.
+    fn suppose_signed(&self, rollup: &Rollup, time: Timestamp) -> Signed<Submission> {
+        let &QuoteQuery { rewind, tree, max_fee, .. } = self;
+        let right_start = rewind.map_or(rollup.state, |it| it.state);
+        let request = Submission {
+            batch: rollup.next_batch(),
+            data: Blob { digest: Digest::ZERO, size: self.data_bytes },
+            sealed_at: self.sealed_at.unwrap_or(time),
+            start: self.start.or((!self.exact_start).then_some(right_start)),
+            rewind,
+            tree,
+            max_fee,
+        };
+        Signed {
+            account: rollup.operator,
+            signer: rollup.operator,
+            digest: Digest::ZERO,
+            expires_at: None,
+            seen_nonce: None,
+            envelope: Bytes::new(),
+            request,
         }
     }
 }
@@ -157,15 +201,13 @@ impl Market {
         let RecentBatches { escrowed, earned, .. } = rollup.recent;
         let deposit = rules.deposit(&profile, rollup.next_declaration(), tree.jobs() as u64);
         let most_cost = fee.saturating_sub(deposit).max(least_cost);
-        let refusal = self
-            .check_size_and_backlog(rollup, query.data_bytes)
-            .and_then(|()| self.ledger.check_balance_for_both(rollup.operator, fee, handling_fee))
-            .and_then(|()| self.backpressure.check_space(Space::Ample));
 
         let time = self.now();
+        let signed = query.suppose_signed(rollup, time);
+        let refusal = self.judge_submission(&signed, work, query.witness_bytes);
         let batch = rollup.next_batch();
         let terms = rollup.registration.for_scheduler(&rollup.next_terms());
-        let deadline = seal_time(query.sealed_at.unwrap_or(time), time) + terms.window;
+        let deadline = seal_time(signed.request.sealed_at, time) + terms.window;
         let needs = needs_of(&profile, tree, query.witness_bytes > 0);
         let duration =
             self.scheduler.quote(batch, terms, timed_work(rules, tree, needs, work), deadline);

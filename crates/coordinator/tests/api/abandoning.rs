@@ -3,7 +3,7 @@
 use anyhow::Result;
 use coppice_client::{BatchOptions, Client, Error, Operator, Signer};
 use coppice_market::RefusalCode::*;
-use coppice_market::{Abandon, Amount, BatchChange, Instruction, LeaseOutcome, Rewind};
+use coppice_market::{Abandon, Amount, BatchChange, Instruction, LeaseOutcome, QuoteQuery, Rewind};
 use coppice_proof::{BatchId, BatchQuery, Epoch, Sequence};
 use coppice_protocol::{ApiError, AttemptsQuery, ErrorCode, Key, proto};
 use coppice_testbed::{Cluster, Proxies};
@@ -152,6 +152,33 @@ async fn after_a_rewind_is_abandoned_the_next_batch_must_name_its_start() -> Res
     assert_eq!(client.undone_rewind(next).await?, None);
     scene.operator.abandon(Sequence(1)).await?;
     assert_eq!(scene.operator.submit(&data).await?.start, orphan.end);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_quote_judges_the_start_the_rewind_and_the_cap() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let orphan = scene.operator.submit(&transactions("orphan")).await?;
+    scene.win_jobs(3).await?;
+    scene.operator.wait_final(Sequence(0)).await?;
+    let rewind = Some(Rewind { after: None, state: START });
+    scene.operator.submit_from(rewind, &transactions("any")).await?;
+    scene.operator.abandon(Sequence(1)).await?;
+
+    let plain = || BatchOptions::default().query(kestrel().name, 10);
+    let after_orphan = |state| Some(Rewind { after: Some(Sequence(0)), state });
+    for (query, code) in [
+        (plain(), Some("start_needed")),
+        (QuoteQuery { exact_start: false, ..plain() }, None),
+        (QuoteQuery { start: Some(orphan.end), ..plain() }, None),
+        (QuoteQuery { start: Some(START), ..plain() }, Some("wrong_start")),
+        (QuoteQuery { rewind: after_orphan(orphan.end), ..plain() }, None),
+        (QuoteQuery { rewind: after_orphan(START), ..plain() }, Some("bad_rewind")),
+        (QuoteQuery { rewind, max_fee: Some(Amount(1)), ..plain() }, Some("fee_too_high")),
+    ] {
+        let refusal = scene.client.quote(query.clone()).await?.refusal;
+        assert_eq!(refusal.map(|it| it.code).as_deref(), code, "{query:?}");
+    }
     Ok(())
 }
 

@@ -50,9 +50,28 @@ impl Market {
         Ok(Preview::Vet(BatchTask { rollup: id.rollup, profile, tree, start }))
     }
 
+    /// Every check of a new batch whose `work` is known, for a submission and for its quote alike.
+    /// A refusal for the price names the whole price, and not the least.
+    pub(crate) fn judge_submission(
+        &self,
+        signed: &Signed<Submission>,
+        work: impl Fn(Position) -> Work,
+        witness_bytes: u64,
+    ) -> Result<BatchFees, Refusal> {
+        let rollup = self.rollups.find(signed.request.batch.rollup)?;
+        let (profile, tree) = profile_of_batch(&rollup.next_profile(), signed.request.tree);
+        let fees = self.check_fees(signed, &profile, tree, work, witness_bytes);
+        match self.preview_submission(signed) {
+            Ok(_) => fees,
+            Err(unread) => {
+                Err(fees.err().filter(|it| it.code() == unread.code()).unwrap_or(unread))
+            }
+        }
+    }
+
     /// Refuses the rollup's next batch if its `size` or the backlog is beyond a limit, its
     /// program has not come, or its proof system is closed.
-    pub(crate) fn check_size_and_backlog(&self, rollup: &Rollup, size: u64) -> Result<(), Refusal> {
+    fn check_size_and_backlog(&self, rollup: &Rollup, size: u64) -> Result<(), Refusal> {
         if size == 0 {
             return Err(Refusal::EmptyBatch);
         }
@@ -154,14 +173,14 @@ impl Market {
             Preview::Vet(task) if !task.matches(&finding) => return Err(Refusal::VerdictMismatch),
             Preview::Vet(_) => self.clock.check_majority(&verdicts)?,
         }
-        let BatchFinding { profile, manifest, plans } = &finding;
+        let BatchFinding { manifest, plans, .. } = &finding;
         if manifest.transaction_count == 0 {
             return Err(Refusal::EmptyBatch);
         }
         let Submission { batch: id, data, sealed_at, .. } = signed.request;
         let work = |position| manifest.work(position);
         let BatchFees { fee, handling_fee } =
-            self.check_fees(&signed, profile, manifest.tree(), work, plans.witness_bytes())?;
+            self.judge_submission(&signed, work, plans.witness_bytes())?;
 
         let now = self.clock.now();
         let sealed_at = seal_time(sealed_at, now);

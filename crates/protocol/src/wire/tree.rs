@@ -87,6 +87,10 @@ convert!(
          leaves,
          leaf_work,
          merge_work,
+         start,
+         rewind,
+         max_fee,
+         exact_start,
      }| {
         let (depth, leaf_count) = choice_to_wire(tree);
         proto::QuoteQuery {
@@ -97,6 +101,10 @@ convert!(
             leaves: leaves.to_wire(),
             leaf_work: leaf_work.to_wire(),
             merge_work: merge_work.to_wire(),
+            start: start.to_wire(),
+            rewind: rewind.to_wire(),
+            max_fee: max_fee.to_wire(),
+            exact_start,
             depth,
             leaf_count,
         }
@@ -110,5 +118,9 @@ convert!(
         leaf_work: field("leaf_work", wire.leaf_work)?,
         merge_work: field("merge_work", wire.merge_work)?,
         tree: choice_from_wire(wire.depth, wire.leaf_count)?,
+        start: field("start", wire.start)?,
+        rewind: field("rewind", wire.rewind)?,
+        max_fee: field("max_fee", wire.max_fee)?,
+        exact_start: wire.exact_start,
     })
 );

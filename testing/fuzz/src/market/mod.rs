@@ -18,6 +18,7 @@ mod moves;
 mod owners;
 mod prices;
 mod programs;
+mod quotes;
 mod referee;
 mod stories;
 mod terms;

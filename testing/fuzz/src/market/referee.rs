@@ -60,6 +60,9 @@ impl Referee {
         let before = self.market.clone();
         let (answer, events) = self.apply_everywhere(&command);
         self.commands += 1;
+        if let Command::Submit(submission) = &command {
+            super::quotes::check(submission, &answer, &before);
+        }
         match answer {
             Err(refusal) => assert!(before == self.market, "\"{refusal}\" changed the market"),
             Ok(receipt) => {

@@ -280,8 +280,7 @@ async fn dry_run(
 ) -> Outcome {
     let query = QuoteQuery {
         sealed_at: arguments.sealed_at,
-        tree: options.tree,
-        ..QuoteQuery::new(rollup, transactions.bytes().len() as u64)
+        ..options.query(rollup, transactions.bytes().len() as u64)
     };
     let (name, backends) = ((arguments.sequence, arguments.epoch), &arguments.backends);
     DryRun { query, name, options, transactions, backends }.run(signer, output).await

@@ -127,16 +127,7 @@ impl Health {
 
 /// What a batch costs with the tree and work of the rollup's terms, and no data. That needs no history.
 async fn quoted_cost(client: &Client, rollup: RollupName) -> Option<Amount> {
-    let query = QuoteQuery {
-        rollup,
-        data_bytes: 0,
-        witness_bytes: 0,
-        sealed_at: None,
-        tree: None,
-        leaves: Vec::new(),
-        leaf_work: None,
-        merge_work: None,
-    };
+    let query = QuoteQuery::new(rollup, 0);
     client.quote(query).await.ok().map(|it| it.fee.saturating_add(it.handling_fee))
 }
 

@@ -1,6 +1,7 @@
 //! What a request needs from history: the answer that it had the first time, or a final state.
 
 use coppice_market::{LeaseId, LeaseOutcome, LeaseRecord, Receipt, Refusal, Rewind};
+use coppice_proof::RollupName;
 use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
 
@@ -65,10 +66,17 @@ impl Storage {
     /// Refuses a submission whose [`Rewind`] names a state in which that final batch did not end.
     /// The market has found the batch to be final, and does not remember its state.
     pub(crate) async fn check_rewind(&self, request: &Request) -> Result<(), ApiError> {
-        if let Request::Submit(signed) = request
-            && let Some(Rewind { after: Some(sequence), state }) = signed.request.rewind
-        {
-            let rollup = signed.request.batch.rollup;
+        let Request::Submit(signed) = request else { return Ok(()) };
+        self.check_final_state(signed.request.batch.rollup, signed.request.rewind).await
+    }
+
+    /// The same check, for any `rewind` of this `rollup`.
+    pub(crate) async fn check_final_state(
+        &self,
+        rollup: RollupName,
+        rewind: Option<Rewind>,
+    ) -> Result<(), ApiError> {
+        if let Some(Rewind { after: Some(sequence), state }) = rewind {
             let record = self.final_batch(rollup, sequence).await?;
             if record.ok_or_else(missing_from_history)?.admission.end != state {
                 return Err(Refusal::BadRewind(rollup).into());
