@@ -17,8 +17,7 @@ for `slash_delay`, or for as long as receipts last if any speaks of a proof (`ma
 
 **Cost.** A signature from each coordinator for each give-back, a kind of record, and a field of each lease. An honest give-back that takes over 2 s to reach the log has its bond back 10 s later.
 
-**Left.** An offer that nobody has claimed has no bond to keep. Its delivery makes it a lease only once a majority's receipts are in the log.
-`a_forgery_under_an_unclaimed_offer_is_slashed_though_a_lying_gateway_gives_the_offer_back` is expected to fail.
+An offer that nobody has claimed was [fixed later](forger-ends-its-offer.md).
 
 **Tests.** `a_forgery_is_slashed_though_a_lying_gateway_asks_nobody_about_its_give_back`, `only_a_majority_s_live_votes_let_a_give_back_overtake_a_forgery`,
 `an_early_give_back_that_nobody_has_cleared_is_still_free_and_earns_nothing`, `a_give_back_that_a_majority_has_cleared_ends_its_lease_at_once`.

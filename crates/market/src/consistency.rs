@@ -14,12 +14,17 @@ impl Market {
     /// fuzzers and tests.
     pub fn assert_consistent(&self) {
         let mut held: BTreeMap<Address, Vec<_>> = BTreeMap::new();
+        let mut withdrawn: BTreeMap<Address, Vec<_>> = BTreeMap::new();
         for batch in self.rollups.batches() {
             let mut open_leases = 0;
             for job in batch.tree().positions().map(|position| batch.id().job(position)) {
                 self.assert_not_forgotten(batch, job);
                 let Some(contest) = batch.contest(job.position) else { continue };
                 open_leases += contest.leases.len();
+                for offer in contest.leases.iter().filter(|it| it.withdrawn_as.is_some()) {
+                    assert!(contest.alarm.is_some() && offer.phase == Phase::Lapsed);
+                    withdrawn.entry(offer.prover).or_default().push(offer.machine);
+                }
                 for lease in contest.leases.iter().filter(|lease| lease.phase != Phase::Lapsed) {
                     assert!(contest.alarm.is_some(), "nothing will ever end a lease on {job}");
                     let id = LeaseId { job, attempt: lease.attempt };
@@ -47,7 +52,8 @@ impl Market {
         for (address, prover) in self.provers.starting_at(Address::ZERO) {
             let leases = held.remove(&address).unwrap_or_default();
             let stake = self.ledger.amount(Pot::Stake(address));
-            prover.assert_holds(&leases, stake, &self.rules, &self.rollups);
+            let withdrawn = withdrawn.remove(&address).unwrap_or_default();
+            prover.assert_holds(&leases, &withdrawn, stake, &self.rules, &self.rollups);
         }
         assert!(held.is_empty(), "a lease has no prover");
     }

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use coppice_market::{
-    Assignment, FailureCause, GiveBack, LeaseOutcome, Receipt, RefusalCode, Span,
+    Assignment, Blob, Claim, FailureCause, GiveBack, LeaseOutcome, Receipt, RefusalCode, Span,
 };
+use coppice_protocol::ProofUpload;
 use coppice_protocol::log::Record;
 use tokio::time::sleep;
 
 use crate::recollection::{outcome, until_expiry};
-use crate::stage::{PROOF_BYTES, Stage, proof_for};
+use crate::stage::{PROOF_BYTES, Stage, proof_for, transactions};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -88,6 +89,27 @@ async fn a_forgery_is_slashed_though_a_lying_gateway_asks_nobody_about_its_give_
         };
         _ = tokio::join!(stage.deliver(0, &prover, leases[0].lease, junk), give_back);
         let outcome = outcome(&stage, 0, &leases[0]).await;
+        assert!(matches!(outcome, LeaseOutcome::Forged { .. }), "{outcome:?} after {check:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_a_forgery_that_was_its_offer_s_only_claim() {
+    for check in [SECOND / 2, SECOND * 5, SECOND * 20] {
+        let stage = Stage::with_checks_of(check, 5, 0, |_| {}).await;
+        let prover = stage.hire("prover", 1).await;
+        stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
+        let offer = stage.assignments(&prover).await.remove(0);
+        let junk = vec![7; PROOF_BYTES as usize];
+        let delivery = Claim::by_delivery(offer.lease, &offer.task).deliver(Blob::of(&junk));
+        let upload = ProofUpload { request: stage.sign(&prover, delivery), proof: junk.into() };
+        let give_back = async {
+            sleep(SECOND / 8).await;
+            let bare = Record::Request(stage.sign(&prover, report_on(&offer)));
+            assert_eq!(stage.nodes[4].commit(&bare).await.unwrap(), [Ok(Receipt::Applied)]);
+        };
+        _ = tokio::join!(stage.nodes[0].writes.deliver(upload), give_back);
+        let outcome = outcome(&stage, 0, &offer).await;
         assert!(matches!(outcome, LeaseOutcome::Forged { .. }), "{outcome:?} after {check:?}");
     }
 }

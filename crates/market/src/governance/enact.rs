@@ -114,7 +114,7 @@ impl Market {
         for job in Vec::from_iter(jobs.map(|position| id.job(position))) {
             while let Some(lease) = self.rollups.contest_mut(job).leases.first() {
                 let outcome = match lease.phase {
-                    Phase::Lapsed => LeaseOutcome::Lapsed,
+                    Phase::Lapsed => lease.withdrawn_as.unwrap_or(LeaseOutcome::Lapsed),
                     Phase::Offered => LeaseOutcome::Cancelled,
                     Phase::Held(_) | Phase::Expired(_) => LeaseOutcome::Excused,
                     Phase::GivenBack { .. } => LeaseOutcome::GivenBack,

@@ -7,9 +7,10 @@ use coppice_proof::{Address, Digest};
 use coppice_scheduler::{Ending, LeaseEvent};
 use serde::{Deserialize, Serialize};
 
-use super::Phase;
+use super::{Lease, Phase};
 use crate::{
-    GiveBack, LeaseId, LeaseTime, Market, Preview, Receipt, Refusal, RequestReceipt, Signed,
+    GiveBack, LeaseId, LeaseOutcome, LeaseTime, Market, Preview, Receipt, Refusal, RequestReceipt,
+    Rules, Signed,
 };
 
 /// A coordinator's signed word that it clears a give-back.
@@ -25,9 +26,21 @@ pub struct ClearanceVote {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Uncleared {
-    given_back_at: LeaseTime,
     /// Whether the lease would have ended by now, so that only a forgery can cost it anything.
     pub is_free: bool,
+}
+
+impl Lease {
+    /// Until when a forgery may come to light, now that it takes no more proofs. Any proof under a
+    /// check has a receipt within `slash_delay`.
+    pub(super) fn awaits_verdicts_until(&self, rules: &Rules) -> LeaseTime {
+        let mut wait = rules.slash_delay;
+        if self.receipts.mention_a_delivery() {
+            let renewed_after = self.receipts.renewed_at - self.quit_at;
+            wait = (renewed_after + RequestReceipt::LIFETIME).min(rules.longest_slash_delay());
+        }
+        self.quit_at + wait
+    }
 }
 
 impl Market {
@@ -41,31 +54,24 @@ impl Market {
         let is_cleared = self.clock.quorum().is_met(|by| live().any(|it| it.coordinator == by));
         if !is_cleared && self.preview_give_back(&signed)? == Preview::Vet(()) {
             let lease = self.rollups.lease_mut(signed.request.lease);
-            lease.uncleared =
-                lease.phase.term().map(|_| Uncleared { given_back_at: now, is_free: false });
+            lease.uncleared = Some(Uncleared { is_free: false });
         }
         self.give_back(signed)
     }
 
-    /// Keeps a lease open whose give-back has turned out to be free, if a forgery may yet come to light.
-    /// Returns whether it did. Any proof under a check has a receipt within `slash_delay`.
-    pub(crate) fn keep_for_verdicts(&mut self, id: LeaseId) -> bool {
+    /// Ends a lease or an offer whose give-back has turned out to be free, unless a forgery may yet come
+    /// to light. That returns the bond, and restores the prover's record.
+    pub(crate) fn void_waiting_slash(&mut self, id: LeaseId) {
         let lease = self.rollups.lease_mut(id);
-        let Some((uncleared, term)) = lease.uncleared.as_mut().zip(lease.phase.term()) else {
-            return false;
-        };
-        let mut wait = self.rules.slash_delay;
-        if lease.receipts.mention_a_delivery() {
-            let renewed_after = lease.receipts.renewed_at - uncleared.given_back_at;
-            wait = (renewed_after + RequestReceipt::LIFETIME).min(self.rules.longest_slash_delay());
+        let until = lease.awaits_verdicts_until(&self.rules);
+        match (&mut lease.uncleared, lease.phase.term()) {
+            (Some(_), None) => self.withdraw_offer(id, LeaseOutcome::GivenBack),
+            (Some(uncleared), Some(term)) if self.clock.lease_time() < until => {
+                uncleared.is_free = true;
+                self.enter_phase(id, Phase::GivenBack { term, void_at: Some(until) });
+                self.scheduler.lease_changed(id, LeaseEvent::Ended(Ending::Excused));
+            }
+            _ => self.end_lease(id, LeaseOutcome::GivenBack, None),
         }
-        let until = uncleared.given_back_at + wait;
-        let is_kept = self.clock.lease_time() < until;
-        if is_kept {
-            uncleared.is_free = true;
-            self.enter_phase(id, Phase::GivenBack { term, void_at: Some(until) });
-            self.scheduler.lease_changed(id, LeaseEvent::Ended(Ending::Excused));
-        }
-        is_kept
     }
 }

@@ -78,9 +78,7 @@ fn a_forgery_costs_the_same_whether_its_offer_is_claimed_open_lapsed_or_gone_to_
     assert_eq!(gone, claimed);
 }
 
-// Known issue: an offer has no bond to keep, so it ends with its give-back until a majority's receipts are in the log.
 #[test]
-#[should_panic(expected = "the forger has escaped")]
 fn a_forgery_under_an_unclaimed_offer_is_slashed_though_a_lying_gateway_gives_the_offer_back() {
     let is_slashed_with = |receipts| {
         let (mut world, offer) = offered();
@@ -94,7 +92,93 @@ fn a_forgery_under_an_unclaimed_offer_is_slashed_though_a_lying_gateway_gives_th
         !world.slashes().is_empty()
     };
     assert!(is_slashed_with(3));
-    assert!(is_slashed_with(2), "the forger has escaped");
+    assert!((0..3).all(is_slashed_with), "the forger has escaped");
+}
+
+type Ending = fn(&mut World, &Assignment);
+
+fn give_back_uncleared(world: &mut World, offer: &Assignment) {
+    let cause = FailureCause::Other;
+    let report = GiveBack { lease: offer.lease, terms: None, cause, objection: None };
+    world.apply(Command::VotedGiveBack(signed(ADA, report), Vec::new())).unwrap();
+}
+
+/// The ways in which Ada can end her offer while its proof is under a check, each with its outcome.
+const ENDINGS: [(Ending, LeaseOutcome); 5] = [
+    (give_back_uncleared, LeaseOutcome::GivenBack),
+    (
+        |world, offer| {
+            world.wait(Span::seconds(3));
+            give_back_uncleared(world, offer);
+        },
+        LeaseOutcome::GivenBack,
+    ),
+    (
+        |world, offer| {
+            world.join(BEN, 1);
+            give_back_uncleared(world, offer);
+            world.prove_everything(BEN);
+        },
+        LeaseOutcome::GivenBack,
+    ),
+    (
+        |world, offer| {
+            world.wait(Span::seconds(3));
+            world.join(BEN, 1);
+            world.take(BEN);
+            assert_eq!(world.claim(offer), Ok(Receipt::NotNeeded));
+        },
+        LeaseOutcome::Lapsed,
+    ),
+    (
+        |world, offer| {
+            receive(world, offer, 1, true);
+            for _ in 0..6 {
+                world.wait(Span::seconds(5));
+                world.announce(ADA, 1).unwrap();
+            }
+        },
+        LeaseOutcome::Lapsed,
+    ),
+];
+
+#[test]
+fn no_way_of_ending_an_offer_saves_its_forger() {
+    for (end, _) in ENDINGS {
+        let (mut world, offer) = offered();
+        end(&mut world, &offer);
+        let answer = send(&mut world, &offer, false);
+        assert!(
+            matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Forged { .. }))),
+            "{answer:?}"
+        );
+    }
+}
+
+#[test]
+fn a_withdrawn_offer_is_never_leased_or_paid_and_ends_for_nothing() {
+    for (end, outcome) in ENDINGS {
+        let (mut world, offer) = offered();
+        end(&mut world, &offer);
+        assert_eq!(world.claim(&offer), Ok(Receipt::NotNeeded));
+        assert_eq!(refused(send(&mut world, &offer, true)), RefusalCode::NotClaimed);
+        world.wait(RequestReceipt::LIFETIME + Span::seconds(1));
+        assert_eq!(
+            (world.outcome(&offer), world.market.account(ADA).stake),
+            (Some(outcome), STAKE)
+        );
+    }
+}
+
+#[test]
+fn a_rival_s_win_saves_no_forger_whose_offer_is_overdue() {
+    let (mut world, offer) = offered();
+    receive(&mut world, &offer, 1, true);
+    world.wait(Span::seconds(60));
+    world.join(BEN, 1);
+    world.prove_everything(BEN);
+    send(&mut world, &offer, false).unwrap();
+    assert_eq!(world.slashes().len(), 1);
 }
 
 #[test]
