@@ -173,7 +173,7 @@ impl Market {
             Preview::Vet(task) if !task.matches(&finding) => return Err(Refusal::VerdictMismatch),
             Preview::Vet(_) => self.clock.check_majority(&verdicts)?,
         }
-        let BatchFinding { manifest, plans, .. } = &finding;
+        let BatchFinding { profile, manifest, plans } = &finding;
         if manifest.transaction_count == 0 {
             return Err(Refusal::EmptyBatch);
         }

@@ -39,6 +39,28 @@ pub(super) fn check(
     }
 }
 
+/// Few runs undo a rewind. So a copy of the market `after` each is made to, and gets the batch again without it.
+pub(super) fn check_undoing(vetted: &Vetted<Submission, BatchFinding>, after: &Market) {
+    let Submission { batch, rewind, .. } = vetted.signed.request;
+    if rewind.is_none() {
+        return;
+    }
+    let Signed { account, signer, digest, expires_at, seen_nonce, envelope, .. } =
+        vetted.signed.clone();
+    let request =
+        Abandon { rollup: batch.rollup, from: batch.sequence, epoch: batch.epoch, data: None };
+    let abandon = Signed { account, signer, digest, expires_at, seen_nonce, envelope, request };
+    let (mut market, mut again) = (after.clone(), vetted.clone());
+    if let Ok(Receipt::Abandoned(receipt)) =
+        market.apply(Command::Abandon(abandon), &mut Vec::new())
+    {
+        again.signed.request =
+            Submission { batch: receipt.next, rewind: None, start: None, ..again.signed.request };
+        let answer = market.clone().apply(Command::Submit(again.clone()), &mut Vec::new());
+        check(&again, &answer, &market);
+    }
+}
+
 /// A query has no signature and no verdicts. Any other refusal must be quoted.
 fn is_beyond_a_query(code: RefusalCode) -> bool {
     use RefusalCode::{Expired, NotAuthorized, NotYourRollup, TooFewVerdicts, VerdictMismatch};

@@ -62,6 +62,7 @@ impl Referee {
         self.commands += 1;
         if let Command::Submit(submission) = &command {
             super::quotes::check(submission, &answer, &before);
+            super::quotes::check_undoing(submission, &self.market);
         }
         match answer {
             Err(refusal) => assert!(before == self.market, "\"{refusal}\" changed the market"),
