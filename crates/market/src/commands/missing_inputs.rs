@@ -103,6 +103,15 @@ impl Market {
         self.has_missed_inputs_since(id.job, term.claimed_at + to_spare)
     }
 
+    /// Whether a lease was given back only after it had had its inputs for long enough to do the job.
+    /// That is a miss, though it is excused: a record is a forecast, which needs no proof.
+    pub(crate) fn has_outstayed_missing_inputs(&self, id: LeaseId) -> bool {
+        let (_, lease) = self.rollups.find_lease(id).expect("the lease is being settled");
+        let needed = lease.time_to_due() + self.rules.lease_allowance;
+        matches!(lease.phase, Phase::GivenBack { .. })
+            && !self.has_missed_inputs_since(id.job, lease.quit_at.before(needed))
+    }
+
     pub(super) fn note_missing_inputs(
         &mut self,
         member: Address,

@@ -123,3 +123,17 @@ fn a_moment_of_missing_inputs_excuses_no_staller_that_gives_its_job_back() {
     assert!(is_slashed_after(&[]));
     assert!(is_slashed_after(&COORDINATORS), "the staller has kept its bond");
 }
+
+#[test]
+fn it_is_a_miss_all_the_same_if_the_job_was_held_long_after_they_came_back() {
+    for (before, is_miss) in [(120, true), (30, false)] {
+        let (mut world, lease) = with_a_moment_s_outage(&COORDINATORS, Span::seconds(before));
+        let reliability =
+            |world: &World| world.market.prover_report(ADA).performance[0].reliability;
+        plead_before_a_quick_win(&mut world, &lease);
+        assert_eq!(world.outcome(&lease), Some(LeaseOutcome::GivenBack));
+        let (mut stalled, lease) = with_a_moment_s_outage(&[], Span::seconds(before));
+        plead_before_a_quick_win(&mut stalled, &lease);
+        assert_eq!(reliability(&world) == reliability(&stalled), is_miss, "{before} s before");
+    }
+}
