@@ -21,5 +21,16 @@
   `no_minority_keeps_a_hard_job_from_its_overtime_in_a_busy_fleet` is expected to fail.
 - Overtime that was granted in an idle fleet runs to its end. To take it back would break a lease's terms, and cost an honest prover hours of work. `an_endless_job_that_had_the_fleet_to_itself_goes_back_to_its_share` is expected to fail.
 
+**Tried for both:** a smaller `OVERTIME_GROWTH`, which is 64.
+
+| growth | those two tests | otherwise |
+|---|---|---|
+| 4, 8 | pass | A job of 250 times its declared work misses its hour, in an idle and honest fleet |
+| 16 | pass | That job fits. By calculation one of 260 times does not, and an endless job's second overtime is longer than today's first |
+
+So that only moves the harm, onto a rollup that nobody attacks. Nor can another rule remove it. Take a job that needs over half of its window, so that each slot has one try.
+If its rollup may hold k slots, k stallers can get them all, since until the end they do just what honest provers do. So to outlast any minority it needs half of the fleet, for the whole time, which an equal share among seven forbids.
+In an idle fleet it gets that, and so does an endless job, which looks the same. To take the slots back would refuse a punctual proof of a job that nobody has won.
+
 **Tests.** `no_minority_keeps_a_hard_job_from_its_overtime_beside_another_rollup`, `an_endless_job_holds_only_its_share_of_a_busy_fleet`, `another_rollup_s_endless_job_does_not_keep_a_hard_one_from_its_overtime`,
 `an_endless_job_is_failing_within_ten_windows_under_every_policy`, `stallers_do_not_hide_an_endless_job_for_long_under_timeout`, `stallers_do_not_hide_an_endless_job_for_long_under_duplicate`.
