@@ -81,7 +81,20 @@ impl Strike<'_> {
 
     /// Waits out the fault's length, on the record.
     pub(super) async fn last(&self, kind: FaultKind, nodes: &[usize]) {
-        let (at, duration) = (self.world.now(), self.length);
+        let fault = self.record_start(kind, nodes, self.length);
+        self.world.sleep(self.length).await;
+        self.observe(Fact::FaultEnded { fault });
+    }
+
+    /// Puts on the record that `nodes` are disturbed at this moment, ahead of the fault itself.
+    pub(super) fn record_prelude(&self, nodes: &[usize]) {
+        let fault = self.record_start(DISTURBANCE, nodes, Duration::ZERO);
+        self.observe(Fact::FaultEnded { fault });
+    }
+
+    /// Gives the fault's number on the record.
+    fn record_start(&self, kind: FaultKind, nodes: &[usize], duration: Duration) -> usize {
+        let at = self.world.now();
         tracing::info!(?nodes, ?duration, "fault: {}", self.name);
         // The history checker knows of the founders alone, and would misjudge what is a majority.
         let is_countable = kind == FaultKind::Skew || self.world.has_only_known_founders();
@@ -94,8 +107,7 @@ impl Strike<'_> {
         let nodes =
             if may_be_majority { (0..self.world.plot.size()).collect() } else { nodes.to_vec() };
         self.observe(Fact::FaultStarted { fault, nodes });
-        self.world.sleep(duration).await;
-        self.observe(Fact::FaultEnded { fault });
+        fault
     }
 
     /// Keeps `nodes`, which have been stopped, from starting again for the fault's length.

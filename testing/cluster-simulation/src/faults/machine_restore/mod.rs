@@ -47,6 +47,7 @@ pub(super) async fn across_changes(mut strike: Strike<'_>) {
     let founders = strike.line_up();
     if founders.len() >= 3 && strike.draws.random_ratio(2, 3) {
         cut_off(&strike, &founders[..1]);
+        strike.record_prelude(&founders[..1]);
     }
     for _ in 0..pick(&mut strike.draws, [1, 1, 2]) {
         if strike.draws.random_ratio(1, 6) && world.roll_back() {
