@@ -7,13 +7,15 @@
 //! batch is admitted or made final by a stale time. A wrong clock can only make its own node wait.
 //!
 //! It does not wait for long. If many rounds of fresh readings have not brought the time to its
-//! clock, then the clock is the wrong one, and the node allows for that *error* from then on.
+//! clock, then the clock is the wrong one, and the node allows for that *error* from then on. A log that
+//! stays slow passes for such an error. That dates no write wrongly, since writes queue behind the readings.
+//! But a read is quicker, and so also waits for the late marks that it would show.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{MAX_CLOCK_SKEW, Market, Timestamp};
-use coppice_proof::Address;
+use coppice_proof::{Address, RollupName};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -73,6 +75,20 @@ impl Replica {
             if error.measurements >= enough || self.look(agrees).await {
                 return;
             }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until each of the `rollup`'s open batches that was due before `asked_at` is marked late.
+    /// A clock that is ahead is not waited for. The market's measure of that allows for a slow log.
+    pub(crate) async fn until_late_marks_are_made(&self, rollup: RollupName, asked_at: Timestamp) {
+        let lacks_one = |market: &Market| {
+            let asked_at = asked_at.min(self.wall_time());
+            let skew_ms = market.coordinator(self.own).map_or(i64::MAX, |it| it.skew_ms);
+            lead_ms(asked_at, market).min(skew_ms.into()) <= tolerance_ms(market)
+                && market.turns_late_by(rollup, asked_at)
+        };
+        while self.look(lacks_one).await {
             sleep(POLL_INTERVAL).await;
         }
     }

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use coppice_market::{Amount, Assignment, Instruction, Order, Receipt, Span, Submission};
-use coppice_protocol::Key;
+use coppice_market::{
+    Amount, Assignment, Instruction, Order, Receipt, Span, Submission, Timestamp,
+};
+use coppice_protocol::{BatchesQuery, Key};
 use coppice_telemetry::{Monitored, Scrape};
 use futures::stream;
 use tokio::time::{Instant, advance, sleep};
 
 use crate::network::Manner;
-use crate::stage::{Stage, first_batch, proof_for, transactions};
+use crate::stage::{Stage, first_batch, key, proof_for, transactions};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Longer than the stage's window.
@@ -107,6 +109,62 @@ async fn a_batch_that_is_proved_as_a_long_pause_ends_is_late() {
 async fn an_overdue_batch_is_not_shown_as_on_time_as_a_long_pause_ends() {
     let (stage, ..) = paused_past_the_deadline(&[]).await;
     assert!(stage.nodes[0].reads.batch(first_batch()).await.unwrap().record.late);
+}
+
+/// Submits a batch that nobody proves, and sleeps until `early_by` before its deadline.
+/// From the submission on, each sync of a log takes `log_sync`.
+async fn until_a_deadline(stage: &Stage, log_sync: Duration, early_by: Span) {
+    let window =
+        stage.nodes[0].reads.rollup(first_batch().rollup).await.unwrap().registration.window;
+    let (data, deadline) =
+        (transactions().bytes().clone(), stage.clocks[0].true_time() + Span(90_030));
+    let sealed_at = Timestamp(deadline.0 - window.0);
+    let submission = Submission { sealed_at, ..stage.submission(first_batch(), &data) };
+    let request = stage.sign(&stage.operator, submission);
+    stage.nodes[0].writes.submit_batch(request, stream::iter([Ok(data)])).await.unwrap();
+    stage.log_disks.iter().for_each(|disk| disk.set_sync_time(log_sync));
+    sleep((deadline - stage.clocks[0].true_time() - early_by).into()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_that_begins_after_the_deadline_shows_the_batch_as_on_time() {
+    for (interval, sync_ms) in [(100, 1), (500, 1), (100, 400), (100, 700)] {
+        let stage = Stage::new(3, 0, |rules| rules.reading_interval = Span(interval)).await;
+        until_a_deadline(&stage, Duration::from_millis(sync_ms), Span::ZERO).await;
+        sleep(SECOND / 500).await;
+        let (reads, rollup) = (&stage.nodes[1].reads, first_batch().rollup);
+        let list = reads.recent_batches(BatchesQuery { rollup, before: None, limit: 1 });
+        let (batch, list) = tokio::join!(reads.batch(first_batch()), list);
+        assert!(batch.unwrap().record.late && list.unwrap()[0].record.late, "{sync_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_clock_is_past_the_deadline_does_not_wait_for_a_mark() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    until_a_deadline(&stage, SECOND / 1_000, Span::seconds(80)).await;
+    stage.clocks[1].set_skew(DAY_MS);
+    assert!(!stage.nodes[1].reads.batch(first_batch()).await.unwrap().record.late);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_lost_at_a_deadline_delays_the_mark_by_its_election_and_three_readings() {
+    for interval in [100, 500].map(Span) {
+        let stage = Stage::new(3, 0, |rules| rules.reading_interval = interval).await;
+        until_a_deadline(&stage, SECOND / 1_000, Span(10)).await;
+        let (lost, reader) = (stage.leader(), &stage.nodes[stage.follower()]);
+        stage.behave(lost, Manner::Vanished);
+        sleep(SECOND / 50).await;
+        let election = async {
+            while reader.status().leader.is_none_or(|it| it == key(lost).address()) {
+                sleep(SECOND / 100).await;
+            }
+            Instant::now()
+        };
+        let (view, elected_at) = tokio::join!(reader.reads.batch(first_batch()), election);
+        assert!(view.unwrap().record.late);
+        assert!(elected_at.elapsed() <= 3 * Duration::from(interval) + SECOND / 10);
+    }
 }
 
 #[tokio::test(start_paused = true)]

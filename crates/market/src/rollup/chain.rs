@@ -30,6 +30,11 @@ impl Rollups {
         Some(id)
     }
 
+    /// The batches that are not marked late yet, and would be at this `time`.
+    pub(crate) fn due_before(&self, time: Timestamp) -> impl Iterator<Item = BatchId> {
+        self.deadlines.iter().take_while(move |(deadline, _)| *deadline < time).map(|&(_, id)| id)
+    }
+
     /// Finalizes a rollup's oldest open batch, whose root is proved. The caller refunds its escrow.
     pub(crate) fn finalize(&mut self, id: BatchId, at: Timestamp, ledger: &Ledger, rules: &Rules) {
         let rollup = &mut **self.by_name.get_mut(&id.rollup).expect("a rollup is never removed");
