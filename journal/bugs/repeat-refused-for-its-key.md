@@ -10,6 +10,6 @@ of something that has applied. If history cannot be read, the answer is `unavail
 
 Reordering the five previews was the other option. But the market cannot see history, and history has a receipt for any give-back or claim of an ended lease. A revoked key would have got those too.
 
-**Cost.** Records do not name the signing key. So any key that signs an applied request again, in the account's name, gets its receipt. That record is public, and nothing changes.
+**Cost.** Records do not name the signing key. So any key that signed an applied request again, in the account's name, got its receipt, [until a later fix](stranger-gets-a-receipt.md).
 
 **Test.** `crates/coordinator/tests/simulated/repeats.rs`.

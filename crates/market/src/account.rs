@@ -18,6 +18,19 @@ struct Account {
     withdrawable_at: LeaseTime,
     /// The time that this was expected to be.
     withdrawable_date: Timestamp,
+    revoked_keys: KeyFilter,
+}
+
+/// A Bloom filter, since an account may revoke any number of keys. It never denies a key that was added.
+/// With four keys it passes one other key in 5,000.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct KeyFilter([u32; 4]);
+
+impl KeyFilter {
+    /// An address is a hash already, so each of its first bytes picks one bit.
+    fn with(self, key: Address) -> KeyFilter {
+        KeyFilter(std::array::from_fn(|word| self.0[word] | (1 << (key.0[word] % 32))))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +82,11 @@ impl Accounts {
             || former.any(|&(key, until)| key == signer && until >= time)
     }
 
+    /// Whether `signer` may be a key that `account` has revoked, however long ago. It grants no right.
+    pub(crate) fn may_have_revoked(&self, account: Address, signer: Address) -> bool {
+        self.all.get(&account).is_some_and(|it| it.revoked_keys.with(signer) == it.revoked_keys)
+    }
+
     /// When `signer` last lost the right to work for `account`, if it lacks that right and is still remembered.
     pub(crate) fn revoked_at(&self, account: Address, signer: Address) -> Option<LeaseTime> {
         self.may_work(account, signer).err()?;
@@ -96,8 +114,10 @@ impl Accounts {
     ) {
         let state = self.all.entry(account).or_default();
         let mut former = self.former_keys.remove(&account).unwrap_or_default();
-        let revoked = state.hot_keys.extract_if(.., |(key, _)| !hot_keys.contains(key));
-        former.extend(revoked.map(|(key, _)| (key, now)));
+        for (key, _) in state.hot_keys.extract_if(.., |(key, _)| !hot_keys.contains(key)) {
+            state.revoked_keys = state.revoked_keys.with(key);
+            former.push((key, now));
+        }
         for &key in hot_keys {
             if state.hot_keys.iter().all(|&(known, _)| known != key) {
                 state.hot_keys.push((key, now));

@@ -164,6 +164,11 @@ impl Market {
         Some(self.rollups.find(rollup).ok()?.batches.get(&sequence)?.id())
     }
 
+    /// Whether `signer` may have been a hot key of `account`. If not, it has certainly never been revoked.
+    pub fn may_have_revoked(&self, account: Address, signer: Address) -> bool {
+        self.accounts.may_have_revoked(account, signer)
+    }
+
     /// A batch's progress. Once it has been closed, only history knows it.
     pub fn batch(&self, id: BatchId) -> Option<BatchView> {
         let batch = self.rollups.find_batch(id)?;

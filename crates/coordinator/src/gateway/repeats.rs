@@ -1,7 +1,7 @@
 //! A refusal stands only if the request has not applied before.
 //!
-//! The market refuses a repeat that it has forgotten, and one whose key has since been revoked. A
-//! repeat changes nothing and its record is public, so it is answered whoever has signed it.
+//! The market refuses a repeat that it has forgotten, and one whose key has since been revoked.
+//! Records do not name their signer, so a repeat is answered for any key that the account has had.
 
 use coppice_market::{LeaseOutcome, Preview, Receipt, Refusal};
 use coppice_protocol::ApiError;
@@ -19,7 +19,10 @@ impl Writes {
     ) -> Result<Receipt, ApiError> {
         match outcome {
             Err(Refusal::Forgotten) => Box::pin(self.storage.recall(request)).await,
-            Err(refusal @ Refusal::NotAuthorized { .. }) => {
+            Err(refusal @ Refusal::NotAuthorized { account, signer }) => {
+                if !self.replica.look(|market| market.may_have_revoked(account, signer)).await {
+                    return Err(refusal.into());
+                }
                 Ok(Box::pin(self.first_answer(request)).await?.ok_or(refusal)?)
             }
             outcome => Ok(outcome?),

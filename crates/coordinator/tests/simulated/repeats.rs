@@ -64,3 +64,21 @@ async fn a_replaced_hot_key_s_requests_get_their_first_answers_and_its_new_ones_
     authorize(5, None).await;
     repeat_all(&applied).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_s_key_gets_no_receipt_for_what_the_holder_has_done() {
+    let stage = Stage::new(3, 1, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let (node, stranger) = (&stage.nodes[0], Key::from_seed(b"stranger"));
+    for (nonce, key) in [(2, Some(Key::from_seed(b"hot").address())), (3, None)] {
+        let order = Order { nonce, id: None, instruction: Instruction::Authorize(key) };
+        node.writes.send(stage.sign(&prover, order)).await.unwrap();
+    }
+    let (lease, cause) = (leases[0].lease, FailureCause::Other);
+    let give_back = GiveBack { lease, terms: None, cause, objection: None };
+    for action in [Action::from(give_back), Claim::from(leases[1].lease).into()] {
+        node.writes.send(stage.sign(&prover, action.clone())).await.unwrap();
+        let copy = SignedRequest::new(&stranger, node.genesis().id(), prover.address(), action);
+        assert!(node.writes.send(copy).await.unwrap_err().is(RefusalCode::NotAuthorized));
+    }
+}
