@@ -3,7 +3,7 @@
 //! Turns go by the need for machines, so a flood would take every check. Instead this is start-time fair
 //! queueing (Goyal et al., 1996) of the checking time that offers book. It needs no job's length.
 
-use coppice_proof::RollupName;
+use coppice_proof::BatchId;
 
 use crate::pool::Pool;
 use crate::{Offer, Ratio};
@@ -13,7 +13,7 @@ impl Pool {
     pub(crate) fn for_scarce_checks(
         &mut self,
         offer: Offer,
-        cost: impl Fn(RollupName) -> u64,
+        cost: impl Fn(BatchId) -> u64,
     ) -> Offer {
         let first = self.params.search_limit;
         let lead = |name| (self.shares.get(name).checks_ahead, name);
@@ -30,7 +30,7 @@ impl Pool {
             self.shares.update(name, |share| share.checks_ahead = lead - served);
         }
         let name = offer.job.batch.rollup;
-        let booked = Ratio::of(cost(name), 1);
+        let booked = Ratio::of(cost(offer.job.batch), 1);
         self.shares.update(name, |share| share.checks_ahead = booked / share.weight());
         offer
     }

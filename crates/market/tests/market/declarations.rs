@@ -149,6 +149,32 @@ fn a_flood_of_costly_checks_keeps_no_offer_from_a_rollup_with_cheap_ones() {
     assert!(of(kestrel(0)) > 9, "the flood still gets the time that is left");
 }
 
+#[test]
+fn nor_does_one_whose_checks_were_costly_only_under_its_batch_s_own_terms() {
+    let cheap = Some(Declaration { check_micros: 1, ..DECLARED });
+    let (mut world, tern) = (declaring(cheap, 8), "tern/0".parse().unwrap());
+    let usual = Some(Declaration { check_micros: 100, ..DECLARED });
+    world.apply(register(&world, tern, 6, &[usual; 3])).unwrap();
+    let costly = Some(Declaration { check_micros: 1_000_000, ..DECLARED });
+    for (from, declaration) in [(0, costly), (1, cheap)] {
+        let rollup = world.market.rollup(kestrel(0).rollup).unwrap();
+        let terms = BatchTerms { window: WINDOW + Span(1 + from), ..rollup.next_terms() };
+        let change = TermsChange { rollup: kestrel(0).rollup, from: Sequence(from), terms };
+        let nonce = world.market.account(OPERATOR).next_nonce;
+        let order = Order { nonce, id: None, instruction: Instruction::SetTerms(change) };
+        world
+            .apply(with_votes(&world.market, signed(OPERATOR, order), |_| Some(declaration)))
+            .unwrap();
+    }
+    report(&mut world, u32::MAX);
+    join(&mut world, 128);
+    world.submit(kestrel(0)).unwrap();
+    assert!(world.assignments(ADA).len() < 16, "its checks are costly");
+    world.submit(tern).unwrap();
+    world.wait(Span(500));
+    assert_eq!(world.assignments(ADA).iter().filter(|it| it.lease.job.batch == tern).count(), 64);
+}
+
 /// The offers of ten seconds to two rollups that both want more checks than the four threads can do.
 /// One has jobs of `long_work` and checks of 1 s. The other has jobs of 0.2 s and checks of 0.3 s,
 /// and behind them a batch whose jobs have the work `tail`.
