@@ -211,7 +211,7 @@ impl Market {
         let needs = needs_of(&profile, tree, query.witness_bytes > 0);
         let duration =
             self.scheduler.quote(batch, terms, timed_work(rules, tree, needs, work), deadline);
-        let duration = duration.filter(|_| !self.is_behind_a_suspension(batch));
+        let duration = duration.filter(|_| !self.is_behind_a_stuck_batch(batch));
         Ok(Quote {
             batch,
             time,

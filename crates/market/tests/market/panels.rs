@@ -126,6 +126,19 @@ fn a_failing_batch_has_no_estimate_and_is_listed_as_at_risk() {
     assert_eq!(world.market.batches_at_risk(None).batches, [view]);
 }
 
+#[test]
+fn nor_has_a_batch_behind_it_or_a_quote() {
+    let mut world = World::new(Policy::Race, 0);
+    let reporters = join(&mut world, 2, 6, 1);
+    world.submit(kestrel(0)).unwrap();
+    play(&mut world, &reporters, &[], Span::seconds(400));
+    let query = QuoteQuery::new(kestrel(0).rollup, 10);
+    let query = QuoteQuery { leaf_work: Some(LEAF), merge_work: Some(MERGE), ..query };
+    assert_eq!(world.market.quote(&query).unwrap().estimate, None);
+    world.submit(kestrel(1)).unwrap();
+    assert_eq!(world.market.batch(kestrel(1)).unwrap().estimate, None);
+}
+
 fn announce(world: &mut World, farm: Address, name: &str, said: Announcement) {
     let serial = world.market.prover(farm).map_or(1, |view| view.announcement_serial + 1);
     let said = Announcement { serial, machine: name.parse().ok(), ..said };

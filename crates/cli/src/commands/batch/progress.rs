@@ -125,7 +125,7 @@ pub(super) fn outlook(view: &BatchView) -> String {
                 view.awaiting_witness.len()
             )
         }
-        (None, None) => "waiting for provers".into(),
+        (None, None) => "waiting for provers, or for an earlier batch".into(),
     };
     let stand = failure(&view.record).unwrap_or(stand) + &objection(view.objection.as_ref());
     match (late, finality) {

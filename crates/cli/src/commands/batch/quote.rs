@@ -80,7 +80,7 @@ fn table(quote: &Quote) -> Table {
 fn risk(estimate: Option<Timestamp>, deadline: Timestamp) -> String {
     match estimate {
         Some(at) => format!("is expected to miss its window by {}", length(at - deadline)),
-        None => "may miss its window: no prover is available".into(),
+        None => "may miss its window: no prover is available, or an earlier batch is stuck".into(),
     }
 }
 
