@@ -14,9 +14,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use alloy_primitives::B256;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use coppice_backend::Purpose;
-use coppice_client::{BatchOptions, Operator, Signer};
+use coppice_client::{BatchOptions, Error, Operator, Signer};
 use coppice_evm::{Block, CHAIN_ID};
 use coppice_market::{Admission, RefusalCode, Registration, Rewind, RollupView, Span, Timestamp};
 use coppice_proof::{
@@ -26,6 +26,7 @@ use coppice_proof::{
 use serde_json::json;
 use tokio::task::block_in_place;
 
+use crate::saved_proof::SavedProof;
 use crate::{Guest, Leaf, Node, Report, Shape, gather_leaves};
 
 /// Between steps. It adds at most three times this to a batch, whose proving takes minutes.
@@ -34,6 +35,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
 /// With [`Options::once`], it gives up after so many failed steps in a row, which takes 16 s.
 const MAX_FAILURES: u32 = 6;
+/// A step begins no further check after this long, so that a long past makes no new batch late.
+const CHECKING_TIME: Duration = Duration::from_secs(1);
 
 /// What an operator chooses.
 #[derive(Clone, Debug)]
@@ -52,7 +55,7 @@ pub struct Options {
     pub backlog_limit: u32,
     /// How long blocks may wait for others to fill their batch.
     pub max_wait: Duration,
-    /// Where verified proofs go. A batch whose proof is there is not verified again.
+    /// Where verified proofs go. A batch whose proof is there with its receipt is not verified again.
     pub proofs: PathBuf,
     /// Whether to wait for no more blocks, and to stop once every block is proved and verified.
     pub once: bool,
@@ -64,11 +67,18 @@ pub struct Batcher {
     node: Node,
     signer: Signer,
     systems: Systems,
+    /// That of the guest, with the key that this machine has derived. No other is accepted.
+    profile: Profile,
     report: Box<dyn FnMut(Report) + Send>,
     /// Batches that are not yet verified, by their start, end and tree. Only a cache.
     sealed: HashMap<(State, State, Tree), Arc<Sealed>>,
-    /// Every batch before this one is verified or orphaned.
+    /// Every batch before this one is verified, orphaned or passed over.
     next_unverified: Sequence,
+    /// Every batch before this one was final at the first step.
+    first_own: Option<Sequence>,
+    /// A batch that could not be verified. One before `first_own` counts only until a later one is verified,
+    /// since it may be of an earlier guest, or older than the node's states.
+    passed_over: Option<BatchId>,
     /// Every open batch before this one has its witnesses, until anybody's abandon ends its epoch.
     next_to_upload: BatchId,
     /// Since when blocks have been waiting for a batch.
@@ -106,7 +116,7 @@ impl Batcher {
         let Guest { system, backend, .. } = options.guest.clone();
         let catalog = signer.client().catalog(&[system]).await?;
         let systems = catalog.start_systems(&[(system, backend)].into(), Purpose::Check)?;
-        register(&options, &node, &signer).await?;
+        let profile = register(&options, &node, &signer).await?;
         fs::create_dir_all(&options.proofs)?;
         let (sealed, waiting_since, last_status) = Default::default();
         let (report, next_unverified) = (Box::new(report), Sequence(0));
@@ -116,6 +126,9 @@ impl Batcher {
             node,
             signer,
             systems,
+            profile,
+            first_own: None,
+            passed_over: None,
             report,
             sealed,
             next_unverified,
@@ -130,7 +143,10 @@ impl Batcher {
         let mut failures = 0;
         loop {
             match self.step().await {
-                Ok(is_all_proved) if is_all_proved && self.options.once => return Ok(()),
+                Ok(is_all_proved) if is_all_proved && self.options.once => {
+                    let failure = self.passed_over.map(|it| anyhow!("{it} was not verified"));
+                    return failure.map_or(Ok(()), Err);
+                }
                 Ok(_) => failures = 0,
                 Err(error) if self.options.once && failures + 1 == MAX_FAILURES => {
                     return Err(error);
@@ -145,7 +161,7 @@ impl Batcher {
         }
     }
 
-    /// Returns whether every block is in a verified batch.
+    /// Returns whether every block is in a final batch that has been checked.
     async fn step(&mut self) -> Result<bool> {
         let rollup = self.signer.client().rollup(self.options.name).await?;
         let mut operator = Operator::open(self.signer.clone(), self.options.name).await?;
@@ -153,6 +169,8 @@ impl Batcher {
             // That coordinator is behind the majority, or an earlier order has just taken effect.
             return Ok(false);
         }
+        operator.pin_profile(Sequence(0), self.profile.clone());
+        self.first_own.get_or_insert(rollup.next_final);
         let anchor = self.anchor(&rollup).await?;
         let first_stale = anchor.after.map_or(Sequence(0), Sequence::next).max(rollup.next_final);
         if first_stale < rollup.next_sequence {
@@ -170,7 +188,7 @@ impl Batcher {
         let verified = self.verify_final_batches(&rollup, &operator).await;
         self.tend_open_batches(&rollup).await?;
         let is_chain_covered = self.submit_if_due(&rollup, &anchor).await?;
-        verified.map(|()| is_chain_covered && rollup.next_final == rollup.next_sequence)
+        verified.map(|()| is_chain_covered && self.next_unverified == rollup.next_sequence)
     }
 
     async fn verify_final_batches(
@@ -178,7 +196,10 @@ impl Batcher {
         rollup: &RollupView,
         operator: &Operator,
     ) -> Result<()> {
-        while self.next_unverified < rollup.next_final {
+        let began = Instant::now();
+        // A restore of the network takes final batches back.
+        self.next_unverified = self.next_unverified.min(rollup.next_final);
+        while self.next_unverified < rollup.next_final && began.elapsed() < CHECKING_TIME {
             self.verify(operator, self.next_unverified).await?;
             self.next_unverified = self.next_unverified.next();
         }
@@ -235,6 +256,7 @@ impl Batcher {
         anchor: &Anchor,
         waiting: NonZeroU64,
     ) -> Result<()> {
+        check_program(rollup, &self.profile)?;
         let (sealed, tree, plan) = self.cut(anchor, waiting)?;
         // Only final batches can lie between the anchor and the next batch.
         let skips = anchor.after.map_or(Sequence(0), Sequence::next) < rollup.next_sequence;
@@ -299,33 +321,53 @@ impl Batcher {
 
     /// Checks a final proof against the node's blocks, and saves it.
     async fn verify(&mut self, operator: &Operator, sequence: Sequence) -> Result<()> {
-        let file = self.options.proofs.join(format!("{}-{sequence}.proof", self.options.name));
-        if file.exists() {
+        let admission @ Admission { batch, start, end, tree, .. } =
+            self.admission(sequence).await?;
+        let (saved, first_own) = (SavedProof::of(admission, &self.options.proofs), self.first_own);
+        let is_past = |it: BatchId| Some(it.sequence) < first_own;
+        if saved.is_verified() {
+            self.passed_over.take_if(|it| is_past(*it));
             return Ok(());
         }
-        let Admission { batch, start, end, tree, .. } = self.admission(sequence).await?;
         if self.block_number(end)?.is_none() {
             self.sealed.remove(&(start, end, tree));
             (self.report)(Report::Orphaned(batch));
             return Ok(());
         }
-        let (sealed, systems) = (self.seal(start, end, tree)?, self.systems.clone());
-        let proof = operator
-            .verified_proof_of_tree(systems, tree, sequence, start, &sealed.transactions)
-            .await?;
+        let sealed = match self.seal(start, end, tree) {
+            // Release 0.2.0 wrote no receipts, and the node forgets old states.
+            Err(error) if is_past(batch) && saved.file.exists() => {
+                self.pass_over(admission, format!("{error:#}"));
+                return Ok(());
+            }
+            sealed => sealed?,
+        };
+        let (systems, transactions) = (self.systems.clone(), &sealed.transactions);
+        let check = operator.verified_proof_of_tree(systems, tree, sequence, start, transactions);
+        let proof = match check.await {
+            Err(Error::ProfileChanged { .. }) => {
+                self.pass_over(admission, "it ran another program than this guest".into());
+                return Ok(());
+            }
+            proof => proof?,
+        };
         let proved = Box::new(sealed.leaves[sealed.leaves.len() - 1].header.clone());
         ensure!(proof.end == state_of(proved.hash_slow()), "the proof ends in another state");
         let mined = block_in_place(|| self.node.header(proved.number))?;
         let mined = Box::new(mined.context("the chain has reorganised")?.into_inner());
         ensure!(proved == mined, "the chain has reorganised");
 
-        let mut partial = tempfile::NamedTempFile::new_in(&self.options.proofs)?;
-        std::io::Write::write_all(&mut partial, &proof.bytes)?;
-        partial.as_file().sync_all()?;
-        partial.persist(&file)?;
+        saved.save(&proof.bytes)?;
+        self.passed_over.take_if(|it| is_past(*it));
         self.sealed.retain(|_, other| other.blocks.end() > sealed.blocks.end());
-        (self.report)(Report::Verified { batch, file, proved, mined });
+        (self.report)(Report::Verified { batch, file: saved.file, proved, mined });
         Ok(())
+    }
+
+    fn pass_over(&mut self, Admission { batch, start, end, tree, .. }: Admission, reason: String) {
+        self.sealed.remove(&(start, end, tree));
+        self.passed_over = Some(batch);
+        (self.report)(Report::Unverified(batch, reason));
     }
 
     /// Reports how an open batch has changed.
@@ -372,31 +414,39 @@ impl Batcher {
     }
 }
 
-/// A rollup that exists keeps its start, window and backlog limit.
-async fn register(options: &Options, node: &Node, signer: &Signer) -> Result<()> {
+/// A rollup that exists keeps its start, window and backlog limit. Returns the guest's profile.
+async fn register(options: &Options, node: &Node, signer: &Signer) -> Result<Profile> {
     let Options { name, guest, shape, start_block, window, backlog_limit, .. } = options.clone();
     let (program, settings) = block_in_place(|| guest.load())?;
+    let mut profile = Profile { system: guest.system, depth: shape.tree.depth(), settings };
     match signer.client().rollup(name).await {
         Ok(rollup) => {
             ensure!(rollup.operator == signer.account(), "{name} belongs to {}", rollup.operator);
-            let profile = rollup.next_profile();
-            ensure!(
-                (profile.system, profile.settings) == (guest.system, settings),
-                "{name} has another program; change that with `coppice rollup set-terms`"
-            );
+            profile.depth = rollup.registration.profile.depth;
+            check_program(&rollup, &profile)?;
         }
         Err(error) if error.is(RefusalCode::UnknownRollup) => {
             let header = block_in_place(|| node.header(start_block))?;
             let header = header.with_context(|| format!("block {start_block} is not mined yet"))?;
             let (start, window) = (state_of(header.hash()), window.into());
-            let profile = Profile { system: guest.system, depth: shape.tree.depth(), settings };
+            let profile = profile.clone();
             let terms =
                 Registration { name, profile, start, window, backlog_limit, thrifty: false };
             Operator::register(signer.clone(), terms).await?;
         }
         Err(error) => return Err(error.into()),
     }
-    Ok(signer.upload_program(name, &program).await?)
+    signer.upload_program(name, &program).await?;
+    Ok(profile)
+}
+
+fn check_program(rollup: &RollupView, own: &Profile) -> Result<()> {
+    ensure!(
+        rollup.next_profile() == *own,
+        "{} has another program; change that with `coppice rollup set-terms`",
+        rollup.registration.name
+    );
+    Ok(())
 }
 
 fn state_of(block_hash: B256) -> State {

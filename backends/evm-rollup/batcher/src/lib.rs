@@ -14,6 +14,7 @@ mod gather;
 mod guest;
 mod node;
 mod report;
+mod saved_proof;
 mod sibling;
 mod traffic;
 mod wallet;

@@ -34,6 +34,8 @@ pub enum Report {
     Abandoned(AbandonReceipt),
     /// A reorg has removed blocks of this batch, which is final.
     Orphaned(BatchId),
+    /// A final proof cannot be checked here, for this reason.
+    Unverified(BatchId, String),
     /// A final proof has passed this machine's own check.
     Verified {
         /// The batch.
@@ -74,6 +76,7 @@ impl fmt::Display for Report {
             Self::Orphaned(batch) => {
                 write!(f, "reorg: {batch} is final, and no longer on the chain")
             }
+            Self::Unverified(batch, reason) => write!(f, "{batch} cannot be verified: {reason}"),
             Self::Verified { batch, file, proved, mined } => {
                 writeln!(
                     f,

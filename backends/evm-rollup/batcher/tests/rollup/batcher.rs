@@ -1,5 +1,7 @@
 //! The batcher between a real anvil and a real network.
 
+use std::fs;
+
 use coppice_evm_batcher::Traffic;
 use serde_json::json;
 
@@ -124,4 +126,43 @@ fn blocks_that_overfill_a_leaf_are_cut_again_up_to_one_that_fits_in_none() {
         );
     }
     batcher.wait_for("heron/2 is verified up to block 8");
+}
+
+#[test]
+fn a_file_counts_as_verified_only_for_the_bytes_and_the_batch_that_were() {
+    let (anvil, network) = (Anvil::start(), Network::start());
+    let file = network.path("heron-0.proof");
+    fs::write(&file, "another network's").unwrap();
+    traffic(&anvil, 6);
+    let run = || {
+        let mut batcher = network.batcher(&anvil, "--once");
+        assert_verified(&mut batcher, &anvil, "heron/0", 5);
+        assert!(batcher.finish(), "{:?}", batcher.seen);
+        fs::read(&file).unwrap()
+    };
+    let proof = run();
+    fs::write(&file, &proof[1..]).unwrap();
+    assert_eq!(run(), proof);
+    for ending in ["proof", "proof.verified"] {
+        let [first, second] = [0, 1].map(|it| network.path(&format!("heron-{it}.{ending}")));
+        fs::copy(second, first).unwrap();
+    }
+    assert_eq!(run(), proof);
+}
+
+#[test]
+fn a_proof_of_another_program_is_not_verified_and_holds_up_no_later_batch() {
+    let (anvil, network) = (Anvil::start(), Network::start());
+    traffic(&anvil, 4);
+    assert!(network.batcher(&anvil, "--once --proofs elsewhere").finish());
+    fs::write(network.path("guest.elf"), "another guest").unwrap();
+    network.run("rollup set-terms heron --program guest.elf");
+
+    let mut batcher = network.batcher(&anvil, "--once");
+    assert!(!batcher.finish() && !network.has_proof(0), "{:?}", batcher.seen);
+    traffic(&anvil, 3);
+    let mut batcher = network.batcher(&anvil, "--once");
+    batcher.wait_for("heron/0 cannot be verified");
+    assert_verified(&mut batcher, &anvil, "heron/1", 9);
+    assert!(batcher.finish(), "{:?}", batcher.seen);
 }

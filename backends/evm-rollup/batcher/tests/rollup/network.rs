@@ -87,6 +87,10 @@ impl Network {
         fs::remove_file(self.setting.path("hold")).unwrap();
     }
 
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        self.setting.path(name)
+    }
+
     pub(crate) fn has_proof(&self, sequence: u64) -> bool {
         self.setting.path(&format!("heron-{sequence}.proof")).exists()
     }
