@@ -230,6 +230,11 @@ impl Systems {
         self
     }
 
+    /// Adds each of `more`, in place of any other of its name.
+    pub fn extend(&mut self, more: &Systems) {
+        Arc::make_mut(&mut self.0).extend(BTreeMap::clone(&more.0));
+    }
+
     /// Only those whose names are `wanted`.
     #[must_use]
     pub fn only(mut self, wanted: impl Fn(SystemName) -> bool) -> Self {

@@ -1,5 +1,6 @@
 //! `coppice prover`
 
+mod awaited;
 mod init;
 mod run;
 mod settings;

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use coppice_backend::{Programs, Purpose};
-use coppice_client::{Client, Error};
 use coppice_market::{Amount, Conditions};
 use coppice_proof::{Address, MachineName, RollupName, StandIn, SystemName, Systems};
 use coppice_protocol::{Catalog, NetworkId};
@@ -156,18 +155,19 @@ impl Settings {
         Ok(Conditions { min_price, refused_rollups: self.refuse.clone() })
     }
 
-    /// What the network requires of the proof systems that this prover runs.
-    pub(super) async fn catalog(&self, client: &Client) -> Result<Catalog, Error> {
-        client.catalog(&Vec::from_iter(self.backends.keys().copied())).await
-    }
-
-    /// Starts those proof systems.
-    pub(super) fn systems(&self, catalog: &Catalog) -> Outcome<Systems> {
+    /// Starts those of this prover's proof systems that are `chosen`.
+    pub(super) fn systems(
+        &self,
+        catalog: &Catalog,
+        chosen: impl Fn(SystemName) -> bool,
+    ) -> Outcome<Systems> {
+        let mut backends = self.backends.clone();
+        backends.retain(|&name, _| chosen(name));
         let is_wanted = |name: SystemName| match name.as_str() {
             StandIn::NAME => self.stand_in || self.backends.is_empty(),
             _ => self.backends.contains_key(&name),
         };
-        Ok(catalog.start_systems(&self.backends, Purpose::Prove)?.only(is_wanted))
+        Ok(catalog.start_systems(&backends, Purpose::Prove)?.only(|it| is_wanted(it) && chosen(it)))
     }
 
     /// The template, with each example that has a value here replaced by it.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use coppice_client::{Client, Signer};
 use coppice_market::{Amount, Conditions};
-use coppice_proof::{Address, Systems};
+use coppice_proof::Address;
 use coppice_protocol::{GenesisFile, Key};
 use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestExecutor, until_answered};
 use serde_json::json;
@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::name::Name;
 use super::reporter::Reporter;
+use crate::commands::prover::awaited::{Requirements, start_when_added};
 use crate::commands::prover::settings::Settings;
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -82,31 +83,36 @@ impl Shift {
             let genesis = until_answered(|| client.genesis()).await?;
             let following =
                 AbortOnDropHandle::new(tokio::spawn(client.clone().follow_membership()));
-            let catalog = until_answered(|| settings.catalog(client)).await?;
+            let required = until_answered(|| Requirements::read(settings, client)).await?;
             let name = match settings.machine {
                 Some(machine) => Name::given(account, machine)?,
                 None => Name::at_start(client, account, home).await?,
             };
-            Outcome::Ok((genesis, catalog, name, following))
+            Outcome::Ok((genesis, required, name, following))
         };
-        let (genesis, catalog, name, _following) = stop.allow(start).await??;
-        let systems = settings.systems(&catalog)?;
-        Box::pin(self.prove(client, &genesis, systems, name, proviso, stop)).await
+        let (genesis, Requirements { catalog, awaited }, name, _following) =
+            stop.allow(start).await??;
+        let systems = settings.systems(&catalog, |name| !awaited.contains(&name))?;
+        self.reporter.watch(&systems);
+        let executor = Arc::new(HonestExecutor::new(systems));
+        let take_up = |more| self.reporter.watch(&executor.take_up(&more));
+        tokio::select! {
+            ended = Box::pin(self.prove(client, &genesis, &executor, name, proviso, stop)) => ended,
+            Err(failure) = start_when_added(awaited, settings, client, take_up) => Err(failure),
+        }
     }
 
     async fn prove(
         &self,
         client: &Client,
         genesis: &GenesisFile,
-        systems: Systems,
+        executor: &Arc<HonestExecutor>,
         mut name: Name,
         proviso: Option<&Proviso>,
         stop: &Stop,
     ) -> Outcome {
         let &Shift { ref settings, account, ref home, ref reporter, .. } = self;
-        reporter.watch(&systems);
-        let (executor, slots) =
-            (Arc::new(HonestExecutor::new(systems)), settings.slots.unwrap_or(1));
+        let slots = settings.slots.unwrap_or(1);
         let signer = Signer::with_hot_key(client.clone(), account, self.key.clone());
         let signer = signer.with_conditions(self.conditions.clone());
         let caution = Caution { max_at_risk: settings.max_at_risk, paces: settings.paces.clone() };
