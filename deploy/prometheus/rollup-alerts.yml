@@ -4,7 +4,7 @@ groups:
   - name: coppice-rollup
     rules:
       - alert: CoppiceRollupUnreadable
-        expr: up{job="coppice-rollup"} == 0 or coppice_rollup_readable == 0 or coppice_rollup_lacks_history == 1 unless coppice_rollup_funded_batches
+        expr: up{job="coppice-rollup"} == 0 or coppice_rollup_readable == 0 or coppice_rollup_may_miss_late == 1 or coppice_rollup_lacks_history == 1 unless coppice_rollup_funded_batches
         for: 1m
         labels: { severity: page }
         annotations:

@@ -10,6 +10,6 @@
 
 **Wrong guess.** To exit with 5 for any unread history fails a sound rollup in every outage, as the case `outage_commands` showed.
 
-**What remains.** The quote knows neither the data nor any work that a batch states for itself. A late batch that is final and already in the store is missed, and the output says so.
+**What remains.** The quote knows neither the data nor any work that a batch states for itself. A late batch in the store [was missed](unread-late-batch-passed-the-check.md) too.
 
 **Test.** `a_rollup_whose_costs_are_unknown_is_not_called_healthy`.

@@ -171,6 +171,8 @@ pub struct RollupView {
     /// What has been abandoned since its last admission. Nothing in its first epoch, or if that
     /// admission came before release 0.3. Only the abandoned batches can tell then.
     pub undone: Option<Undone>,
+    /// No batch that became final after this time was late. Nothing from a coordinator before release 0.3.
+    pub on_time_since: Option<Timestamp>,
 }
 
 /// What a rollup's abandons have undone since its last admission.

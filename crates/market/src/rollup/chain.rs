@@ -47,6 +47,9 @@ impl Rollups {
         rollup.recent.add(&batch.manifest, for_provers, refund - deposit);
         batch.record.finality = Some(Finality { at, refund, root: root.id });
         batch.record.failing = None;
+        if batch.record.late {
+            rollup.on_time_since = at;
+        }
         self.deadlines.remove(&(batch.record.admission.deadline, batch.id()));
         rollup.forget_past_versions();
     }

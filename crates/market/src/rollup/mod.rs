@@ -51,6 +51,8 @@ pub(crate) struct Rollup {
     pub void_abandons: VoidAbandons,
     /// As in [`RollupView::undone`].
     pub undone: Option<Undone>,
+    /// As in [`RollupView::on_time_since`].
+    pub on_time_since: Timestamp,
     /// As in [`RollupView::versions`].
     pub versions: Vec<TermsVersion>,
 }
@@ -77,6 +79,7 @@ impl Rollup {
             abandoned: PagedMap::new(),
             void_abandons: VoidAbandons::default(),
             undone: None,
+            on_time_since: Timestamp::default(),
             versions: Vec::new(),
         }
     }
@@ -103,6 +106,7 @@ impl Rollup {
             versions: self.versions.clone(),
             offered_to: self.succession.offered_to,
             undone: self.undone.filter(|_| !epoch.is_first()),
+            on_time_since: Some(self.on_time_since),
             operator,
             next_sequence,
             next_final,

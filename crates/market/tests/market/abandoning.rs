@@ -255,3 +255,21 @@ fn after_an_undone_rewind_no_batch_is_admitted_until_it_names_its_fork() {
         admission(world.submit(world.kestrel().next_batch()));
     }
 }
+
+#[test]
+fn a_rollup_knows_when_its_last_late_batch_became_final() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.submit(kestrel(0)).unwrap();
+    world.wait(world.kestrel().registration.window + Span::seconds(1));
+    assert_eq!(world.kestrel().on_time_since, Some(Timestamp(0)));
+    world.join(ADA, 1);
+    let before = world.market.now();
+    world.prove_everything(ADA);
+    let since = world.kestrel().on_time_since.unwrap();
+    assert!((before..=world.market.now()).contains(&since));
+
+    world.wait(Span::seconds(1));
+    world.submit(kestrel(1)).unwrap();
+    world.prove_everything(ADA);
+    assert_eq!(world.kestrel().on_time_since, Some(since));
+}

@@ -32,8 +32,10 @@ pub(super) struct Health {
     /// The open batches that are not late yet, and have no estimate within their deadlines.
     at_risk: Vec<BatchId>,
     failing: Vec<BatchId>,
-    /// If so, `late` may lack a batch that is final, and the latest batch may be unknown.
+    /// Whether some final batch could not be read. The latest batch may then be unknown.
     pub(super) lacks_history: bool,
+    /// Whether `late` may lack such a batch.
+    may_miss_late: bool,
 }
 
 impl Health {
@@ -70,16 +72,23 @@ impl Health {
             at_risk: those(&|it| it.is_at_risk() && !is_late(it)),
             failing: those(&|it| it.record.is_open() && it.record.failing.is_some()),
             lacks_history: !has_final_batches,
+            may_miss_late: !has_final_batches
+                && rollup.on_time_since.is_none_or(|it| market.time <= it + LATE_MEMORY),
         })
     }
 
-    /// A balance that cannot be judged is no success. A known trouble comes before what is unknown.
+    /// What cannot be judged is no success. A known trouble comes before what is unknown.
     pub(super) fn verdict(&self, least_funded: u64) -> Outcome {
         match self.troubles(least_funded).as_slice() {
             [] if self.lacks_history && self.funded_batches.is_none() => Err(Failure::new(
                 Exit::Unreachable,
                 "unavailable",
                 "the final batches cannot be read, so the balance may be low; try again",
+            )),
+            [] if self.may_miss_late => Err(Failure::new(
+                Exit::Unreachable,
+                "unavailable",
+                "the final batches cannot be read, and one of them may have been late; try again",
             )),
             [] => Ok(()),
             troubles => Err(Failure::new(Exit::Failed, "unhealthy", troubles.join("; "))),
@@ -115,6 +124,7 @@ impl Health {
             ("at_risk_batches", "Those not expected in time", count(&self.at_risk)),
             ("failing_batches", "Those with a job that nobody can prove", count(&self.failing)),
             ("lacks_history", "Its final batches cannot be read", Some(self.lacks_history.into())),
+            ("may_miss_late", "One of those may have been late", Some(self.may_miss_late.into())),
             ("balance", "What its operator may spend", Some(self.balance.0)),
             ("funded_batches", "How many like the latest that pays for", self.funded_batches),
             ("last_accepted_time_seconds", "When its latest batch was accepted", accepted_at),
@@ -232,23 +242,36 @@ mod tests {
         assert_eq!(read.ok().map(|(batches, is_all)| (batches.len(), is_all)), Some((7, false)));
     }
 
+    fn status(lacks_history: bool, backlog: u64, edit: fn(&mut Health)) -> u8 {
+        let mut health = Health {
+            rollup: "kestrel".parse().unwrap(),
+            backlog,
+            backlog_limit: 4,
+            balance: Amount::ZERO,
+            funded_batches: None,
+            last_accepted_at: None,
+            late: Vec::new(),
+            at_risk: Vec::new(),
+            failing: Vec::new(),
+            lacks_history,
+            may_miss_late: false,
+        };
+        edit(&mut health);
+        health.verdict(10).err().map_or(0, |failure| failure.exit as u8)
+    }
+
     #[test]
     fn a_rollup_whose_costs_are_unknown_is_not_called_healthy() {
-        let status = |lacks_history, backlog| {
-            let health = Health {
-                rollup: "kestrel".parse().unwrap(),
-                backlog,
-                backlog_limit: 4,
-                balance: Amount::ZERO,
-                funded_batches: None,
-                last_accepted_at: None,
-                late: Vec::new(),
-                at_risk: Vec::new(),
-                failing: Vec::new(),
-                lacks_history,
-            };
-            health.verdict(10).err().map_or(0, |failure| failure.exit as u8)
-        };
+        let status = |lacks_history, backlog| status(lacks_history, backlog, |_| ());
         assert_eq!([status(false, 0), status(true, 0), status(true, 4)], [0, 5, 1]);
+    }
+
+    #[test]
+    fn unread_batches_pass_only_if_none_can_have_been_late() {
+        assert_eq!(status(true, 0, |it| it.funded_batches = Some(10)), 0);
+        assert_eq!(
+            status(true, 0, |it| (it.funded_batches, it.may_miss_late) = (Some(10), true)),
+            5
+        );
     }
 }
