@@ -4,7 +4,7 @@ use coppice_pages::PagedMap;
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Market, Preview, Receipt, Refusal, Signed};
+use crate::{Consent, Market, Preview, Receipt, Refusal, Signed};
 
 /// How many of a coordinator's consents are remembered. A person gives each, but a liar's are free.
 const MOST_REMEMBERED: usize = 256;
@@ -27,6 +27,22 @@ fn digest_of<T: Serialize>(signed: &Signed<T>) -> Digest {
 }
 
 impl Market {
+    /// A rollback excuses every lease. Its prover may have won it in the history that is given up, and
+    /// takes no answer from this one until its owner has accepted that.
+    pub(crate) fn consent_to_members(
+        &mut self,
+        signed: Signed<Consent>,
+    ) -> Result<Receipt, Refusal> {
+        let next_serial = self.membership.latest().serial + 1;
+        let receipt = self.membership.consent(signed, &self.clock)?;
+        if self.membership.latest().serial > next_serial {
+            for batch in Vec::from_iter(self.rollups.batches().map(|batch| batch.id())) {
+                self.excuse_leases(batch);
+            }
+        }
+        Ok(receipt)
+    }
+
     /// Has a consent of either kind `pledge`d, and remembers it, unless its `preview` has the answer.
     pub(crate) fn consent_once<T: Serialize>(
         &mut self,

@@ -94,7 +94,6 @@ impl Market {
     fn suspend(&mut self, system: SystemName) {
         let batches = self.rollups.batches().filter(|batch| batch.profile.system == system);
         for batch in Vec::from_iter(batches.map(|batch| batch.id())) {
-            self.panels.close(batch);
             self.excuse_leases(batch);
         }
     }
@@ -107,8 +106,9 @@ impl Market {
         }
     }
 
-    /// Ends every offer and lease of a batch, at no cost to any bond or record.
-    fn excuse_leases(&mut self, id: BatchId) {
+    /// Ends every panel, offer and lease of a batch, at no cost to any bond or record.
+    pub(crate) fn excuse_leases(&mut self, id: BatchId) {
+        self.panels.close(id);
         let batch = self.rollups.batch(id);
         let jobs = batch.tree().positions().filter(|&job| batch.has_leases(job));
         for job in Vec::from_iter(jobs.map(|position| id.job(position))) {

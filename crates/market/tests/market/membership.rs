@@ -86,6 +86,25 @@ fn consents_to_an_amendment_are_counted_again_when_the_members_change() {
 }
 
 #[test]
+fn a_rollback_excuses_the_leases_of_its_backup_and_no_other_change_does() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let held = world.take(ADA);
+    world.agree(&COORDINATORS);
+    assert_eq!(world.outcome(&held), None);
+
+    let rollback = Proposal { serial: Proposal::ROLLBACK_STRIDE, ..world.propose(&COORDINATORS) };
+    for &member in &COORDINATORS[..3] {
+        assert_eq!(world.outcome(&held), None);
+        world.consent(member, &rollback).unwrap();
+    }
+    assert_eq!(world.outcome(&held), Some(LeaseOutcome::Excused));
+    world.prove_everything(ADA);
+    assert_eq!(world.market.rollup(kestrel(0).rollup).unwrap().next_final.0, 1);
+}
+
+#[test]
 fn it_takes_a_majority_of_members_consenting_to_the_same_thing() {
     let mut world = World::new(Policy::Timeout, 0);
     let (coup, other) = (world.propose(&[STRANGER]), world.propose(&SUCCESSORS));

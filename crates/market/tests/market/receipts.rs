@@ -160,3 +160,16 @@ fn watermarks_that_stand_still_delay_a_slash_behind_a_gap_and_do_not_prevent_it(
     world.wait(world.market.rules().longest_slash_delay());
     assert!(is_slashed(&world, &ada));
 }
+
+#[test]
+fn nobody_is_slashed_for_a_time_of_which_a_majority_has_lost_its_data() {
+    for restored in [2, 3] {
+        let (mut world, ada, _) = two_leases();
+        COORDINATORS[..restored]
+            .iter()
+            .for_each(|&it| reboot(&mut world, it, JournalLoss::Certain));
+        world.wait(ada.time_allowed + world.market.rules().longest_slash_delay());
+        assert_eq!(is_slashed(&world, &ada), restored == 2);
+        assert_eq!(world.outcome(&ada) == Some(LeaseOutcome::Excused), restored == 3);
+    }
+}

@@ -5,6 +5,8 @@
 //! 1. a majority has [watermarks](crate::clock) past its deadline, with their gaps covered; and
 //! 2. a majority denies each request for which a receipt stands.
 //!
+//! It is never slashed if a majority has lost data since the claim.
+//!
 //! A member denies a request by passing the deadline without a receipt, unless the request could have
 //! arrived in one of its gaps. Each set of members since the claim must agree, for its own period.
 //!
@@ -61,6 +63,13 @@ impl<'a> SlashRule<'a> {
     /// The first condition: any request that a majority received by the `deadline` has a receipt.
     pub(crate) fn are_receipts_complete(self, deadline: LeaseTime) -> bool {
         self.is_agreed(deadline, |member, end| self.can_deny(member, end))
+    }
+
+    /// Whether a majority has lost data between the claim and `end`, as in a restore of every disk. No
+    /// holder may then be left to speak for a request.
+    pub(crate) fn has_majority_forgotten(self, end: LeaseTime) -> bool {
+        let has_lost = |member| self.gaps(member, end).any(|gap| gap.loss == JournalLoss::Certain);
+        self.quorums().any(|quorum| quorum.is_met(has_lost))
     }
 
     /// The second condition: no majority received the `request`, which could arrive until `end`.
