@@ -11,7 +11,7 @@
 | After a removal, two consents of three members "lacked a majority" | Consents were counted only when one came | They are counted again when the quorum changes |
 | `cancel --wait` never ended if the change was completed first. A second independent model found this | A new era voids all pledges, and the wait looked only for a rival change | The wait ends once no pledge is left |
 | It also found that a finished `replace A C` still cancelled `replace C D`, and that `add` left its signer's own cancel standing | The first fix covered only requests that hold afterwards | Only `cancel` ever signs for the present members |
-| A third found that such an `add --wait` then exited with 3, and that `add X` after one's own `remove X` exited with 0 | The wait went by the serial | It goes by the members, which has no test of its own. That `add` is refused |
+| A third found that such an `add --wait` then exited with 3, and that `add X` after one's own `remove X` exited with 0 | The wait went by the serial | It goes by the members, which [a later entry](statuses-of-late-consents.md) tests. That `add` is refused |
 
 **Cost.** If a majority cancels while only pledges exist, that is a change with the same members, and begins an era.
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coppice_market::{Consent, Membership, Proposal, RefusalCode, Stage};
+use coppice_market::{Consent, Membership, Proposal, Refusal, RefusalCode, Stage};
 use coppice_protocol::{ApiError, GenesisFile, MarketStatus, Wire};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
@@ -143,9 +143,27 @@ impl Signer {
     /// Consents, as a coordinator, to a proposal from [`Membership::propose`]. The change begins
     /// when a majority has consented to the same one.
     pub async fn consent(&self, proposal: Proposal) -> Result<(), Error> {
+        self.give_consent(None, proposal).await
+    }
+
+    /// The same, but refused once the members are no longer those with the serial `era`. A list that
+    /// was made from them would undo any change that has been completed since.
+    pub async fn consent_in_era(&self, era: u64, proposal: Proposal) -> Result<(), Error> {
+        self.give_consent(Some(era), proposal).await
+    }
+
+    async fn give_consent(&self, era: Option<u64>, proposal: Proposal) -> Result<(), Error> {
         let mut others = self.client().transport.round_size() - 1;
         loop {
             let MarketStatus { time: signed_at, lease_time, .. } = self.client().market().await?;
+            // The market refuses that date in any era that begins after this look.
+            if let Some(era) = era
+                && let membership = self.client().agreed_membership().await?
+                && membership.present().serial != era
+                && membership.agreements().all(|it| it.proposal != proposal)
+            {
+                return Err(ApiError::from(Refusal::StaleConsent).into());
+            }
             let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
             let stale = match self.settle(consent.into(), None).await {
                 Err(error) if error.is(RefusalCode::StaleConsent) => error,

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod capabilities;
+mod changing_clients;
 mod claiming;
 mod clocks;
 mod confirmation;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use coppice_client::{Client, Signer};
 use coppice_market::{Member, Membership, Proposal, Quorum};
 use coppice_proof::Address;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::list::{Listing, incomplete_removal, progress};
 use crate::failure::{Exit, Failure, Outcome};
@@ -16,6 +16,8 @@ use crate::output::Output;
 pub(super) const POLL: Duration = Duration::from_millis(500);
 /// Running members confirm a removal within seconds. One that takes longer is worth a warning.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A move copies no data, and takes about five seconds.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub(super) struct ConsentOptions {
@@ -64,18 +66,22 @@ impl ConsentOptions {
     }
 
     /// Consents to the members that there are. That gives up a change, and replaces the signer's consent to one.
+    /// With neither to take back, the user may mean the last change, whatever others have consented to since.
     pub(super) async fn cancel(self, output: Output) -> Outcome {
-        self.decide(output, |membership, _| {
+        self.decide(output, |membership, pledged| {
             let (present, latest) = (membership.present(), membership.latest());
-            if !has_same_members(present, latest) || !membership.pledges.is_empty() {
+            if !has_same_members(present, latest) || pledged.is_some() {
                 return Ok(membership.propose(present.members.clone()));
             }
             let before = membership.agreements().map(|it| &it.proposal).filter(|it| *it != latest);
             if before.last().is_some_and(|before| !has_same_members(before, latest)) {
-                let advice = "the last change is complete, and cannot be cancelled; see `coppice coordinator list`";
+                let advice = "the last change is complete, and cannot be cancelled, and you back no other; see `coppice coordinator list`";
                 return Err(Failure::new(Exit::Refused, "stale_consent", advice));
             }
-            Ok(latest.clone())
+            Ok(match membership.pledges.is_empty() {
+                true => latest.clone(),
+                false => membership.propose(present.members.clone()),
+            })
         })
         .await
     }
@@ -93,11 +99,26 @@ impl ConsentOptions {
         let proposal = choose(&membership, pledge.map(|it| &it.consent.proposal))?;
         let latest = membership.latest();
         if proposal.serial > latest.serial {
-            signer.consent(proposal.clone()).await?;
+            signer.consent_in_era(membership.present().serial, proposal.clone()).await?;
         }
         let is_under_way = membership.transition.is_some() && has_same_members(&proposal, latest);
-        report(&client, if is_under_way { latest } else { &proposal }, self.wait, output).await
+        let proposal = if is_under_way { latest } else { &proposal };
+        // The consent has applied, and the report says what has become of it.
+        _ = timeout(MOVE_TIMEOUT, let_clients_follow(&client, proposal)).await;
+        report(&client, proposal, self.wait, output).await
     }
+}
+
+/// The user may end the movers next. If they are a majority, only they can tell the clients where they go.
+/// A client of release 0.2.0 follows only a change that is complete.
+async fn let_clients_follow(client: &Client, proposal: &Proposal) -> Outcome {
+    let membership = client.agreed_membership().await?;
+    let movers = membership.movers();
+    if membership.quorum().is_met(|member| movers.contains(&member)) {
+        completion(client, proposal).await?;
+        sleep(Membership::NOTICE_TO_CLIENTS.into()).await;
+    }
+    Ok(())
 }
 
 /// The founders are in the genesis file's order, and later lists are sorted.

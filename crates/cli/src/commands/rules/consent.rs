@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use coppice_client::{Client, Signer};
-use coppice_market::{Amendment, AmendmentStatus, Change};
+use coppice_market::{Amendment, AmendmentStatus, Change, Rulebook};
+use coppice_proof::Address;
 use tokio::time::sleep;
 
 use super::show::{Listing, progress};
@@ -26,17 +27,14 @@ pub(crate) struct ConsentOptions {
 
 impl ConsentOptions {
     /// Consents to `changes`. Running it again, or after the others have made a majority, changes nothing.
-    /// If the signer has backed another amendment since, success would say that this has replaced it, so the market decides.
+    /// If the signer has since consented to undo them, success would say that this took that back, so the market decides.
     pub(super) async fn give(self, changes: Vec<Change>, output: Output) -> Outcome {
         let client = self.network.lasting_client()?;
         let signer = Signer::new(client.clone(), self.keystore.unlock()?);
         let rulebook = client.agreed_rulebook().await?;
-        let backs_another = rulebook.pledges.iter().any(|it| it.coordinator == signer.account());
-        let amendment = match rulebook.amendments.last() {
-            Some(last) if last.amendment.changes == changes && !backs_another => {
-                last.amendment.clone()
-            }
-            _ => {
+        let amendment = match standing(&rulebook, signer.account(), &changes) {
+            Some(agreed) => agreed.clone(),
+            None => {
                 let amendment = rulebook.propose(changes);
                 signer.amend(amendment.clone()).await?;
                 amendment
@@ -61,6 +59,35 @@ impl ConsentOptions {
         }
         Ok(())
     }
+}
+
+/// The agreed amendment with these `changes`, unless a later one undoes it, or the `signer`'s consent would.
+fn standing<'a>(
+    rulebook: &'a Rulebook,
+    signer: Address,
+    changes: &[Change],
+) -> Option<&'a Amendment> {
+    let kept = || rulebook.amendments.iter().filter(|it| it.status != AmendmentStatus::Cancelled);
+    let agreed = kept().rfind(|it| it.amendment.changes == changes)?;
+    let pledged = rulebook.pledges.iter().filter(|it| it.coordinator == signer);
+    let all = kept().map(|it| &it.amendment).chain(pledged.map(|it| &it.consent.amendment));
+    let mut later = all.filter(|it| it.serial > agreed.amendment.serial).flat_map(|it| &it.changes);
+    let is_undone = later.any(|later| changes.iter().any(|it| undoes(later, it, agreed.status)));
+    (!is_undone).then_some(&agreed.amendment)
+}
+
+/// Whether what an `earlier` change asks for, in an amendment with this `status`, ends with a `later` one.
+fn undoes(later: &Change, earlier: &Change, status: AmendmentStatus) -> bool {
+    use Change::*;
+    (*later == CancelPending && status == AmendmentStatus::Pending)
+        || match earlier {
+            Set(rule) => matches!(later, Set(it) if it.name == rule.name),
+            AddSystem(system) => *later == RetireSystem(system.name),
+            RetireSystem(_) => false,
+            SuspendSystem(name) => *later == ResumeSystem(*name),
+            ResumeSystem(name) => *later == SuspendSystem(*name),
+            CancelPending => true,
+        }
 }
 
 async fn until_in_force(client: &Client, amendment: &Amendment) -> Outcome {
