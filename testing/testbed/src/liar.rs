@@ -64,7 +64,7 @@ pub enum Lie {
     HidesStake,
     /// Turns down every call of this method for good.
     Refuses(&'static str),
-    /// Shows this each signed request that has a call of its own, with any batch's data. It drops those
+    /// Shows this each signed request that has a call of its own, with any bytes that follow. It drops those
     /// that this picks, and says that the network is unavailable.
     HoldsUp(fn(SignedRequest, Vec<u8>) -> bool),
 }
@@ -278,7 +278,9 @@ async fn answer(
         (Lie::Refuses(refused), method) if method == refused => {
             Status::from(ApiError::not_found("such thing")).into_http()
         }
-        (Lie::HoldsUp(picks), "Send" | "SubmitBatch") => hold_up(picks, node, call).await,
+        (Lie::HoldsUp(picks), "Send" | "SubmitBatch" | "UploadBlob") => {
+            hold_up(picks, node, call).await
+        }
         (_, "Work") => {
             let relay = |call: Request<_>| relay_work((lie, road), node.clone(), call.into_inner());
             Grpc::new(ProstCodec::default()).streaming(service_fn(relay), call).await
@@ -360,6 +362,7 @@ async fn hold_up(
         };
         return Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await;
     }
+    let is_upload = call.uri().path().ends_with("UploadBlob");
     let relay = async |call: Request<Streaming<proto::BatchPiece>>| {
         let pieces: Vec<_> = call.into_inner().try_collect().await?;
         let (mut request, mut data) = (None, Vec::new());
@@ -370,7 +373,10 @@ async fn hold_up(
             }
         }
         let mut stub = stub_unless_picked(request.expect("both ends are sound"), data)?;
-        stub.submit_batch(stream::iter(pieces)).await
+        match is_upload {
+            true => stub.upload_blob(stream::iter(pieces)).await,
+            false => stub.submit_batch(stream::iter(pieces)).await,
+        }
     };
     Grpc::new(ProstCodec::default()).client_streaming(service_fn(relay), call).await
 }

@@ -7,6 +7,7 @@
 //!
 //! `ORDER_SEEDS=100..900` plays other seeds.
 
+mod uploads;
 mod world;
 
 use std::cell::{Cell, RefCell};
@@ -16,7 +17,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_client::{Client, Error, Signer};
-use coppice_market::{Amount, Instruction, Order, RefusalCode, Span, TermsChange};
+use coppice_market::{
+    Amount, Instruction, Order, RefusalCode, Span, TermsChange, Upload, UploadTarget,
+};
 use coppice_proof::Transactions;
 use coppice_protocol::{Action, Key, SignedRequest};
 use coppice_testbed::{FUNDS, Lie};
@@ -25,9 +28,10 @@ use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use tokio::time::{sleep, timeout};
 
+use self::uploads::{WITNESS, programs};
 use self::world::{BATCH_BYTES, World, hot_key, kind_of, neighbour, pick, set};
 use crate::daemon::Line;
-use crate::stage::{Stage, batch_of, first_batch, key, member};
+use crate::stage::{Stage, first_batch, key, member};
 
 const CALLS: usize = 120;
 /// In this time a call has signed its request, or whatever it has sent has had its effect.
@@ -86,6 +90,7 @@ async fn ask(
     terminal: Terminal,
     action: Action,
     repeated: Option<Order>,
+    data: Transactions,
 ) -> Result<(), Error> {
     match (action, repeated) {
         (_, Some(order)) => signer.repeat_order(order).await,
@@ -97,9 +102,13 @@ async fn ask(
             }
             instruction => signer.order(instruction).await,
         },
-        (Action::Submit(it), _) => {
-            let data = Transactions::decode(batch_of(BATCH_BYTES, terminal as u8)).unwrap();
-            signer.submit(it.batch, &data, it.sealed_at).await.map(drop)
+        (Action::Submit(it), _) => signer.submit(it.batch, &data, it.sealed_at).await.map(drop),
+        (Action::Upload(Upload { target: UploadTarget::Witness(batch), .. }), _) => {
+            signer.upload_witnesses(batch, &data, |_| WITNESS, |_| ()).await
+        }
+        (Action::Upload(Upload { target: UploadTarget::Program(rollup), blob }), _) => {
+            let program = programs().into_iter().find(|it| it.blob() == blob).unwrap();
+            signer.upload_program(rollup, &program).await
         }
         (Action::Abandon(it), _) => signer.abandon(it).await.map(drop),
         (Action::Amend(it), _) => signer.amend(it.amendment).await,
@@ -109,7 +118,7 @@ async fn ask(
 }
 
 impl Story {
-    async fn new(seed: u64) -> Story {
+    async fn new(seed: u64, has_uploads: bool) -> Story {
         let stage = Stage::new(3, 0, |rules| rules.unbonding_delay = Span::seconds(2)).await;
         let connect = |number: u64, line: Line| {
             let builder = Client::builder((0..3).map(|node| member(node).rpc_url));
@@ -124,13 +133,18 @@ impl Story {
         let keys = [owner(), owner(), hot_key(), key(0), owner()];
         let signer = |(number, key)| Signer::new(connect(number, line().with_liars(GATEWAY)), key);
         let (signers, client) = ((1..).zip(keys).map(signer).collect(), connect(0, line()));
-        let (dice, worlds) = (SmallRng::seed_from_u64(seed), vec![World::of(&stage).await]);
+        let (dice, worlds) =
+            (SmallRng::seed_from_u64(seed), vec![World::of(&stage, has_uploads).await]);
         let (wishes, copies, log, answers) = Default::default();
         Story { seed, dice, stage, signers, client, wishes, copies, worlds, log, answers }
     }
 
     fn world(&self) -> World {
         self.worlds.last().unwrap().clone()
+    }
+
+    async fn look(&self) -> World {
+        World::of(&self.stage, self.world().uploads.is_some()).await
     }
 
     #[track_caller]
@@ -154,6 +168,9 @@ impl Story {
         // A kind's neighbours in the chain are those that undo it.
         let last = self.wishes.last().map(|it| kind_of(&it.action));
         let action = match actions.iter().position(|it| Some(kind_of(it)) == last) {
+            _ if self.world().awaited_uploads().count() > 0 && self.dice.random_ratio(1, 3) => {
+                self.world().upload(&mut self.dice).into()
+            }
             Some(at) if self.dice.random() => {
                 pick(&mut self.dice, &actions[at.saturating_sub(1)..actions.len().min(at + 2)])
             }
@@ -191,7 +208,9 @@ impl Story {
         }
         self.log.push(format!("wish {wish} at {terminal:?}: {action:?}"));
         let first_world = self.worlds.len() - 1;
-        let mut call = Box::pin(ask(signer.clone(), terminal, action.clone(), repeated.clone()));
+        let data = self.world().transactions(terminal as u8);
+        let mut call =
+            Box::pin(ask(signer.clone(), terminal, action.clone(), repeated.clone(), data));
         let mut answer = None;
         if is_held_up {
             IS_HOLDING.set(true);
@@ -256,7 +275,7 @@ impl Story {
                 self.copies.push((wish, copy));
             }
         }
-        let world = World::of(&self.stage).await;
+        let world = self.look().await;
         let new = world.effects_since(&self.world());
         self.wishes[wish].effects += new;
         let Wish { ref action, effects, is_refused, .. } = self.wishes[wish];
@@ -286,9 +305,11 @@ impl Story {
     async fn deliver_copy(&mut self, at: usize) {
         let (wish, (request, data)) = self.copies[at].clone();
         let writes = &self.stage.nodes[at % 3].writes;
-        let answer = match data.is_empty() {
-            true => writes.send(request).await,
-            false => writes.submit_batch(request, futures::stream::iter([Ok(data)])).await,
+        let chunks = futures::stream::iter([Ok(data.clone())]);
+        let answer = match self.wishes[wish].action {
+            _ if data.is_empty() => writes.send(request).await,
+            Action::Upload(_) => writes.upload_blob(request, chunks).await,
+            _ => writes.submit_batch(request, chunks).await,
         };
         self.log.push(format!(
             "a copy of wish {wish} arrives: {:?}",
@@ -347,7 +368,7 @@ impl Story {
                 self.log.push(format!("the neighbour orders {instruction:?}"));
             }
         }
-        self.worlds.push(World::of(&self.stage).await);
+        self.worlds.push(self.look().await);
     }
 
     async fn play(mut self) -> BTreeSet<(String, &'static str)> {
@@ -364,12 +385,25 @@ impl Story {
 
 #[test]
 fn success_means_done_and_refused_means_never_for_every_kind_of_request() {
+    play_seeds(false);
+}
+
+#[test]
+fn the_same_holds_with_programs_and_witnesses() {
+    let kinds = play_seeds(true);
+    assert!(kinds.contains("Program") && kinds.contains("Witness"));
+}
+
+/// Gives the kinds of request that were made.
+fn play_seeds(has_uploads: bool) -> BTreeSet<String> {
     let seeds = std::env::var("ORDER_SEEDS").unwrap_or("0..16".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let play = |seed: u64| {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.enable_all().start_paused(true).build().unwrap();
-        runtime.block_on(Box::pin(async { Box::pin(Story::new(seed)).await.play().await }))
+        runtime.block_on(Box::pin(async {
+            Box::pin(Story::new(seed, has_uploads)).await.play().await
+        }))
     };
     let seeds = (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();
     let answers: BTreeSet<_> = seeds.flat_map_iter(play).collect();
@@ -378,4 +412,5 @@ fn success_means_done_and_refused_means_never_for_every_kind_of_request() {
             assert!(answers.contains(&(kind.clone(), verdict)), "no {kind} was {verdict}");
         }
     }
+    answers.into_iter().map(|(kind, _)| kind).collect()
 }

@@ -1,12 +1,13 @@
 //! What the account's requests act on, read straight from a node, and what they ask for.
 
 use coppice_market::*;
-use coppice_proof::{Address, Sequence};
+use coppice_proof::{Address, Sequence, Settings, Transactions};
 use coppice_protocol::{Action, Key};
 use coppice_testbed::FUNDS;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use super::uploads::{self, programs, with_witness};
 use crate::stage::{Stage, batch_of, first_batch, key, member};
 
 /// An amendment moves the limit on a batch to either side of this.
@@ -36,15 +37,20 @@ pub(super) struct World {
     pub(super) rollup: RollupView,
     pub(super) rulebook: Rulebook,
     membership: Membership,
+    /// As [`uploads::named_by`] gives them, in a story that has uploads.
+    pub(super) uploads: Option<Vec<(Upload, bool)>>,
 }
 
 impl World {
-    pub(super) async fn of(stage: &Stage) -> World {
+    pub(super) async fn of(stage: &Stage, has_uploads: bool) -> World {
         let (reads, address) = (&stage.nodes[0].reads, stage.operator.address());
+        let account = reads.account(address).await.unwrap();
+        let rollup = reads.rollup(first_batch().rollup).await.unwrap();
         World {
             address,
-            account: reads.account(address).await.unwrap(),
-            rollup: reads.rollup(first_batch().rollup).await.unwrap(),
+            account,
+            uploads: if has_uploads { Some(uploads::named_by(&rollup, stage).await) } else { None },
+            rollup,
             rulebook: reads.rulebook().await.unwrap(),
             membership: reads.local_membership(),
         }
@@ -58,7 +64,8 @@ impl World {
                 Some(next) => order(next),
                 None => self.batch(fill).into(),
             }),
-            Action::Submit(_) => {
+            Action::Submit(_) if self.uploads.is_some() => Some(self.upload(dice).into()),
+            Action::Submit(_) | Action::Upload(_) => {
                 let next = self.rollup.next_batch();
                 let from = Sequence(next.sequence.0.saturating_sub(1));
                 Some(Abandon { rollup: next.rollup, from, epoch: next.epoch, data: None }.into())
@@ -74,7 +81,6 @@ impl World {
                 Some(Consent { proposal, signed_at: Timestamp(0), lease_time: LeaseTime(0) }.into())
             }
             Action::Consent(_) => None,
-            Action::Upload(_) => unreachable!("it brings only bytes that are named and paid for"),
             Action::Announce(_)
             | Action::Claim(_)
             | Action::Deliver(_)
@@ -108,7 +114,11 @@ impl World {
             }
             Register(_) => {
                 let backlog_limit = pick(dice, &[1, 3]);
-                let terms = BatchTerms { backlog_limit, ..self.rollup.next_terms() };
+                let mut terms = BatchTerms { backlog_limit, ..self.rollup.next_terms() };
+                if self.uploads.is_some() {
+                    let program = pick(dice, &programs()).blob();
+                    terms.settings = Settings::with_program(program, terms.settings.own()).unwrap();
+                }
                 SetTerms(TermsChange { rollup, from: self.rollup.next_sequence, terms })
             }
             SetTerms(_) => OfferRollup { rollup, to: pick(dice, &[None, Some(to), Some(to)]) },
@@ -117,8 +127,31 @@ impl World {
         })
     }
 
+    /// Mostly one that is awaited.
+    pub(super) fn upload(&self, dice: &mut SmallRng) -> Upload {
+        let target = UploadTarget::Program(first_batch().rollup);
+        let mut choices = vec![Upload { target, blob: pick(dice, &programs()).blob() }];
+        for &(upload, is_stored) in self.uploads.iter().flatten() {
+            choices.extend(vec![upload; if is_stored { 1 } else { 4 }]);
+        }
+        pick(dice, &choices)
+    }
+
+    pub(super) fn awaited_uploads(&self) -> impl Iterator<Item = Upload> {
+        self.uploads.iter().flatten().filter(|(_, is_stored)| !is_stored).map(|&(it, _)| it)
+    }
+
+    fn has_stored(&self, upload: Upload) -> bool {
+        self.uploads.iter().flatten().any(|it| *it == (upload, true))
+    }
+
+    pub(super) fn transactions(&self, fill: u8) -> Transactions {
+        let plain = Transactions::decode(batch_of(BATCH_BYTES, fill)).unwrap();
+        if self.uploads.is_some() { with_witness(&plain) } else { plain }
+    }
+
     fn batch(&self, fill: u8) -> Submission {
-        let (batch, data) = (self.rollup.next_batch(), Blob::of(&batch_of(BATCH_BYTES, fill)));
+        let (batch, data) = (self.rollup.next_batch(), Blob::of(self.transactions(fill).bytes()));
         let (sealed_at, rewind, start, tree, max_fee) = Default::default();
         Submission { batch, data, sealed_at, rewind, start, tree, max_fee }
     }
@@ -130,6 +163,7 @@ impl World {
         let instruction = match action {
             Action::Order(order) => &order.instruction,
             Action::Abandon(it) => return Some(rollup.epoch > it.epoch),
+            Action::Upload(it) => return Some(self.has_stored(*it)),
             Action::Amend(it) => {
                 return Some(
                     self.pledged_amendment().is_some_and(|own| own.amendment == it.amendment),
@@ -157,6 +191,7 @@ impl World {
     pub(super) fn effects_since(&self, before: &World) -> u64 {
         self.account.next_nonce - before.account.next_nonce
             + u64::from(self.rollup.next_batch() != before.rollup.next_batch())
+            + u64::from(before.awaited_uploads().any(|it| self.has_stored(it)))
             + u64::from(self.pledged_amendment() != before.pledged_amendment())
             + u64::from(self.pledged_members() != before.pledged_members())
     }
@@ -180,6 +215,7 @@ fn order(instruction: Instruction) -> Action {
 pub(super) fn kind_of(action: &Action) -> String {
     let text = match action {
         Action::Order(order) => format!("{:?}", order.instruction),
+        Action::Upload(upload) => format!("{:?}", upload.target),
         other => format!("{other:?}"),
     };
     text.chars().take_while(char::is_ascii_alphabetic).collect()
