@@ -14,7 +14,7 @@ pub(super) fn programs() -> [GuestProgram; 2] {
 }
 
 pub(super) fn with_witness(batch: &Transactions) -> Transactions {
-    batch.with_plan(Plan::even(batch.count(), [Some(Blob::of(&WITNESS))].into_iter())).unwrap()
+    batch.with_plan(Plan::even(batch.count(), [Some(Blob::of(&WITNESS))])).unwrap()
 }
 
 /// Each upload that the `rollup` names, and whether it is stored.
