@@ -144,7 +144,9 @@ impl Reconfigurer {
     /// The change was committed before its proof came. So a log that is current after that, and still
     /// lacks the change, is a fork. Consensus cannot see this while no newcomer is able to campaign.
     async fn detect_fork(&self, promotion: &Promotion) {
+        // A barrier also passes over the entries that are left to another release.
         if self.log.barrier().await.is_ok()
+            && self.replica.switch.is_under_own_rules()
             && self.lacks(promotion)
             && !self.replica.has_forked.swap(true, Ordering::Relaxed)
         {
