@@ -176,6 +176,11 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
         None
     }
 
+    /// Whether a call would reach it, as one does while it is being tested. This never blocks.
+    fn takes_calls(&self) -> bool {
+        self.outage().is_none()
+    }
+
     /// Says that it has let a job down. A remote system is then out until it has passed a test.
     fn doubt(&self) {}
 
@@ -228,6 +233,11 @@ impl Systems {
     pub fn with(mut self, system: impl ProofSystem + 'static) -> Self {
         Arc::make_mut(&mut self.0).insert(system.name(), Arc::new(system));
         self
+    }
+
+    /// Adds each of `more`, in place of any other of its name.
+    pub fn extend(&mut self, more: &Systems) {
+        Arc::make_mut(&mut self.0).extend(BTreeMap::clone(&more.0));
     }
 
     /// Only those whose names are `wanted`.
