@@ -155,7 +155,15 @@ impl Settings {
         Ok(Conditions { min_price, refused_rollups: self.refuse.clone() })
     }
 
-    /// Starts those of this prover's proof systems that are `chosen`.
+    /// Whether it is set to run the proof system of this `name`.
+    pub(super) fn runs(&self, name: SystemName) -> bool {
+        match name.as_str() {
+            StandIn::NAME => self.stand_in || self.backends.is_empty(),
+            _ => self.backends.contains_key(&name),
+        }
+    }
+
+    /// Starts those of them that are `chosen`.
     pub(super) fn systems(
         &self,
         catalog: &Catalog,
@@ -163,11 +171,7 @@ impl Settings {
     ) -> Outcome<Systems> {
         let mut backends = self.backends.clone();
         backends.retain(|&name, _| chosen(name));
-        let is_wanted = |name: SystemName| match name.as_str() {
-            StandIn::NAME => self.stand_in || self.backends.is_empty(),
-            _ => self.backends.contains_key(&name),
-        };
-        Ok(catalog.start_systems(&backends, Purpose::Prove)?.only(|it| is_wanted(it) && chosen(it)))
+        Ok(catalog.start_systems(&backends, Purpose::Prove)?.only(|it| self.runs(it) && chosen(it)))
     }
 
     /// The template, with each example that has a value here replaced by it.

@@ -86,7 +86,7 @@ impl Shift {
             let required = until_answered(|| Requirements::read(settings, client)).await?;
             let name = match settings.machine {
                 Some(machine) => Name::given(account, machine)?,
-                None => Name::at_start(client, account, home).await?,
+                None => Name::at_start(client, account, home, settings).await?,
             };
             Outcome::Ok((genesis, required, name, following))
         };
