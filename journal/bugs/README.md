@@ -6,6 +6,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Lost data, and damage that lasts
 
+- [A worker on a full disk exited with 0, undrained](full-worker-exits-undrained.md)
+- [A rotten copy of a blob displaced the sound one](rotten-copy-displaces-a-sound-one.md)
 - [A disk from an idle history that was given up omitted payments](idle-dead-history.md)
 - [An old bucket brings nothing back to a node that has used another](old-bucket-given-back.md)
 - [A node served the history that a restore had given up](history-of-a-dead-log.md)
@@ -66,6 +68,20 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [The EVM batcher trusted a file's name, and the network's choice of program](batcher-trusted-names.md)
+- [`set-terms --cancel-later` succeeded, and cancelled nothing](cancellation-put-off-too-far.md)
+- [A batch behind a failing one had an estimate, and no warning](estimate-behind-a-failing-batch.md)
+- [A daemon's limit on memory outlived a change of terms](memory-limit-outlives-terms.md)
+- [A node that had missed a switch called its log a fork](missed-switch-called-a-fork.md)
+- [A batch was shown as on time after its deadline, and its mark came seconds late](on-time-past-the-deadline.md)
+- [A quote passed a batch that was then refused with `start_needed`](quote-and-submission-differ.md)
+- [A read passed on the word of a key that led another log](read-by-another-log.md)
+- [A copy of a refused upload can apply later](refused-upload-applies-later.md)
+- [A rewind that was abandoned before the upgrade is not guarded after it (open)](rewind-abandoned-before-the-switch.md)
+- [A late cancel succeeded, and a repeated amendment was refused](statuses-of-late-consents.md)
+- [A stranger's give-back was called applied](stranger-gets-a-receipt.md)
+- [`rollup check` passed a late batch that it could not read](unread-late-batch-passed-the-check.md)
+- [A killed `coordinator upgrade` left a child that could still consent](upgrade-child-outlives-its-command.md)
 - [`rollup check` passed a rollup that could not pay, while the history store was out](unknown-health-passed-the-check.md)
 - [The list of batches at risk left out one that waited for another proof system](at-risk-by-system.md)
 - [A suspension was refused during a pending resumption, which then applied](suspend-during-a-resume.md)
@@ -147,9 +163,13 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [A daemon exited during the notice period of its backend](daemon-and-a-pending-system.md)
+- [SIGHUP ended a node or a daemon that was starting](early-hangup.md)
+- [One death froze the members for good](growth-waits-for-a-dead-member.md)
+- [A sole coordinator that moved straight after its consent stranded its clients](quick-move-strands-clients.md)
 - [A leaver that stalled for three seconds barred growth to five](stalled-leaver-bars-growth.md)
 - [The wait for revocations shut out good workers, and let in a revoked one](wait-for-revocations.md)
-- [A worker never finds its moved coordinator](moved-coordinator-strands-worker.md)
+- [A worker never found its moved coordinator](moved-coordinator-strands-worker.md)
 - [Crashes that had nothing to do with its jobs barred a sound daemon](crashes-bar-a-sound-daemon.md)
 - [A daemon whose URL was silent at its start idled](silent-url-idles-the-daemon.md)
 - [A cut of 0.75 s paused writes for 3 s](append-lost-in-a-short-cut.md)
@@ -161,7 +181,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [One signal to a zkVM's runner failed a sound leaf](one-death-of-a-runner.md)
 - [One dead sector, or one flipped bit, stopped a node until a person acted](one-sector-stops-a-node.md)
 - [Nodes on one tight file system accepted batches for which they held no space](promised-space-not-held.md)
-- [After a rollback to 0.1, a consent failed falsely, and a wiped node exits (open)](rollback-to-the-first-release.md)
+- [After a rollback to 0.1, a consent failed falsely, and a wiped node exited](rollback-to-the-first-release.md)
 - [A rollup's health could not be read while the history store was out](rollup-check-needed-the-store.md)
 - [Claims that were given back at once grew history without end](wasted-claims-fill-disks.md)
 - [A small network that restarted during a change waited for its operator](no-seal-after-a-change.md)
@@ -282,6 +302,11 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
+- [A backend's crash went unnoticed while its helper lived](crash-hidden-by-a-helper.md)
+- [Two daemons of one host swapped their names at a restart](daemons-swap-names.md)
+- [A forger whose delivery was its claim escaped by ending its offer](forger-ends-its-offer.md)
+- [A lease in hand waited for a self-test](lease-waits-for-a-self-test.md)
+- [A restore that lost a change of members slashed honest provers](slashed-after-a-lost-change.md)
 - [A change of members stranded clients, and honest daemons were slashed](clients-stranded-by-a-change-of-members.md)
 - [After a restore, a daemon ignored the leases that it had won, and was slashed](won-leases-ignored-after-a-restore.md)
 - [A claim around the due time had no time for a free give-back](claim-after-due.md)
@@ -363,6 +388,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [A rollup that had changed its terms took its neighbours' checks](costly-after-a-change-of-terms.md)
 - [A daemon that stopped cleanly let its offers lapse](clean-stop-lapses-offers.md)
 - [A batch in the custody of the new members waited for their next verdicts](custody-after-a-change-of-members.md)
 - [A frozen member delayed a gateway's first long proof by half a second](first-long-proof-waited.md)
