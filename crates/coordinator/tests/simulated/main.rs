@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod capabilities;
+mod changing_clients;
 mod claiming;
 mod clocks;
 mod confirmation;
@@ -30,6 +31,7 @@ mod introductions;
 mod last_report;
 mod later_eras;
 mod leavers;
+mod left_behind;
 mod lying_gateway;
 mod lying_holder;
 mod membership;
