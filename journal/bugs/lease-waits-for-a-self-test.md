@@ -4,10 +4,12 @@
 
 **How it showed.** A backend needed 30 s for any leaf. After one crash the daemon had 69 s left, spent 45 s on a self-test, and was slashed. A restarted daemon did the same. One whose backend no longer started kept a lease that it could have given back for nothing.
 
-**Cause.** One state, *fit for work*, gated both new claims and leases in hand. A test protects only the first: every proof is checked before it is delivered.
+**Cause.** One state, *fit for work*, gated both new claims and leases in hand. The wait had no bound.
 
-**Fix.** A lease waits only until the program takes calls. A test that a failure calls for stops claims at once, but begins after the second tries. A lease from an earlier run is given back at its last free moment if the program has not started by then.
+**Fix.** A lease waits for a test only until two fifths of its time are left. A test that a failure calls for stops claims at once, but begins after any second try that has no time for it. A lease from an earlier run is given back at its last free moment if the program has not started by then.
 
-**Rejected.** To cancel a running test for a lease. A backend that ignores a cancel is killed, and the lease's job with it. So a lease from an earlier run shares the backend with the start's test.
+**Tried first.** No wait at all. Another model then lost bonds in three ways: the second try met a passing fault, or a process that only its restart mends, and a resumed lease ran out of memory beside the start's test.
 
-**Test.** `a_lease_from_an_earlier_run_waits_for_no_self_test` and `the_last_free_moment_leaves_time_for_the_give_back_and_never_comes_after_it`. Only the finder's script shows the order of test and second try.
+**Rejected.** To cancel a running test for a lease. A backend that ignores a cancel is killed, and the lease's job with it. So a pressed lease from an earlier run shares the backend with the start's test.
+
+**Test.** `a_lease_waits_only_while_its_job_still_fits` and `the_last_free_moment_leaves_time_for_the_give_back_and_never_comes_after_it`. Only the finder's script shows the order of test and second try.

@@ -44,14 +44,18 @@ pub(super) struct SelfTestPolicy {
     tested: VecDeque<JobId>,
     /// Whether a test is called for, and has not begun. The backend gets no new job meanwhile.
     pub(super) is_due: bool,
-    /// How many jobs are having their second try. A test waits for them, since it would take their time and memory.
-    pub(super) second_tries: usize,
+    /// How many jobs are having a second try with no time for a test before it. A test waits for them.
+    pub(super) pressed_jobs: usize,
 }
 
 impl SelfTestPolicy {
     pub(super) fn proved(&mut self, job: JobId, took: Duration) {
         self.proving_times[usize::from(job.position.is_leaf())] = took;
         self.latest_failure = None;
+    }
+
+    pub(super) fn time_for_a_test(&self) -> Duration {
+        self.proving_times.iter().sum()
     }
 
     /// Records a failure, and says whether it starts a test.

@@ -10,15 +10,13 @@ use coppice_proof::*;
 use coppice_proof::{LeafInput, Tree};
 use coppice_prover::Config;
 
-use crate::rig::{Running, Seen, Stage};
+use crate::rig::{Seen, Stage};
 
 /// The stand-in, with quirks.
 #[derive(Clone, Debug, Default)]
 struct Quirky {
     inner: StandIn,
     is_starting: Arc<AtomicBool>,
-    /// A test never ends.
-    is_under_test: Arc<AtomicBool>,
     leaves_tried: Arc<AtomicUsize>,
     /// If set, its leaves' proofs have so many bytes, and pass its check.
     proof_bytes: Option<usize>,
@@ -32,10 +30,7 @@ impl Quirky {
 
 impl ProofSystem for Quirky {
     fn outage(&self) -> Option<String> {
-        (!self.takes_calls() || self.is_under_test.load(SeqCst)).then(|| "it is starting".into())
-    }
-    fn takes_calls(&self) -> bool {
-        !self.is_starting.load(SeqCst)
+        self.is_starting.load(SeqCst).then(|| "it is starting".into())
     }
     fn is_remote(&self) -> bool {
         true
@@ -47,7 +42,7 @@ impl ProofSystem for Quirky {
         stop: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         self.leaves_tried.fetch_add(1, SeqCst);
-        match (self.outage().filter(|_| !self.takes_calls()), self.proof_bytes) {
+        match (self.outage(), self.proof_bytes) {
             (Some(reason), _) => Err(CheckError::Unavailable(reason).into()),
             (None, Some(length)) => Ok(vec![0; length].into()),
             (None, None) => self.inner.prove_leaf(task, input, stop),
@@ -117,29 +112,6 @@ async fn a_restarted_daemon_spends_no_try_while_its_backend_starts() -> Result<(
 
     system.is_starting.store(false, SeqCst);
     stage.finish(&daemon).await
-}
-
-/// A daemon that has crashed under a lease, and has come back with this `system`.
-async fn restarted_with(stage: &mut Stage, system: &Quirky) -> Result<Running> {
-    let mut crashed = stage.start();
-    stage.submit().await?;
-    crashed.sees(Seen::Leased).await;
-    drop(crashed);
-    let systems = Systems::default().with(system.clone());
-    let mut daemon = stage.start_with(stage.prover.clone(), stage.config(), systems, None);
-    daemon.sees(Seen::Resumed).await;
-    Ok(daemon)
-}
-
-#[tokio::test]
-async fn a_lease_from_an_earlier_run_waits_for_no_self_test() -> Result<()> {
-    let mut stage = Stage::set(|_| {}).await?;
-    let system = Quirky::new(&stage);
-    system.is_under_test.store(true, SeqCst);
-    let mut daemon = restarted_with(&mut stage, &system).await?;
-    daemon.allow(1);
-    daemon.sees(Seen::Won).await;
-    Ok(())
 }
 
 #[tokio::test]
