@@ -163,6 +163,12 @@ impl Settings {
         }
     }
 
+    /// The proof systems that it is set to run, one on each line.
+    pub(super) fn system_names(&self) -> String {
+        let stand_in = StandIn::NAME.parse().ok().filter(|&name| self.runs(name));
+        stand_in.iter().chain(self.backends.keys()).map(|name| name.to_string() + "\n").collect()
+    }
+
     /// Starts those of this prover's proof systems that are `chosen`.
     pub(super) fn systems(
         &self,

@@ -27,7 +27,7 @@ use crate::failure::{Failure, Outcome};
 pub(super) const IN_USE: &str = "machine_in_use";
 /// It leaves room for the hash and the number in a name's 32 bytes.
 const HOST_CHARACTERS: usize = 20;
-/// The folder in a daemon's home that has an empty file for each name that was taken from there.
+/// The folder in a daemon's home that has a file for each name that was taken from there, with its daemon's proof systems.
 const NOTES: &str = "names";
 /// Twice the time in which a lease with no heartbeat shows as silent, under the default rules.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
@@ -67,7 +67,10 @@ impl Name {
         leases.retain(|it| !foreign.contains(&it.0));
         let defaults = || defaults().filter(|name| !foreign.contains(name));
         let busy = || defaults().filter(|&name| leases.iter().any(|it| it.0 == name));
-        let is_noted = |&name: &MachineName| note_path(home, account, name).exists();
+        let is_noted = |&name: &MachineName| {
+            fs::read_to_string(note_path(home, account, name))
+                .is_ok_and(|it| it == settings.system_names())
+        };
         let name = if let Some(own) = Name::first_free(account, busy().filter(is_noted)) {
             Some(own)
         } else if let Some(guess) = Name::first_free(account, busy()) {
@@ -76,7 +79,7 @@ impl Name {
         } else {
             Name::first_free(account, defaults().filter(is_noted).chain(defaults()))
         };
-        Name::note(name, account, home)
+        Name::note(name, account, home, settings)
     }
 
     /// A default name in place of this one, which another host has taken. That host's daemon may have
@@ -86,6 +89,7 @@ impl Name {
         client: &Client,
         account: Address,
         home: &Path,
+        settings: &Settings,
     ) -> Outcome<Name> {
         let note = note_path(home, account, self.machine);
         thread::spawn(|| fs::remove_file(note));
@@ -95,7 +99,7 @@ impl Name {
         let machines = until_answered(|| client.prover_report(account)).await?.machines;
         let is_used = |name| machines.iter().any(|it| it.name == Some(name) && it.slots > 0);
         let unused = || Name::first_free(account, defaults().filter(|&name| !is_used(name)));
-        Name::note(orphan.or_else(unused), account, home)
+        Name::note(orphan.or_else(unused), account, home, settings)
     }
 
     /// The name of one of these `leases` on which nobody works, if that soon shows.
@@ -129,12 +133,18 @@ impl Name {
     }
 
     /// A note that cannot be made costs only the wait for a silent lease, so no lease waits for the disk.
-    fn note(name: Option<Name>, account: Address, home: &Path) -> Outcome<Name> {
+    fn note(
+        name: Option<Name>,
+        account: Address,
+        home: &Path,
+        settings: &Settings,
+    ) -> Outcome<Name> {
         let name = name.ok_or_else(|| {
             Failure::bad_input(IN_USE, "every default name is taken; use --machine")
         })?;
         let (folder, note) = (home.join(NOTES), note_path(home, account, name.machine));
-        thread::spawn(|| fs::create_dir_all(folder).and_then(|()| File::create(note).map(drop)));
+        let systems = settings.system_names();
+        thread::spawn(|| fs::create_dir_all(folder).and_then(|()| fs::write(note, systems)));
         Ok(name)
     }
 

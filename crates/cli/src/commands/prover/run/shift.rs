@@ -144,7 +144,11 @@ impl Shift {
                 return Ok(ended?);
             }
             tracing::warn!(%machine, "a daemon on a host like this one has taken the name");
-            match stop.shutdown.run_until_cancelled(name.give_way(client, account, home)).await {
+            match stop
+                .shutdown
+                .run_until_cancelled(name.give_way(client, account, home, settings))
+                .await
+            {
                 Some(other) => name = other?,
                 None => return Ok(()),
             }
