@@ -1,18 +1,25 @@
 //! A *summons* tells a worker that has no link where its coordinator has moved to.
 //!
-//! The coordinator repeats it for as long as the worker is away, so the worker saves nothing. A wrong
-//! place costs only time, since whoever answers there must prove the coordinator's key.
+//! The coordinator repeats it for as long as a worker on its roll is away. A drain takes a worker off the roll,
+//! so the worker saves the summons for its next start. A wrong place costs only time, since whoever answers there must prove the coordinator's key.
 
-use std::io;
+use std::path::PathBuf;
+use std::{fs, io};
 
+use coppice_protocol::durable;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::{CONNECT_TIMEOUT, COORDINATOR_TIMEOUT, hear, say};
 
 /// Where a worker looks for its coordinator's peer port.
-pub struct Home(Mutex<Places>);
+pub struct Home {
+    places: Mutex<Places>,
+    /// The file that has the latest summons.
+    note: PathBuf,
+}
 
 struct Places {
     /// The first is from the worker's settings, and the others are from the latest summons.
@@ -23,13 +30,15 @@ struct Places {
 
 impl Home {
     /// It starts with the `configured` place, which it never gives up.
-    pub fn new(configured: String) -> Home {
-        Home(Mutex::new(Places { all: vec![configured], turn: 0 }))
+    pub fn new(configured: String, note: PathBuf) -> Home {
+        let noted = fs::read_to_string(&note).unwrap_or_default();
+        let all = [configured].into_iter().chain(noted.lines().map(String::from)).collect();
+        Home { places: Mutex::new(Places { all, turn: 0 }), note }
     }
 
     /// The place to dial now.
     pub fn next(&self) -> String {
-        let Places { all, turn } = &mut *self.0.lock();
+        let Places { all, turn } = &mut *self.places.lock();
         let place = all[*turn % all.len()].clone();
         *turn += 1;
         place
@@ -38,7 +47,10 @@ impl Home {
     /// Takes in a summons. The other end of `stream` must have proved to be this worker's coordinator.
     pub async fn hear(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
         let places: Option<Vec<String>> = timeout(COORDINATOR_TIMEOUT, hear(&mut stream)).await??;
-        self.0.lock().all.splice(1.., places.unwrap_or_default());
+        let places = places.unwrap_or_default();
+        let (note, text) = (self.note.clone(), places.join("\n"));
+        self.places.lock().all.splice(1.., places);
+        spawn_blocking(move || durable::replace(&note, text.as_bytes())).await??;
         say(&mut stream, &()).await
     }
 }

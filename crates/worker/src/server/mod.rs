@@ -73,7 +73,7 @@ async fn run_once(
     let process = Process::new(worker.clone(), genesis);
 
     let transfers = heavy.handle().clone();
-    let home = Arc::new(Home::new(config.coordinator.clone()));
+    let home = Arc::new(Home::new(config.coordinator.clone(), config.data_dir.join("summons")));
     let summoned = home.clone();
     let for_peers = move |visitor, stream: Secured| async move {
         let session = stream.get_ref().1;
