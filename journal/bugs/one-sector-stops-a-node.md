@@ -16,3 +16,6 @@ A node with such a file and no whole majority takes up to a minute to exit.
 
 **Tests.** `a_node_does_without_a_log_and_a_history_that_it_cannot_read`, `a_node_starts_without_a_segment_that_it_cannot_read_and_takes_it_up_later`, `a_flipped_bit_in_the_number_of_the_history_s_format_is_mended`. The three fault tests flip that byte again.
 `a_start_that_cannot_read_deletes_nothing` demanded the stop, and now demands that the node is not whole and writes nothing off.
+
+**A regression.** An independent model made every read fail for 30 s. The node set its sound log aside, and when another node died meanwhile there was no service.
+So nothing is set aside while the `owner` note is unreadable too. Only the finder's script shows that.

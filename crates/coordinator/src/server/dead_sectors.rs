@@ -59,7 +59,9 @@ impl Store {
 /// Sets aside the unreadable stores of a node that has stopped, if it may, and says whether there were any.
 pub(super) async fn do_without(config: &Config, key: &Key) -> bool {
     let stores = unreadable(&config.data_dir).await;
-    if stores.is_empty() {
+    // Setting a store aside gains nothing on a disk that reads nothing, and such a fault may pass.
+    let owner = config.data_dir.join("owner");
+    if stores.is_empty() || spawn_blocking(move || has_dead_sector(&owner)).await.unwrap_or(true) {
         return false;
     }
     tracing::error!(
