@@ -55,7 +55,8 @@ pub fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
 
 /// Makes a folder, and those above it that are missing.
 pub fn create_folder(path: &Path) -> io::Result<()> {
-    let path = absolute(path)?;
+    // The folder of a bare file name is the empty path.
+    let path = absolute(path.join("."))?;
     let missing: Vec<_> = path.ancestors().take_while(|folder| !folder.exists()).collect();
     fs::create_dir_all(&path)?;
     missing.into_iter().try_for_each(sync_name)
@@ -85,6 +86,7 @@ mod tests {
     fn a_file_that_is_replaced_through_a_link_keeps_the_link_and_stays_private() {
         let home = tempfile::tempdir().unwrap();
         let (file, link) = (home.path().join("a/b/file"), home.path().join("link"));
+        create_folder(Path::new("bare.toml").parent().unwrap()).unwrap();
         create_folder(file.parent().unwrap()).unwrap();
         create(&file, b"old", Readers::Owner).unwrap();
         std::os::unix::fs::symlink(&file, &link).unwrap();
