@@ -24,3 +24,6 @@ A start with no leader and no seal waits until it has asked each member where it
 With images of the other two, that is [run B](absent-member-and-restores.md#no-rule-for-the-start-can-cover-it).
 
 **Tests.** `a_growth_ends_though_a_member_dies_as_it_goes_joint_and_that_one_can_be_replaced`, `nor_do_they_if_it_has_only_its_forewarning` and the three after them in `simulated/growth.rs`, and the planted bug `forewarning-ignored`.
+
+**A regression.** An independent model gave a node an anchor with a lower serial, as the runbook does after a restore. Its lapsed forewarning came back to life, and each reboot waited for an operator.
+A node now deletes it once its anchor has passed it.

@@ -47,8 +47,8 @@ pub trait AnchorStore: Send + Sync {
     /// The last growth that was about to go joint. The anchor may have passed it since.
     fn forewarning(&self) -> Option<Proposal>;
 
-    /// Replaces it, atomically and durably.
-    async fn save_forewarning(&self, growth: &Proposal) -> io::Result<()>;
+    /// Replaces it, atomically and durably, or deletes it.
+    async fn save_forewarning(&self, growth: Option<&Proposal>) -> io::Result<()>;
 
     /// The rollback that the node's operator has installed. A majority has signed it.
     fn rollback(&self) -> Option<Rollback>;
@@ -158,8 +158,8 @@ impl AnchorStore for MemoryAnchors {
         self.forewarning.lock().clone()
     }
 
-    async fn save_forewarning(&self, growth: &Proposal) -> io::Result<()> {
-        *self.forewarning.lock() = Some(growth.clone());
+    async fn save_forewarning(&self, growth: Option<&Proposal>) -> io::Result<()> {
+        *self.forewarning.lock() = growth.cloned();
         Ok(())
     }
 

@@ -34,11 +34,19 @@ impl Reconfigurer {
     pub(super) async fn save_forewarnings(self: Arc<Self>) {
         loop {
             sleep(POLL_INTERVAL).await;
+            // An anchor that an operator puts in this one's place may have a lower serial.
+            if self
+                .anchor
+                .forewarning()
+                .is_some_and(|it| it.serial <= self.anchor.saved().present().serial)
+            {
+                _ = self.anchor.save_forewarning(None).await;
+            }
             let known = self.replica.membership();
             if known.stage() == Some(Stage::Learning)
                 && self.anchor.forewarning().as_ref() != Some(known.latest())
                 && self.is_about_to_grow(&known).await
-                && let Err(error) = self.anchor.save_forewarning(known.latest()).await
+                && let Err(error) = self.anchor.save_forewarning(Some(known.latest())).await
             {
                 tracing::error!(%error, "cannot save the forewarning of a growth; trying again");
                 sleep(ASKING_INTERVAL).await;

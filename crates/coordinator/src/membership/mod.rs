@@ -112,7 +112,10 @@ impl Reconfigurer {
             if known.is_some_and(|known| progress(&known) != progress(&membership)) {
                 let (change, members) =
                     (membership.latest().serial, membership.latest().addresses());
-                if !self.peers.trusted().vouches_for(&membership) {
+                let anchor = self.peers.trusted();
+                let follows =
+                    anchor.covers(&membership) || anchor.advanced_to(&membership).is_some();
+                if !follows || !anchor.vouches_for(&membership) {
                     tracing::warn!(
                         change,
                         "too few of the trust anchor's members have consented to a change after a restore; see the runbook"

@@ -149,11 +149,12 @@ impl AnchorStore for AnchorFile {
         self.forewarning.lock().clone()
     }
 
-    async fn save_forewarning(&self, growth: &Proposal) -> io::Result<()> {
+    async fn save_forewarning(&self, growth: Option<&Proposal>) -> io::Result<()> {
         let path = self.path.with_extension(FOREWARNING);
-        let text = toml::to_string(growth).map_err(io::Error::other)?;
-        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
-        *self.forewarning.lock() = Some(growth.clone());
+        let text = growth.map(toml::to_string).transpose().map_err(io::Error::other)?;
+        let replace = move || text.map_or_else(|| fs::remove_file(&path), |it| write(&path, &it));
+        tokio::task::spawn_blocking(replace).await??;
+        *self.forewarning.lock() = growth.cloned();
         Ok(())
     }
 

@@ -50,6 +50,8 @@ impl Stage {
         self.until_anchored_at(serial, &[1, 2, 3, 4]).await;
         self.behave(0, CutOff);
         let payee = self.pay_through(1, "payee").await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(self.anchors[1].forewarning(), None, "it could come back to life");
 
         self.all_behave(&[3, 4], CutOff);
         self.restore_machines(backups).await;
