@@ -72,7 +72,6 @@ async fn a_withdrawal_waits_for_the_lease_clock_though_the_time_has_run_ahead() 
     let unbond = "coppice stake deposit && coppice stake unbond";
     person.run(unbond).await.succeeded();
     stage.proxies.follow(move |call| {
-        let ahead = ahead.clone();
         async move {
             match call.method() {
                 "GetMarket" => call.answer::<proto::MarketStatus>(ahead),
