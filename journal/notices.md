@@ -48,7 +48,8 @@ In `coppice sim`, `one-block.toml` went from 8.2 s to 5.1 s at p99, and `real-ti
 | `loafing` | 83, 91 | 62, 68 | 65, 61 |
 | `trial-farming` | 217, 210 | 199, 218 | 211, 217 |
 
-The last two fall on both sides of honest work. Three seeds cannot tell that from luck.
+The last two fall on both sides of honest work, so they were played again at 0.3.0, on seeds 1 to 60 of `real-time.toml`.
+`loafing` makes 8.2% less profit than honest work (standard error 1.4%). **`trial-farming` makes 7.3% more** (0.8%), and is ahead on 54 of the 60. That is open.
 
 ## Wrong guesses
 

@@ -22,8 +22,10 @@ The reserve that was then added had rules of its own. An independent model, test
 | seed | cause | now |
 |---|---|---|
 | 500223 | The search gave up after 32 unwilling machines, and a lot seldom fell on the few fast willing ones | On time: it also looks at the reach's main score |
-| 500105 | Not traced. It is late with no conditions too, and on 0.2.0 | Open |
-| 500121 | Not traced. The late rollups use more than equal shares, and are in time alone | Open |
+| 500105 | It is late with no conditions too, and on 0.2.0. All 488 slots are then busy from 100 s to 700 s. The scheduler measures about 4 s of overhead for a job, and the reference allows 1.8 s, since it has no waits behind the log's lost packets. That does not show that no scheduler could be in time | Open |
+| 500121 | Partly traced. With 10% of leases missing, capacity by score sinks from 8,060 to under 5,600 while true speed stays level. About 300 of 2,496 slots idle while 1,000 jobs wait. A guess: a distrusted machine gets only leaves, which hardly mend its record | Open |
+
+The survey can also draw floors, capabilities and objections, but no full run with them has been made. With `--conditions=objections`, seeds 600002 and 600004 have late batches, which are not traced. `--conditions=refusals` gives the scenarios above.
 
 **Left.** Reaches are taken to be nested, which keeps too much room where they are not. Machines that are barred by an objection still count as within reach.
 

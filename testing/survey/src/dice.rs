@@ -15,6 +15,7 @@ pub(crate) enum Purpose {
     Variant,
     Gangs,
     Neighbours,
+    Obstacle,
 }
 
 pub(crate) struct Dice(ChaCha8Rng);

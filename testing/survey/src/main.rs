@@ -18,6 +18,7 @@ use clap::Parser;
 use rayon::prelude::*;
 
 use crate::draw::Theme;
+use crate::draw::neighbours::Obstacle;
 use crate::properties::Property;
 use crate::scenario::Scenario;
 
@@ -39,9 +40,13 @@ struct Options {
     /// Draw the brief's network, with a minority of gangs, in place of the themes
     #[arg(long, conflicts_with_all = ["new_keys", "theme", "properties"])]
     gangs: bool,
-    /// Add a fleet that refuses the scenario's rollups, with rollups of its own
-    #[arg(long, conflicts_with_all = ["gangs", "properties"])]
-    conditions: bool,
+    /// Add a fleet with rollups of its own, which one of these, or of all four, keeps from the scenario's
+    #[arg(long, num_args = 0..=1, value_delimiter = ',', conflicts_with_all = ["gangs", "properties"])]
+    #[arg(
+        require_equals = true,
+        default_missing_value = "refusals,floors,capabilities,objections"
+    )]
+    conditions: Vec<Obstacle>,
     /// Take only the seeds of these themes
     #[arg(long, value_delimiter = ',')]
     theme: Vec<Theme>,
@@ -78,9 +83,9 @@ fn main() -> Result<()> {
         true => draw::gangs::scenario(seed),
         false => draw::scenario(seed, options.new_keys),
     };
-    let case = |scenario| match options.conditions {
-        true => Case::new(scenario).with_neighbours(),
-        false => Case::new(scenario),
+    let case = |scenario| match options.conditions.as_slice() {
+        [] => Case::new(scenario),
+        obstacles => Case::new(scenario).with_neighbours(obstacles),
     };
     if let Some(seed) = options.print {
         let scenario = draw(seed);
@@ -125,8 +130,10 @@ impl Case {
     }
 
     /// The reference plays each part alone, and the whole is as feasible as the worse.
-    fn with_neighbours(mut self) -> Case {
-        let neighbours = draw::neighbours::of(&self.scenario);
+    fn with_neighbours(mut self, obstacles: &[Obstacle]) -> Case {
+        let mut neighbours = draw::neighbours::of(&self.scenario);
+        let obstacle = Obstacle::draw(self.scenario.seed, obstacles);
+        obstacle.put_between(&mut self.scenario, &mut neighbours);
         let used = &mut self.reference.window_used;
         if !neighbours.rollups.is_empty() {
             *used = used.max(reference::play(&neighbours).window_used);

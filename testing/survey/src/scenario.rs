@@ -65,6 +65,9 @@ pub(crate) struct Rollups {
     pub(crate) weight: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) hurry: Option<bool>,
+    /// The reference scheduler proves all of [`LEAVES`], so this may only be fewer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) leaves: Option<usize>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -88,6 +91,12 @@ pub(crate) struct Provers {
     pub(crate) downtime: Option<Seconds>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) refuse: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) min_price: Option<u32>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) lacks: Vec<&'static str>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) object: Vec<String>,
     /// Only a gang has any.
     #[serde(flatten)]
     pub(crate) misconduct: Option<Misconduct>,

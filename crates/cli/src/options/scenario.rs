@@ -32,7 +32,11 @@ impl ScenarioOptions {
 
     /// A scenario for real processes, which may use `backends` as well as the stand-in.
     pub(crate) fn scenario_to_drill(&self, backends: &[SystemName]) -> Outcome<Scenario> {
-        self.load(|scenario| scenario.require_systems(backends).and(scenario.require_real_sizes()))
+        self.load(|scenario| {
+            scenario.require_systems(backends)?;
+            scenario.require_no_programs()?;
+            scenario.require_real_sizes()
+        })
     }
 
     fn load(&self, check: impl Fn(&Scenario) -> Result<(), ScenarioError>) -> Outcome<Scenario> {

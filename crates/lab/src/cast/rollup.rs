@@ -39,6 +39,8 @@ pub struct Rollup {
     first_seal: Duration,
     stop: Duration,
     witness_bytes: u32,
+    /// It has one if some prover objects to it, since only a program's leaves take objections.
+    has_program: bool,
     seed: Seed,
 }
 
@@ -46,8 +48,10 @@ impl Rollup {
     pub(super) fn all_of(group: &RollupGroup, scenario: &Scenario) -> impl Iterator<Item = Self> {
         (0..).zip(group.names()).map(move |(index, name)| {
             let turn = if group.stagger { index } else { 0 };
+            let name = name.parse().expect("the scenario's validation checks every name");
             Self {
-                name: name.parse().expect("the scenario's validation checks every name"),
+                name,
+                has_program: scenario.provers.iter().any(|it| it.object.contains(&name)),
                 group: group.clone(),
                 leaf: scenario.work.leaf.mul_f64(group.weight),
                 merge: scenario.work.merge.mul_f64(group.weight),
@@ -211,7 +215,12 @@ impl Rollup {
     /// scenario's, which the market's rules convert.
     pub(crate) fn registration(&self, speedup: u32, check_hashes: u64) -> Registration {
         let (system, depth) = (self.group.system, self.group.largest_tree().depth());
-        let padded = StandInSettings { check_hashes, ..self.settings() }.profile(depth);
+        let mut padded = StandInSettings { check_hashes, ..self.settings() }.profile(depth);
+        if self.has_program {
+            let program = Blob::of(self.name.as_str().as_bytes());
+            padded.settings = Settings::with_program(program, padded.settings.own())
+                .expect("the stand-in's settings leave room for a program");
+        }
         let plain = Profile { system, depth, settings: Settings::default() };
         Registration {
             name: self.name,

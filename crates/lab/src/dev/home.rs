@@ -107,6 +107,7 @@ fn read(path: &Path) -> Result<String, ScenarioError> {
 fn stage(text: &str, backends: &Backends) -> Result<Stage, ScenarioError> {
     let scenario = Scenario::parse(text, Overrides::default())?;
     scenario.require_systems(&backends.names())?;
+    scenario.require_no_programs()?;
     scenario.require_real_sizes()?;
     let for_drills = [
         ("faults", !scenario.faults.is_empty()),

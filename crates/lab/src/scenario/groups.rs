@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use coppice_market::Conditions;
-use coppice_proof::{Depth, RollupName, StandIn, SystemName, Tree};
+use coppice_market::{Amount, Conditions};
+use coppice_proof::{Capabilities, Depth, RollupName, StandIn, SystemName, Tree};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use super::one;
@@ -170,12 +170,26 @@ pub struct ProverGroup {
     /// The rollups whose jobs it will not take.
     #[serde(default)]
     pub refuse: Vec<RollupName>,
+    /// It takes no job that pays less for a second of work.
+    #[serde(default)]
+    pub min_price: u64,
+    /// The names of the capabilities that it does not announce.
+    #[serde(default)]
+    pub lacks: Vec<String>,
+    /// The rollups whose program is too large for its memory, so that it objects to their leaves.
+    #[serde(default)]
+    pub object: Vec<RollupName>,
 }
 
 impl ProverGroup {
     /// What each of its machines announces that it will not take.
     pub(crate) fn conditions(&self) -> Conditions {
-        Conditions { refused_rollups: self.refuse.clone(), ..Conditions::default() }
+        Conditions { refused_rollups: self.refuse.clone(), min_price: Amount(self.min_price) }
+    }
+
+    /// What each of its machines announces, of those that its program `has`.
+    pub(crate) fn capabilities(&self, has: Capabilities) -> Capabilities {
+        has.without(Capabilities::from_names(&self.lacks))
     }
 
     /// The levels at which it misbehaves.

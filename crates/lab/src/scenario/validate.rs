@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use coppice_market::look_of;
 use coppice_market::{Conditions, MAX_MACHINES, Rules};
-use coppice_proof::{Depth, Digest, MAX_WITNESS_BYTES, StandIn, SystemName};
+use coppice_proof::{Capabilities, Depth, Digest, MAX_WITNESS_BYTES, StandIn, SystemName};
 use coppice_protocol::GenesisFile;
 
 use super::room::MOST_TRANSACTIONS;
@@ -104,6 +104,14 @@ impl Scenario {
         expect.within("on_time", self.expect.on_time.unwrap_or_default(), SHARE)
     }
 
+    /// Checks that real processes can play it. Their operators upload no programs.
+    pub fn require_no_programs(&self) -> Result<(), ScenarioError> {
+        self.provers.iter().enumerate().try_for_each(|(index, group)| {
+            let section = Section::entry("provers", index);
+            section.require(group.object.is_empty(), "object", "needs `coppice sim`")
+        })
+    }
+
     /// Checks that every group's proof system is the stand-in or one of `backends`.
     pub fn require_systems(&self, backends: &[SystemName]) -> Result<(), ScenarioError> {
         let require = |section, (index, system): (usize, SystemName)| {
@@ -180,6 +188,9 @@ fn provers(section: &Section, group: &ProverGroup) -> Checked {
         "refuse",
         &format!("may have {most} names at most"),
     )?;
+    let is_known = |name: &String| Capabilities::ALL.names().any(|known| known == name);
+    let requirement = format!("may name only {:?}", Capabilities::ALL);
+    section.require(group.lacks.iter().all(is_known), "lacks", &requirement)?;
     section.moment("join", group.join)?;
     let joins_first = group.leave.is_none_or(|leave| leave >= group.join);
     section.require(joins_first, "leave", "must not come before `join`")?;

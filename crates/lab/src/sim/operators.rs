@@ -6,7 +6,7 @@ use std::time::Duration;
 use coppice_market::{
     Abandon, AbandonReceipt, Admission, Amount, BatchChange, BatchFinding, Blob, Command,
     Instruction, Preview, ProvedBatch, Receipt, Refusal, Registration, RollupEvent, Rules, Signed,
-    Submission, Vetted, is_long,
+    Submission, Upload, UploadTarget, Vetted, is_long,
 };
 use coppice_proof::{
     Address, BatchId, Digest, JobId, Manifest, Position, Sequence, StandInSettings, State,
@@ -142,8 +142,13 @@ impl SimulatedRollup {
 impl World<'_> {
     pub(super) fn register(&mut self, number: usize) {
         let SimulatedRollup { account, registration, .. } = &self.rollups[number];
+        let (account, target) = (*account, UploadTarget::Program(registration.name));
+        let program = registration.profile.settings.program();
         // A rollup that the rules turn away has every batch refused.
-        self.order(*account, Instruction::Register(registration.clone()));
+        self.order(account, Instruction::Register(registration.clone()));
+        if let Some(blob) = program {
+            self.commit_upload(account, Upload { target, blob });
+        }
         self.dial(Client::Rollup(number), Duration::ZERO);
         self.await_seal(number);
     }

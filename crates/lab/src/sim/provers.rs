@@ -117,7 +117,7 @@ impl World<'_> {
             systems: vec![stand_in()],
             machine,
             instance: 0,
-            capabilities: Capabilities::ALL,
+            capabilities: self.cast.provers[number].group.capabilities(Capabilities::ALL),
             conditions: self.cast.provers[number].group.conditions(),
         };
         let command = Command::Announce(signed(prover.account, serial, announcement));

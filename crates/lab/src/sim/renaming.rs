@@ -56,7 +56,7 @@ impl World<'_> {
             systems,
             machine,
             instance: 0,
-            capabilities: Capabilities::ALL,
+            capabilities: self.cast.provers[prover].group.capabilities(Capabilities::ALL),
             conditions: self.cast.provers[prover].group.conditions(),
         };
         // A name that the market has no room for just gets no offers.

@@ -87,6 +87,9 @@ fn gang(number: u32, count: u32, dice: &mut Dice) -> Provers {
         uptime,
         downtime: uptime.map(|uptime| (uptime * dice.within(0.1..1.0)).round()),
         refuse: Vec::new(),
+        min_price: None,
+        lacks: Vec::new(),
+        object: Vec::new(),
         misconduct: Some(Misconduct { sandbag, give_back, forge, from, min_level, max_level }),
     }
 }

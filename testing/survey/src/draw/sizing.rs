@@ -55,8 +55,7 @@ impl Plan {
             leave: class.leave.map(|share| (share * duration).round()),
             uptime,
             downtime: uptime.map(|uptime| (uptime * (1.0 - ONLINE) / ONLINE).round()),
-            refuse: Vec::new(),
-            misconduct: None,
+            ..Provers::default()
         }
     }
 }
@@ -132,6 +131,7 @@ impl<'a> Sizing<'a> {
             backlog_limit: 2 * burst * ((window / every).ceil() as u32 + 1),
             weight,
             hurry,
+            leaves: None,
         }
     }
 }

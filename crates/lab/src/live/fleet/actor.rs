@@ -21,7 +21,7 @@ use crate::adversary::{Character, Conduct, Forgery, Opportunity, Plan};
 use crate::cast::{Prover, is_poisoned};
 use crate::history::{Fact, Step};
 use crate::live::Recorder;
-use crate::scenario::ProvingCosts;
+use crate::scenario::{ProverGroup, ProvingCosts};
 
 /// How many times longer each job takes than its operator has declared.
 pub type Understatement = Arc<dyn Fn(JobId) -> f64 + Send + Sync>;
@@ -31,6 +31,7 @@ pub(super) struct Actor {
     address: Address,
     machine: u16,
     speed: f64,
+    group: Arc<ProverGroup>,
     burn: bool,
     costs: ProvingCosts,
     expects_poison: bool,
@@ -64,6 +65,7 @@ impl Actor {
             address,
             machine: prover.place(),
             speed: prover.speed,
+            group: Arc::clone(&prover.group),
             burn: troupe.burn,
             costs: troupe.costs,
             expects_poison: troupe.has_poison,
@@ -144,7 +146,7 @@ impl Executor for Actor {
     }
 
     fn capabilities(&self) -> Capabilities {
-        self.honest.capabilities()
+        self.group.capabilities(self.honest.capabilities())
     }
 
     async fn systems_change_from(&self, known: &[SystemName]) {

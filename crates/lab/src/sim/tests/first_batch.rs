@@ -48,3 +48,11 @@ fn so_does_a_staller_that_holds_every_leaf() {
         assert!((0.5..=1.5).contains(&cost), "{cost} with {stallers}");
     }
 }
+
+// Known issue: before any proof, many provers that all stall look like a fleet that is slower than declared.
+#[test]
+#[should_panic(expected = "the stalls cost")]
+fn so_do_many_stallers_that_hold_every_leaf() {
+    let cost = cost_of_stalls(8, "join = '15s'", "count = 8");
+    assert!(cost <= 1.5, "the stalls cost {cost} job times");
+}

@@ -48,3 +48,25 @@ fn a_refused_rollup_that_rests_keeps_no_slot_from_a_batch_that_needs_all() {
     let report = simulate(&Scenario::parse(text, Overrides::default()).unwrap(), &Rules::default());
     assert_eq!((report.service.finalized, report.service.late), (1, 0), "{report}");
 }
+
+#[test]
+fn a_floor_a_missing_capability_or_an_objection_leaves_the_work_to_the_willing() {
+    // An objector may still win merges, so its rollup has none.
+    for (obstacle, leaves) in
+        [("min_price = 1001", 4), ("lacks = ['uneven_trees']", 3), ("object = ['tern']", 1)]
+    {
+        let text = format!(
+            "duration = '2m'
+             work = {{ leaf = '2s', merge = '1s' }}
+             rollups = [{{ name = 'tern', every = '10s', leaves = {leaves}, window = '1m', transactions = 4, backlog_limit = 9 }}]
+             provers = [
+               {{ name = 'willing', count = 8, stake = 500 }},
+               {{ name = 'picky', count = 4, stake = 500, speed = [2, 2], {obstacle} }},
+             ]"
+        );
+        let scenario = Scenario::parse(&text, Overrides::default()).unwrap();
+        let report = simulate(&scenario, &Rules::default());
+        assert_eq!((report.service.finalized, report.service.late), (12, 0), "{report}");
+        assert!(report.passed() && report.provers["picky"].jobs_won == 0, "{report}");
+    }
+}
