@@ -1,16 +1,17 @@
 //! Where the trust anchor is kept. It must outlive the loss or rollback of the data directory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
+use coppice_market::Proposal;
 use coppice_proof::{Digest, MachineName};
 use coppice_protocol::{Anchor, GenesisFile, Promotion, Rollback};
 use parking_lot::Mutex;
 
 /// Holds one [`Anchor`], and beside it its seal, the changes that it has given up, at most two
-/// [`Promotion`]s, at most one [`Rollback`] and the names of the node's workers.
+/// [`Promotion`]s, at most one forewarning, at most one [`Rollback`] and the names of the node's workers.
 #[async_trait]
 pub trait AnchorStore: Send + Sync {
     /// The anchor that was saved last.
@@ -43,14 +44,20 @@ pub trait AnchorStore: Send + Sync {
     /// Replaces them with one or two, durably. A crash may leave one of the old in place of one of the new.
     async fn save_promotions(&self, promotions: &[Promotion]) -> io::Result<()>;
 
+    /// The last growth that was about to go joint. The anchor may have passed it since.
+    fn forewarning(&self) -> Option<Proposal>;
+
+    /// Replaces it, atomically and durably.
+    async fn save_forewarning(&self, growth: &Proposal) -> io::Result<()>;
+
     /// The rollback that the node's operator has installed. A majority has signed it.
     fn rollback(&self) -> Option<Rollback>;
 
-    /// The workers that may have blobs of this node's.
-    fn workers(&self) -> BTreeSet<MachineName>;
+    /// The workers that may have blobs of this node's, each with the address that it last advertised.
+    fn workers(&self) -> BTreeMap<MachineName, String>;
 
     /// Replaces them, atomically and durably.
-    async fn save_workers(&self, names: &BTreeSet<MachineName>) -> io::Result<()>;
+    async fn save_workers(&self, roll: &BTreeMap<MachineName, String>) -> io::Result<()>;
 }
 
 /// A store for simulated machines.
@@ -60,8 +67,9 @@ pub struct MemoryAnchors {
     is_sealed: AtomicBool,
     is_copy: AtomicBool,
     promotions: Mutex<Vec<Promotion>>,
+    forewarning: Mutex<Option<Proposal>>,
     rollback: Option<Rollback>,
-    workers: Mutex<BTreeSet<MachineName>>,
+    workers: Mutex<BTreeMap<MachineName, String>>,
 }
 
 impl MemoryAnchors {
@@ -74,6 +82,7 @@ impl MemoryAnchors {
             is_sealed,
             is_copy,
             promotions,
+            forewarning: Mutex::default(),
             rollback,
             workers,
         }
@@ -145,16 +154,25 @@ impl AnchorStore for MemoryAnchors {
         Ok(())
     }
 
+    fn forewarning(&self) -> Option<Proposal> {
+        self.forewarning.lock().clone()
+    }
+
+    async fn save_forewarning(&self, growth: &Proposal) -> io::Result<()> {
+        *self.forewarning.lock() = Some(growth.clone());
+        Ok(())
+    }
+
     fn rollback(&self) -> Option<Rollback> {
         self.rollback.clone()
     }
 
-    fn workers(&self) -> BTreeSet<MachineName> {
+    fn workers(&self) -> BTreeMap<MachineName, String> {
         self.workers.lock().clone()
     }
 
-    async fn save_workers(&self, names: &BTreeSet<MachineName>) -> io::Result<()> {
-        self.workers.lock().clone_from(names);
+    async fn save_workers(&self, roll: &BTreeMap<MachineName, String>) -> io::Result<()> {
+        self.workers.lock().clone_from(roll);
         Ok(())
     }
 }

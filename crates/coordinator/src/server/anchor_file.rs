@@ -1,11 +1,12 @@
 //! The trust anchor's file, which is outside the data directory, and the files beside it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
+use coppice_market::Proposal;
 use coppice_proof::{Digest, MachineName};
 use coppice_protocol::durable::is_machine_fault;
 use coppice_protocol::{Anchor, GenesisFile, Malformed, Promotion, Rollback};
@@ -16,6 +17,7 @@ use crate::machine::AnchorStore;
 use crate::{Config, NodeError};
 
 /// These take the place of the extension in the name of the anchor's file.
+const FOREWARNING: &str = "forewarning.toml";
 const OVERRULED: &str = "overruled";
 const PROMOTIONS: [&str; 2] = ["promotion.toml", "last-promotion.toml"];
 const ROLLBACK: &str = "rollback.toml";
@@ -27,8 +29,9 @@ pub(super) struct AnchorFile {
     saved: Mutex<Anchor>,
     overruled: Mutex<BTreeSet<Digest>>,
     promotions: Mutex<Vec<Promotion>>,
+    forewarning: Mutex<Option<Proposal>>,
     rollback: Option<Rollback>,
-    workers: Mutex<BTreeSet<MachineName>>,
+    workers: Mutex<BTreeMap<MachineName, String>>,
 }
 
 impl AnchorFile {
@@ -44,6 +47,9 @@ impl AnchorFile {
         let promotions = PROMOTIONS.map(|name| read_beside(&path, name, Promotion::from_toml));
         let promotions = promotions.into_iter().filter_map(Result::transpose);
         let promotions = promotions.collect::<Result<Vec<_>, _>>()?.into();
+        let forewarning = read_beside(&path, FOREWARNING, |text| {
+            toml::from_str::<Proposal>(text).map_err(|error| Malformed::new(error.message()))
+        })?;
         let workers = read_workers(&path).into();
         let rollback = read_beside(&path, ROLLBACK, |text| {
             let rollback = Rollback::from_toml(text)?;
@@ -55,7 +61,16 @@ impl AnchorFile {
             Err(error) if error.kind() != ErrorKind::StorageFull => Err(failed(&path, error)),
             _ => {
                 let (seal, saved) = (SealFile::of(&path, &config.watermark_dir), anchor.into());
-                Ok(AnchorFile { path, seal, saved, overruled, promotions, rollback, workers })
+                Ok(AnchorFile {
+                    path,
+                    seal,
+                    saved,
+                    overruled,
+                    promotions,
+                    forewarning: forewarning.into(),
+                    rollback,
+                    workers,
+                })
             }
         }
     }
@@ -130,27 +145,43 @@ impl AnchorStore for AnchorFile {
         Ok(())
     }
 
+    fn forewarning(&self) -> Option<Proposal> {
+        self.forewarning.lock().clone()
+    }
+
+    async fn save_forewarning(&self, growth: &Proposal) -> io::Result<()> {
+        let path = self.path.with_extension(FOREWARNING);
+        let text = toml::to_string(growth).map_err(io::Error::other)?;
+        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
+        *self.forewarning.lock() = Some(growth.clone());
+        Ok(())
+    }
+
     fn rollback(&self) -> Option<Rollback> {
         self.rollback.clone()
     }
 
-    fn workers(&self) -> BTreeSet<MachineName> {
+    fn workers(&self) -> BTreeMap<MachineName, String> {
         self.workers.lock().clone()
     }
 
-    async fn save_workers(&self, names: &BTreeSet<MachineName>) -> io::Result<()> {
+    async fn save_workers(&self, roll: &BTreeMap<MachineName, String>) -> io::Result<()> {
         let path = self.path.with_extension(WORKERS);
-        let text: String = names.iter().map(|it| it.to_string() + "\n").collect();
+        let text: String = roll.iter().map(|(name, at)| format!("{name} {at}") + "\n").collect();
         tokio::task::spawn_blocking(move || write(&path, &text)).await??;
-        self.workers.lock().clone_from(names);
+        self.workers.lock().clone_from(roll);
         Ok(())
     }
 }
 
 /// A damaged list stops no node, since each worker is listed again when it links.
-fn read_workers(anchor: &Path) -> BTreeSet<MachineName> {
+fn read_workers(anchor: &Path) -> BTreeMap<MachineName, String> {
     let bytes = fs::read(anchor.with_extension(WORKERS)).unwrap_or_default();
-    String::from_utf8_lossy(&bytes).lines().filter_map(|line| line.parse().ok()).collect()
+    let parse = |line: &str| {
+        let mut words = line.split_whitespace();
+        Some((words.next()?.parse().ok()?, words.next().unwrap_or_default().into()))
+    };
+    String::from_utf8_lossy(&bytes).lines().filter_map(parse).collect()
 }
 
 /// Installs `rollback` for the next start of the node with this `config`, and says where the file is.
@@ -331,7 +362,8 @@ mod tests {
     async fn the_names_of_workers_outlast_a_restart() {
         let folder = tempfile::tempdir().unwrap();
         let (config, genesis, _) = founder(folder.path());
-        let names = BTreeSet::from(["oak", "ash"].map(|it| it.parse().unwrap()));
+        let names =
+            BTreeMap::from(["oak", "ash"].map(|it| (it.parse().unwrap(), format!("{it}:1"))));
         AnchorFile::open(&config, &genesis).unwrap().save_workers(&names).await.unwrap();
         assert_eq!(AnchorFile::open(&config, &genesis).unwrap().workers(), names);
     }
