@@ -62,15 +62,23 @@ impl Name {
         settings: &Settings,
     ) -> Outcome<Name> {
         let mut leases = leases_of_defaults(client, account).await?;
-        let foreign =
-            BTreeSet::from_iter(leases.iter().filter(|it| !settings.runs(it.2)).map(|it| it.0));
+        let systems = settings.system_names();
+        let is_noted = |&name: &MachineName| {
+            fs::read_to_string(note_path(home, account, name)).is_ok_and(|it| it == systems)
+        };
+        let names_where = |runs: bool| {
+            BTreeSet::from_iter(
+                leases.iter().filter(|it| settings.runs(it.2) == runs).map(|it| it.0),
+            )
+        };
+        // With no note of its own, it may be that other daemon, less a backend. It then saves what it can.
+        let foreign = match defaults().any(|name| is_noted(&name)) {
+            true => names_where(false),
+            false => &names_where(false) - &names_where(true),
+        };
         leases.retain(|it| !foreign.contains(&it.0));
         let defaults = || defaults().filter(|name| !foreign.contains(name));
         let busy = || defaults().filter(|&name| leases.iter().any(|it| it.0 == name));
-        let is_noted = |&name: &MachineName| {
-            fs::read_to_string(note_path(home, account, name))
-                .is_ok_and(|it| it == settings.system_names())
-        };
         let name = if let Some(own) = Name::first_free(account, busy().filter(is_noted)) {
             Some(own)
         } else if let Some(guess) = Name::first_free(account, busy()) {
