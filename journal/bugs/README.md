@@ -163,6 +163,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [After a restore, anchors did not follow a change, and nothing said so](anchor-left-behind-in-silence.md)
+- [`prover init --config p.toml` failed](bare-config-name.md)
 - [A daemon exited during the notice period of its backend](daemon-and-a-pending-system.md)
 - [SIGHUP ended a node or a daemon that was starting](early-hangup.md)
 - [One death froze the members for good](growth-waits-for-a-dead-member.md)

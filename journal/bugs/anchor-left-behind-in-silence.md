@@ -7,7 +7,7 @@
 **Cause.** An anchor follows a rival change only if half of its members have consented. Two of five are enough for the change, but not for that. The runbook has a step for it, which hangs on a line in the log.
 That line came only if the change itself was held up.
 
-**Fix,** in part. The line is logged whenever the anchor cannot follow. A person must still replace the anchors.
+**Fix,** in part. The line is logged whenever the anchor cannot follow. But to replace the anchors can stop every node, once a client shows the lost change. So the runbook now sends this case to a rollback.
 
 **Not tried.** To let an anchor follow its own log with one consent less. That needs a new argument about removed keys.
 

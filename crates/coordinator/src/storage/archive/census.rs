@@ -88,7 +88,7 @@ impl Storage {
         for leaver in leavers {
             let answer = timeout(PATIENCE, self.peers.ask::<()>(leaver, &Request::AwaitsNoWorker));
             if answer.await != Ok(Some(())) {
-                tracing::warn!(%leaver, "the change of members waits for a worker that may have the only copy of a blob; mend that worker, or revoke it to give the blob up; if its coordinator has died, cancel the change and agree to it again");
+                tracing::warn!(%leaver, "the change of members waits for a worker that may have the only copy of a blob; mend that worker, or revoke it to give the blob up; if its coordinator has died, cancel the change and agree to it again, with a new key for any newcomer");
                 sleep(PATIENCE).await;
                 return false;
             }
