@@ -25,7 +25,7 @@ pub struct Roots(Arc<WebPkiServerVerifier>);
 impl Roots {
     /// The certificates in a PEM file, if there are any.
     pub fn from_pem(pem: &[u8]) -> Option<Roots> {
-        Roots::new(CertificateDer::pem_slice_iter(pem).flatten())
+        Roots::new(CertificateDer::pem_slice_iter(tls::plain_pem(pem).as_bytes()).flatten())
     }
 
     fn new(certificates: impl IntoIterator<Item = CertificateDer<'static>>) -> Option<Roots> {

@@ -77,3 +77,18 @@ async fn an_authority_s_certificate_is_served_beside_the_coordinator_s_own() {
     let is_renewed = async || trouble(&by_name, Some(&next.pem())).await.is_none().then_some(());
     eventually("the renewal is served with no restart", is_renewed).await;
 }
+
+#[tokio::test]
+async fn certificates_and_keys_may_have_byte_order_marks() {
+    let (trusted, key) = (authority(), KeyPair::generate().unwrap());
+    let issued = CertificateParams::new(["localhost".into()]).unwrap().signed_by(&key, &trusted);
+    let (folder, marked) = (tempfile::tempdir().unwrap(), |pem| format!("\u{feff}{pem}"));
+    let files =
+        TlsFiles { certificate: folder.path().join("chain"), key: folder.path().join("key") };
+    fs::write(&files.certificate, marked(issued.unwrap().pem())).unwrap();
+    fs::write(&files.key, marked(key.serialize_pem())).unwrap();
+    let cluster = Cluster::builder(1).config(|config| config.tls = Some(files.clone()));
+    let cluster = cluster.start().await;
+    let url = cluster.genesis().coordinators[0].rpc_url.replace("127.0.0.1", "localhost");
+    assert_eq!(trouble(&url, Some(&marked(trusted.pem()))).await, None);
+}

@@ -33,6 +33,12 @@ pub struct Certificate {
     secret_pem: String,
 }
 
+/// A PEM `file` without the byte order marks of some editors. A chain that was joined from several
+/// files may have one for each.
+pub fn plain_pem(file: &[u8]) -> String {
+    String::from_utf8_lossy(file).replace('\u{feff}', "")
+}
+
 impl Certificate {
     /// The certificate that `key` vouches for.
     pub fn new(key: &Key) -> Certificate {
@@ -62,6 +68,7 @@ impl Certificate {
 
     /// The inverse of [`Certificate::to_secret_pem`].
     pub fn from_secret_pem(text: &str) -> Option<Certificate> {
+        let text = plain_pem(text.as_bytes());
         let certificate = CertificateDer::from_pem_slice(text.as_bytes()).ok()?;
         let secret = PrivatePkcs8KeyDer::from_pem_slice(text.as_bytes()).ok()?;
         let key = CertifiedKey::from_der(vec![certificate], secret.into(), &provider()).ok()?;
@@ -175,6 +182,13 @@ mod tests {
         let certificate = Certificate::new(&key);
         assert_eq!(holder(&certificate.key.cert[0]), Some(key.address()));
         assert_eq!(certificate.pem(), Certificate::new(&key).pem());
+    }
+
+    #[test]
+    fn a_credential_may_have_been_saved_by_an_editor() {
+        let made = Certificate::for_worker(&Key::random(), "oak".parse().unwrap());
+        let saved = format!("\u{feff}{}", made.to_secret_pem().replace('\n', "\r\n"));
+        assert_eq!(Certificate::from_secret_pem(&saved).unwrap().key.cert, made.key.cert);
     }
 
     #[test]

@@ -20,7 +20,7 @@ use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::SingleCertAndKey;
 use rustls::{ClientConfig, ServerConfig, version::TLS13};
 
-pub use self::certificate::{Certificate, holder, worker};
+pub use self::certificate::{Certificate, holder, plain_pem, worker};
 pub use self::verifier::Verifier;
 
 /// The server name that asks a coordinator for its own certificate, and not an authority's.

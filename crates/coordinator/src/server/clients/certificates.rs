@@ -44,9 +44,10 @@ pub(in crate::server) fn acceptor(
 }
 
 fn load(files: &TlsFiles) -> Result<Arc<CertifiedKey>, Box<dyn Error>> {
+    let read = |path| fs::read(path).map(|file| tls::plain_pem(&file).into_bytes());
     let chain =
-        CertificateDer::pem_slice_iter(&fs::read(&files.certificate)?).collect::<Result<_, _>>()?;
-    let key = PrivateKeyDer::from_pem_slice(&fs::read(&files.key)?)?;
+        CertificateDer::pem_slice_iter(&read(&files.certificate)?).collect::<Result<_, _>>()?;
+    let key = PrivateKeyDer::from_pem_slice(&read(&files.key)?)?;
     Ok(CertifiedKey::from_der(chain, key, &tls::provider())?.into())
 }
 
