@@ -299,6 +299,19 @@ fn a_job_that_a_backend_never_finishes_is_given_back() {
 }
 
 #[test]
+fn a_daemon_that_stops_after_a_late_give_back_does_not_say_that_all_is_settled() {
+    let network =
+        Network::with_backend(1, &[("lease_allowance", 15_000), ("slash_delay", 300_000)]);
+    let (operator, mut prover) = (operator(&network), Prover::start(&network, "never-finishes"));
+    operator.run("coppice rollup register bad --system example --depth 0 && echo poison > bad.txt");
+    operator.run("coppice batch submit --rollup bad bad.txt");
+    eventually("a lease", || !prover.view()["assignments"][0]["expires_at"].is_null());
+    assert_eq!(prover.terminal.stop(Signal::SIGTERM), Some(0));
+    let last = prover.terminal.read_until("Stopped").pop().unwrap();
+    assert!(last.contains("so far"), "{last}");
+}
+
+#[test]
 fn a_job_that_fails_again_and_again_costs_a_prover_one_self_test_at_most() {
     let network = Network::with_backend(1, &[ENDLESS]);
     let (operator, prover) = (operator(&network), Prover::start(&network, ""));

@@ -14,7 +14,6 @@ use coppice_client::{Client, Error};
 use coppice_market::RefusalCode;
 use coppice_prover::until_answered;
 use futures::FutureExt;
-use serde_json::json;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -86,9 +85,8 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         ended = Box::pin(work_where_the_urls_lead(&shift, &client, &signing.network, &stop)) => ended?,
         never = heed(signals, &stop) => match never {},
     }
-    let (earned, lost) = shift.reporter.summary();
-    let text = format!("Stopped with no lease open. This run earned {earned}, and lost {lost}.");
-    output.print_event(&json!({ "earned": earned, "lost": lost }), text);
+    let (summary, text) = shift.reporter.summary();
+    output.print_event(&summary, text);
     Ok(())
 }
 

@@ -6,16 +6,19 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coppice_client::Client;
-use coppice_market::{Amount, LeaseId, LeaseOutcome, Outlook, ProverReport, Tally};
+use coppice_market::{Amount, LeaseId, LeaseOutcome, Outlook, ProverReport, ProverView, Tally};
 use coppice_proof::{ProofSystem, Systems};
 use coppice_protocol::MachineQuery;
 use coppice_prover::{Observer, Step};
 use coppice_telemetry::{Monitored, Scrape};
 use parking_lot::Mutex;
+use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 /// A coordinator that takes longer over a read is as good as gone.
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// A machine that is reclaimed has only seconds.
+const TIMEOUT_AT_A_STOP: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Reporter(Mutex<Counters>);
@@ -25,6 +28,8 @@ struct Counters {
     endings: BTreeMap<&'static str, u64>,
     earned: Amount,
     lost: Amount,
+    /// The bonds that the market still held at the stop, if it said.
+    unsettled: Option<Amount>,
     /// What the market last said, unless it could not be reached.
     report: Option<ProverReport>,
     /// The machine's totals in all its runs. They never fall, which Prometheus would take for a new start.
@@ -136,10 +141,32 @@ impl Reporter {
         }
     }
 
-    /// What this run has earned, and lost.
-    pub(super) fn summary(&self) -> (Amount, Amount) {
-        let counters = self.0.lock();
-        (counters.earned, counters.lost)
+    /// Asks which bonds of the stopped `machine` may yet be slashed.
+    pub(super) async fn note_stop(&self, client: &Client, machine: MachineQuery) {
+        let sum = |view: Option<ProverView>| {
+            let bonds = view.iter().flat_map(|it| it.waiting_bonds.iter().chain(&it.expired_bonds));
+            bonds.fold(Amount::ZERO, |sum, it| sum.saturating_add(it.bond))
+        };
+        let agreed = timeout(TIMEOUT_AT_A_STOP, client.agreed_machine(machine, sum)).await;
+        self.0.lock().unsettled = agreed.ok().and_then(Result::ok);
+    }
+
+    /// What this run has earned and lost, and what may yet be lost: as JSON, and in words.
+    pub(super) fn summary(&self) -> (Value, String) {
+        let Counters { earned, lost, unsettled, .. } = *self.0.lock();
+        let totals = format!("This run earned {earned}, and lost {lost}");
+        let text = match unsettled {
+            Some(Amount::ZERO) => format!("Stopped with no lease open. {totals}."),
+            Some(bonds) => format!(
+                "Stopped. {totals} so far. Bonds of {bonds} may yet be slashed, for leases that \
+                 expired or were given back late; see `coppice prover status`."
+            ),
+            None => format!(
+                "Stopped. {totals} so far. The network did not say whether a bond still waits; \
+                 see `coppice prover status`."
+            ),
+        };
+        (json!({ "earned": earned, "lost": lost, "unsettled": unsettled }), text)
     }
 }
 

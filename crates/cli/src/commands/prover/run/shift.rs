@@ -70,7 +70,7 @@ pub(super) struct Shift {
 }
 
 impl Shift {
-    /// Succeeds only once it has been stopped, and has no lease open.
+    /// Succeeds only once it has been stopped, and has no job in hand.
     pub(super) async fn work(
         &self,
         client: &Client,
@@ -117,7 +117,8 @@ impl Shift {
             let start = json!({ "account": account, "machine": machine, "network": network, "slots": slots });
             self.output.print_event(&start, text);
             let signer = signer.clone().on_machine(machine);
-            let watch = reporter.keep_up(client, signer.machine(), self.interval);
+            let query = signer.machine();
+            let watch = reporter.keep_up(client, query, self.interval);
             let config = Config { slots, stake_target: settings.stake };
             let mut daemon = Daemon::new(signer, executor.clone(), config)
                 .with_caution(caution.clone())
@@ -135,7 +136,9 @@ impl Shift {
                 || settings.machine.is_some()
                 || stop.shutdown.is_cancelled()
             {
-                return Ok(ended?);
+                ended?;
+                reporter.note_stop(client, query).await;
+                return Ok(());
             }
             tracing::warn!(%machine, "a daemon on a host like this one has taken the name");
             match stop.shutdown.run_until_cancelled(name.give_way(client, account, home)).await {
