@@ -3,24 +3,21 @@
 //! Each answer here is one coordinator's word, and a refused request may yet apply.
 
 use std::iter;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_market::{AccountView, Receipt, Upload, UploadTarget, is_long};
 use coppice_protocol::{
-    AccountQuery, ApiError, BatchPiece, Draft, ErrorCode, ProofUpload, SignedRequest, Wire, proto,
+    AccountQuery, ApiError, BatchPiece, Draft, ProofUpload, SignedRequest, Wire, proto,
 };
-use futures::{FutureExt, Stream, stream};
+use futures::{Stream, stream};
 
 use crate::{
     Client, Error,
-    transport::{Haste, Progress, Stub, call, decode},
+    transport::{Progress, Stub, call, decode},
 };
 
 /// Small enough that a thin link still shows progress several times a second.
 const CHUNK_BYTES: usize = 64 << 10;
-/// To send a shorter proof again costs less than the round trip for asking first.
-const LONGEST_RESENT_BYTES: usize = 64 << 10;
 
 impl Client {
     /// Fails as one coordinator says that `draft` would, if it were signed and sent now.
@@ -36,14 +33,7 @@ impl Client {
 
     /// Sends a signed delivery, with the proof that it names.
     pub async fn deliver(&self, request: &SignedRequest, proof: Bytes) -> Result<Receipt, Error> {
-        let (size, upload) = (proof.len(), ProofUpload { request: request.clone(), proof });
-        // Each attempt holds a clone until it ends.
-        let running = Arc::new(());
-        let attempt = |_, stub, _| {
-            let (is_hedge, running) = (Arc::strong_count(&running) > 1, running.clone());
-            deliver(stub, upload.clone(), is_hedge).inspect(|_| drop(running))
-        };
-        self.transport.hedge_with(Haste::Urgent, size, attempt).await.map(|(_, receipt)| receipt)
+        self.transport.deliver(ProofUpload { request: request.clone(), proof }).await
     }
 
     /// Sends a signed `upload` with its bytes. A long witness goes to a worker, if one is in reach. If it
@@ -82,23 +72,6 @@ pub(crate) async fn upload(
     progress: Progress,
 ) -> Result<Receipt, ApiError> {
     decode(stub.submit_batch(pieces(request, data, progress)).await?.into_inner())
-}
-
-/// Sends a delivery to one coordinator. If it `may_have_arrived` by another way, a long proof's bytes
-/// follow only if the coordinator asks for them.
-pub(crate) async fn deliver(
-    mut stub: Stub,
-    upload: ProofUpload,
-    may_have_arrived: bool,
-) -> Result<Receipt, ApiError> {
-    if may_have_arrived && upload.proof.len() > LONGEST_RESENT_BYTES {
-        let question = ProofUpload { request: upload.request.clone(), proof: Bytes::new() };
-        match stub.deliver(tonic::Request::new(question.to_wire())).await.map_err(ApiError::from) {
-            Err(error) if error.is(ErrorCode::DigestMismatch) => {}
-            answer => return decode(answer?.into_inner()),
-        }
-    }
-    decode(stub.deliver(tonic::Request::new(upload.to_wire())).await?.into_inner())
 }
 
 fn pieces(

@@ -3,7 +3,7 @@
 //! An attempt that fails is replaced at once. One that is merely slow is left running while another
 //! starts beside it, because a frozen coordinator and a busy one look alike. The first answer wins.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use coppice_protocol::{ApiError, ErrorCode, Wire};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -22,16 +22,30 @@ struct Moments {
     progress: Instant,
     /// When any byte of an answer last came, however slowly.
     sign_of_life: Instant,
+    /// What a thin line adds to the limit of each attempt, and to the patience.
+    overtime: Duration,
 }
 
 impl Progress {
     pub(super) fn since(start: Instant) -> Self {
-        Self(Arc::new(Mutex::new(Moments { progress: start, sign_of_life: start })))
+        let moments = Moments { progress: start, sign_of_life: start, overtime: Duration::ZERO };
+        Self(Arc::new(Mutex::new(moments)))
     }
 
     /// Says that bytes have just left.
     pub(crate) fn note(&self) {
-        *self.0.lock() = Moments { progress: Instant::now(), sign_of_life: Instant::now() };
+        let mut moments = self.0.lock();
+        (moments.progress, moments.sign_of_life) = (Instant::now(), Instant::now());
+    }
+
+    /// Says that the line needs this much `overtime` for the call's bytes.
+    pub(super) fn allow_overtime(&self, overtime: Duration) {
+        let mut moments = self.0.lock();
+        moments.overtime = moments.overtime.max(overtime);
+    }
+
+    fn overtime(&self) -> Duration {
+        self.0.lock().overtime
     }
 
     /// Keeps the call from being given up, but not from being hedged.
@@ -122,8 +136,15 @@ impl Transport {
                 let limit = haste.attempt_limit(size, hedge.elapsed());
                 let started = Instant::now();
                 let attempt = attempt(index, self.stub(index), hedge.progress.clone());
+                let progress = hedge.progress.clone();
                 attempts.push(async move {
-                    (index, self.limit(index, limit, attempt).await, started.elapsed())
+                    let mut attempt = pin!(attempt);
+                    let mut outcome = waits::within(limit, &mut attempt).await;
+                    if outcome.is_none() && !progress.overtime().is_zero() {
+                        outcome = waits::within(progress.overtime(), attempt).await;
+                    }
+                    let took = started.elapsed();
+                    (index, outcome.unwrap_or_else(|| Err(self.give_up(index, took))), took)
                 });
             }
             let (index, outcome, took) = tokio::select! {
@@ -255,7 +276,7 @@ impl<'a> Hedge<'a> {
         } else {
             self.started
         };
-        since.checked_add(self.transport.patience)
+        (since + self.progress.overtime()).checked_add(self.transport.patience)
     }
 
     fn set_timer(&mut self) -> Instant {

@@ -61,6 +61,8 @@ pub(crate) struct Line {
     byte_time: Arc<Mutex<Duration>>,
     /// The same for its calls.
     upward_byte_time: Arc<Mutex<Duration>>,
+    /// Set if node 0 reads so slowly, while the line has room.
+    slow_reader: Option<Arc<Mutex<Duration>>>,
 }
 
 impl Line {
@@ -69,7 +71,12 @@ impl Line {
             doors: stage.nodes.iter().map(Door::of).collect(),
             byte_time: Arc::new(Mutex::new(byte_time)),
             upward_byte_time: Arc::default(),
+            slow_reader: None,
         }
+    }
+
+    pub(crate) fn with_a_slow_reader(self, byte_time: Duration) -> Line {
+        Line { slow_reader: Some(Arc::new(Mutex::new(byte_time))), ..self }
     }
 
     pub(crate) fn with_a_slow_way_up(self, byte_time: Duration) -> Line {
@@ -121,7 +128,8 @@ impl Dial for Line {
         let (answers, to_node) = split(self.doors[node].knock()?);
         let (near, far) = duplex(PACKET_BYTES);
         let (calls, to_client) = split(far);
-        let up = carry(calls, to_node, self.upward_byte_time.clone());
+        let slow_reader = self.slow_reader.as_ref().filter(|_| node == 0);
+        let up = carry(calls, to_node, slow_reader.unwrap_or(&self.upward_byte_time).clone());
         let down = carry(answers, to_client, self.byte_time.clone());
         tokio::spawn(async move {
             tokio::select! {

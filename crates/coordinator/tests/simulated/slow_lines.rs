@@ -128,3 +128,36 @@ async fn a_batch_gets_through_the_slowest_line_that_a_coordinator_waits_for() {
 async fn a_batch_that_takes_longer_than_a_usual_attempt_gets_through() {
     is_accepted(2_000_000, 60_000).await;
 }
+
+/// How long a daemon on this `line` takes to win so many `jobs` at once.
+async fn time_to_win(jobs: usize, proof_bytes: u32, line: impl Fn(Line) -> Line) -> Duration {
+    let (stage, address) = stage_with_a_stake().await;
+    let _daemon = start(&stage, line(Line::to(&stage, Duration::ZERO)), None);
+    let reads = &stage.nodes[0].reads;
+    eventually("its announcement", async || reads.prover(address).await.ok()).await;
+    for rollup in &["heron", "egret"][..jobs] {
+        submit_to(&stage, rollup, (0, proof_bytes), transactions().bytes().clone()).await;
+    }
+    let began = Instant::now();
+    eventually("the jobs to be won", async || {
+        let prover = reads.prover(address).await.unwrap();
+        assert_eq!((prover.expired_bonds, prover.waiting_bonds), (vec![], vec![]));
+        (prover.tally.won as usize == jobs).then(|| began.elapsed())
+    })
+    .await
+}
+
+/// The line needs 10 s for them.
+#[tokio::test(start_paused = true)]
+async fn proofs_do_not_share_a_thin_line_with_their_own_copies() {
+    for (jobs, bytes) in [(1, 1_000_000), (2, 500_000)] {
+        let took = time_to_win(jobs, bytes, |line| line.with_a_slow_way_up(BYTE_TIME)).await;
+        assert!(took < Duration::from_secs(16), "{jobs} took {took:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_reads_a_proof_slowly_does_not_pass_for_a_thin_line() {
+    let took = time_to_win(1, 1_000_000, |line| line.with_a_slow_reader(BYTE_TIME * 3)).await;
+    assert!(took < Duration::from_secs(3), "it took {took:?}");
+}

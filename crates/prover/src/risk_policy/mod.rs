@@ -51,6 +51,8 @@ struct Taken {
     assignment: Assignment,
     /// Unset once the proving is over.
     proving_since: Option<Instant>,
+    /// When the job began. Set once it has a proof, which then has to reach the market.
+    unsent_since: Option<Instant>,
     /// Whether a claim exists. Whoever has seen it may use it, whatever the answer was.
     is_signed: bool,
     /// Whether its proof was ready in time for the slowest link, with half of the lease to spare.
@@ -287,9 +289,9 @@ impl RiskPolicy {
     pub(crate) fn has_proof(&mut self, job: &Job, bytes: usize) {
         let Assignment { lease, time_allowed, expires_at, .. } = *job.assignment();
         self.memory.proved(job.assignment(), Instant::now());
-        self.failures.proved(job.assignment(), Instant::now());
         let needed = Span::from(job.age() + longest_time(bytes as u64));
         if let Some(taken) = self.taken.get_mut(&lease) {
+            taken.unsent_since = Some(Instant::now() - job.age());
             // A lease of an earlier run is older than its job.
             taken.was_early = expires_at.is_none() && needed <= time_allowed.scaled(1, 2);
         }
@@ -321,6 +323,7 @@ impl RiskPolicy {
     }
 
     pub(crate) fn follow(&mut self, lease: LeaseId, step: Step<'_>, now: Instant) {
+        self.follow_proof(lease, step, now);
         match step {
             Step::Offered(assignment) | Step::Resumed(assignment) => {
                 let is_signed = assignment.expires_at.is_some();
@@ -332,6 +335,7 @@ impl RiskPolicy {
                 let taken = Taken {
                     assignment,
                     proving_since,
+                    unsent_since: None,
                     is_signed,
                     was_early: false,
                     extra_time: None,
@@ -367,6 +371,23 @@ impl RiskPolicy {
             | Step::Leased { .. }
             | Step::Delivered { .. }
             | Step::GivingBack(_) => {}
+        }
+    }
+
+    /// A proof clears strikes only when it has arrived. One that may not have is a strike itself.
+    fn follow_proof(&mut self, lease: LeaseId, step: Step<'_>, now: Instant) {
+        let Some(Taken { assignment, unsent_since: Some(since), .. }) = self.taken.get(&lease)
+        else {
+            return;
+        };
+        match step {
+            Step::Ended(LeaseOutcome::Won { .. } | LeaseOutcome::Discharged) => {
+                self.failures.proved(assignment, now)
+            }
+            Step::DeliveryRefused | Step::Ended(LeaseOutcome::Expired { .. }) => {
+                self.failures.failed(assignment, (*since, now), true)
+            }
+            _ => {}
         }
     }
 

@@ -283,3 +283,27 @@ async fn large_jobs_that_always_end_the_run_are_barred_briefly_and_then_for_long
         assert!(!story.is_barred(300, 0));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn proofs_that_keep_coming_too_late_bar_their_kind_unless_one_arrives_between() {
+    let slashed = Step::Ended(LeaseOutcome::Expired { slashed: Amount(6) });
+    let won: &[Step<'_>] = &[Step::Ended(LeaseOutcome::Won { reward: Amount(6) })];
+    let late: &[Step<'_>] = &[Step::DeliveryRefused, Step::GivenBack, slashed];
+    let freed: &[Step<'_>] = &[Step::DeliveryRefused, Step::Ended(LeaseOutcome::GivenBack)];
+    for (endings, is_barred) in
+        [([won, late, &[slashed]], true), ([late, won, late], false), ([freed; 3], false)]
+    {
+        let mut story = Story::new(Caution::default());
+        for (index, steps) in (0..).zip(endings) {
+            assert!(story.takes(index));
+            let client = coppice_client::Client::builder(["oak.invalid:7400"]).build().unwrap();
+            story.risk_policy.has_proof(&Job::new(offer(index), client, None), 1_300_000);
+            story.risk_policy.proved(offer(index).lease, None);
+            tokio::time::sleep(Duration::from_secs(40)).await;
+            story.now = Instant::now();
+            steps.iter().for_each(|step| story.step(index, *step));
+        }
+        let verdict = story.risk_policy.weigh(&offer(3), story.now);
+        assert_eq!(verdict.err(), is_barred.then_some(DeclineReason::KeepsFailing));
+    }
+}

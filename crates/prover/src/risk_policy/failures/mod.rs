@@ -1,7 +1,7 @@
 //! Which kinds of job this machine fails at the cost of their bonds, whatever the cause. There is no I/O here.
 //!
 //! A claimed job that fails is a *strike* against each of its kinds. The strike goes if its lease ends
-//! with no slash, or if the machine proves a job of that kind with as much work. Two strikes bar the
+//! with no slash, or if the machine delivers a job of that kind with as much work. Two strikes bar the
 //! kind for a time, if one flaw may explain both, and then it is tried again.
 //!
 //! Any operator can submit jobs that fail. So every bar rests on a job that another machine has proved,

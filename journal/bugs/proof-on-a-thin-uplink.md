@@ -1,0 +1,34 @@
+# A daemon on a thin uplink was slashed by its own copies
+
+**How we knew.** An independent model, testing daemons on bad hosts, gave one 1 Mbit/s up. A proof of 1.3 MB needs 11 s, and leases lasted 35 to 52 s.
+The daemon sent 3.5 to 6.4 proofs' worth for each job, and lost 5 bonds of 6. With one coordinator it lost none.
+
+**Cause.** A delivery is one message, so it shows no progress, and was hedged as if its coordinator were frozen. The copies shared the line, and the
+attempt's limit ended the first when it was nearly through. The daemon never learnt, because making a proof cleared its strikes.
+
+**Options.** Only the last was built.
+
+- *No hedge while bytes move.* A coordinator that reads slowly would keep the proof until the expiry. Buffers also hide the movement.
+- *Go by earlier deliveries.* The first has none, and a gateway can teach any rate.
+- *One copy at a time.* That still halves the line, and two of five coordinators may lie.
+- *Time a sample to the coordinator that would get the copy.* Only bytes to another can tell a thin line from a slow reader. **Chosen.**
+
+**Fix.** The sample is a delivery with too few bytes, which is refused with `digest_mismatch`. The copy waits for three quarters of the time that
+the sample suggests for all proofs on their way, or until the original fails. Attempts and patience get twice that wait on top.
+A slow answer holds back only that coordinator's own copy. A proof clears strikes when it has arrived, and one that is late and slashed is a strike.
+
+| line, one run each | proofs' worth sent, before | after | bonds lost after |
+|---|---|---|---|
+| 1 Mbit/s, five coordinators | 3.7 to 6.4 | 1.3 to 1.6 | 0 in 4 jobs |
+| 1 Mbit/s, three | 3.5 to 5.0 | 1.2 to 1.9 | 0 in 3 jobs |
+| 512 kbit/s, with a queue of 1 s | 1.9 to 3.4 | 1.2 to 1.4 | 0 in 3 jobs |
+
+**Tests.** `proofs_do_not_share_a_thin_line_with_their_own_copies` and `proofs_that_keep_coming_too_late_bar_their_kind_unless_one_arrives_between`.
+`a_gateway_that_reads_a_proof_slowly_does_not_pass_for_a_thin_line` guards what held before.
+
+**Cost.** On a quick line a copy leaves one to three round trips later. On a thin one, each coordinator that swallows a proof delays the next copy by
+0.8 to 1.8 times the line's time for it, where before all copies shared the line. Two outages that each cost a finished proof its bond, with no win
+between them, bar that kind for 2 minutes.
+
+**What remains.** A liar can refuse its sample unread, and so take a share of the line, as before. A machine whose line carries only some of its slots'
+proofs in time is not barred, since each win clears its strikes. `max_at_risk` bounds that.
