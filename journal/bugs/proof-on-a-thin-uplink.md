@@ -23,6 +23,9 @@ A slow answer holds back only that coordinator's own copy. A proof clears strike
 | 1 Mbit/s, three | 3.5 to 5.0 | 1.2 to 1.9 | 0 in 3 jobs |
 | 512 kbit/s, with a queue of 1 s | 1.9 to 3.4 | 1.2 to 1.4 | 0 in 3 jobs |
 
+At 200 kbit/s, which is too thin, the daemon lost four bonds and took no fifth lease. A slash comes a job or two late.
+Samples are rough: with a worker, one first job still sent 2.6 proofs' worth, and took 29 s of its 35.
+
 **Tests.** `proofs_do_not_share_a_thin_line_with_their_own_copies` and `proofs_that_keep_coming_too_late_bar_their_kind_unless_one_arrives_between`.
 `a_gateway_that_reads_a_proof_slowly_does_not_pass_for_a_thin_line` guards what held before.
 

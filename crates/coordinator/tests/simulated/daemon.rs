@@ -17,7 +17,7 @@ use coppice_prover::{Caution, Config, Daemon, Executor, GaveUp, HonestExecutor, 
 use coppice_testbed::{FUNDS, Lie, Road, eventually};
 use futures::{StreamExt, channel::mpsc};
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, duplex, split};
+use tokio::io::{DuplexStream, duplex, split};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -25,10 +25,10 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Endpoint;
 use tower::service_fn;
 
+use crate::slow_lines::{PACKET_BYTES, carry};
 use crate::stage::{Stage, first_batch, member, transactions};
 
 const NODES: usize = 3;
-const PACKET_BYTES: usize = 1_500;
 
 /// Where a server takes its connections.
 #[derive(Clone)]
@@ -139,20 +139,6 @@ impl Dial for Line {
             }
         });
         Ok(Box::new(near))
-    }
-}
-
-async fn carry(
-    mut from: impl AsyncRead + Unpin,
-    mut to: impl AsyncWrite + Unpin,
-    line: Arc<Mutex<Duration>>,
-) {
-    let mut packet = [0; PACKET_BYTES];
-    while let Ok(length @ 1..) = from.read(&mut packet).await {
-        let byte_time = line.lock().await;
-        sleep(*byte_time * length as u32).await;
-        drop(byte_time);
-        _ = to.write_all(&packet[..length]).await;
     }
 }
 

@@ -9,6 +9,8 @@ use coppice_proof::Transactions;
 use coppice_protocol::{JobInputs, Key};
 use coppice_prover::{Caution, Config, Daemon, HonestExecutor};
 use coppice_testbed::{FUNDS, eventually};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -17,6 +19,22 @@ use crate::stage::{Stage, batch_of, first_batch, transactions};
 
 /// 100 kB a second.
 const BYTE_TIME: Duration = Duration::from_micros(10);
+pub(crate) const PACKET_BYTES: usize = 1_500;
+
+/// Moves packets over a shared `line`, which holds the time for one byte.
+pub(crate) async fn carry(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    line: Arc<Mutex<Duration>>,
+) {
+    let mut packet = [0; PACKET_BYTES];
+    while let Ok(length @ 1..) = from.read(&mut packet).await {
+        let byte_time = line.lock().await;
+        sleep(*byte_time * length as u32).await;
+        drop(byte_time);
+        _ = to.write_all(&packet[..length]).await;
+    }
+}
 
 /// The first leaf needs 17 s of a lease of 23 s that an earlier run has claimed.
 #[tokio::test(start_paused = true)]
