@@ -68,6 +68,10 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [New terms started later than the next batch](terms-started-late.md)
+- [Five answers went by a rule, a window or a time of the wrong moment](values-of-the-wrong-moment.md)
+- [A barred prover was told that it was in line](barred-prover-in-line.md)
+- [A stopped daemon said that no lease was open while a bond waited](stop-with-a-waiting-bond.md)
 - [The EVM batcher trusted a file's name, and the network's choice of program](batcher-trusted-names.md)
 - [`set-terms --cancel-later` succeeded, and cancelled nothing](cancellation-put-off-too-far.md)
 - [A batch behind a failing one had an estimate, and no warning](estimate-behind-a-failing-batch.md)
@@ -163,6 +167,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [An honest prover's status needed the history store](slash-list-needed-the-store.md)
+- [A PEM file with a byte order mark was refused](pem-with-a-byte-order-mark.md)
 - [After a restore, anchors did not follow a change, and nothing said so](anchor-left-behind-in-silence.md)
 - [`prover init --config p.toml` failed](bare-config-name.md)
 - [A daemon exited during the notice period of its backend](daemon-and-a-pending-system.md)
@@ -304,6 +310,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
+- [A daemon on a thin uplink was slashed by its own copies](proof-on-a-thin-uplink.md)
 - [A backend's crash went unnoticed while its helper lived](crash-hidden-by-a-helper.md)
 - [Two daemons of one host swapped their names at a restart](daemons-swap-names.md)
 - [A forger whose delivery was its claim escaped by ending its offer](forger-ends-its-offer.md)
@@ -390,6 +397,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [A flood in one proof system made another's rollup late](flood-in-another-system.md)
 - [A rollup that had changed its terms took its neighbours' checks](costly-after-a-change-of-terms.md)
 - [A daemon that stopped cleanly let its offers lapse](clean-stop-lapses-offers.md)
 - [A batch in the custody of the new members waited for their next verdicts](custody-after-a-change-of-members.md)
