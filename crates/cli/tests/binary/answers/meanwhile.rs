@@ -71,13 +71,10 @@ async fn a_withdrawal_waits_for_the_lease_clock_though_the_time_has_run_ahead() 
     let ahead = MarketStatus { time: market.time + Span::seconds(3_600), ..market };
     let unbond = "coppice stake deposit && coppice stake unbond";
     person.run(unbond).await.succeeded();
-    stage.proxies.follow(move |call| {
-        let ahead = ahead.clone();
-        async move {
-            match call.method() {
-                "GetMarket" => call.answer::<proto::MarketStatus>(ahead),
-                _ => call.forward().await,
-            }
+    stage.proxies.follow(move |call| async move {
+        match call.method() {
+            "GetMarket" => call.answer::<proto::MarketStatus>(ahead),
+            _ => call.forward().await,
         }
     });
     person.run("coppice stake withdraw --wait").await.succeeded();
