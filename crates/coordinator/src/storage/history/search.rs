@@ -185,6 +185,8 @@ impl View<'_> {
             Some(row) => self.follow(row).await?.pointer.page,
             None => 0,
         };
+        // A pointer that is itself in doubt bounds nothing.
+        let start = if start < doubt.end { 0 } else { start };
         let hits = self.search(search).await?;
         // False hits may have crowded out true ones.
         hits.keys().all(|page| *page >= doubt.end).then_some(())?;
