@@ -68,6 +68,15 @@ impl Bars {
             || self.suspensions.get(&machine.prover).is_some_and(|it| now < it.until)
     }
 
+    /// The provers that are suspended, or have been lately.
+    pub(crate) fn overruled(&self) -> impl Iterator<Item = u32> {
+        self.suspensions.keys().copied()
+    }
+
+    pub(crate) fn was_overruled(&self, prover: u32) -> bool {
+        self.suspensions.contains_key(&prover)
+    }
+
     pub(crate) fn add(&mut self, objector: Objector, leaf: JobId) {
         self.objections.entry(objector).or_default().insert(leaf);
     }

@@ -3,20 +3,25 @@
 //! Shares, room and the main pace are the whole fleet's, and an unwilling machine is of no use for any of
 //! them. So a *narrow* rollup, whose reach is less than the fleet, goes by the pace of its reach, lends
 //! only what it could have back, and has room, or a reserve, of its own there.
+//!
+//! A prover whose objection was [overruled](crate::bars) lately is beyond reach too: it is tried again, but not
+//! counted on. One whose objection still stands is within it, since the batch may be false, and then needs no room.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_proof::{Capabilities, RollupName, Span};
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::{Fleet, Machine, main_score, speed_at};
+use crate::fleet::{Machine, main_score, speed_at};
 use crate::forecast::Forecast;
 use crate::pool::Pool;
 use crate::room::{Room, Vacancy};
-use crate::{MachineId, Params, Ratio, Requirements};
+use crate::{MachineId, Ratio, Requirements};
 
 /// Each long job is held against the room of so many narrow rollups: those that use most. As many more have a reserve.
 const MAX_NARROW_ROOMS: usize = 16;
+/// The log waits for a refresh, so that reads only so many machines of overruled provers, in equal parts for each rollup.
+const MAX_OVERRULED: usize = 32_768;
 
 /// A narrow rollup's willing machines, as of the last refresh of the shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,30 +42,39 @@ pub(crate) struct NarrowRoom {
 }
 
 impl NarrowRoom {
-    fn is_used_by(&self, fleet: &Fleet, machine: MachineId, work: Span) -> bool {
-        self.room.tolerance < work && fleet.is_willing(machine, self.requirements)
+    fn is_used_by(&self, forecast: Forecast<'_>, machine: MachineId, work: Span) -> bool {
+        let Forecast { fleet, rollups, .. } = forecast;
+        self.room.tolerance < work
+            && fleet.is_willing(machine, self.requirements)
+            && !rollups[&self.requirements.rollup].bars.was_overruled(machine.prover)
     }
 
     /// A job of this `work` holds a slot of this `speed` on the machine.
-    pub(crate) fn take(&mut self, fleet: &Fleet, machine: MachineId, work: Span, speed: Ratio) {
-        self.taken = self.taken + speed.times(self.is_used_by(fleet, machine, work).into());
+    pub(crate) fn take(
+        &mut self,
+        forecast: Forecast<'_>,
+        machine: MachineId,
+        work: Span,
+        speed: Ratio,
+    ) {
+        self.taken = self.taken + speed.times(self.is_used_by(forecast, machine, work).into());
     }
 
     /// Whether such a job leaves it what is `kept`: a vacancy, and its part of that job's [reserve](crate::reserve).
     /// The first always does, or a small reach might never start one.
     pub(crate) fn is_left_by(
         &self,
-        Forecast { fleet, params, .. }: Forecast<'_>,
+        forecast: Forecast<'_>,
         (machine, slot): (MachineId, Ratio),
         work: Span,
         kept: impl Fn(&Room) -> (Vacancy, Ratio),
     ) -> bool {
-        if self.taken == Ratio::ZERO || !self.is_used_by(fleet, machine, work) {
+        if self.taken == Ratio::ZERO || !self.is_used_by(forecast, machine, work) {
             return true;
         }
         let (left, (vacancy, reserve)) = (self.capacity - self.taken, kept(&self.room));
         left - slot >= vacancy.rounded_to(slot)
-            && left >= reserve.min(self.capacity * params.most_headroom)
+            && left >= reserve.min(self.capacity * forecast.params.most_headroom)
     }
 }
 
@@ -86,7 +100,7 @@ impl Pool {
             let least = Requirements { rollup: name, price: u64::MAX, needs: Capabilities::NONE };
             oldest.or(rollup.requirements).unwrap_or(least)
         }));
-        let reaches = reaches(&self.fleet, &requirements, &self.params);
+        let reaches = reaches(self, &requirements);
         for requirements in requirements {
             let now = (Some(requirements), reaches.get(&requirements.rollup).copied());
             let rollup = &self.rollups[&requirements.rollup];
@@ -122,7 +136,9 @@ impl Pool {
         let mut rooms = Vec::from_iter(rooms.chain(reserves));
         if let Some(least) = rooms.iter().map(|it| it.room.tolerance).min() {
             self.each_slot_with_more_work(least, |machine, work, speed| {
-                rooms.iter_mut().for_each(|room| room.take(&self.fleet, machine, work, speed));
+                for room in &mut rooms {
+                    room.take(self.forecast(room.requirements.rollup), machine, work, speed);
+                }
             });
         }
         self.shares.narrow_rooms = rooms;
@@ -169,16 +185,15 @@ impl Sums {
 }
 
 /// The reach of each narrow one of these `rollups`. It reads the fleet at most once, however many they are.
-fn reaches(
-    fleet: &Fleet,
-    rollups: &[Requirements],
-    params: &Params,
-) -> BTreeMap<RollupName, Reach> {
-    let doubtful = rollups.iter().filter(|&&it| !fleet.are_all_willing(it));
+fn reaches(pool: &Pool, rollups: &[Requirements]) -> BTreeMap<RollupName, Reach> {
+    let Pool { fleet, params, .. } = pool;
+    let overruled = |it: &Requirements| pool.rollups[&it.rollup].bars.overruled();
+    let has_overruled = |it: &&Requirements| overruled(it).next().is_some();
+    let doubtful = rollups.iter().filter(|it| !fleet.are_all_willing(**it) || has_overruled(it));
     let doubtful = doubtful.map(|&it| (it, Sums::default()));
     // The machines that take a price and needs. Only an amendment makes another price, so these are few.
     let mut taking = BTreeMap::from_iter(doubtful.clone().map(|it| ((it.0.price, it.0.needs), it)));
-    // Those of them that refuse a rollup.
+    // Those of them that refuse a rollup, or were overruled on it.
     let mut refusing = BTreeMap::from_iter(doubtful.map(|it| (it.0.rollup, it)));
     if refusing.is_empty() {
         return BTreeMap::new();
@@ -196,6 +211,20 @@ fn reaches(
         taking.values_mut().for_each(count);
         for name in BTreeSet::from_iter(&conditions.refused_rollups) {
             refusing.get_mut(name).map(count);
+        }
+    }
+    let most = MAX_OVERRULED / rollups.iter().filter(has_overruled).count().max(1);
+    for (requirements, sums) in refusing.values_mut() {
+        let mut beyond = *sums;
+        let machines = overruled(requirements).take(most).flat_map(|it| fleet.machines_of(it));
+        for (_, machine) in machines.take(most).filter(|it| fleet.is_willing(*it.0, *requirements))
+        {
+            beyond.add(Sums::of(machine, prior_score));
+        }
+        // If all have been overruled, each by another, that tells none of them apart.
+        let takers = taking[&(requirements.price, requirements.needs)].1;
+        if takers.reach_without(beyond).capacity > Ratio::ZERO {
+            *sums = beyond;
         }
     }
     let whole = all.reach_without(Sums::default());

@@ -5,6 +5,11 @@ use super::*;
 /// Alone, `narrow` is in time on its 25 machines. Its neighbour needs only the other 175, but can take all.
 #[track_caller]
 fn nobody_is_late_beside(neighbour: &str, picky_speed: f64) {
+    nobody_is_late_if_they("refuse", neighbour, picky_speed);
+}
+
+#[track_caller]
+fn nobody_is_late_if_they(decline: &str, neighbour: &str, picky_speed: f64) {
     let text = format!(
         r#"
         duration = "8m"
@@ -16,7 +21,7 @@ fn nobody_is_late_beside(neighbour: &str, picky_speed: f64) {
         ]
         provers = [
             {{ name = "willing", count = 25, stake = 500 }},
-            {{ name = "picky", count = 175, stake = 500, speed = [{picky_speed}, {picky_speed}], refuse = ["narrow"] }},
+            {{ name = "picky", count = 175, stake = 500, speed = [{picky_speed}, {picky_speed}], {decline} = ["narrow"] }},
         ]"#
     );
     let report =
@@ -31,8 +36,18 @@ fn a_rollup_does_not_lend_a_share_of_machines_that_refuse_it() {
 }
 
 #[test]
+fn a_rollup_does_not_lend_a_share_of_machines_that_object_to_it() {
+    nobody_is_late_if_they("object", "every = '1m', burst = 8, window = '52s'", 1.0);
+}
+
+#[test]
 fn machines_that_refuse_a_rollup_are_not_its_room() {
     nobody_is_late_beside("every = '10m', burst = 2, weight = 60, window = '1h'", 0.8);
+}
+
+#[test]
+fn machines_that_object_to_a_rollup_are_not_its_room() {
+    nobody_is_late_if_they("object", "every = '10m', burst = 2, weight = 60, window = '1h'", 0.8);
 }
 
 #[test]
