@@ -25,8 +25,8 @@ The reserve that was then added had rules of its own. An independent model, test
 | 500105 | It is late with no conditions too, and on 0.2.0. All 488 slots are then busy from 100 s to 700 s. The scheduler measures about 4 s of overhead for a job, and the reference allows 1.8 s, since it has no waits behind the log's lost packets. That does not show that no scheduler could be in time | Open |
 | 500121 | Partly traced. With 10% of leases missing, capacity by score sinks from 8,060 to under 5,600 while true speed stays level. About 300 of 2,496 slots idle while 1,000 jobs wait. A guess: a distrusted machine gets only leaves, which hardly mend its record | Open |
 
-The survey can also draw floors, capabilities and objections, but no full run with them has been made. With `--conditions=objections`, seeds 600002 and 600004 have late batches, which are not traced. `--conditions=refusals` gives the scenarios above.
+The survey can also draw floors, capabilities and objections, which showed [two](objectors-within-reach.md) more [bugs](stalls-on-programs-use-up-slots.md). `--conditions=refusals` gives the scenarios above.
 
-**Left.** Reaches are taken to be nested, which keeps too much room where they are not. Machines that are barred by an objection still count as within reach.
+**Left.** Reaches are taken to be nested, which keeps too much room where they are not.
 
 **Tests.** `a_rollup_does_not_lend_a_share_of_machines_that_refuse_it`, `machines_that_refuse_a_rollup_are_not_its_room`, `a_refused_rollup_that_rests_keeps_no_slot_from_a_batch_that_needs_all`, and the survey's `--conditions`.

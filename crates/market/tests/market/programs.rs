@@ -165,6 +165,32 @@ fn generous_budgets_shorten_no_later_lease() {
 }
 
 #[test]
+fn quick_merges_shorten_a_lease_to_no_less_than_the_declared_work() {
+    for (speed, declared_times) in [(1, 5..10), (100, 1..2)] {
+        let (mut world, work) = (World::with_program_and_tree(1), 20_000);
+        world.upload_program(1).unwrap();
+        world.join(ADA, 1);
+        for batch in 0..=10 {
+            let mut vetted = world.submission(kestrel(batch), "payments");
+            let (manifest, margin) =
+                (&mut vetted.finding.manifest, if batch < 10 { 15 } else { 1 });
+            manifest.leaves.iter_mut().for_each(|leaf| leaf.work = Work(work * margin));
+            manifest.merge_work = Work(work);
+            world.apply(Command::Submit(vetted)).unwrap();
+            for _ in 0..3 {
+                let lease = world.take(ADA);
+                if batch == 10 && lease.lease.job.position.is_leaf() {
+                    let allowed = lease.time_allowed;
+                    assert!(declared_times.contains(&(allowed.0 / work)), "{allowed} at {speed}");
+                }
+                world.wait_in_steps(Span(work / speed), Span(200));
+                world.deliver(&lease).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
 fn where_only_expiry_rescues_a_job_a_generous_budget_leaves_time_for_another_lease() {
     for policy in [Policy::Timeout, Policy::Duplicate] {
         let (mut world, takes) = (World::with_program_under(policy, 0), Span::seconds(20));

@@ -85,3 +85,33 @@ fn a_floor_a_missing_capability_or_an_objection_leaves_the_work_to_the_willing()
         assert!(report.passed() && report.provers["picky"].jobs_won == 0, "{report}");
     }
 }
+
+/// The one objector is there to give the rollup a program.
+fn late_batches_of_a_program(provers: u32, speed: u32, stall: f64) -> u64 {
+    let (leaf, merge) = (20 * speed, 5 * speed);
+    let text = format!(
+        "duration = '20m'
+         work = {{ leaf = '{leaf}s', merge = '{merge}s' }}
+         rollups = [{{ name = 'tern', every = '20s', depth = 4, window = '150s', transactions = 16, backlog_limit = 20 }}]
+         provers = [
+           {{ name = 'gpu', count = {provers}, stake = 500, speed = [{speed}, {speed}], stall = {stall} }},
+           {{ name = 'picky', count = 1, stake = 500, object = ['tern'] }},
+         ]"
+    );
+    let report =
+        simulate(&Scenario::parse(&text, Overrides::default()).unwrap(), &Rules::default());
+    assert_eq!(report.service.finalized, 60, "{report}");
+    report.service.late
+}
+
+#[test]
+fn stalls_on_a_program_do_not_use_up_a_fleet_that_is_faster_than_declared() {
+    assert_eq!(late_batches_of_a_program(48, 10, 0.04), 0);
+}
+
+// Known issue: a stall on a program holds its slot for 2.5 times as long as on another job.
+#[test]
+#[should_panic(expected = "batches are late")]
+fn nor_a_fleet_that_would_be_in_time_without_the_program() {
+    assert_eq!(late_batches_of_a_program(26, 1, 0.06), 0, "batches are late");
+}
