@@ -9,6 +9,8 @@ use coppice_proof::Transactions;
 use coppice_protocol::{JobInputs, Key};
 use coppice_prover::{Caution, Config, Daemon, HonestExecutor};
 use coppice_testbed::{FUNDS, eventually};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -17,6 +19,22 @@ use crate::stage::{Stage, batch_of, first_batch, transactions};
 
 /// 100 kB a second.
 const BYTE_TIME: Duration = Duration::from_micros(10);
+pub(crate) const PACKET_BYTES: usize = 1_500;
+
+/// Moves packets over a shared `line`, which holds the time for one byte.
+pub(crate) async fn carry(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    line: Arc<Mutex<Duration>>,
+) {
+    let mut packet = [0; PACKET_BYTES];
+    while let Ok(length @ 1..) = from.read(&mut packet).await {
+        let byte_time = line.lock().await;
+        sleep(*byte_time * length as u32).await;
+        drop(byte_time);
+        _ = to.write_all(&packet[..length]).await;
+    }
+}
 
 /// The first leaf needs 17 s of a lease of 23 s that an earlier run has claimed.
 #[tokio::test(start_paused = true)]
@@ -127,4 +145,37 @@ async fn a_batch_gets_through_the_slowest_line_that_a_coordinator_waits_for() {
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_takes_longer_than_a_usual_attempt_gets_through() {
     is_accepted(2_000_000, 60_000).await;
+}
+
+/// How long a daemon on this `line` takes to win so many `jobs` at once.
+async fn time_to_win(jobs: usize, proof_bytes: u32, line: impl Fn(Line) -> Line) -> Duration {
+    let (stage, address) = stage_with_a_stake().await;
+    let _daemon = start(&stage, line(Line::to(&stage, Duration::ZERO)), None);
+    let reads = &stage.nodes[0].reads;
+    eventually("its announcement", async || reads.prover(address).await.ok()).await;
+    for rollup in &["heron", "egret"][..jobs] {
+        submit_to(&stage, rollup, (0, proof_bytes), transactions().bytes().clone()).await;
+    }
+    let began = Instant::now();
+    eventually("the jobs to be won", async || {
+        let prover = reads.prover(address).await.unwrap();
+        assert_eq!((prover.expired_bonds, prover.waiting_bonds), (vec![], vec![]));
+        (prover.tally.won as usize == jobs).then(|| began.elapsed())
+    })
+    .await
+}
+
+/// The line needs 10 s for them.
+#[tokio::test(start_paused = true)]
+async fn proofs_do_not_share_a_thin_line_with_their_own_copies() {
+    for (jobs, bytes) in [(1, 1_000_000), (2, 500_000)] {
+        let took = time_to_win(jobs, bytes, |line| line.with_a_slow_way_up(BYTE_TIME)).await;
+        assert!(took < Duration::from_secs(16), "{jobs} took {took:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_reads_a_proof_slowly_does_not_pass_for_a_thin_line() {
+    let took = time_to_win(1, 1_000_000, |line| line.with_a_slow_reader(BYTE_TIME * 3)).await;
+    assert!(took < Duration::from_secs(3), "it took {took:?}");
 }
