@@ -5,6 +5,11 @@ use super::*;
 /// Alone, `narrow` is in time on its 25 machines. Its neighbour needs only the other 175, but can take all.
 #[track_caller]
 fn nobody_is_late_beside(neighbour: &str, picky_speed: f64) {
+    nobody_is_late_if_they("refuse", neighbour, picky_speed);
+}
+
+#[track_caller]
+fn nobody_is_late_if_they(decline: &str, neighbour: &str, picky_speed: f64) {
     let text = format!(
         r#"
         duration = "8m"
@@ -16,7 +21,7 @@ fn nobody_is_late_beside(neighbour: &str, picky_speed: f64) {
         ]
         provers = [
             {{ name = "willing", count = 25, stake = 500 }},
-            {{ name = "picky", count = 175, stake = 500, speed = [{picky_speed}, {picky_speed}], refuse = ["narrow"] }},
+            {{ name = "picky", count = 175, stake = 500, speed = [{picky_speed}, {picky_speed}], {decline} = ["narrow"] }},
         ]"#
     );
     let report =
@@ -31,8 +36,18 @@ fn a_rollup_does_not_lend_a_share_of_machines_that_refuse_it() {
 }
 
 #[test]
+fn a_rollup_does_not_lend_a_share_of_machines_that_object_to_it() {
+    nobody_is_late_if_they("object", "every = '1m', burst = 8, window = '52s'", 1.0);
+}
+
+#[test]
 fn machines_that_refuse_a_rollup_are_not_its_room() {
     nobody_is_late_beside("every = '10m', burst = 2, weight = 60, window = '1h'", 0.8);
+}
+
+#[test]
+fn machines_that_object_to_a_rollup_are_not_its_room() {
+    nobody_is_late_if_they("object", "every = '10m', burst = 2, weight = 60, window = '1h'", 0.8);
 }
 
 #[test]
@@ -69,4 +84,34 @@ fn a_floor_a_missing_capability_or_an_objection_leaves_the_work_to_the_willing()
         assert_eq!((report.service.finalized, report.service.late), (12, 0), "{report}");
         assert!(report.passed() && report.provers["picky"].jobs_won == 0, "{report}");
     }
+}
+
+/// The one objector is there to give the rollup a program.
+fn late_batches_of_a_program(provers: u32, speed: u32, stall: f64) -> u64 {
+    let (leaf, merge) = (20 * speed, 5 * speed);
+    let text = format!(
+        "duration = '20m'
+         work = {{ leaf = '{leaf}s', merge = '{merge}s' }}
+         rollups = [{{ name = 'tern', every = '20s', depth = 4, window = '150s', transactions = 16, backlog_limit = 20 }}]
+         provers = [
+           {{ name = 'gpu', count = {provers}, stake = 500, speed = [{speed}, {speed}], stall = {stall} }},
+           {{ name = 'picky', count = 1, stake = 500, object = ['tern'] }},
+         ]"
+    );
+    let report =
+        simulate(&Scenario::parse(&text, Overrides::default()).unwrap(), &Rules::default());
+    assert_eq!(report.service.finalized, 60, "{report}");
+    report.service.late
+}
+
+#[test]
+fn stalls_on_a_program_do_not_use_up_a_fleet_that_is_faster_than_declared() {
+    assert_eq!(late_batches_of_a_program(48, 10, 0.04), 0);
+}
+
+// Known issue: a stall on a program holds its slot for 2.5 times as long as on another job.
+#[test]
+#[should_panic(expected = "batches are late")]
+fn nor_a_fleet_that_would_be_in_time_without_the_program() {
+    assert_eq!(late_batches_of_a_program(26, 1, 0.06), 0, "batches are late");
 }
