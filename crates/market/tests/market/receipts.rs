@@ -173,3 +173,14 @@ fn nobody_is_slashed_for_a_time_of_which_a_majority_has_lost_its_data() {
         assert_eq!(world.outcome(&ada) == Some(LeaseOutcome::Excused), restored == 3);
     }
 }
+
+#[test]
+fn a_staller_is_slashed_though_a_majority_has_lost_its_data_in_turn() {
+    let (mut world, ada, _) = two_leases();
+    for &coordinator in &COORDINATORS[..3] {
+        reboot(&mut world, coordinator, JournalLoss::Certain);
+        world.wait(Span::seconds(3));
+    }
+    world.wait(ada.time_allowed + world.market.rules().longest_slash_delay());
+    assert!(is_slashed(&world, &ada));
+}

@@ -5,7 +5,7 @@
 //! 1. a majority has [watermarks](crate::clock) past its deadline, with their gaps covered; and
 //! 2. a majority denies each request for which a receipt stands.
 //!
-//! It is never slashed if a majority has lost data since the claim.
+//! It is never slashed if a majority has lost data at one time since the claim.
 //!
 //! A member denies a request by passing the deadline without a receipt, unless the request could have
 //! arrived in one of its gaps. Each set of members since the claim must agree, for its own period.
@@ -65,11 +65,16 @@ impl<'a> SlashRule<'a> {
         self.is_agreed(deadline, |member, end| self.can_deny(member, end))
     }
 
-    /// Whether a majority has lost data between the claim and `end`, as in a restore of every disk. No
-    /// holder may then be left to speak for a request.
+    /// Whether a majority has lost data at one time between the claim and `end`, as in a restore of every disk. No
+    /// holder may then be left to speak for a request. Of losses in turn, each is covered before the next.
     pub(crate) fn has_majority_forgotten(self, end: LeaseTime) -> bool {
-        let has_lost = |member| self.gaps(member, end).any(|gap| gap.loss == JournalLoss::Certain);
-        self.quorums().any(|quorum| quorum.is_met(has_lost))
+        let losses = |member| self.gaps(member, end).filter(|gap| gap.loss == JournalLoss::Certain);
+        let has_lost =
+            |member, time| losses(member).any(|gap| (gap.from..=gap.until).contains(&time));
+        self.quorums().any(|quorum| {
+            let mut all = quorum.members().into_iter().flat_map(losses);
+            all.any(|gap| quorum.is_met(|member| has_lost(member, gap.from)))
+        })
     }
 
     /// The second condition: no majority received the `request`, which could arrive until `end`.
