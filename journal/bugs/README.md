@@ -397,6 +397,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [A rollup counted on the provers that object to it](objectors-within-reach.md)
+- [Stalls on a program's jobs used up a fast fleet](stalls-on-programs-use-up-slots.md)
 - [A flood in one proof system made another's rollup late](flood-in-another-system.md)
 - [A rollup that had changed its terms took its neighbours' checks](costly-after-a-change-of-terms.md)
 - [A daemon that stopped cleanly let its offers lapse](clean-stop-lapses-offers.md)

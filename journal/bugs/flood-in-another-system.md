@@ -11,6 +11,7 @@ Long jobs of every system count against that room, as they start and end. A neig
 | option | why not |
 |---|---|
 | One set of shares for all systems | Work and capacity have other units in each system, and the fleets differ. It would also change networks of one system |
+| Room on the shared machines whatever else the neighbour has | Tried first. Another model found one slot of two idle, and every batch late, beside 16 idle slots of the neighbour's own |
 | Keep all that the neighbour uses | A flood of short jobs uses the whole fleet, and would keep it. So the room is at most an equal part for each system |
 | Count an ended job until the next refresh, as narrow rooms do | Its own pool sees the slot free at once, and would always take it back |
 

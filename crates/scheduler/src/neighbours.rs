@@ -3,7 +3,8 @@
 //! Each system has a pool of its own, but a slot holds a job of any. So on the machines that they share, a
 //! long job leaves the neighbour's rollups their [room](crate::room) and [reserve](crate::reserve), and
 //! [overtime](crate::overtime) counts for both. The neighbour is taken to use all its machines alike. Its
-//! room is at most an equal part for each system, as its turns are.
+//! room is at most an equal part for each system, as its turns are. It has none there if machines of its own
+//! are half of its fleet, and enough for its rollups.
 //!
 //! Work and capacity are in the units of the pool that leaves the room. A job's time converts them.
 
@@ -165,10 +166,21 @@ impl Scheduler {
                 RoomInPart::new(Room { tolerance, kept, held: Ratio::ZERO }, capacity)
             });
             let resting = RoomInPart::for_reserve(window.scaled(1, 2) / pace, capacity);
-            let (rooms, reserve) = (rooms.chain([resting]).collect(), pool.reserve.beside(window));
+            let need = theirs.last().map_or(Ratio::ZERO, |all| all.kept[2]);
+            let has_enough = self.unshared_capacity(system) >= need.max((busy + free).scaled(1, 2));
+            let rooms = rooms.chain([resting]).filter(|_| !has_enough).collect();
+            let reserve = pool.reserve.beside(window);
             Neighbour { system, machines, scale, systems, rooms, reserve }
         });
         neighbours.collect()
+    }
+
+    /// A lower bound on the capacity of the machines that serve only this `system`.
+    fn unshared_capacity(&self, system: SystemName) -> Ratio {
+        let pool = &self.pools[&system];
+        let [busy, free] = pool.fleet.capacity(&pool.params);
+        let others = self.pools.iter().filter(|it| *it.0 != system);
+        others.fold(busy + free, |left, (_, other)| left - pool.shared_with(other).1.min(left))
     }
 
     /// The slot that a lease holds, if any pool has a neighbour.

@@ -98,3 +98,14 @@ fn machines_that_join_while_long_jobs_wait_keep_the_reserve_too() {
     send_short_batches(&mut fleet, 8);
     assert_eq!(fleet.late("short"), 0);
 }
+
+#[test]
+fn a_system_with_enough_machines_of_its_own_keeps_no_shared_one_idle() {
+    let mut fleet = fleet(2, 0);
+    (30..46).for_each(|number| fleet.hire(address(number)));
+    send_short_batches(&mut fleet, 8);
+    register(&mut fleet, "long", other_system(), Span::seconds(150));
+    fleet.submit("long", 1, Work(60_000), Work(1_000));
+    send_short_batches(&mut fleet, 3);
+    assert_eq!((held_by(&fleet, "long"), fleet.late("short")), (2, 0));
+}
