@@ -71,11 +71,13 @@ impl Name {
                 leases.iter().filter(|it| settings.runs(it.2) == runs).map(|it| it.0),
             )
         };
-        // With no note of its own, it may be that other daemon, less a backend. It then saves what it can.
-        let foreign = match defaults().any(|name| is_noted(&name)) {
-            true => names_where(false),
-            false => &names_where(false) - &names_where(true),
-        };
+        // With no noted name free, it may be that other daemon, less a backend. It then saves what it can.
+        let (mut foreign, runnable) = (names_where(false), names_where(true));
+        if !foreign.is_disjoint(&runnable)
+            && Name::first_free(account, defaults().filter(is_noted)).is_none()
+        {
+            foreign = &foreign - &runnable;
+        }
         leases.retain(|it| !foreign.contains(&it.0));
         let defaults = || defaults().filter(|name| !foreign.contains(name));
         let busy = || defaults().filter(|&name| leases.iter().any(|it| it.0 == name));
