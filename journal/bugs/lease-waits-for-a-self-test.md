@@ -13,3 +13,5 @@
 **Rejected.** To cancel a running test for a lease. A backend that ignores a cancel is killed, and the lease's job with it. So a pressed lease from an earlier run shares the backend with the start's test.
 
 **Test.** `a_lease_waits_only_while_its_job_still_fits` and `the_last_free_moment_leaves_time_for_the_give_back_and_never_comes_after_it`. Only the finder's script shows the order of test and second try.
+
+**Open, with no test.** A second try that goes first begins at once, on the process that has just failed. An independent model lost bonds that a restart or a short pause would have saved.

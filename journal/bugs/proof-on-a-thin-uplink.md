@@ -35,3 +35,6 @@ between them, bar that kind for 2 minutes.
 
 **What remains.** A liar can refuse its sample unread, and so take a share of the line, as before. A machine whose line carries only some of its slots'
 proofs in time is not barred, since each win clears its strikes. `max_at_risk` bounds that.
+
+**Open, with no test.** An independent model, with workers and a queue of 0.7 to 2 s on a line of 1.5 Mbit/s, still lost 2 or 3 bonds of 4. The copies left after 17 to 22 s, where the proofs needed 29.
+By reading, the queue's delay is taken off the sample, and a worker never answers the empty question with a receipt.
