@@ -88,3 +88,7 @@ The runs with 1.3 MB were cut off by too short a time limit on both commits, and
 | availability | Three members grow to five only while all three serve | [absent members](bugs/absent-member-and-restores.md) |
 | availability | A node links no worker until it has reached a majority | [revoked workers](bugs/revoked-worker-still-served.md) |
 | disk | Five nodes on one file system need about nine times the free space | [ballast](bugs/promised-space-not-held.md) |
+| availability | After a snapshot, a node's older history needs its peers until the chain vouches for it | [dead histories](bugs/history-of-a-dead-log.md) |
+| availability | A power cut everywhere, just as a growth goes joint, needs the newcomers or an operator | [growth](bugs/growth-waits-for-a-dead-member.md) |
+| time | A rollback excuses every open lease, so those jobs are proved again | [lost changes](bugs/slashed-after-a-lost-change.md) |
+| time | A hedged copy of a long proof waits for a sample of the line | [thin uplinks](bugs/proof-on-a-thin-uplink.md) |
