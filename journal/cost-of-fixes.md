@@ -69,14 +69,19 @@ turns, of which the last was the quietest. Those up to `7eebc49` cost 22% at the
 
 ## Release 0.3.0
 
-`coppice bench` ran on 0.2.0 and on `8656326c` in turn, three times each, on a fresh machine of 32 cores. The differences are within the spread of the runs.
+`coppice bench` and `coppice drill scenarios/one-block.toml --provers-per-process 8` ran on 0.2.0 and on `1a5f7f12` in turn, three times each, on a fresh machine of 32 cores.
 
-| proofs | jobs a second, 0.2.0 | `8656326c` | p99 acknowledgement in ms, 0.2.0 | `8656326c` |
-|---|---|---|---|---|
-| tiny, for 10 s | 7,210, 5,951, 6,614 | 6,432, 6,221, 6,316 | 183, 237, 210 | 204, 207, 203 |
-| 250 kB, for 8 s | 1,250, 819, 746 | 1,310, 1,261, 760 | 2,110, 2,379, 2,118 | 2,102, 2,172, 1,935 |
+| | 0.2.0 | `1a5f7f12` |
+|---|---|---|
+| jobs a second, tiny proofs, for 8 s | 7,310, 6,474, 5,487 | 6,345, 6,309, 6,541 |
+| 250 kB, for 5 s | 1,866, 605, 450 | 866, 1,431, 938 |
+| 1.3 MB, for 4 s | 202, 240, 303 | 196, 224, 242 |
+| one block, median seconds from seal to final | 5.31, 5.28, 5.23 | 5.55, 5.64, 5.63 |
+| the slowest of its ten batches | 5.49, 5.56, 5.32 | 5.96, 5.91, 5.72 |
 
-The runs with 1.3 MB were cut off by too short a time limit on both commits, and `one-block.toml` was not run.
+One block takes about 0.35 s longer, which was not traced to a fix. A cost in throughput is not ruled out: the host was busy during the second and third runs of 0.2.0.
+Against its one quiet run, tiny proofs are 11 to 14% slower, and 250 kB 23 to 54%. An earlier comparison, at `8656326c`, gave 7,210, 5,951 and 6,614 against 6,432, 6,221 and 6,316 with tiny proofs,
+and 1,250, 819 and 746 against 1,310, 1,261 and 760 at 250 kB.
 
 | kind | cost | for |
 |---|---|---|
