@@ -1,6 +1,8 @@
 //! Short pages for people who are looking around.
 
-use coppice_market::{AtRiskPage, BatchView, Entry, Market, ProverPage, Reason, Timestamp};
+use coppice_market::{
+    AtRiskPage, BatchView, Entry, Market, ProverPage, Reason, Refusal, Timestamp,
+};
 use coppice_proof::{Address, BatchQuery, RollupName, Sequence};
 use coppice_protocol::{ApiError, BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,13 +23,24 @@ impl Reads {
         self.log.consult(|market| market.provers(from, query.page_size())).await
     }
 
-    /// A page of a rollup's batches, newest first. The log moves on between one and the next.
+    /// A page of a rollup's batches, newest first, as they all were at one moment.
     pub async fn recent_batches(&self, query: BatchesQuery) -> Result<Vec<BatchView>, ApiError> {
-        let rollup = self.rollup(query.rollup).await?;
-        let end = rollup.next_sequence.min(query.before.unwrap_or(rollup.next_sequence));
-        let read = |number| self.accepted_batch(BatchQuery::latest(query.rollup, Sequence(number)));
-        let numbers = stream::iter((0..end.0).rev().take(query.page_size()));
-        let page = numbers.map(read).buffered(READS_AT_ONCE).try_collect();
+        let name = query.rollup;
+        let look = |market: &Market| {
+            let next = market.rollup(name).ok_or(Refusal::UnknownRollup(name))?.next_sequence;
+            let numbers = (0..query.before.unwrap_or(next).min(next).0).rev().map(Sequence);
+            let view = |number| market.batch(market.batch_id(name, number)?);
+            Ok(Vec::from_iter(numbers.take(query.page_size()).map(|it| (it, view(it)))))
+        };
+        let seen = self.log.read_rollup(name, self.replica.look(look)).await?;
+        // What the market has forgotten is final, so it is the same whenever it is read.
+        let complete = |(number, view)| async move {
+            match view {
+                Some(view) => Ok(view),
+                None => self.accepted_batch(BatchQuery::latest(name, number)).await,
+            }
+        };
+        let page = stream::iter(seen).map(complete).buffered(READS_AT_ONCE).try_collect();
         self.replica.answer(page).await
     }
 
