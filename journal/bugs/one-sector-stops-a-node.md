@@ -19,3 +19,7 @@ A node with such a file and no whole majority takes up to a minute to exit.
 
 **A regression.** An independent model made every read fail for 30 s. The node set its sound log aside, and when another node died meanwhile there was no service.
 So nothing is set aside while the `owner` note is unreadable too. Only the finder's script shows that.
+
+**In the middle of a table.** An independent model, testing this fix, put the dead sector where only a compaction reads. The node stopped, found the ends of its tables sound, started, and stopped again.
+Now all of each table is read, once, and only the file that failed is tried again. So a node with long tables takes longer to exit after any failure of its disk.
+`all_of_a_table_is_needed_since_a_compaction_reads_it` tests the choice of bytes, and no test in CI has such a sector.

@@ -1,4 +1,4 @@
-//! Carrying on when the log, or what the history needs in order to open, lies on a dead sector.
+//! Carrying on when the log, or what the history needs in order to open and compact, lies on a dead sector.
 //!
 //! A failed read says nothing of the bytes, and may strike every node at once. So a store is set aside only
 //! if it stays unreadable while a majority of the members, without this one, serve and are whole. The node
@@ -29,9 +29,9 @@ use crate::peers::Peers;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The members are asked so often, since they may be electing a leader in this node's place.
 const LOOKS: usize = 3;
-/// The history's folders of sorted rows and of long values, which may hold terabytes.
-const BULK_FOLDERS: [&str; 2] = ["tables", "blobs"];
-/// Opening the history reads only the end of a file in those.
+/// The history's folder of long values, which may hold terabytes.
+const BULK_FOLDER: &str = "blobs";
+/// Opening the history reads only the end of a file in there, and no compaction reads the rest.
 const TAIL_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,50 +58,58 @@ impl Store {
 
 /// Sets aside the unreadable stores of a node that has stopped, if it may, and says whether there were any.
 pub(super) async fn do_without(config: &Config, key: &Key) -> bool {
-    let stores = unreadable(&config.data_dir).await;
+    let folders = [Store::Log, Store::History].map(|it| (it, it.folder(&config.data_dir)));
+    let files = unreadable(folders.into()).await;
     // Setting a store aside gains nothing on a disk that reads nothing, and such a fault may pass.
     let owner = config.data_dir.join("owner");
-    if stores.is_empty() || spawn_blocking(move || has_dead_sector(&owner)).await.unwrap_or(true) {
+    if files.is_empty() || spawn_blocking(move || dead_file(&owner).is_some()).await.unwrap_or(true)
+    {
         return false;
     }
     tracing::error!(
-        ?stores,
+        ?files,
         "the disk fails to read these; they will be fetched again if the other members are whole"
     );
     for _ in 0..LOOKS {
         sleep(PATIENCE).await;
         let Some(are_enough) = are_others_enough(config, key).await else { break };
-        if unreadable(&config.data_dir).await != stores {
+        if unreadable(files.clone()).await != files {
             break;
         }
         if are_enough {
-            return stores.iter().all(|store| store.set_aside(&config.data_dir).is_ok());
+            return files.iter().all(|(store, _)| store.set_aside(&config.data_dir).is_ok());
         }
     }
     false
 }
 
-async fn unreadable(data_dir: &Path) -> Vec<Store> {
-    let data_dir = data_dir.to_owned();
-    let is_unreadable = move |store: &Store| has_dead_sector(&store.folder(&data_dir));
-    let stores = [Store::Log, Store::History].into_iter().filter(is_unreadable);
-    spawn_blocking(move || Vec::from_iter(stores)).await.unwrap_or_default()
+/// For each store, the first file at or under its path that has a dead sector.
+async fn unreadable(paths: Vec<(Store, PathBuf)>) -> Vec<(Store, PathBuf)> {
+    let files = paths.into_iter().filter_map(|(store, path)| Some((store, dead_file(&path)?)));
+    spawn_blocking(move || Vec::from_iter(files)).await.unwrap_or_default()
 }
 
-fn has_dead_sector(path: &Path) -> bool {
-    let read = || -> io::Result<bool> {
+fn dead_file(path: &Path) -> Option<PathBuf> {
+    let read = || -> io::Result<Option<PathBuf>> {
         let metadata = fs::metadata(path)?;
         if metadata.is_dir() {
             let entries = fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?;
-            return Ok(entries.iter().any(|entry| has_dead_sector(&entry.path())));
+            return Ok(entries.iter().find_map(|entry| dead_file(&entry.path())));
         }
         let mut file = File::open(path)?;
-        if path.parent().is_some_and(|folder| BULK_FOLDERS.iter().any(|it| folder.ends_with(it))) {
-            file.seek(SeekFrom::Start(metadata.len().saturating_sub(TAIL_BYTES)))?;
-        }
-        io::copy(&mut file, &mut io::sink()).map(|_| false)
+        file.seek(SeekFrom::Start(first_needed_byte(path, metadata.len())))?;
+        io::copy(&mut file, &mut io::sink()).map(|_| None)
     };
-    read().unwrap_or_else(|error| error.raw_os_error() == Some(Errno::EIO as i32))
+    let is_dead = |error: io::Error| error.raw_os_error() == Some(Errno::EIO as i32);
+    read().unwrap_or_else(|error| is_dead(error).then(|| path.to_owned()))
+}
+
+/// A dead sector before this byte of a file fails some reads, but does not stop the node.
+fn first_needed_byte(file: &Path, bytes: u64) -> u64 {
+    match file.parent().is_some_and(|folder| folder.ends_with(BULK_FOLDER)) {
+        true => bytes.saturating_sub(TAIL_BYTES),
+        false => 0,
+    }
 }
 
 async fn are_others_enough(config: &Config, key: &Key) -> Option<bool> {
@@ -114,4 +122,15 @@ async fn are_others_enough(config: &Config, key: &Key) -> Option<bool> {
     let members = anchor.saved().present().addresses();
     let whole = whole_members(&peers, &members - &[own].into()).await;
     Some(Quorum::of([members]).is_met(|member| whole.contains(&member)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_of_a_table_is_needed_since_a_compaction_reads_it() {
+        let first = |file| first_needed_byte(&Path::new("history/keyspaces/1").join(file), 3 << 20);
+        assert_eq!((first("tables/7"), first("blobs/7")), (0, 2 << 20));
+    }
 }
