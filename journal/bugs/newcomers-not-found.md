@@ -15,4 +15,4 @@ five members, cannot be shown, and a member that is stranded then needs a copy b
 
 **Test.** `a_member_that_missed_an_addition_makes_a_majority_with_the_newcomers`, `a_member_that_saw_only_the_consents_makes_a_majority_with_the_newcomers`,
 `a_member_that_missed_two_changes_is_found_by_a_network_that_does_without_it`, and over real sockets
-`newcomers_introduce_themselves_to_a_member_that_missed_their_addition`
+`newcomers_introduce_themselves_to_a_member_that_missed_their_addition` and the test after it

@@ -62,13 +62,13 @@ async fn three_grow_to_five_which_outlive_two_founders() {
     world.audit(&cluster.client_of(4)).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn newcomers_introduce_themselves_to_a_member_that_missed_their_addition() {
-    // Only such a network grows this far without a member.
-    let mut cluster = Cluster::builder(3).genesis(|it| it.old_disks = Some(1)).start().await;
+/// Two newcomers join the `stayers` while node 2 is down. It comes back when the other founders are gone.
+async fn add_two_without_a_founder(mut cluster: Cluster, stayers: &[usize]) {
     cluster.kill(2);
     let newcomers = [start_newcomer(&mut cluster), start_newcomer(&mut cluster)];
-    cluster.change_to(&[0, 1, 2, newcomers[0], newcomers[1]]).await;
+    cluster.agree(cluster.propose(&[stayers, &[2], &newcomers].concat()).await).await;
+    let has_ended = async || cluster.membership().await.transition.is_none().then_some(());
+    eventually("the change of members", has_ended).await;
     for node in newcomers {
         let is_anchored = async || cluster.status(node).await.filter(|it| it.anchor == 1);
         eventually("the anchor to be renewed", is_anchored).await;
@@ -77,6 +77,18 @@ async fn newcomers_introduce_themselves_to_a_member_that_missed_their_addition()
     cluster.restart(2);
     let serves = async || cluster.status(2).await.filter(|it| it.ready);
     eventually("the laggard and the newcomers to serve", serves).await;
+}
+
+/// With the default genesis file, three grow no further than to four without a member.
+#[tokio::test(flavor = "multi_thread")]
+async fn newcomers_introduce_themselves_to_a_member_that_missed_their_addition() {
+    add_two_without_a_founder(Cluster::start(3).await, &[1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn newcomers_introduce_themselves_to_a_member_that_missed_a_growth_to_five() {
+    let cluster = Cluster::builder(3).genesis(|it| it.old_disks = Some(1)).start().await;
+    add_two_without_a_founder(cluster, &[0, 1]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

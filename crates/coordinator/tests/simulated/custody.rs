@@ -6,7 +6,7 @@ use coppice_market::{
     Abandon, BatchRecord, FailureCause, Instruction, LeaseOutcome, Order, Registration,
 };
 use coppice_proof::{BatchId, Sequence};
-use coppice_testbed::{MemoryDisk, eventually};
+use coppice_testbed::MemoryDisk;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -112,7 +112,8 @@ async fn a_batch_that_loses_its_root_while_it_waits_its_turn_is_failing_and_neve
 
         if do_disks_return {
             let hosts = bring_back(&stage, disks).await;
-            eventually("finality", async || record(&stage, second).await.finality).await;
+            sleep(30 * SECOND).await;
+            assert!(are_whole(&stage) && record(&stage, second).await.finality.is_some());
             drop(hosts);
             stage.nodes[0].reads.final_proof(second).await.unwrap();
         } else {

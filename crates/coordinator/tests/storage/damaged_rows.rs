@@ -4,6 +4,7 @@ use coppice_coordinator::machine::disk::{Change, Row, Table};
 use coppice_market::Event;
 
 use crate::{
+    full::fill,
     story::{Batch, commit_payments, noise, payment},
     world::{Conduct, World, address, wait},
 };
@@ -105,17 +106,48 @@ async fn a_damaged_page_fails_the_read_and_is_then_replaced() {
     assert_eq!(rows(&world).await, sound);
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_last_page_before_a_gap_is_checked_without_any_peer() {
-    let mut world = World::of(3).await;
+/// The first of so many `nodes` has missed the payments after the fourth, and reaches no peer.
+async fn back_after_a_gap(nodes: usize) -> World {
+    let mut world = World::of(nodes).await;
     commit_payments(&mut world, 0..4);
     world.node(0).flush().await.unwrap();
     world.cut_power(0).await;
     commit_payments(&mut world, 4..8);
     world.set_conduct(&[1, 2], Conduct::Unreachable);
     world.start(0).await;
-    world.replay_without_space(0);
+    world
+}
+
+async fn assert_last_page_is_served_until_damaged(world: &World) {
     assert_eq!(world.node(0).ledger(2, None, 1).await, Ok(vec![payment(2)]));
+    assert_ne!(world.node(0).health().missing_chapters, 0, "there is no gap");
     world.disks[0].with(|disk| disk.flip_in_cached_rows(address(2).as_bytes()));
     assert!(world.node(0).ledger(2, None, 1).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_page_before_a_gap_is_checked_without_any_peer() {
+    let world = back_after_a_gap(3).await;
+    world.replay_without_space(0);
+    assert_last_page_is_served_until_damaged(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_page_before_a_sole_node_s_snapshot_is_checked() {
+    let world = back_after_a_gap(1).await;
+    world.install_snapshot(0);
+    assert_last_page_is_served_until_damaged(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_page_before_a_snapshot_is_checked_without_any_peer_once_it_is_vouched_for() {
+    let world = back_after_a_gap(3).await;
+    // With no room to close the gap, the node only follows the chain back across it.
+    fill(&world, 0).await;
+    world.install_snapshot(0);
+    assert!(world.node(0).ledger(2, None, 1).await.is_err(), "it may be a dead history's");
+    world.set_conduct(&[1, 2], Conduct::Answers);
+    wait(5).await;
+    world.set_conduct(&[1, 2], Conduct::Unreachable);
+    assert_last_page_is_served_until_damaged(&world).await;
 }
