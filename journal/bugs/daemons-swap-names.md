@@ -9,4 +9,4 @@ A daemon that restarted on a frozen home was slashed too.
 
 **Fix.** A name with a lease in a proof system that the daemon does not run is left alone. That did not do for daemons whose systems overlap, as another model showed. So a note also lists its daemon's systems, and counts only for a daemon with the same. One with no note still takes a name of whose leases it can save some, since it may only have dropped a backend. Notes are written on a thread of their own.
 
-**Test.** `a_crashed_daemon_s_name_is_not_taken_by_one_that_lacks_its_proof_system`. Only the finder's script shows the frozen home, the overlap and the dropped backend.
+**Test.** `a_crashed_daemon_s_name_is_not_taken_by_one_that_lacks_its_proof_system`, and `crates/cli/tests/binary/names.rs` for the overlap, the dropped backend and the frozen home. A pipe stands in for the frozen note, so no test freezes the home's other files.

@@ -8,4 +8,4 @@
 
 **Fix.** SIGHUP is ignored from the start. The stop signals still have their default meaning until then, so that they end a prompt for the password. A container's first process therefore still loses an early SIGTERM.
 
-**Test.** Only the finder's script, since it depends on timing.
+**Test.** `a_request_to_reload_ends_no_daemon_that_is_unlocking_its_key` holds a node and a daemon at their password files, which are pipes.

@@ -26,4 +26,5 @@ One now demands the refusal. The other gets its gap from a full disk, which rais
 **Left.** Both are by reading. A disk whose dead history is longer than the snapshot is compared only when the log has come as far. A node that loses its table while its catalog names dead volumes before true ones serves them until its next check of the edges.
 
 **Tests.** `history_that_was_given_up_is_fetched_again_though_another_node_has_it_too`, `a_disk_whose_catalog_names_history_that_was_given_up_serves_none_of_it`
-and `a_dead_history_is_served_at_no_moment_after_the_snapshot`, `a_dead_stretch_with_no_page_between_two_gaps_hides_no_entry`
+and `a_dead_history_is_served_at_no_moment_after_the_snapshot`, `a_dead_stretch_with_no_page_between_two_gaps_hides_no_entry`,
+`a_dead_history_s_pointer_hides_no_true_entry_at_an_earlier_page`

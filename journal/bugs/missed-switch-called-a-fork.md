@@ -8,4 +8,4 @@
 
 **Fix.** Only a replica under its own rules draws that conclusion, in releases 0.2.1 and 0.3.0. Release 0.1.1 takes no such proof.
 
-**Test.** None in the project. It is a race between the barrier and the change of programs.
+**Test.** `a_log_is_no_fork_for_lack_of_a_change_that_is_left_to_another_release`. On real processes it is a race between the barrier and the change of programs, so the test never changes them.

@@ -18,4 +18,4 @@ A node with such a file and no whole majority takes up to a minute to exit.
 `a_start_that_cannot_read_deletes_nothing` demanded the stop, and now demands that the node is not whole and writes nothing off.
 
 **A regression.** An independent model made every read fail for 30 s. The node set its sound log aside, and when another node died meanwhile there was no service.
-So nothing is set aside while the `owner` note is unreadable too. Only the finder's script shows that.
+So nothing is set aside while the `owner` note is unreadable too. `a_node_whose_every_read_fails_for_a_while_keeps_its_log_and_its_history` shows that.

@@ -9,7 +9,7 @@ use crate::user::{BAD_INPUT, Terminal, User, eventually};
 
 const RUN: &str = "coppice prover run --json --account hot --owner default";
 
-fn owner(network: &Network) -> User {
+pub(crate) fn owner(network: &Network) -> User {
     let owner = network.newcomer();
     owner.run("coppice stake deposit 5000000");
     owner.run("coppice wallet new hot && coppice wallet authorize hot");
@@ -17,7 +17,7 @@ fn owner(network: &Network) -> User {
 }
 
 /// Starts a daemon, and gives the name that it took.
-fn start(owner: &User, flags: &str) -> (Terminal, String) {
+pub(crate) fn start(owner: &User, flags: &str) -> (Terminal, String) {
     let daemon = owner.start(&format!("{RUN} {flags}"));
     let line = daemon.read_until("machine").pop().unwrap();
     let name = serde_json::from_str::<Value>(&line).unwrap()["machine"].as_str().unwrap().into();

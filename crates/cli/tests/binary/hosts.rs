@@ -1,9 +1,14 @@
 //! What ordinary hosts and their supervisors do to a daemon.
 
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+
+use nix::libc::O_NONBLOCK;
 use nix::sys::signal::Signal;
 
-use crate::network::Network;
-use crate::user::{BAD_INPUT, FAILED, User, send};
+use crate::network::{Network, flags};
+use crate::user::{BAD_INPUT, FAILED, User, eventually, send};
 
 /// Reading this file at its start fails with `EIO`, as on a disk whose path is down.
 const FAILING_FILE: &str = "/proc/self/mem";
@@ -17,6 +22,29 @@ fn a_request_to_reload_ends_no_daemon() {
         send(daemon.id(), Signal::SIGHUP);
         assert_eq!(daemon.stop(Signal::SIGTERM), Some(0));
     }
+}
+
+/// The password comes through a pipe, which holds the daemon until the signal has been sent.
+#[test]
+fn a_request_to_reload_ends_no_daemon_that_is_unlocking_its_key() {
+    let start_and_hang_up = |user: &User, line: &str| {
+        user.run("mkfifo password");
+        let (daemon, mut pipe) = (user.start(&format!("{line} --password-file password")), None);
+        eventually("it reads its password", || {
+            let path = user.path("password");
+            pipe = File::options().write(true).custom_flags(O_NONBLOCK).open(path).ok();
+            pipe.is_some()
+        });
+        send(daemon.id(), Signal::SIGHUP);
+        let password = user.run("echo $COPPICE_PASSWORD");
+        pipe.unwrap().write_all(password.as_bytes()).expect("the daemon lives");
+        daemon
+    };
+    let mut network = Network::start(1);
+    let owner = network.newcomer();
+    assert_eq!(network.nodes[0].stop(Signal::SIGTERM), Some(0));
+    network.nodes[0] = start_and_hang_up(&network.founder, &format!("coppice node {}", flags(0)));
+    start_and_hang_up(&owner, "coppice prover run --stake 5000000").read_until("Proving for");
 }
 
 /// systemd starts a unit again after status 1, and never after status 2.

@@ -13,6 +13,7 @@ mod farm;
 mod guides;
 mod hosts;
 mod monitoring;
+mod names;
 mod network;
 mod offline;
 mod operator;

@@ -141,3 +141,33 @@ async fn a_node_does_without_a_log_and_a_history_that_it_cannot_read() {
     assert!(ledger(&cluster.client_of(0)).await.starts_with(&entries));
     assert!(["log/damaged/1", "history.damaged-1"].iter().all(|it| data_dir.join(it).is_dir()));
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_whose_every_read_fails_for_a_while_keeps_its_log_and_its_history() {
+    let mut cluster = Cluster::builder(3).start().await;
+    let data_dir = cluster.config(0).data_dir.clone();
+    let _world = World::new(&cluster, 1).await;
+    let entries = ledger(&cluster.client()).await;
+    cluster.whole(0).await;
+    cluster.stop(0);
+    let (files, shelf) = (files_in(&data_dir), data_dir.with_extension("shelf"));
+    let shelved = |number: usize| shelf.join(number.to_string());
+    fs::create_dir(&shelf).unwrap();
+    for (number, file) in files.iter().enumerate() {
+        fs::rename(file, shelved(number)).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", file).unwrap();
+    }
+    for node in [1, 2] {
+        cluster.whole(node).await;
+    }
+    cluster.restart(0);
+    cluster.ended(0).await;
+    assert!(!["log/damaged/1", "history.damaged-1"].iter().any(|it| data_dir.join(it).exists()));
+
+    // The fault passes, and the network now needs this node's vote.
+    cluster.kill(1);
+    files.iter().enumerate().for_each(|(number, file)| fs::rename(shelved(number), file).unwrap());
+    cluster.restart(0);
+    assert!(ledger(&cluster.client_of(0)).await.starts_with(&entries));
+}

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod alarms;
 mod capabilities;
 mod changing_clients;
 mod claiming;

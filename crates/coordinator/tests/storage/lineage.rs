@@ -1,10 +1,13 @@
 //! A disk comes back from a history that a restore of every node has given up.
 
+use std::time::Duration;
+
 use coppice_market::{Amount, Entry, Event};
 use coppice_testbed::MemoryDisk;
+use tokio::time::sleep;
 
 use crate::story::{commit_payments, payment};
-use crate::world::{World, address, wait};
+use crate::world::{Conduct, World, address, wait};
 
 /// Restores every node from a backup, and commits so many other payments from the serial `from`.
 /// The `returners` then get back their disks of the dead history, and must come to list the true ledger.
@@ -86,4 +89,33 @@ async fn a_dead_stretch_with_no_page_between_two_gaps_hides_no_entry() {
     world.until_whole(0).await;
     let own = (1..60).step_by(3).map(payment).collect();
     assert_eq!(world.node(0).ledger(0, Some(address(1)), 100).await, Ok(own));
+}
+
+/// The dead history has its only payment at a later page than the true one has its next twenty.
+#[tokio::test(start_paused = true)]
+async fn a_dead_history_s_pointer_hides_no_true_entry_at_an_earlier_page() {
+    let mut world = World::of(3).await;
+    commit_payments(&mut world, 0..20);
+    let (entries, backups) = back_up(&world).await;
+    (0..20).for_each(|_| world.commit(Vec::new()));
+    commit_payments(&mut world, 20..21);
+    back_up(&world).await;
+    for node in 0..3 {
+        world.cut_power(node).await;
+    }
+
+    world.roll_back(entries);
+    for node in [1, 2] {
+        world.disks[node] = backups[node].clone();
+        world.restart(node).await;
+    }
+    commit_payments(&mut world, 20..60);
+    world.set_conduct(&[1, 2], Conduct::Unreachable);
+    world.start(0).await;
+    world.install_snapshot(0);
+    // The read comes between two rounds of repair, so the dead history is not yet disowned.
+    sleep(Duration::from_millis(250)).await;
+    world.set_conduct(&[1, 2], Conduct::Answers);
+    let own = (23..60).step_by(3).map(payment).collect();
+    assert_eq!(world.node(0).ledger(21, Some(address(2)), 100).await, Ok(own));
 }
