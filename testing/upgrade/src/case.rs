@@ -61,7 +61,9 @@ impl Case {
     /// The one that it begins with.
     pub(crate) fn leg(self) -> Leg {
         match self {
-            Self::RollingFromFirst
+            Self::Damaged
+            | Self::Strangers
+            | Self::RollingFromFirst
             | Self::KilledFromFirst
             | Self::SplitFromFirst
             | Self::CrashedFromFirst

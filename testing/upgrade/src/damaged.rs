@@ -2,37 +2,29 @@
 //! end no change of members. Such a network must still reach the latest release, and mend itself there.
 
 use std::fs;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use coppice_proof::BatchId;
 use tokio::time::sleep;
+use toml::Table;
 
-use crate::Options;
-use crate::case::{FIRST_LEG, LAST_LEG, LATEST};
-use crate::network::Node;
+use crate::case::{FIRST_LEG, LAST_LEG};
 use crate::steps::UPGRADE;
 use crate::terminal::wait_for;
-use crate::trial::Narrator;
-use crate::trio::{agree, found, install, ports, wait_until_serving};
+use crate::trio::{Setup, agree, install, wait_until_serving};
 
 /// Longer than the minute for which the nodes keep the parts of a final proof.
 const RETENTION: Duration = Duration::from_secs(75);
 
-pub(crate) async fn play(
-    options: &Options,
-    directory: &Path,
-    port: u16,
-    narrator: Narrator,
-) -> Result<()> {
-    let (founder, latest) = (options.program(FIRST_LEG.founder), options.program(LATEST));
-    let (mut nodes, user) = found(&founder, directory, port).await?;
+pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
+    let Setup { founder, latest, narrator, .. } = setup;
+    let (mut nodes, user) = setup.launch(3, Table::new()).await?;
     fs::write(user.home.join("batch.txt"), "a\nb\nc\nd\n")?;
-    user.run(&founder, "prover init --slots 1").await?;
-    let prover = user.start(&founder, "prover run").await?;
-    user.run(&founder, "rollup register heron --depth 2 --window 1h --system example").await?;
-    user.run(&founder, "batch submit batch.txt --wait").await?;
+    user.run(founder, "prover init --slots 1").await?;
+    let prover = user.start(founder, "prover run").await?;
+    user.run(founder, "rollup register heron --depth 2 --window 1h --system example").await?;
+    user.run(founder, "batch submit batch.txt --wait").await?;
     let batch = "heron/0".parse::<BatchId>()?;
     let proof = nodes[0].client.final_proof(batch).await?;
     drop(prover);
@@ -43,18 +35,18 @@ pub(crate) async fn play(
         node.terminal.shell(loss).await?;
     }
     for node in &mut nodes {
-        node.start_with(&founder, "--trust-disk").await?;
+        node.start_with(founder, "--trust-disk").await?;
     }
     wait_until_serving(&nodes, FIRST_LEG.founder).await?;
-    let newcomer = Node::init(&founder, directory, 3, ports(port, 3)).await?;
+    let newcomer = setup.init_node(3).await?;
     let add = format!("coordinator add {} --keystore key.json", newcomer.card);
-    agree(&nodes, &founder, &add).await?;
-    install(&mut nodes, &latest, FIRST_LEG).await?;
-    agree(&nodes, &latest, "coordinator cancel --keystore key.json").await?;
+    agree(&nodes, founder, &add).await?;
+    install(&mut nodes, latest, FIRST_LEG).await?;
+    agree(&nodes, latest, "coordinator cancel --keystore key.json").await?;
     for leg in [FIRST_LEG, LAST_LEG] {
         let is_stuck = nodes[0].client.membership().await?.transition.is_some();
         ensure!(is_stuck, "release {} has ended a change, so it was not damaged", leg.carrier);
-        agree(&nodes, &latest, UPGRADE).await?;
+        agree(&nodes, latest, UPGRADE).await?;
         wait_until_serving(&nodes, leg.next).await?;
     }
 

@@ -6,7 +6,7 @@
 //! It is slashed if the switch loses that one receipt, or lets either of the other two deny.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -16,13 +16,11 @@ use coppice_market::{Assignment, Blob, Claim, Instruction, LeaseId, LeaseOutcome
 use coppice_protocol::{AttemptsQuery, Key};
 use tokio::time::timeout;
 
-use crate::Options;
-use crate::case::{LAST_LEG, LATEST, Leg};
+use crate::case::{LAST_LEG, LATEST};
 use crate::network::{Node, route_through_a_mesh};
 use crate::steps::UPGRADE;
 use crate::terminal::{Terminal, wait_for};
-use crate::trial::Narrator;
-use crate::trio::{agree, found_with, hold_a_lease, install, ports, signer, wait_until_serving};
+use crate::trio::{Setup, agree, hold_a_lease, install, signer, wait_until_serving};
 
 const NODES: u16 = 5;
 const WIPED: usize = 2;
@@ -31,14 +29,8 @@ const ABSENT: usize = 4;
 /// For a node that is cut off to read a short proof. It cannot answer.
 const UPLOAD: Duration = Duration::from_secs(3);
 
-pub(crate) async fn play(
-    options: &Options,
-    directory: &Path,
-    port: u16,
-    narrator: Narrator,
-) -> Result<()> {
-    let leg = narrator.0.leg();
-    let mut scene = Scene::new(options, directory, port, leg).await?;
+pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
+    let (&Setup { leg, narrator, .. }, mut scene) = (setup, Scene::new(setup).await?);
     let oak = scene.authorize("oak").await?;
     scene.run("batch submit --rollup short batch.txt").await?;
     let (doubted, expiry) = hold_a_lease(&oak).await?;
@@ -94,13 +86,13 @@ struct Scene {
 
 impl Scene {
     /// A network that is about to switch, with two rollups and a staked account.
-    async fn new(options: &Options, directory: &Path, port: u16, leg: Leg) -> Result<Scene> {
-        let (founder, latest) = (options.program(leg.founder), options.program(LATEST));
+    async fn new(setup: &Setup<'_>) -> Result<Scene> {
+        let Setup { founder, latest, .. } = setup;
         // In milliseconds. On a starved machine too, a lease outlasts a node's repair, and the doubt,
         // which lasts 60 slash delays, outlasts the switch.
         let rules =
             toml::toml! { lease_allowance = 90_000 slash_delay = 2_000 offer_lifetime = 60_000 };
-        let (mut nodes, user) = found_with(&founder, directory, port, NODES, rules).await?;
+        let (mut nodes, user) = setup.launch(NODES, rules).await?;
         fs::write(user.home.join("batch.txt"), "a\n")?;
         for line in [
             "wallet new",
@@ -109,12 +101,12 @@ impl Scene {
             "rollup register long --depth 0 --window 23h --leaf-work 5m",
             "rollup register short --depth 0 --window 23h --leaf-work 1s",
         ] {
-            user.run(&founder, line).await?;
+            user.run(founder, line).await?;
         }
-        let mesh = route_through_a_mesh(&nodes, |number| ports(port, number).1).await?;
-        install(&mut nodes, &latest, leg).await?;
+        let mesh = route_through_a_mesh(&nodes, |number| setup.ports(number).1).await?;
+        install(&mut nodes, latest, setup.leg).await?;
         let owner = signer(&user, &nodes[0])?;
-        Ok(Scene { nodes, mesh, user, latest, owner })
+        Ok(Scene { nodes, mesh, user, latest: latest.clone(), owner })
     }
 
     async fn run(&self, line: &str) -> Result<String> {

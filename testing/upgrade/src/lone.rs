@@ -1,25 +1,23 @@
 //! Crashes at each point of the hand-over. The node is alone, so no peer can make up for a loss.
 
-use std::path::Path;
 use std::process::Stdio;
+use std::slice;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use coppice_client::{Client, Signer};
 use coppice_lab::live::process::Process;
-use coppice_market::{Amount, Instruction};
+use coppice_market::Instruction;
 use coppice_proof::Address;
 use coppice_protocol::Key;
 use tokio::time::{sleep, timeout};
+use toml::Table;
 
-use crate::Options;
-use crate::case::{LATEST, Leg};
 use crate::network::Node;
 use crate::steps::UPGRADE;
 use crate::terminal::{PATIENCE, exit_of, spawn_briefly, wait_for};
-use crate::trial::Narrator;
+use crate::trio::{FAUCET, Setup, wait_until_serving};
 
-const FAUCET: Amount = Amount(1_000);
 /// The upgrade follows an addition and its cancellation.
 const UPGRADE_SERIAL: u64 = 3;
 /// Much shorter than any step of the hand-over.
@@ -35,8 +33,7 @@ const STAGES: [&str; 4] =
     ["executing another release", "handing over", "took over", "renewed the trust anchor"];
 
 struct Lone<'a> {
-    options: &'a Options,
-    leg: Leg,
+    setup: &'a Setup<'a>,
     node: Node,
     /// The card of a coordinator that is never started.
     absent_card: String,
@@ -44,17 +41,9 @@ struct Lone<'a> {
     funded: Vec<Address>,
 }
 
-pub(crate) async fn play(
-    options: &Options,
-    directory: &Path,
-    port: u16,
-    narrator: Narrator,
-) -> Result<()> {
-    let leg = narrator.0.leg();
-    let node = Node::init(&options.program(leg.founder), directory, 0, (port, port + 1)).await?;
-    let absent =
-        Node::init(&options.program(leg.founder), directory, 1, (port + 2, port + 3)).await?;
-    let mut lone = Lone { options, leg, node, absent_card: absent.card, funded: Vec::new() };
+pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
+    let (node, absent) = (setup.init_node(0).await?, setup.init_node(1).await?);
+    let mut lone = Lone { setup, node, absent_card: absent.card, funded: Vec::new() };
     lone.run_until_the_switch().await?;
     for mishap in MISHAPS {
         lone.go_back_to_the_switch().await?;
@@ -72,28 +61,25 @@ pub(crate) async fn play(
     }
     lone.restore_the_founder().await.context("after a restore of the founding release")?;
     lone.restore_under_the_latest_program().await.context("after a restore of old files")?;
-    narrator.say("passed: no crash in the hand-over lost an acknowledged write");
+    setup.narrator.say("passed: no crash in the hand-over lost an acknowledged write");
     Ok(())
 }
 
 impl Lone<'_> {
     /// Leaves a backup of the moment at which the carrier has saved its state.
     async fn run_until_the_switch(&mut self) -> Result<()> {
-        let (first, terminal) = (self.options.program(self.leg.founder), &self.node.terminal);
-        let new = format!("genesis new --name lone --faucet {} --coordinator", FAUCET.0);
-        terminal.run(&first, &format!("{new} {}", self.node.card)).await?;
-        self.node.terminal.shell("sed -i 's/^#ballast = true/ballast = false/' node.toml").await?;
-        terminal.run(&first, "genesis found --config node.toml").await?;
+        let (Setup { options, leg, .. }, terminal) = (self.setup, &self.node.terminal);
+        self.setup.found(slice::from_ref(&self.node), Table::new()).await?;
         self.node.terminal.shell("tar -cSf founding.tar data anchor.toml").await?;
 
         let mut carrier =
-            terminal.command(&self.options.program(self.leg.carrier), "node --config node.toml")?;
+            terminal.command(&options.program(leg.carrier), "node --config node.toml")?;
         carrier.env("COPPICE_SUCCESSORS", "true");
         let mut carrier = Process::spawn(carrier).await?;
         self.fund_an_account().await?;
         self.try_during_a_change_of_members().await?;
         // The command cannot end, since no release takes over.
-        let mut consent = self.node.terminal.command(&self.options.program(LATEST), UPGRADE)?;
+        let mut consent = self.node.terminal.command(&self.setup.latest, UPGRADE)?;
         consent.stderr(Stdio::piped());
         let mut consent = spawn_briefly(consent)?;
         ensure!(exit_of(&mut carrier).await?.success(), "{}", self.node.terminal.end_of_log());
@@ -106,13 +92,12 @@ impl Lone<'_> {
 
     /// The newcomer never comes, so the change lasts until it is cancelled.
     async fn try_during_a_change_of_members(&self) -> Result<()> {
-        let (latest, terminal) = (self.options.program(LATEST), &self.node.terminal);
+        let (latest, terminal) = (&self.setup.latest, &self.node.terminal);
         let add = format!("coordinator add {} --keystore key.json", self.absent_card);
-        terminal.run(&latest, &add).await?;
-        let refusal =
-            terminal.run(&latest, UPGRADE).await.err().context("the consent was given")?;
+        terminal.run(latest, &add).await?;
+        let refusal = terminal.run(latest, UPGRADE).await.err().context("the consent was given")?;
         ensure!(refusal.to_string().contains("change_under_way"), refusal);
-        terminal.run(&latest, "coordinator cancel --keystore key.json --wait").await.map(drop)
+        terminal.run(latest, "coordinator cancel --keystore key.json --wait").await.map(drop)
     }
 
     async fn go_back_to_the_switch(&mut self) -> Result<()> {
@@ -123,7 +108,7 @@ impl Lone<'_> {
 
     async fn give_the_operator_s_word(&self) -> Result<()> {
         let resume = "coordinator resume --config node.toml";
-        self.node.terminal.run(&self.options.program(LATEST), resume).await.map(drop)
+        self.node.terminal.run(&self.setup.latest, resume).await.map(drop)
     }
 
     /// For all that the node can tell, the network has grown since the backup. So it must not run the
@@ -132,7 +117,7 @@ impl Lone<'_> {
         self.node.kill();
         self.node.terminal.shell("rm -r data anchor.*; tar -xf founding.tar").await?;
         let logged = self.node.terminal.log().len();
-        self.node.start(&self.options.program(LATEST)).await?;
+        self.node.start(&self.setup.latest).await?;
         let has_logged = |words| self.node.terminal.log()[logged..].contains(words);
         wait_for("the node to wait, or to go on", async || {
             Ok((has_logged("waiting for its operator") || has_logged(STAGES[0])).then_some(()))
@@ -146,21 +131,21 @@ impl Lone<'_> {
 
     /// The whole machine goes back, with its program. A user who saw the upgrade must not believe it.
     async fn restore_the_founder(&mut self) -> Result<()> {
-        let latest = self.options.program(LATEST);
+        let latest = &self.setup.latest;
         let balance = format!("wallet balance {} --timeout 2s", self.funded[0]);
-        self.node.start(&latest).await?;
+        self.node.start(latest).await?;
         wait_for("the upgrade's era to be complete", async || {
             Ok(self.node.status().await.filter(|it| it.ready && it.anchor == UPGRADE_SERIAL))
         })
         .await?;
-        self.node.terminal.run(&latest, "coordinator list").await?;
+        self.node.terminal.run(latest, "coordinator list").await?;
         self.node.kill();
 
         self.node.terminal.shell("rm -r data anchor.*; tar -xf founding.tar").await?;
-        self.node.start(&self.options.program(self.leg.founder)).await?;
+        self.node.start(&self.setup.founder).await?;
         self.fund_an_account().await?;
         wait_for("the client to refuse the node", async || {
-            match self.node.terminal.run(&latest, &balance).await {
+            match self.node.terminal.run(latest, &balance).await {
                 Ok(answer) => bail!("the client believed the restored node: {answer}"),
                 Err(error) => Ok(format!("{error:#}").contains("accept-rollback").then_some(())),
             }
@@ -171,7 +156,7 @@ impl Lone<'_> {
     async fn crash_at(&mut self, stage: &str) -> Result<()> {
         let count = |node: &Node| node.terminal.log().matches(stage).count();
         let before = count(&self.node);
-        self.node.start(&self.options.program(LATEST)).await?;
+        self.node.start(&self.setup.latest).await?;
         let reached = async {
             while count(&self.node) == before {
                 sleep(GLANCE).await;
@@ -184,15 +169,8 @@ impl Lone<'_> {
 
     /// The node must serve on the next release, have every acknowledged write, and take another.
     async fn recover_and_crash(&mut self) -> Result<()> {
-        self.node.start(&self.options.program(LATEST)).await?;
-        wait_for("the next release to serve", async || {
-            Ok(self
-                .node
-                .status()
-                .await
-                .filter(|it| it.ready && it.version.starts_with(self.leg.next)))
-        })
-        .await?;
+        self.node.start(&self.setup.latest).await?;
+        wait_until_serving(slice::from_ref(&self.node), self.setup.leg.next).await?;
         for &account in &self.funded {
             ensure!(self.client()?.account(account).await?.balance == FAUCET, "a write is lost");
         }

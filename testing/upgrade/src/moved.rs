@@ -1,45 +1,36 @@
 //! Two members move after the switch, and every disk is then restored from before it. The earlier release
 //! runs those disks, so it must find the movers too.
 
-use std::path::Path;
-
 use anyhow::Result;
+use toml::Table;
 
-use crate::Options;
 use crate::case::{LAST_LEG, LATEST};
 use crate::network::Node;
 use crate::steps::UPGRADE;
 use crate::terminal::wait_for;
-use crate::trial::Narrator;
-use crate::trio::{agree, found, ports, wait_until_serving};
+use crate::trio::{Setup, agree, wait_until_serving};
 
-pub(crate) async fn play(
-    options: &Options,
-    directory: &Path,
-    port: u16,
-    narrator: Narrator,
-) -> Result<()> {
-    let (founder, latest) = (options.program(LAST_LEG.founder), options.program(LATEST));
-    let (mut nodes, _) = found(&founder, directory, port).await?;
-    wait_until_serving(&nodes, LAST_LEG.founder).await?;
+pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
+    let Setup { latest, narrator, .. } = setup;
+    let (mut nodes, _) = setup.launch(3, Table::new()).await?;
     for number in 0..nodes.len() {
         nodes[number].stop().await?;
         nodes[number].terminal.shell("tar -cSf backup.tar data").await?;
-        nodes[number].start(&latest).await?;
+        nodes[number].start(latest).await?;
         wait_until_serving(&nodes[number..=number], LAST_LEG.carrier).await?;
     }
-    agree(&nodes, &latest, UPGRADE).await?;
+    agree(&nodes, latest, UPGRADE).await?;
     wait_until_anchored(&nodes, 1).await?;
 
     for mover in [0, 1] {
         let node = &mut nodes[usize::from(mover)];
         node.stop().await?;
-        node.change_ports(ports(port, mover), ports(port, 3 + mover))?;
-        node.start(&latest).await?;
+        node.change_ports(setup.ports(mover), setup.ports(3 + mover))?;
+        node.start(latest).await?;
         let replace =
             format!("coordinator replace {} {} --keystore key.json", node.address, node.card);
         wait_until_serving(&nodes, LATEST).await?;
-        agree(&nodes, &latest, &replace).await?;
+        agree(&nodes, latest, &replace).await?;
         wait_until_anchored(&nodes, 2 + u64::from(mover)).await?;
     }
 
@@ -48,7 +39,7 @@ pub(crate) async fn play(
         node.terminal.shell("rm -r data; tar -xf backup.tar").await?;
     }
     for node in &mut nodes {
-        node.start(&latest).await?;
+        node.start(latest).await?;
     }
     wait_until_serving(&nodes, LAST_LEG.carrier).await?;
     narrator.say("passed: disks from before the switch have found the members that moved after it");

@@ -15,6 +15,7 @@ use crate::features::Features;
 use crate::network::{self, MEMBERS, Network};
 use crate::old_users::OldUsers;
 use crate::trial::{Narrator, Proofs, Trial};
+use crate::trio::Setup;
 use crate::{Options, damaged, doubts, lone, moved, stopped, strangers, verdict};
 
 const PROVERS_PER_PROCESS: usize = 50;
@@ -31,26 +32,7 @@ pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) 
     };
     for _ in 0..STAGING_ATTEMPTS {
         let directory = RunDirectory::new("upgrade")?;
-        let (folder, narrator) = (directory.path(), Narrator(case, Instant::now()));
-        let played = match case {
-            Case::Lone | Case::LoneFromFirst => {
-                lone::play(options, folder, first_port, narrator).await.map(|()| true)
-            }
-            Case::Damaged => {
-                damaged::play(options, folder, first_port, narrator).await.map(|()| true)
-            }
-            Case::Moved => moved::play(options, folder, first_port, narrator).await.map(|()| true),
-            Case::Stopped => {
-                stopped::play(options, folder, first_port, narrator).await.map(|()| true)
-            }
-            Case::Doubts | Case::DoubtsFromFirst => {
-                doubts::play(options, folder, first_port, narrator).await.map(|()| true)
-            }
-            Case::Strangers => {
-                strangers::play(options, folder, first_port, narrator).await.map(|()| true)
-            }
-            _ => play(case, options, folder, first_port).await,
-        };
+        let played = play(case, options, directory.path(), first_port).await;
         if directory.keep_on_error(played)?.0 {
             return Ok(());
         }
@@ -58,10 +40,25 @@ pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) 
     bail!("every upgrade passed, but none went through the situation that the case is about")
 }
 
-/// Plays a case under load, and says whether it was staged.
+/// Plays a case once, and says whether it was staged.
 async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) -> Result<bool> {
     let (narrator, leg) = (Narrator(case, Instant::now()), case.leg());
-    let (first, latest) = (options.program(leg.founder), options.program(LATEST));
+    let (founder, latest) = (options.program(leg.founder), options.program(LATEST));
+    let setup = Setup { options, directory, first_port, narrator, leg, founder, latest };
+    match case {
+        Case::Lone | Case::LoneFromFirst => lone::play(&setup).await?,
+        Case::Damaged => damaged::play(&setup).await?,
+        Case::Moved => moved::play(&setup).await?,
+        Case::Stopped => stopped::play(&setup).await?,
+        Case::Doubts | Case::DoubtsFromFirst => doubts::play(&setup).await?,
+        Case::Strangers => strangers::play(&setup).await?,
+        _ => return play_under_load(case, setup).await,
+    }
+    Ok(true)
+}
+
+async fn play_under_load(case: Case, setup: Setup<'_>) -> Result<bool> {
+    let Setup { options, directory, first_port, narrator, leg, founder: first, latest } = setup;
     let (scenario, rules) = setting(case);
     let stage = Stage::new(Scenario::parse(&scenario, Overrides::default())?, Pace::REAL);
     let (funds, cheats) = (Load::genesis(&stage, Rules::default()), verdict::cheats(&stage));

@@ -11,44 +11,21 @@ use coppice_market::{Change, RuleValue};
 use coppice_proof::BatchId;
 use coppice_protocol::keystore;
 
-use crate::Options;
-use crate::case::{LAST_LEG, LATEST};
-use crate::network::{Node, edit};
+use crate::case::LATEST;
+use crate::network::Node;
 use crate::steps::UPGRADE;
 use crate::terminal::{PASSWORD, Terminal, wait_for};
-use crate::trial::Narrator;
+use crate::trio::Setup;
 
 const PANIC: &str = "the amendment has counted the batch";
 
-pub(crate) async fn play(
-    options: &Options,
-    directory: &Path,
-    port: u16,
-    narrator: Narrator,
-) -> Result<()> {
-    let (founder, latest) = (options.program(LAST_LEG.founder), options.program(LATEST));
-    let backend = format!("example={} backend example", founder.display());
-    let mut node = Node::init(&founder, directory, 0, (port, port + 1)).await?;
-    node.terminal.backend = Some(backend.clone());
-    let new = format!("genesis new --name stopped --faucet 100000000 --coordinator {}", node.card);
-    node.terminal.run(&founder, &new).await?;
+pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
+    let Setup { founder, latest, narrator, .. } = setup;
     // In milliseconds. It shortens the amendment's notice period.
-    edit(&node.terminal.home.join("genesis.toml"), |it| {
-        it["rules"]["unbonding_delay"] = 2_000.into()
-    })?;
-    edit(&node.terminal.home.join("node.toml"), |it| {
-        _ = it.insert("ballast".into(), false.into())
-    })?;
-    node.terminal.run(&founder, "genesis found --config node.toml").await?;
-    node.start(&founder).await?;
-
-    let user = |name, backend| {
-        Terminal::new(directory.join(name), node.terminal.urls.clone())
-            .map(|terminal| Terminal { backend, ..terminal })
-    };
-    let (operator, new_prover) =
-        (user("operator", Some(backend.clone()))?, user("new", Some(backend))?);
-    let old_prover = user("old", None)?;
+    let (mut nodes, operator) = setup.launch(1, toml::toml! { unbonding_delay = 2_000 }).await?;
+    let new_prover = setup.user("new", &nodes)?;
+    let old_prover = Terminal { backend: None, ..setup.user("old", &nodes)? };
+    let mut node = nodes.remove(0);
     fs::write(operator.home.join("batch.txt"), "a\nb\n")?;
     for line in [
         "wallet new",
@@ -58,11 +35,11 @@ pub(crate) async fn play(
         "rollup set-terms heron --system example",
         "batch submit batch.txt",
     ] {
-        operator.run(&founder, line).await?;
+        operator.run(founder, line).await?;
     }
-    let proving = prove(&node, &new_prover, &founder, "heron/1").await?;
-    node.terminal.run(&founder, "rules suspend example --keystore key.json").await?;
-    drop((proving, prove(&node, &old_prover, &founder, "heron/0").await?));
+    let proving = prove(&node, &new_prover, founder, "heron/1").await?;
+    node.terminal.run(founder, "rules suspend example --keystore key.json").await?;
+    drop((proving, prove(&node, &old_prover, founder, "heron/0").await?));
 
     let key = keystore::load(&node.terminal.home.join("key.json"), PASSWORD)?;
     let cut = Change::Set(RuleValue { name: "price".into(), value: 900 });
@@ -70,18 +47,18 @@ pub(crate) async fn play(
     let amendment = node.client.rulebook().await?.propose(changes);
     Signer::new(node.client.clone(), key).amend(amendment).await?;
     ensure!(!node.wait_for_exit().await?, "the amendment did not stop the node");
-    node.start(&founder).await?;
+    node.start(founder).await?;
     ensure!(!node.wait_for_exit().await?, "the amendment did not stop the node again");
     ensure!(node.terminal.log().matches(PANIC).count() >= 2, "{}", node.terminal.end_of_log());
 
-    node.start(&latest).await?;
-    operator.run(&founder, "batch proof heron/1").await?;
-    node.terminal.run(&latest, &format!("{UPGRADE} --wait")).await?;
+    node.start(latest).await?;
+    operator.run(founder, "batch proof heron/1").await?;
+    node.terminal.run(latest, &format!("{UPGRADE} --wait")).await?;
     let is_upgraded = async || Ok(node.status().await.filter(|it| it.version.starts_with(LATEST)));
     wait_for("the latest release", is_upgraded).await?;
     ensure!(node.client.rules().await?.price.0 == 900, "the amendment is lost");
-    operator.run(&latest, "batch proof heron/1").await?;
-    operator.run(&latest, "audit --full").await?;
+    operator.run(latest, "batch proof heron/1").await?;
+    operator.run(latest, "audit --full").await?;
     narrator.say("passed: a network that an amendment had stopped came back, and upgraded");
     Ok(())
 }

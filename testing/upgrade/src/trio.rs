@@ -1,62 +1,84 @@
 //! A network with no load, mostly of three, for the cases that stage one fault.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use coppice_client::{Client, Signer};
-use coppice_market::{Assignment, LeaseTime};
+use coppice_market::{Amount, Assignment, LeaseTime};
 use coppice_protocol::keystore;
 use futures::future::try_join_all;
 use toml::Table;
 
+use crate::Options;
 use crate::case::Leg;
 use crate::network::{Node, edit};
 use crate::terminal::{PASSWORD, PATIENCE, Terminal, wait_for};
+use crate::trial::Narrator;
 
-/// The public port and the peer port of a `place`, of which the first are the founders'.
-pub(crate) fn ports(first: u16, place: u16) -> (u16, u16) {
-    (first + 2 * place, first + 2 * place + 1)
+/// What the faucet gives an account.
+pub(crate) const FAUCET: Amount = Amount(100_000_000);
+
+/// Where such a case is played, and with which programs.
+pub(crate) struct Setup<'a> {
+    pub(crate) options: &'a Options,
+    pub(crate) directory: &'a Path,
+    pub(crate) first_port: u16,
+    pub(crate) narrator: Narrator,
+    /// The releases around its first switch.
+    pub(crate) leg: Leg,
+    /// The program that founds the network.
+    pub(crate) founder: PathBuf,
+    pub(crate) latest: PathBuf,
 }
 
-/// Founds and starts it, with the example backend. Gives its nodes, and a user's terminal.
-pub(crate) async fn found(
-    founder: &Path,
-    directory: &Path,
-    port: u16,
-) -> Result<(Vec<Node>, Terminal)> {
-    found_with(founder, directory, port, 3, Table::new()).await
-}
-
-/// The same for any `size`, with `rules` that differ from the defaults.
-pub(crate) async fn found_with(
-    founder: &Path,
-    directory: &Path,
-    port: u16,
-    size: u16,
-    rules: Table,
-) -> Result<(Vec<Node>, Terminal)> {
-    let backend = Some(format!("example={} backend example", founder.display()));
-    let init = |number| Node::init(founder, directory, number, ports(port, number));
-    let mut nodes = try_join_all((0..size).map(init)).await?;
-    let urls = Vec::from_iter(nodes.iter().map(|node| node.terminal.urls.clone())).join(",");
-    let user =
-        Terminal { backend: backend.clone(), ..Terminal::new(directory.join("user"), urls)? };
-    let cards = String::from_iter(nodes.iter().map(|node| format!(" --coordinator {}", node.card)));
-    user.run(founder, &format!("genesis new --name trio --faucet 100000000{cards}")).await?;
-    edit(&user.home.join("genesis.toml"), |file| {
-        file["rules"].as_table_mut().expect("rules are a table").extend(rules);
-    })?;
-    for node in &mut nodes {
-        node.terminal.backend = backend.clone();
-        fs::copy(user.home.join("genesis.toml"), node.terminal.home.join("genesis.toml"))?;
-        edit(&node.terminal.home.join("node.toml"), |it| {
-            _ = it.insert("ballast".into(), false.into())
-        })?;
-        node.terminal.run(founder, "genesis found --config node.toml").await?;
-        node.start(founder).await?;
+impl Setup<'_> {
+    /// The public port and the peer port of a `place`, of which the first are the founders'.
+    pub(crate) fn ports(&self, place: u16) -> (u16, u16) {
+        (self.first_port + 2 * place, self.first_port + 2 * place + 1)
     }
-    Ok((nodes, user))
+
+    pub(crate) async fn init_node(&self, place: u16) -> Result<Node> {
+        Node::init(&self.founder, self.directory, place, self.ports(place)).await
+    }
+
+    /// The terminal of a user who knows these `nodes`, and has their backend.
+    pub(crate) fn user(&self, name: &str, nodes: &[Node]) -> Result<Terminal> {
+        let urls = Vec::from_iter(nodes.iter().map(|node| node.terminal.urls.clone())).join(",");
+        let backend = nodes[0].terminal.backend.clone();
+        Ok(Terminal { backend, ..Terminal::new(self.directory.join(name), urls)? })
+    }
+
+    /// Founds a network of these `nodes`, with `rules` that differ from the defaults. None is started.
+    pub(crate) async fn found(&self, nodes: &[Node], rules: Table) -> Result<()> {
+        let clerk = self.user("clerk", nodes)?;
+        let mut new = format!("genesis new --name trio --faucet {}", FAUCET.0);
+        new.extend(nodes.iter().map(|node| format!(" --coordinator {}", node.card)));
+        clerk.run(&self.founder, &new).await?;
+        let genesis = clerk.home.join("genesis.toml");
+        edit(&genesis, |it| it["rules"].as_table_mut().expect("rules are a table").extend(rules))?;
+        for Node { terminal, .. } in nodes {
+            fs::copy(&genesis, terminal.home.join("genesis.toml"))?;
+            let config = terminal.home.join("node.toml");
+            edit(&config, |it| _ = it.insert("ballast".into(), false.into()))?;
+            terminal.run(&self.founder, "genesis found --config node.toml").await?;
+        }
+        Ok(())
+    }
+
+    /// Founds a network with the example backend. Gives its nodes once they serve, and a user's terminal.
+    pub(crate) async fn launch(&self, size: u16, rules: Table) -> Result<(Vec<Node>, Terminal)> {
+        let backend = format!("example={} backend example", self.founder.display());
+        let mut nodes = try_join_all((0..size).map(|place| self.init_node(place))).await?;
+        nodes.iter_mut().for_each(|node| node.terminal.backend = Some(backend.clone()));
+        self.found(&nodes, rules).await?;
+        for node in &mut nodes {
+            node.start(&self.founder).await?;
+        }
+        wait_until_serving(&nodes, self.leg.founder).await?;
+        let user = self.user("user", &nodes)?;
+        Ok((nodes, user))
+    }
 }
 
 /// Restarts the nodes in turn with the `latest` program, which runs the carrier of this `leg`.
