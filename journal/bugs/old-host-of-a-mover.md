@@ -18,6 +18,11 @@ A sole member that gets such a call from another process with its own key, and w
 | The old machine breaks its seal when it sees the consent | Not built. It may be stopped before the consent. And it cannot tell a move from a mistyped card, after which it must restart with no person |
 | The mover sends an introduction | Not built. An old machine that saw the consent has the same anchor. One that did not would catch up, and supersede the mover |
 
+**The call stopped the wrong machine.** An independent model, testing moves, took the mover's files back to the old place with no new consent. A restart of the machine at the new place then stopped them, and served its older state.
+Both anchors were equal, and nothing else was compared. The call now has the incarnation and the log's length. A node that is ahead in both calls back, and the caller stops while it still listens.
+One of the two would not do: a machine that was left behind gains an incarnation with each reboot, and entries for as long as it runs. One that has done both out of the mover's reach has forked already.
+The tests are `a_mover_whose_files_have_served_at_the_old_place_since_is_the_one_that_stops` and the case `stale_mover`.
+
 **What remains.** If that machine is cut off, or is back at another address, nobody reaches it, and it serves. It was stopped when its files were read, so nothing on it differs from a network of one that
 was stopped for a backup. That one must restart with no person. So the old machine's data must be deleted after a move.
 

@@ -3,6 +3,9 @@
 //! That machine has its watermark and its seal, and needs nobody's word to serve. The other members
 //! have no cause to call it while its key answers at the new place. So the mover calls the old place
 //! itself, more often than a start [listens](super::later_era::LISTENING).
+//!
+//! The mover's files may since have been taken back to the old place, with no new consent. The caller is
+//! then the one that was left behind, so it is called back, and stops.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,6 +14,7 @@ use std::time::Duration;
 use coppice_market::{BootId, Member};
 use coppice_proof::Address;
 use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::Reconfigurer;
@@ -19,8 +23,25 @@ use crate::peers::Topic;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
-/// The mover's process, and the serial of its saved anchor.
-type Call = (BootId, u64);
+/// How far the files of a process with this node's key have come.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Call {
+    boot: BootId,
+    /// Of the last change in the saved anchor.
+    serial: u64,
+    incarnation: u32,
+    last_entry: u64,
+}
+
+impl Call {
+    /// A reboot raises the incarnation of a machine that was left behind too, and time lengthens its log.
+    /// So it takes both to count as the later one.
+    fn carries_on_from(&self, other: &Call) -> bool {
+        self.serial == other.serial
+            && self.incarnation > other.incarnation
+            && self.last_entry > other.last_entry
+    }
+}
 
 impl Reconfigurer {
     /// No attempt waits for an earlier one, so at most four are open for a place.
@@ -30,8 +51,26 @@ impl Reconfigurer {
         places.for_each_concurrent(None, |place| self.call_place(place)).await;
     }
 
+    pub(super) async fn call_stale_mover_back(self: Arc<Self>) {
+        loop {
+            self.stale_mover.notified().await;
+            for card in &self.anchor.saved().latest().members {
+                self.call_place(card.peer.clone()).await;
+            }
+        }
+    }
+
+    fn own_call(&self) -> Call {
+        Call {
+            boot: self.identity.boot,
+            serial: self.anchor.saved().latest().serial,
+            incarnation: self.log.consensus.incarnation(),
+            last_entry: self.log.consensus.synced_in_this_run().end,
+        }
+    }
+
     async fn call_place(&self, place: String) {
-        let call: Call = (self.identity.boot, self.anchor.saved().latest().serial);
+        let call = self.own_call();
         _ = timeout(TIMEOUT, self.peers.show_own_key_at(&place, Topic::Moved, &call)).await;
     }
 
@@ -48,13 +87,18 @@ impl Reconfigurer {
 
     /// An old place may still lead to the mover's own process. And after a move back, the caller is
     /// the one that was left behind.
-    pub(super) fn hear_mover(&self, sender: Address, (boot, serial): Call) {
-        let saved = self.anchor.saved();
-        if sender == self.replica.own
-            && boot != self.identity.boot
-            && saved.latest().members.len() == 1
-            && serial >= saved.latest().serial
+    pub(super) fn hear_mover(&self, sender: Address, call: Call) {
+        let own = self.own_call();
+        if sender != self.replica.own
+            || call.boot == own.boot
+            || self.anchor.saved().latest().members.len() != 1
+            || call.serial < own.serial
         {
+            return;
+        }
+        if own.carries_on_from(&call) {
+            self.stale_mover.notify_one();
+        } else {
             self.replica.withdraw();
             _ = self.is_left_behind.set(());
         }

@@ -70,6 +70,8 @@ pub(crate) struct Reconfigurer {
     pub(crate) saving_anchor: tokio::sync::Mutex<()>,
     /// Set once this node's key has called from the place to which it has moved.
     pub(crate) is_left_behind: tokio::sync::SetOnce<()>,
+    /// Rung when that call comes from a machine whose files this node has carried on from.
+    pub(crate) stale_mover: tokio::sync::Notify,
 }
 
 impl Reconfigurer {
@@ -89,6 +91,7 @@ impl Reconfigurer {
         tasks.spawn_urgent(self.clone().introduce_self());
         tasks.spawn_urgent(self.clone().relay_promotion());
         tasks.spawn_urgent(self.clone().call_places_left());
+        tasks.spawn_urgent(self.clone().call_stale_mover_back());
         tasks.spawn(self.clone().renew_anchor());
         tasks.spawn(self.clone().report_anchor());
         tasks.spawn(self.clone().learn_overruled());

@@ -67,3 +67,23 @@ async fn a_mover_is_stopped_neither_by_its_own_call_nor_by_the_machine_that_it_h
     sleep(LONG_SILENCE).await;
     stage.pay_through(0, "payee").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_mover_whose_files_have_served_at_the_old_place_since_is_the_one_that_stops() {
+    let mut stage = Stage::new(1, 0, |_| {}).await;
+    stage.agree_on_place(NEW_PLACE).await;
+    let machine = stage.machine().await;
+    stage.cut_power(&[0]).await;
+    stage.until_these_serve(&[0]).await;
+    stage.network.placed.lock().insert(member(0).peer, stage.nodes[0].clone());
+    let payee = stage.pay_through(0, "payee").await;
+
+    let stale = stage.boot_twin(0, machine).await;
+    stage.network.placed.lock().insert(NEW_PLACE.into(), stale.clone());
+    for _ in 0..100 {
+        assert!(stale.reads.market().await.is_err(), "the older state is served");
+        sleep(LONG_SILENCE / 100).await;
+    }
+    timeout(LONG_SILENCE, stale.failed()).await.unwrap();
+    stage.assert_paid(&[0], payee).await;
+}
