@@ -19,13 +19,21 @@ To write nothing off meanwhile would have left every node `repairing` for good, 
 **Cost.** If the worker is gone, and something is written off, the change waits until the worker is revoked. The log says so. A new worker costs one synced file.
 
 **A pause.** A leaver that was silent for a minute counted as dead, so a pause ended that wait. No longer wait tells a pause from a death. Now its copies are given up only if the members agreed to the change during its silence, which the consents show.
-So a dead member is replaced as before. If a leaver dies during a change, and something is nowhere else, the change must be cancelled and agreed again, with a new key for any newcomer.
+So a dead member is replaced as before.
+
+**An outage.** The start of that silence was at first reckoned from the monotonic clocks, which leap after an outage, and compared with the lease clock, which does not. So a pause that began after the agreement seemed to have begun before it.
+An independent model found that by reading. The market already had the lease clock at each member's last reading, and that is now used.
+
+**A leaver that dies with nothing.** Any death after the agreement held the change up, even if the leaver had just denied all that was written off. Each member that stays now remembers that denial, and stays ready.
+A newcomer, which needs a minute to write anything off, takes their readiness as proof that the leaver has nothing of its own.
+If the leaver never denied it, or those who stay have restarted since, the change must still be cancelled and agreed again, with a new key for any newcomer.
 
 **A member that stays.** The last census asked every member, so after a write-off one that was down held up the removal of any other. One that has been silent for a minute is now passed over, since it takes nothing away.
 
 **What is left.** Each of these needs every other copy to be lost first.
 
 - A member that is paused or cut off when the others agree to remove it, and for a minute in all, counts as dead. That run is the same, for all the others, as the replacement of a dead member, which must succeed. Nothing on its disks is deleted.
+  `no_member_leaves_with_the_only_copy_in_a_pause_that_began_before_the_agreement` is expected to fail.
 - A worker of 0.2.0 answers a failed read as it does absence. Its coordinator allows for that only for the blobs that it has seen there since its own start.
 - A worker that has been away since before 0.3.0, or that was added after the anchor's backup, is on no list. Nor is one that joins while the file cannot be written, after the next restart.
 

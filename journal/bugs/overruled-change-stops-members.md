@@ -24,5 +24,8 @@ It saves what a majority names, of the present era or the one before. That costs
 **A second lost change.** At first its proof still stopped any node, until its serial was used: the same change could be made again, with the same digest and signatures, and members that had done so and been restored must stop.
 Now it cannot be made again. Gateways refuse a consent to it, and no node gets ready for it. So its proof is ignored. The cost is that operators who want just that change must make another first.
 
-**Tests.** `a_member_that_lost_its_disk_before_its_anchor_gave_way_stops_nobody`, `no_proof_of_an_overruled_change_stops_the_members`, `an_overruled_change_is_not_made_again`,
+**A cancellation.** An independent model, testing restores, found that this also refused `coordinator cancel`, if a lost change had its serial and its members. A change that keeps the members and the version is now exempt.
+A restored machine that ignores its proof still waits for the right members, and heeds the proof of the next change, which those members sign.
+
+**Tests.** `a_change_is_cancelled_though_a_lost_change_had_that_serial_and_those_members`, `a_member_that_lost_its_disk_before_its_anchor_gave_way_stops_nobody`, `no_proof_of_an_overruled_change_stops_the_members`, `an_overruled_change_is_not_made_again`,
 `proof_of_an_overruled_change_stops_no_later_newcomer`, `proof_of_an_overruled_change_stops_no_member_on_a_new_machine`

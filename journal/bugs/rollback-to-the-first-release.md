@@ -18,5 +18,6 @@ So a wiped node is sent that snapshot, and does not fall back.
 **Cost.** On such a network a member that is behind at the switch takes a snapshot too. Other networks keep their logs as before.
 
 **What remains.** Release 0.2.1 does not do this, so a node that is wiped in the minute after the first switch must still be started again.
+The case `rollback_to_first_release early` shows that, and is expected to be broken. The members and the node that exits then run earlier releases, so no change to this one reaches it.
 
 **Test.** Only the case `rollback_to_first_release`.

@@ -42,6 +42,11 @@ impl Market {
         self.clock.silence(address)
     }
 
+    /// The lease clock at this coordinator's latest reading. Unlike its silence, that skips outages.
+    pub fn heard_at(&self, address: Address) -> LeaseTime {
+        self.clock.watermarks().heard_at(address)
+    }
+
     pub(crate) fn check_enrolled(&self, address: Address) -> Result<CoordinatorView, Refusal> {
         self.coordinator(address).ok_or(Refusal::NotCoordinator(address))
     }

@@ -45,9 +45,7 @@ impl Anchor {
     /// own members have since chosen it instead. They do when every disk has been restored from a
     /// backup that is older than a change, and they then make another.
     pub fn advanced_to(&self, membership: &Membership) -> Option<Anchor> {
-        let is_ours =
-            |(ours, theirs): &(&Era, &Era)| ours.agreement.proposal == theirs.agreement.proposal;
-        let shared = self.eras.iter().zip(&membership.eras).take_while(is_ours).count();
+        let shared = self.eras_shared_with(&membership.eras);
         let continues = first_unsigned(membership, shared.checked_sub(1)?, self.network).is_none()
             && (shared == self.eras.len() || self.is_overruled_by(&membership.eras[shared - 1..]));
         let eras = self.eras[..shared].iter().chain(&membership.eras[shared..]).cloned();
@@ -56,6 +54,31 @@ impl Anchor {
             let promoted = self.promotion_in(membership).or_else(kept);
             Anchor { network: self.network, eras: eras.collect(), promoted }
         })
+    }
+
+    fn eras_shared_with(&self, eras: &[Era]) -> usize {
+        let is_ours =
+            |(ours, theirs): &(&Era, &Era)| ours.agreement.proposal == theirs.agreement.proposal;
+        self.eras.iter().zip(eras).take_while(is_ours).count()
+    }
+
+    /// Whether this anchor has the change under way in `membership`, or can be
+    /// [advanced](Self::advanced_to) to it once it is complete.
+    pub fn can_follow(&self, membership: &Membership) -> bool {
+        let Some(Transition { agreement, given_up, .. }) = membership.transition.clone() else {
+            return true;
+        };
+        let mut eras = membership.eras.clone();
+        eras.push(Era { agreement, given_up, ..self.eras[0].clone() });
+        let shared = self.eras_shared_with(&eras);
+        shared == self.eras.len().min(eras.len())
+            || self.is_overruled_by(&eras[shared.saturating_sub(1)..])
+    }
+
+    /// This anchor as it was when the change `serial` was complete, if that is one of its eras.
+    pub fn back_at(&self, serial: u64) -> Option<Anchor> {
+        let last = self.eras.iter().position(|era| era.agreement.proposal.serial == serial)?;
+        Some(Anchor { network: self.network, eras: self.eras[..=last].to_vec(), promoted: None })
     }
 
     /// The change under way in `membership`, if there is proof that its newcomers were promoted.

@@ -34,8 +34,12 @@ pub struct Rollback {
 impl Rollback {
     /// An unsigned rollback to the present era of `anchor`, decided at this time.
     pub fn new(anchor: &Anchor, unix_seconds: u64) -> Rollback {
-        let kept = anchor.present().clone();
-        let strides = unix_seconds.max(kept.serial / Proposal::ROLLBACK_STRIDE + 2);
+        Rollback::keeping(anchor.present().clone(), anchor, unix_seconds)
+    }
+
+    /// The same to any era of `anchor`. It voids the anchor's later changes, whatever the time.
+    pub fn keeping(kept: Proposal, anchor: &Anchor, unix_seconds: u64) -> Rollback {
+        let strides = unix_seconds.max(anchor.latest().serial / Proposal::ROLLBACK_STRIDE + 2);
         let next_serial = strides.saturating_mul(Proposal::ROLLBACK_STRIDE);
         Rollback { network: anchor.network(), next_serial, kept, signatures: BTreeMap::new() }
     }
@@ -86,6 +90,11 @@ impl Rollback {
     /// Whether the change with this `serial` is one of those that are given up.
     pub fn voids(&self, serial: u64) -> bool {
         self.kept.serial < serial && serial < self.next_serial
+    }
+
+    /// The `anchor` without the changes that are given up, if it ends in one.
+    pub fn undo_in(&self, anchor: &Anchor) -> Option<Anchor> {
+        anchor.back_at(self.kept.serial).filter(|_| self.voids(anchor.latest().serial))
     }
 
     /// Whether `chain` goes beyond `anchor`, and only by changes that are given up.

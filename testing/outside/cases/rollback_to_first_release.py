@@ -1,7 +1,7 @@
 """A network is rolled back to backups from the time of 0.1, and passes both switches again. One node is then wiped at once.
 
 Must hold: each `coordinator upgrade` that is part of a switch exits with 0, and the wiped node rejoins by itself.
-With `control` there is no rollback.
+With `control` there is no rollback. With `early` the node is wiped after the first of the switches that follow the rollback.
 """
 
 from desk import *
@@ -9,9 +9,9 @@ from desk import *
 L = Desk(founder=first_release())
 
 
-async def switch_twice():
+async def switch(times):
     failures = []
-    for release in "0.2.1", L.cli("--version").split()[1]:
+    for release in ["0.2.1", L.cli("--version").split()[1]][:times]:
         answers = [await L.attempt("coordinator", "upgrade", "--config", f"n{n}/node.toml") for n in (0, 1)]
         await L.see(90, lambda: all(L.status(n).get("version", "").startswith(release) for n in L.nodes), "the switch")
         assert await L.healthy() is not None
@@ -42,10 +42,11 @@ async def main():
         L.stop(n)
         await L.copy(f"n{n}", f"backup{n}")
     await start_all()
-    broken = await switch_twice()
+    times = 1 if "early" in sys.argv else 2
+    broken = await switch(times)
     if not CONTROL:
         await roll_back()
-        broken += await switch_twice()
+        broken += await switch(times)
     await asyncio.sleep(3)
     L.kill(2)
     await L.copy(None, "n2/data")

@@ -40,6 +40,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::later_era::explain_lack;
+pub(crate) use self::overruled::obstacle_to;
 use crate::log::{Identity, Log};
 use crate::machine::{AnchorStore, Tasks};
 use crate::peers::Peers;
@@ -115,14 +116,8 @@ impl Reconfigurer {
             if known.is_some_and(|known| progress(&known) != progress(&membership)) {
                 let (change, members) =
                     (membership.latest().serial, membership.latest().addresses());
-                let anchor = self.peers.trusted();
-                let follows =
-                    anchor.covers(&membership) || anchor.advanced_to(&membership).is_some();
-                if !follows || !anchor.vouches_for(&membership) {
-                    tracing::warn!(
-                        change,
-                        "too few of the trust anchor's members have consented to a change after a restore; see the runbook"
-                    );
+                if let Some(obstacle) = self.obstacle(&membership) {
+                    tracing::warn!(change, "{obstacle}");
                 }
                 match membership.stage() {
                     Some(stage) => tracing::info!(change, ?stage, ?members, "members are changing"),

@@ -4,8 +4,8 @@
 //! The members may then make a rival change, and each anchor gives way to it, one after another. A member
 //! that is late still shows the lost changes. So each node saves their digests before its anchor drops them.
 //!
-//! A lost change whose serial is still unused could be made again, and would then have the same proof. So no
-//! gateway takes a consent to it, and no node gets ready for it.
+//! Some changes must not follow such a restore: see [`obstacle_to`]. No gateway takes the consent that
+//! would start one, and no node gets ready for one.
 //!
 //! A newcomer, or a member on a new machine, never had those changes, and takes a majority's word for them.
 //! Unlike a [rollback](super::rollback), this voids no change of which the members never knew.
@@ -15,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppice_market::{Membership, Proposal, Quorum};
+use coppice_market::{Membership, Proposal, Quorum, Stage};
 use coppice_proof::{Address, Digest};
 use coppice_protocol::{Anchor, Promotion, codec};
 use tokio::time::sleep;
@@ -32,7 +32,38 @@ fn lacked_by(anchor: &Anchor, chain: &Membership) -> Vec<Proposal> {
     Promotion::all_in(chain).map(|it| it.proposal).filter(|it| anchor.lacks(it)).collect()
 }
 
+/// Why `change` must not be made by a node with this `anchor`, which has given up the `overruled` changes.
+///
+/// - A lost change whose serial is still unused would have the same proof again, which restored nodes
+///   ignore. That is harmless for a cancellation, since the members before it are those after it.
+/// - An anchor that could not follow would make each later start wait for the lost change's members.
+pub(crate) fn obstacle_to(
+    change: &Proposal,
+    known: &Membership,
+    anchor: &Anchor,
+    overruled: &BTreeSet<Digest>,
+) -> Option<&'static str> {
+    let terms = |it: &Proposal| (it.version, BTreeSet::from_iter(it.members.clone()));
+    if overruled.contains(&change.digest()) && terms(change) != terms(known.present()) {
+        return Some(
+            "a restore lost this very change, whose proof is now ignored. Make another change first, or \
+             roll back; see \"A restore loses a change of members\" in the runbook",
+        );
+    }
+    (known.latest() == change && !anchor.can_follow(known)).then_some(
+        "the trust anchor has a change that a restore lost, and too few of that change's members have \
+         consented to replace it. Give it up with `coppice coordinator rollback --to` first; see \"A \
+         restore loses a change of members\" in the runbook",
+    )
+}
+
 impl Reconfigurer {
+    /// What keeps this node from getting ready for the change under way, while that can still be given up.
+    pub(super) fn obstacle(&self, known: &Membership) -> Option<&'static str> {
+        known.stage().filter(|stage| *stage == Stage::Learning)?;
+        obstacle_to(known.latest(), known, &self.anchor.saved(), &self.anchor.overruled())
+    }
+
     /// Saves the changes that the `renewed` anchor drops, and then that anchor.
     pub(super) async fn save_anchor(&self, renewed: &Anchor) -> io::Result<()> {
         let _saving = self.saving_anchor.lock().await;
@@ -92,7 +123,7 @@ impl Reconfigurer {
         (overruled == known || self.anchor.save_overruled(&overruled).await.is_ok()) && is_answered
     }
 
-    /// Such a change is never made again, so its proof can only be of the history that was given up.
+    /// Such a change is made again only to keep the members as they are, so its proof need stop nobody.
     pub(super) fn is_overruled(&self, change: &Proposal) -> bool {
         self.anchor.overruled().contains(&change.digest())
     }

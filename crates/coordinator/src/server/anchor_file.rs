@@ -186,12 +186,16 @@ fn read_workers(anchor: &Path) -> BTreeMap<MachineName, String> {
 }
 
 /// Installs `rollback` for the next start of the node with this `config`, and says where the file is.
-/// A rollback says who the members are, so it seals the anchor too.
+/// A rollback says who the members are, so it takes the lost changes out of the anchor, and seals that.
 pub fn set_rollback(config: &Config, rollback: &Rollback) -> Result<PathBuf, NodeError> {
     let (path, anchor) = (locate(config)?.with_extension(ROLLBACK), saved_anchor(config)?);
     let refuse = |reason| NodeError::UnusableProof { path: path.clone(), reason };
     check_rollback(rollback, &anchor).map_err(|flaw| refuse(flaw.to_string()))?;
     write(&path, &rollback.to_toml()).map_err(|error| refuse(error.to_string()))?;
+    if let Some(earlier) = rollback.undo_in(&anchor) {
+        let path = locate(config)?;
+        write(&path, &earlier.to_toml()).map_err(|error| failed(&path, error))?;
+    }
     seal_anchor(config).map(|_| path)
 }
 

@@ -150,3 +150,48 @@ async fn after_a_write_off_a_member_leaves_though_one_that_stays_is_down() {
     sleep(120 * SECOND).await;
     assert!(has_left(&stage));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leaver_that_dies_after_it_has_denied_what_is_lost_is_replaced() {
+    let (mut stage, ..) = with_absent_workers().await;
+    stage.nodes[0].workers().give_up_on("oak".parse().unwrap()).await;
+    sleep(90 * SECOND).await;
+    stage.start(3).await;
+    stage.agree_by(&[1, 2], &[1, 2, 3]).await;
+    sleep(10 * SECOND).await;
+    assert!(!has_left(&stage), "it dies too late");
+    stage.behave(0, Manner::Vanished);
+    sleep(200 * SECOND).await;
+    assert!(has_left(&stage));
+}
+
+/// The monotonic clocks leap at the end of an outage, and the lease clock does not.
+#[tokio::test(start_paused = true)]
+async fn an_outage_does_not_date_a_leaver_s_pause_back_to_before_the_agreement() {
+    let (stage, ..) = with_absent_workers().await;
+    sleep(90 * SECOND).await;
+    stage.agree_by(&[1, 2], &[1, 2]).await;
+    sleep(10 * SECOND).await;
+    stage.all_behave(&[0, 2], Manner::Vanished);
+    sleep(90 * SECOND).await;
+    stage.behave(2, Manner::Sound);
+    sleep(200 * SECOND).await;
+    assert!(!has_left(&stage), "it has taken the last copy with it");
+}
+
+// Known issue: to the others, this run is the removal of a dead member, which must succeed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has taken the last copy with it")]
+async fn no_member_leaves_with_the_only_copy_in_a_pause_that_began_before_the_agreement() {
+    let (stage, root, disk) = with_absent_workers().await;
+    sleep(90 * SECOND).await;
+    stage.behave(0, Manner::Vanished);
+    sleep(10 * SECOND).await;
+    stage.agree_by(&[1, 2], &[1, 2]).await;
+    sleep(90 * SECOND).await;
+    stage.behave(0, Manner::Sound);
+    let _host = stage.start_worker(0, "oak", disk).await;
+    sleep(40 * SECOND).await;
+    stage.behave(0, Manner::CutOff);
+    assert!(stage.nodes[1].reads.inputs(root).await.is_ok(), "it has taken the last copy with it");
+}

@@ -4,28 +4,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_coordinator::machine::MemoryAnchors;
-use coppice_market::{Consent, RefusalCode};
+use coppice_market::{Consent, Receipt, RefusalCode};
 use coppice_proof::Address;
-use coppice_protocol::{Anchor, Promotion};
+use coppice_protocol::{Anchor, ApiError, Promotion, Rollback};
 use coppice_telemetry::Monitored;
 use coppice_testbed::eventually;
 use tokio::time::sleep;
 
 use crate::network::Manner::CutOff;
-use crate::stage::{Stage, key};
+use crate::stage::{Stage, key, member};
 
+const FOUNDERS: [usize; 3] = [0, 1, 2];
 const MEMBERS: [usize; 4] = [0, 1, 2, 4];
 
-/// So many changes are `lost`, the first of which added node 3. Then node 4 is added. Gives the anchor of the lost changes.
-async fn overrule(lost: usize) -> (Stage, Anchor) {
+/// The founders serve again, without the changes to these `lost` sets of members. Gives the anchor that they have kept.
+async fn lose(lost: &[&[usize]]) -> (Stage, Anchor) {
     let mut stage = Stage::new(3, 0, |_| {}).await;
     let backups = stage.back_up_each(&[0, 1, 2]);
-    for _ in 0..lost {
+    for members in lost {
         let signers = stage.anchors[0].saved().present().members.len() / 2 + 1;
-        stage.change_to(&[0, 1, 2][..signers], &[0, 1, 2, 3]).await;
+        stage.change_to(&[0, 1, 2][..signers], members).await;
     }
     let kept = stage.anchors[0].saved();
-    for node in 0..4 {
+    for node in 0..stage.nodes.len() {
         stage.nodes[node].stop().await;
         stage.behave(node, CutOff);
     }
@@ -35,6 +36,12 @@ async fn overrule(lost: usize) -> (Stage, Anchor) {
     }
     stage.trusts_disks = false;
     stage.until_these_serve(&[0, 1, 2]).await;
+    (stage, kept)
+}
+
+/// So many changes are `lost`, the first of which added node 3. Then node 4 is added.
+async fn overrule(lost: usize) -> (Stage, Anchor) {
+    let (mut stage, kept) = lose(&vec![&[0, 1, 2, 3][..]; lost]).await;
     stage.start(4).await;
     stage.anchors[4] = Arc::new(MemoryAnchors::new(kept.clone()));
     stage.swap_disks(4, None).await;
@@ -111,6 +118,107 @@ async fn proof_of_an_overruled_change_stops_no_member_on_a_new_machine() {
     stage.swap_disks(1, None).await;
     stage.nodes[1].show_promotion(Promotion::after(&kept.membership(), 0).unwrap()).await;
     stage.assert_paid(&MEMBERS, payee).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_is_cancelled_though_a_lost_change_had_that_serial_and_those_members() {
+    let (mut stage, kept) = lose(&[&[0, 1, 2, 3], &FOUNDERS, &FOUNDERS]).await;
+    stage.change_to(&[0, 1], &FOUNDERS).await;
+    stage.agree_by(&[0, 1], &[0, 1, 2, 5]).await;
+    stage.change_to(&[0, 1], &FOUNDERS).await;
+    assert_eq!(stage.anchors[0].saved().present(), kept.present());
+    stage.change_to(&[0, 1], &MEMBERS).await;
+    stage.outlive_reboots(&MEMBERS).await;
+}
+
+impl Stage {
+    async fn outlive_reboots(&mut self, members: &[usize]) {
+        let payee = self.pay_through(0, "payee").await;
+        for rebooted in [&members[..1], members] {
+            self.cut_power(rebooted).await;
+            self.assert_paid(members, payee).await;
+        }
+    }
+
+    async fn consent_to_add_5(&self, signer: usize) -> Result<Receipt, ApiError> {
+        let consent = self.nodes[signer].inspect(|market, _| Consent {
+            proposal: market.membership().propose([0, 1, 2, 5].map(member).into()),
+            signed_at: market.now(),
+            lease_time: market.lease_time(),
+        });
+        self.nodes[signer].writes.send(self.sign(&key(signer), consent)).await
+    }
+
+    /// The founders give up all the changes in their `kept` anchor.
+    async fn roll_back_to_the_founders(&mut self, kept: &Anchor) {
+        let founders = kept.back_at(0).unwrap().present().clone();
+        let mut rollback = Rollback::keeping(founders, kept, 0);
+        [0, 1].into_iter().for_each(|signer| rollback.sign(&key(signer)));
+        for store in &mut self.anchors[..3] {
+            let anchor = rollback.undo_in(kept).unwrap();
+            *store = Arc::new(MemoryAnchors::new(anchor).with_rollback(rollback.clone()));
+            store.seal().await.unwrap();
+        }
+        self.restart_processes(&FOUNDERS).await;
+        self.until_anchored_at(rollback.next_serial(), &FOUNDERS).await;
+        self.until_these_serve(&FOUNDERS).await;
+    }
+}
+
+/// Two founders are a majority of three, but not half of five.
+#[tokio::test(start_paused = true)]
+async fn a_change_that_the_kept_anchors_cannot_follow_is_refused_until_a_rollback() {
+    let (mut stage, kept) = lose(&[&[0, 1, 2, 3, 4]]).await;
+    stage.consent_to_add_5(0).await.unwrap();
+    let refusal = stage.consent_to_add_5(1).await.unwrap_err();
+    assert!(refusal.is(RefusalCode::BadMembers), "{refusal}");
+
+    stage.roll_back_to_the_founders(&kept).await;
+    for lost_newcomer in [3, 4] {
+        stage.anchors[lost_newcomer] = Arc::new(MemoryAnchors::new(stage.anchors[0].saved()));
+        stage.restart_on(lost_newcomer, None).await;
+    }
+    stage.change_to(&[0, 1], &[0, 1, 2, 3, 4]).await;
+    for node in &stage.nodes {
+        node.show_promotion(Promotion::after(&kept.membership(), 0).unwrap()).await;
+    }
+    stage.outlive_reboots(&[0, 1, 2, 3, 4]).await;
+}
+
+/// Neither gateway sees the other's consent.
+#[tokio::test(start_paused = true)]
+async fn such_a_change_waits_for_a_rollback_if_its_consents_cross() {
+    let (mut stage, kept) = lose(&[&[0, 1, 2, 3, 4]]).await;
+    stage.start(5).await;
+    tokio::try_join!(stage.consent_to_add_5(0), stage.consent_to_add_5(1)).unwrap();
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(
+        stage.nodes[0].reads.local_membership().eras.len(),
+        1,
+        "the anchors are left behind"
+    );
+    stage.roll_back_to_the_founders(&kept).await;
+    stage.outlive_reboots(&FOUNDERS).await;
+}
+
+/// As when the backups were taken around an upgrade's switch, which keeps the members.
+#[tokio::test(start_paused = true)]
+async fn a_rollback_goes_by_the_oldest_backup_if_the_others_have_the_next_change() {
+    for older in [&[][..], &[0], &[0, 1]] {
+        let mut stage = Stage::new(3, 0, |_| {}).await;
+        let backups = stage.back_up_each(older);
+        stage.change_to(&[0, 1], &FOUNDERS).await;
+        let kept = stage.anchors[0].saved();
+        for node in &stage.nodes {
+            node.stop().await;
+        }
+        for (node, backup) in backups {
+            stage.log_disks[node] = backup;
+            (stage.disks[node], stage.memories[node]) = Default::default();
+        }
+        stage.roll_back_to_the_founders(&kept).await;
+        stage.outlive_reboots(&FOUNDERS).await;
+    }
 }
 
 /// A founder grows to three, which take a payment. Out of their reach, it is told to trust a disk from before that.

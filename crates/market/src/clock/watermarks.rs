@@ -59,6 +59,10 @@ impl Watermarks {
         self.members.get(&member).map(|it| it.watermark).unwrap_or_default()
     }
 
+    pub(crate) fn heard_at(&self, member: Address) -> LeaseTime {
+        self.members.get(&member).map(|it| it.heard_at).unwrap_or_default()
+    }
+
     pub(crate) fn gaps(&self, member: Address) -> impl Iterator<Item = &Gap> {
         self.members.get(&member).into_iter().flat_map(|it| &it.gaps)
     }

@@ -3,7 +3,7 @@
 use crate::clock::Clock;
 use crate::{
     Agreement, Consent, Member, Membership, Pledge, Preview, Proposal, Quorum, Receipt, Refusal,
-    Signed, Span, Stage, Transition, VERSION,
+    Signed, Span, Stage, Timestamp, Transition, VERSION,
 };
 
 /// A consent cannot be taken back from whoever has seen it, so it must not last for ever.
@@ -70,8 +70,14 @@ impl Membership {
         if let Preview::Answered(receipt) = self.preview_consent(&signed, clock)? {
             return Ok(receipt);
         }
+        self.pledge(signed, clock.now());
+        Ok(Receipt::Applied)
+    }
+
+    /// Counts a consent that has been found valid `now`, and starts its change if that makes a majority.
+    pub fn pledge(&mut self, signed: Signed<Consent>, now: Timestamp) {
         let Signed { signer: coordinator, envelope, request: consent, .. } = signed;
-        let (now, proposal) = (clock.now(), consent.proposal.clone());
+        let proposal = consent.proposal.clone();
         let members = Quorum::of([self.present().addresses()]);
         let pledges = &mut self.pledges;
         pledges.retain(|it| it.coordinator != coordinator && it.consent.signed_at + LIFETIME > now);
@@ -92,7 +98,6 @@ impl Membership {
                 endorsements: Vec::new(),
             });
         }
-        Ok(Receipt::Applied)
     }
 
     /// Pledges are dated by the time, so one that had expired would count again.

@@ -72,20 +72,29 @@ impl Storage {
 
     /// Whether the `leavers` would take nothing with them that this node has written off. A write-off may
     /// rest on a worker that is only away, since it deletes nothing. A change of members cannot be undone.
-    /// A member that stays takes nothing away, so it is not waited for if it is among the `silent`.
+    /// A member that stays takes nothing away, so it is not waited for if it is among the `silent`. Nor is a
+    /// leaver that had denied it all before it fell silent.
     pub(crate) async fn can_do_without(
         &self,
         leavers: BTreeSet<Address>,
         silent: &BTreeSet<Address>,
     ) -> bool {
         let (blobs, keepsakes, leavers) = {
-            let losses = self.losses.lock();
-            (Vec::from_iter(losses.blobs()), losses.keepsakes(), &leavers - &losses.dead_leavers)
+            let mut losses = self.losses.lock();
+            let (blobs, keepsakes) = (losses.blobs(), BTreeSet::from_iter(losses.keepsakes()));
+            losses.denied.retain(|leaver, denied| {
+                leavers.contains(leaver)
+                    && blobs.is_subset(&denied.0)
+                    && keepsakes.is_subset(&denied.1)
+            });
+            let mut asked = &leavers - &losses.dead_leavers;
+            asked.retain(|it| !(silent.contains(it) && losses.denied.contains_key(it)));
+            (Vec::from_iter(blobs), keepsakes, asked)
         };
         if leavers.is_empty() || blobs.is_empty() && keepsakes.is_empty() {
             return true;
         }
-        for leaver in leavers {
+        for &leaver in &leavers {
             let answer = timeout(PATIENCE, self.peers.ask::<()>(leaver, &Request::AwaitsNoWorker));
             if answer.await != Ok(Some(())) {
                 tracing::warn!(%leaver, "the change of members waits for a worker that may have the only copy of a blob; mend that worker, or revoke it to give the blob up; if its coordinator has died, cancel the change and agree to it again, with a new key for any newcomer");
@@ -98,9 +107,15 @@ impl Storage {
             let Ok(proved) = self.origin(keepsake).await else { return false };
             self.census_without(silent, keepsake, proved.as_ref()).await.shows_loss()
         };
-        let censuses = stream::iter(keepsakes).map(is_lost).buffer_unordered(OBTAINED_AT_ONCE);
-        self.are_somewhere(silent, &blobs).await.iter().all(|it| *it == Ok(false))
-            && censuses.all(ready).await
+        let censuses =
+            stream::iter(keepsakes.clone()).map(is_lost).buffer_unordered(OBTAINED_AT_ONCE);
+        let are_denied = self.are_somewhere(silent, &blobs).await.iter().all(|it| *it == Ok(false))
+            && censuses.all(ready).await;
+        for leaver in leavers.difference(silent).filter(|_| are_denied) {
+            let denied = (blobs.iter().copied().collect(), keepsakes.clone());
+            self.losses.lock().denied.insert(*leaver, denied);
+        }
+        are_denied
     }
 
     /// A final proof comes with what its batch had `proved`.

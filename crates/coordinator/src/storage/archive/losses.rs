@@ -43,6 +43,8 @@ pub(in crate::storage) struct Losses {
     /// The blobs of open work that are nowhere.
     blobs: BTreeMap<Blob, Absence>,
     pub(super) dead_leavers: BTreeSet<Address>,
+    /// For each leaver, what it last denied having while all of its workers were sound.
+    pub(super) denied: BTreeMap<Address, (BTreeSet<Blob>, BTreeSet<Keepsake>)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
