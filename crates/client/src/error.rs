@@ -13,7 +13,8 @@ pub enum Error {
     #[error(transparent)]
     Api(#[from] ApiError),
     /// The request was refused for a reason that can pass, and it has been signed. So a copy that
-    /// is still on its way may yet take effect, until it expires in about a minute.
+    /// is still on its way may yet take effect, until it expires in about a minute. That of a witness
+    /// lasts while its batch is open.
     #[error(transparent)]
     Unsettled(ApiError),
     /// The client's patience ran out. A write may or may not have taken effect.

@@ -1,10 +1,16 @@
 //! A rollup's guest program: registering, changing and fetching it.
 
-use coppice_market::{BatchTerms, Registration, Upload, UploadTarget};
+use bytes::Bytes;
+use coppice_market::{
+    BatchContents, BatchTerms, Receipt, Registration, RollupView, TermsVersion, Upload,
+    UploadTarget,
+};
 use coppice_proof::{Blob, GuestProgram, RollupName, Sequence, Settings};
-use coppice_protocol::{ApiError, ProgramQuery, Wire};
+use coppice_protocol::{ApiError, ProgramQuery, SignedRequest, Wire};
 
-use crate::transport::{decode, download::Meter};
+use crate::settle::Payload;
+use crate::transport::{Stub, decode, download::Meter};
+use crate::write::pieces;
 use crate::{AgreedRollup, Client, Error, Operator, Signer};
 
 impl Client {
@@ -19,6 +25,33 @@ impl Client {
         };
         self.transport.download(ask).await
     }
+
+    /// Sends a program, and gives a majority's answer. Only a coordinator that lacks it is sent it again.
+    pub(crate) async fn upload_and_confirm(
+        &self,
+        (upload, request): (Upload, &SignedRequest),
+        data: &Bytes,
+        is_alone: bool,
+    ) -> Result<Receipt, Error> {
+        let sent = self.upload_blob((upload, request), data, is_alone).await;
+        if let Err(error @ Error::Unreachable { .. }) = sent {
+            return Err(error);
+        }
+        let confirm = |mut stub: Stub, progress| async move {
+            let name = tonic::Request::new(upload.target.rollup().to_wire());
+            let rollup: RollupView = decode(stub.get_rollup(name).await?.into_inner())?;
+            if is_stored(upload.blob, &rollup.versions) {
+                return Ok(Receipt::Applied);
+            }
+            let pieces = pieces(request.clone(), data.clone(), progress);
+            decode(stub.upload_blob(pieces).await?.into_inner())
+        };
+        self.agreed(data.len(), confirm).await
+    }
+}
+
+fn is_stored(program: Blob, versions: &[TermsVersion]) -> bool {
+    versions.iter().any(|it| it.program == Some(program) && !it.awaits_program)
 }
 
 impl Signer {
@@ -30,13 +63,12 @@ impl Signer {
         program: &GuestProgram,
     ) -> Result<(), Error> {
         let upload = Upload { target: UploadTarget::Program(rollup), blob: program.blob() };
-        let missing = || async move {
-            let versions = self.client().agreed_rollup(rollup).await?.versions;
-            let is_stored =
-                versions.iter().any(|it| it.program == Some(upload.blob) && !it.awaits_program);
-            Ok(Vec::from_iter((!is_stored).then_some(upload)))
-        };
-        self.upload_all(missing, |_| program.bytes().clone(), |_| {}).await
+        if is_stored(upload.blob, &self.client().agreed_rollup(rollup).await?.versions) {
+            return Ok(());
+        }
+        let contents = &BatchContents::default();
+        let payload = Payload { data: program.bytes(), contents, head_start: None };
+        self.settle(upload.into(), Some(payload)).await.map(drop)
     }
 
     /// Makes `program`, with this `key`, the program of the rollup's batches numbered `from` on, and

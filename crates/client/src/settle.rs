@@ -1,6 +1,6 @@
 //! How a request gets an answer that is final, or says that it is not.
 //!
-//! Every order, batch, abandon and consent takes the same three steps.
+//! Every order, batch, program, abandon and consent takes the same three steps.
 //!
 //! 1. *Look.* A majority says whether it would refuse the request, which is not yet signed. So the
 //!    usual refusals leave no signature behind. An operator takes this step ahead of time (`lookahead`).
@@ -42,7 +42,7 @@ const MOST_RENEWALS: usize = 3;
 /// So many bytes get through the slowest line in time, though every coordinator is sent a copy.
 const LIGHT_BYTES: usize = 16 << 10;
 
-/// What goes with a submission.
+/// What goes with a submission, or with the upload of a program.
 #[derive(Clone, Copy)]
 pub(crate) struct Payload<'a> {
     pub(crate) data: &'a Bytes,
@@ -135,6 +135,7 @@ fn lasts(refusal: RefusalCode) -> bool {
         // An amendment, or a change of terms, can end the reason.
         OutOfRange | TooLarge | FeeTooHigh | BadAmendment | TooManyVersions | BacklogFull => false,
         UnknownSystem | SystemRetired | SystemSuspended | ProgramMissing | UnknownWork => false,
+        NotAwaited => false,
         // So can a change of owner or of keys.
         NotYourRollup | NotOffered | NotAuthorized | TooManyHotKeys | UnknownHotKey => false,
         // So can money, other requests, or time.
@@ -144,14 +145,14 @@ fn lasts(refusal: RefusalCode) -> bool {
         // Another copy may have a later expiry.
         Expired => false,
         // No request that is settled here gets these.
-        StaleAnnouncement | TooManyMachines | StaleReading | NotAwaited | UnknownLease => false,
+        StaleAnnouncement | TooManyMachines | StaleReading | UnknownLease => false,
         NotYourLease | WrongTerms | NotClaimed | LeaseEnded | LeaseExpired => false,
         DeliveryConflict | GivenBack => false,
     }
 }
 
 impl Signer {
-    /// Has `action` applied, if it has not been. A submission comes with its `payload`.
+    /// Has `action` applied, if it has not been. A submission or a program comes with its `payload`.
     pub(crate) async fn settle(
         &self,
         action: Action,
@@ -212,6 +213,9 @@ impl Signer {
         match (action, payload) {
             (Action::Submit(submission), Some(payload)) => {
                 self.client().submit_and_confirm(&request, submission, payload, is_alone).await
+            }
+            (&Action::Upload(upload), Some(Payload { data, .. })) => {
+                Box::pin(self.client().upload_and_confirm((upload, &request), data, is_alone)).await
             }
             _ => self.client().send_and_confirm(&request).await,
         }

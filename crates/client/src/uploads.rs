@@ -1,6 +1,7 @@
-//! Uploading programs and witnesses: ask a majority what is missing, send that, and ask again.
+//! Uploading witnesses: ask a majority what is missing, send that, and ask again.
 //!
-//! So an upload resumes after any failure, and no one coordinator's receipt ends it.
+//! So an upload resumes after any failure, and no one coordinator's receipt ends it. A witness is signed
+//! with no look and no expiry, and can apply only while its batch is open. So a refusal leaves it in doubt until then.
 //!
 //! Uploads share the client's line, and a coordinator drops one that is too slow. So their number
 //! starts at one, and grows only while they end quickly, as in TCP's slow start. The next batch goes on from there.
@@ -134,7 +135,7 @@ impl Signer {
         _ = self.upload_round(uploads, false, |blob| witness(leaves[&blob]), |_| {}).await;
     }
 
-    pub(crate) async fn upload_all<Missing: Future<Output = Result<Vec<Upload>, Error>>>(
+    async fn upload_all<Missing: Future<Output = Result<Vec<Upload>, Error>>>(
         &self,
         missing: impl Fn() -> Missing,
         bytes_of: impl Fn(Blob) -> Bytes,
@@ -219,9 +220,10 @@ impl Signer {
         bytes: Bytes,
         is_alone: bool,
     ) -> Result<(Blob, Duration), Error> {
-        // It needs no expiry: it can only ever store bytes that its operator has named and paid for.
         let (request, began) = (self.sign(upload).await?, Instant::now());
-        self.client().upload_blob((upload, &request), &bytes, is_alone).await?;
-        Ok((upload.blob, began.elapsed()))
+        match self.client().upload_blob((upload, &request), &bytes, is_alone).await {
+            Err(Error::Api(refusal)) => Err(Error::Unsettled(refusal)),
+            answer => answer.map(|_| (upload.blob, began.elapsed())),
+        }
     }
 }

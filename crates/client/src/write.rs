@@ -74,7 +74,7 @@ pub(crate) async fn upload(
     decode(stub.submit_batch(pieces(request, data, progress)).await?.into_inner())
 }
 
-fn pieces(
+pub(crate) fn pieces(
     request: SignedRequest,
     mut data: Bytes,
     progress: Progress,

@@ -18,10 +18,11 @@ impl Market {
                 batch.filter(|it| it.record.is_open()).and_then(|it| it.plan.is_stored(blob))
             }
         };
-        if is_stored.ok_or(Refusal::NotAwaited)? {
+        if is_stored == Some(true) {
             return Ok(Preview::Answered(Receipt::Applied));
         }
-        signed.check_expiry(self.lease_time()).map(Preview::Vet)
+        signed.check_expiry(self.lease_time())?;
+        is_stored.map(|_| Preview::Vet(())).ok_or(Refusal::NotAwaited)
     }
 
     pub(crate) fn upload(&mut self, vetted: Vetted<Upload, ()>) -> Result<Receipt, Refusal> {

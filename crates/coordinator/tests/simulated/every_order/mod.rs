@@ -279,8 +279,6 @@ impl Story {
         let new = world.effects_since(&self.world());
         self.wishes[wish].effects += new;
         let Wish { ref action, effects, is_refused, .. } = self.wishes[wish];
-        // See `a_copy_of_a_refused_upload_stores_nothing`.
-        let is_refused = is_refused && !matches!(action, Action::Upload(_));
         self.want(new == 0 || !is_refused, wish, "was refused, and has applied since");
         let may_repeat = world.satisfies(action).is_some();
         self.want(effects <= 1 || may_repeat, wish, "has applied twice");
@@ -396,22 +394,32 @@ fn the_same_holds_with_programs_and_witnesses() {
     assert!(kinds.contains("Program") && kinds.contains("Witness"));
 }
 
-// Known issue: a copy of a refused upload stores its bytes once the rollup awaits them from that signer.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy has applied")]
 async fn a_copy_of_a_refused_upload_stores_nothing() {
     let story = Box::pin(Story::new(0, true)).await;
-    let (signer, rollup, [program, _]) = (&story.signers[0], first_batch().rollup, programs());
-    assert!(
-        signer
-            .upload_program(rollup, &program)
-            .await
-            .is_err_and(|it| it.is(RefusalCode::NotAwaited))
-    );
+    let (signer, rollup, [program, other]) = (&story.signers[0], first_batch().rollup, programs());
+    let upload = || Box::pin(signer.upload_program(rollup, &program));
+    let is_refused = |it| matches!(it, Err(Error::Api(it)) if it.is(RefusalCode::NotAwaited));
+    let name = async |blob| {
+        let mut terms = story.world().rollup.next_terms();
+        terms.settings = Settings::with_program(blob, terms.settings.own()).unwrap();
+        signer.set_terms(rollup, first_batch().sequence, terms).await.unwrap();
+        sleep(MOMENT).await;
+        SEEN.take();
+    };
+    assert!(is_refused(upload().await));
+    assert!(SEEN.take().is_empty(), "a refused upload has left a copy");
+
+    name(program.blob()).await;
+    IS_HOLDING.set(true);
+    timeout(MOMENT, upload()).await.unwrap_err();
+    IS_HOLDING.set(false);
     let (copy, bytes) = SEEN.take().remove(0);
-    let mut terms = story.world().rollup.next_terms();
-    terms.settings = Settings::with_program(program.blob(), terms.settings.own()).unwrap();
-    signer.set_terms(rollup, first_batch().sequence, terms).await.unwrap();
+    name(other.blob()).await;
+    assert!(matches!(upload().await, Err(Error::Unsettled(_))));
+    sleep(Duration::from_secs(75)).await;
+    assert!(is_refused(upload().await));
+    name(program.blob()).await;
     let answer = story.stage.nodes[0].writes.upload_blob(copy, futures::stream::iter([Ok(bytes)]));
     assert!(answer.await.is_err(), "the copy has applied");
 }
