@@ -183,6 +183,13 @@ impl Market {
         }
     }
 
+    /// The same for every batch.
+    pub(crate) fn convene_for_all_objections(&mut self) {
+        for batch in Vec::from_iter(self.rollups.batches().map(Batch::id)) {
+            self.convene_for_objections(batch);
+        }
+    }
+
     /// Tells the batch's panel of every standing objection.
     pub(crate) fn count_objections(&mut self, id: BatchId) {
         for (&leaf, standing) in &self.rollups.batch(id).objections.by_leaf {

@@ -39,6 +39,7 @@ impl Market {
             for batch in Vec::from_iter(self.rollups.batches().map(|batch| batch.id())) {
                 self.excuse_leases(batch);
             }
+            self.convene_for_all_objections();
         }
         Ok(receipt)
     }

@@ -73,9 +73,7 @@ impl Market {
         self.recount_all_space();
         self.review_floors();
         self.scheduler.rederive();
-        for batch in Vec::from_iter(self.rollups.batches().map(|batch| batch.id())) {
-            self.convene_for_objections(batch);
-        }
+        self.convene_for_all_objections();
     }
 
     fn carry_out(&mut self, change: &Change) {

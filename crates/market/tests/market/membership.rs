@@ -23,7 +23,7 @@ impl World {
         Command::Consent(signed(coordinator, consent))
     }
 
-    fn consent(&mut self, coordinator: Address, proposal: &Proposal) -> Answer {
+    pub(crate) fn consent(&mut self, coordinator: Address, proposal: &Proposal) -> Answer {
         self.apply(self.sign_consent(coordinator, proposal))
     }
 

@@ -287,6 +287,22 @@ fn a_suspension_forgets_no_objection() {
 }
 
 #[test]
+fn a_rollback_forgets_no_objection() {
+    let (mut world, objectors) = (with_a_program(0), [ADA, BEN]);
+    [ADA, BEN, address(4)].into_iter().for_each(|prover| join(&mut world, prover));
+    world.wait(STEP);
+    start(&mut world, address(4), 0);
+    world.submit(kestrel(0)).unwrap();
+    play(&mut world, &objectors, &[], 2);
+    let same_members = world.market.membership().propose(COORDINATORS.map(member).into());
+    let rollback = Proposal { serial: Proposal::ROLLBACK_STRIDE, ..same_members };
+    COORDINATORS[..3].iter().for_each(|&member| _ = world.consent(member, &rollback).unwrap());
+    assert!(!world.story().contains(&(BatchChange::Failing, 0)));
+    world.wait(WINDOW);
+    assert!(world.story().contains(&(BatchChange::Failing, 0)));
+}
+
+#[test]
 fn a_farm_whose_willing_machine_has_stopped_is_silent_though_its_others_run() {
     let refusal = Conditions { refused_rollups: vec![kestrel(0).rollup], ..Default::default() };
     let (mut world, farms) = (with_a_program(0), [4, 5, 6].map(address));
