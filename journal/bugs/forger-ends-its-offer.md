@@ -18,6 +18,16 @@ Two more ways needed no liar: to claim the lapsed offer once its job had gone to
 A rival that wins before the offer is due still ends it, as it ends a lease.
 
 **Cost.** Two fields of each lease. The record of a declined claim, or of an uncleared pass, comes up to 10 s later. No slot or stake is held meanwhile.
-A job keeps at most 64 such offers, so a forger escapes if it can have 64 more offers of that job withdrawn during one check.
+A job keeps its newest 64 such offers, and 64 older ones for whose proofs a receipt is logged. At first it kept only the newest, so 64 friends could push any forger's offer out.
+
+**What is left.** A rival's win before the offer is due ends it, as it cancels any lease. And before any receipt is logged, the offer can end by a later win, or under 64 newer ones. So can an offer under 128 newer ones with receipts.
+
+| option | verdict |
+|---|---|
+| Withdraw every overdue offer at a win, with a receipt or without | Built, and the market's stories passed. Not kept: each honest loser would be told of a lapse and not of a cancellation, and its batch would close 10 s later. A forger that can time its rival has it win before the offer is due |
+| Keep every withdrawn offer | Not built. They lock no bond, so the state would have no bound |
+
+Such a forgery is never accepted. It goes unpunished, and has cost one check.
 
 **Tests.** `no_way_of_ending_an_offer_saves_its_forger` and the three around it, and on whole nodes `so_is_a_forgery_that_was_its_offer_s_only_claim`.
+Also `a_crowd_of_withdrawn_offers_pushes_out_none_whose_proof_has_a_receipt`. `a_forger_is_slashed_though_its_offer_ends_before_any_receipt_is_logged` is expected to fail.

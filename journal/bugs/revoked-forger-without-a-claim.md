@@ -21,5 +21,8 @@ Otherwise a bond could buy more disk than it pays for.
 **A second escape, found in review.** The market forgot a revoked key at once unless an offer locked a bond, and a lapsed offer locks none. So a forger could deliver
 just before its offer lapsed, and revoke just after. A prover's former keys are now kept for at least the 150 s of a receipt. To escape, a check must outlast that, and the forger must change its keys again meanwhile.
 
-**Tests.** `a_forger_is_slashed_though_it_revokes_its_key_once_its_offer_has_lapsed`, `a_forger_whose_check_is_slow_is_slashed_though_it_revokes_its_key`, `a_forgery_that_no_majority_had_before_the_revocation_costs_the_owner_nothing`,
+**A third, found by an independent model that read the market.** That period had been replaced by the age of the prover's oldest offer, and [a withdrawn offer](forger-ends-its-offer.md) is in none of the prover's lists. So a forger ended its offer, then revoked its key, and kept its bond.
+While a prover has such an offer, its former keys are now kept for `longest_slash_delay`, the longest that the offer can wait.
+
+**Tests.** `a_forger_is_slashed_though_it_ends_its_offer_and_then_revokes_its_key`, `a_forger_is_slashed_though_it_revokes_its_key_once_its_offer_has_lapsed`, `a_forger_whose_check_is_slow_is_slashed_though_it_revokes_its_key`, `a_forgery_that_no_majority_had_before_the_revocation_costs_the_owner_nothing`,
 `a_forgery_that_is_its_claim_costs_the_bond_if_its_key_is_revoked_during_the_check`

@@ -10,6 +10,7 @@ use super::{Lease, Phase};
 use crate::{Event, LeaseId, LeaseOutcome, Market};
 
 /// The most withdrawn offers that one job keeps, since no bond bounds them. Beyond that the oldest ends.
+/// It keeps as many older ones besides, if receipts speak of their proofs.
 const MAX_WITHDRAWN: usize = 64;
 
 impl Market {
@@ -32,8 +33,12 @@ impl Market {
         }
         self.update_prover(prover, |it, _| it.expect_no_claim(machine, id));
         let leases = self.rollups.contest_mut(id.job).leases.iter().rev();
-        let mut withdrawn = leases.filter_map(|it| Some((it.attempt, it.withdrawn_as?)));
-        if let Some((attempt, outcome)) = withdrawn.nth(MAX_WITHDRAWN) {
+        let withdrawn = leases.filter_map(|it| {
+            Some((it.attempt, it.withdrawn_as?, it.receipts.mention_a_delivery()))
+        });
+        let (with_proofs, idle): (Vec<_>, Vec<_>) =
+            withdrawn.skip(MAX_WITHDRAWN).partition(|&(.., has_proof)| has_proof);
+        for (attempt, outcome, _) in with_proofs.into_iter().skip(MAX_WITHDRAWN).chain(idle) {
             self.end_lease(LeaseId { attempt, ..id }, outcome, None);
         }
     }

@@ -16,6 +16,12 @@ impl Prover {
         open.filter_map(|&id| Some(rollups.find_lease(id).ok()?.1.offered_at)).min()
     }
 
+    /// Whether it has a withdrawn offer, which [`Prover::oldest_offer`] does not see.
+    pub(crate) fn has_withdrawn_offers(&self) -> bool {
+        let unlapsed = self.machines.iter().map(|it| it.open_leases as usize - it.lapsed.len());
+        unlapsed.sum::<usize>() > self.bonds.len()
+    }
+
     /// Whether it holds a job, and all that it holds are on overtime.
     pub(crate) fn works_only_overtime(&self, rollups: &Rollups) -> bool {
         let leases = self.bonds.iter().filter_map(|&id| Some(rollups.find_lease(id).ok()?.1));

@@ -100,7 +100,7 @@ type Ending = fn(&mut World, &Assignment);
 fn give_back_uncleared(world: &mut World, offer: &Assignment) {
     let cause = FailureCause::Other;
     let report = GiveBack { lease: offer.lease, terms: None, cause, objection: None };
-    world.apply(Command::VotedGiveBack(signed(ADA, report), Vec::new())).unwrap();
+    world.apply(Command::VotedGiveBack(signed(offer.prover(), report), Vec::new())).unwrap();
 }
 
 /// The ways in which Ada can end her offer while its proof is under a check, each with its outcome.
@@ -272,4 +272,53 @@ fn a_forger_is_slashed_however_slow_the_check_and_however_often_it_changes_its_k
     forgery.verdicts.iter_mut().for_each(|verdict| verdict.expires_at = expires_at);
     let forged = LeaseOutcome::Forged { slashed: offer.bond };
     assert_eq!(world.apply(Command::Deliver(forgery)), Ok(Receipt::Delivered(forged)));
+}
+
+#[test]
+fn a_forger_is_slashed_though_it_ends_its_offer_and_then_revokes_its_key() {
+    for (end, _) in ENDINGS {
+        let (mut world, offer, mut forgery) = forged_by_a_hot_key();
+        world.announce(ADA, 0).unwrap();
+        end(&mut world, &offer);
+        for key in [None, Some(BEN), None] {
+            world.order(ADA, Instruction::Authorize(key)).unwrap();
+            world.wait(Span::seconds(1));
+        }
+        let expires_at = world.verdicts()[0].expires_at;
+        forgery.verdicts.iter_mut().for_each(|verdict| verdict.expires_at = expires_at);
+        let forged = LeaseOutcome::Forged { slashed: offer.bond };
+        assert_eq!(world.apply(Command::Deliver(forgery)), Ok(Receipt::Delivered(forged)));
+    }
+}
+
+/// Whether Ada is slashed, if so many `holders` have logged a receipt and friends then give 70 offers back.
+fn is_slashed_after_a_crowd(holders: usize) -> bool {
+    let (mut world, offer) = offered();
+    receive(&mut world, &offer, holders, true);
+    world.announce(ADA, 0).unwrap();
+    give_back_uncleared(&mut world, &offer);
+    for friend in (3..73).map(address) {
+        world.join(friend, 1);
+        let offer = world.offer_to(friend);
+        world.announce(friend, 0).unwrap();
+        give_back_uncleared(&mut world, &offer);
+    }
+    send(&mut world, &offer, false).is_ok()
+}
+
+#[test]
+fn a_crowd_of_withdrawn_offers_pushes_out_none_whose_proof_has_a_receipt() {
+    assert!(is_slashed_after_a_crowd(1));
+}
+
+// Known issue: a limit, since until a receipt is logged the market cannot tell this offer from an idle one.
+#[test]
+#[should_panic(expected = "the forger has escaped")]
+fn a_forger_is_slashed_though_its_offer_ends_before_any_receipt_is_logged() {
+    let (mut world, offer) = offered();
+    world.wait(Span::seconds(5));
+    world.join(BEN, 1);
+    world.prove_everything(BEN);
+    let is_slashed_after_a_win = send(&mut world, &offer, false).is_ok();
+    assert!(is_slashed_after_a_win || is_slashed_after_a_crowd(0), "the forger has escaped");
 }

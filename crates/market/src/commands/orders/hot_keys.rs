@@ -32,8 +32,12 @@ impl Market {
             self.hot_keys_after(account, instruction).expect("the order has passed its check");
         self.stop_machines_of_other_keys(account, &keys);
         let now = self.clock.lease_time();
-        let remembered_since =
-            self.provers.find(account).and_then(|it| it.oldest_offer(&self.rollups));
+        let remembered_since = self.provers.find(account).and_then(|prover| {
+            // A withdrawn offer waits for a forgery's verdicts no longer than this.
+            let lately = now.before(self.rules.longest_slash_delay());
+            let withdrawn = prover.has_withdrawn_offers().then_some(lately);
+            prover.oldest_offer(&self.rollups).into_iter().chain(withdrawn).min()
+        });
         self.accounts.authorize(account, &keys, remembered_since, now);
     }
 }
