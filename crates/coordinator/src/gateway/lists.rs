@@ -4,7 +4,6 @@ use coppice_market::{AtRiskPage, BatchView, Entry, Market, ProverPage, Reason, T
 use coppice_proof::{Address, BatchQuery, RollupName, Sequence};
 use coppice_protocol::{ApiError, BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::MutexGuard;
 
 use super::Reads;
 use crate::storage::{UnindexedSlashes, missing_from_history};
@@ -50,9 +49,8 @@ impl Reads {
         let mut entries = self.storage.recent_slashes(query.account, before, size + 1).await?;
         if let Some(upgrade) = self.fully_indexed_since()
             && entries.get(size).is_none_or(|oldest| oldest.time <= upgrade)
-            && let Some(unindexed) = self.find_unindexed_slashes(query.account, upgrade).await?
         {
-            unindexed.add_to(&mut entries, query.account, before, size + 1);
+            self.add_unindexed_slashes(&mut entries, query, before, upgrade).await?;
         }
         let next = cut(&mut entries, size);
         let read = |entry: Entry| async move {
@@ -72,35 +70,47 @@ impl Reads {
         is_upgraded.then(|| era.map_or(Timestamp(u64::MAX), |era| era.since))
     }
 
-    /// Searches one `account` or all, each once in the life of the process. An account that can have no
+    /// Searches one account or all, each once in the life of the process. An account that can have no
     /// such slash gets nothing, and waits for no other's search.
-    async fn find_unindexed_slashes(
+    async fn add_unindexed_slashes(
         &self,
-        account: Option<Address>,
+        page: &mut Vec<Entry>,
+        query: RecentQuery,
+        before: u64,
         upgrade: Timestamp,
-    ) -> Result<Option<MutexGuard<'_, UnindexedSlashes>>, ApiError> {
-        let Some(account) = account else {
-            return self.search_all_provers(upgrade).await.map(Some);
-        };
-        let read = |market: &Market| {
-            (market.prover(account).map(|it| it.tally), market.supply().next_serial)
-        };
-        let (tally, length) = read(&self.replica.market());
-        let Some(tally) = tally.filter(|&it| UnindexedSlashes::are_possible(it)) else {
-            return Ok(None);
-        };
-        let mut slashes = self.unindexed_slashes.lock().await;
-        if !slashes.is_complete {
-            slashes.search(&self.storage, (account, tally), length, upgrade).await?;
+    ) -> Result<(), ApiError> {
+        let (account, size) = (query.account, query.page_size());
+        let tally = |account| self.replica.market().prover(account).map(|it| it.tally);
+        if account.is_some_and(|it| !tally(it).is_some_and(UnindexedSlashes::are_possible)) {
+            return Ok(());
         }
-        Ok(Some(slashes))
+        let mut all = self.unindexed_slashes.lock().await;
+        match self.search_provers(&mut all, account, upgrade).await {
+            Ok(()) => all.add_to(page, account, before, size + 1),
+            // The oldest history may be in a store that is out, and a full page does not need it.
+            Err(error) => {
+                let mut recent = UnindexedSlashes::starting_at(page.get(size).ok_or(error)?.serial);
+                self.search_provers(&mut recent, account, upgrade).await?;
+                recent.add_to(page, account, before, size + 1);
+            }
+        }
+        Ok(())
     }
 
-    async fn search_all_provers(
+    async fn search_provers(
         &self,
+        slashes: &mut UnindexedSlashes,
+        account: Option<Address>,
         upgrade: Timestamp,
-    ) -> Result<MutexGuard<'_, UnindexedSlashes>, ApiError> {
-        let mut slashes = self.unindexed_slashes.lock().await;
+    ) -> Result<(), ApiError> {
+        if let Some(account) = account.filter(|_| !slashes.is_complete) {
+            let read = |market: &Market| {
+                (market.prover(account).map(|it| it.tally), market.supply().next_serial)
+            };
+            let (tally, length) = read(&self.replica.market());
+            let prover = (account, tally.unwrap_or_default());
+            return Ok(slashes.search(&self.storage, prover, length, upgrade).await?);
+        }
         let (mut from, size) = (Address::ZERO, ProversQuery::default().page_size());
         while !slashes.is_complete {
             let read = |market: &Market| (market.provers(from, size), market.supply().next_serial);
@@ -112,7 +122,7 @@ impl Reads {
             }
             (slashes.is_complete, from) = (page.next.is_none(), page.next.unwrap_or(from));
         }
-        Ok(slashes)
+        Ok(())
     }
 
     async fn end_of(&self, query: RecentQuery) -> Result<u64, ApiError> {

@@ -13,6 +13,8 @@ use crate::storage::{Storage, Unavailable};
 /// A search of the provers, in any order. It keeps its place in each if a call fails or is dropped.
 #[derive(Default)]
 pub(crate) struct UnindexedSlashes {
+    /// It reads no entry before this serial.
+    first_serial: u64,
     /// Whether all provers have been searched. What is slashed from then on is indexed.
     pub(crate) is_complete: bool,
     /// The forgers that have been searched.
@@ -23,6 +25,11 @@ pub(crate) struct UnindexedSlashes {
 }
 
 impl UnindexedSlashes {
+    /// A search for one page, whose oldest slash has this serial. It needs no older history.
+    pub(crate) fn starting_at(first_serial: u64) -> Self {
+        Self { first_serial, ..Self::default() }
+    }
+
     /// Whether a prover with this `tally` may have any. A bond is locked stake, so only a forgery can
     /// leave a slash with no stake to take.
     pub(crate) fn are_possible(tally: Tally) -> bool {
@@ -41,11 +48,12 @@ impl UnindexedSlashes {
             return Ok(());
         }
         let count = (tally.forged + tally.expired) as usize;
-        let are_all_indexed = count <= MAX_PAGE
+        let are_all_indexed = self.first_serial == 0
+            && count <= MAX_PAGE
             && storage.recent_slashes(Some(prover), length, count).await?.len() == count;
         let last = self.places.entry(prover).or_default();
         while !are_all_indexed && last.is_none_or(|it| it.time <= until) {
-            let from = last.map_or(0, |it| it.serial + 1);
+            let from = last.map_or(self.first_serial, |it| it.serial + 1);
             let page = storage.ledger(from, Some(prover), MAX_PAGE).await?;
             if page.is_empty() {
                 break;
