@@ -21,6 +21,8 @@ A staller can send the same bytes at the same moments, for any d. So a rule that
 | option | verdict |
 |---|---|
 | Slash if the winner would have fitted in the rest of the lease | Not built. It slashes that honest prover |
+| Slash a give-back that comes a job's time after the outage | Built, in one line. The staller was slashed, and so was the honest prover of `they_excuse_a_prover_that_says_that_it_ran_out_of_time_whenever_they_came_back`, whose commands are the same |
+| Excuse no lease whose claim says that it had the inputs | Not built. The staller chooses its claim, and an honest daemon may lose its disk |
 | Excuse only the cause `out_of_time` | Not built. The staller chooses the cause |
 | Lengthen the lease by the outage, and excuse nothing | Not built. Released daemons give up by the expiry that their claim was told, and a staller can pose as one |
 
