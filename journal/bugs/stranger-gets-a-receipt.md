@@ -14,6 +14,10 @@
 
 **Cost.** 16 bytes for each account.
 
-**Left.** A stranger still gets that receipt for an account from before 0.3.0, whose revoked keys nobody knows, or with a key that happens or is made to pass the filter. The receipt is public, and grants nothing.
+**Accounts from before 0.3.0.** Nobody knows their revoked keys, so the migration filled their filters, and a stranger got their receipts for good. But a key that was revoked before the switch has signed nothing that applied after it.
+So the filters now start empty, and each rollup notes its next batch at the switch. Any key is answered only for an earlier batch, or for that rollup's programs. It costs one field of each rollup.
 
-**Test.** `a_stranger_s_key_gets_no_receipt_for_what_the_holder_has_done`.
+**What has no fix.** For a batch from before the switch, a revoked key's true repeat and a stranger's copy differ only in their signer, which no record names. History has the digest of each order, but of the bytes that a client chose, so it cannot show that a key was never authorized.
+One of the two must get a wrong answer. A false refusal could make an operator pay for a batch twice, while the receipt is public and grants nothing. A key that happens or is made to pass the filter gets it too.
+
+**Tests.** `a_stranger_s_key_gets_no_receipt_for_what_the_holder_has_done`, and `cargo xtask upgrade inherited`. `no_stranger_s_key_passes_for_one_of_many_that_were_revoked` is expected to fail.

@@ -48,6 +48,12 @@ impl Client {
     }
 
     async fn undone_rewind_in_history(&self, next: BatchId) -> Result<Option<Rewind>, Error> {
+        // This goes first, since it takes all of history to find that a number has had no batch.
+        let was_kept =
+            |it: BatchRecord| it.abandonment.is_none() && it.admission.batch.epoch < next.epoch;
+        if !self.batch_before(next).await?.is_none_or(was_kept) {
+            return Ok(None);
+        }
         let began_epoch =
             |it: &BatchRecord| it.abandonment.is_some_and(|it| it.next_epoch == next.epoch);
         let Some(first) =
@@ -55,11 +61,6 @@ impl Client {
         else {
             return Ok(None);
         };
-        let was_kept =
-            |it: BatchRecord| it.abandonment.is_none() && it.admission.batch.epoch < next.epoch;
-        if !self.batch_before(next).await?.is_none_or(was_kept) {
-            return Ok(None);
-        }
         // Epochs never fall along a chain. A batch with a lower one is left over from an earlier chain.
         let (mut epoch, mut rewind) = (first.admission.batch.epoch, first.admission.rewind);
         let numbers = stream::iter(next.sequence.next().0..);

@@ -82,7 +82,7 @@ impl Accounts {
             || former.any(|&(key, until)| key == signer && until >= time)
     }
 
-    /// Whether `signer` may be a key that `account` has revoked, however long ago. It grants no right.
+    /// Whether `signer` may be a key that `account` has revoked under release 0.3 or later. It grants no right.
     pub(crate) fn may_have_revoked(&self, account: Address, signer: Address) -> bool {
         self.all.get(&account).is_some_and(|it| it.revoked_keys.with(signer) == it.revoked_keys)
     }

@@ -109,7 +109,7 @@ pub use provers::{
 pub use quote::{Quote, QuoteQuery, QuotedRefusal};
 pub use receipt::{AbandonReceipt, Admission, Receipt};
 pub use refusal::{Bonded, Refusal, RefusalCode};
-pub use rollup::{AtRiskPage, BatchTerms, TermsVersion, look_of};
+pub use rollup::{AtRiskPage, BatchTerms, StartInDoubt, TermsVersion, look_of};
 pub use rules::{BatchFees, Rules};
 pub use settled::*;
 pub use verdict::*;

@@ -2,8 +2,10 @@
 //!
 //! The market refuses a repeat that it has forgotten, and one whose key has since been revoked.
 //! Records do not name their signer, so a repeat is answered for any key that the account has had.
+//! Releases before 0.3 forgot their revoked keys, so what may date from their time is answered for any key.
 
-use coppice_market::{LeaseOutcome, Preview, Receipt, Refusal};
+use coppice_market::{Abandon, LeaseOutcome, Market, Preview, Receipt, Refusal, UploadTarget};
+use coppice_proof::{BatchId, Sequence};
 use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
 
@@ -20,7 +22,10 @@ impl Writes {
         match outcome {
             Err(Refusal::Forgotten) => Box::pin(self.storage.recall(request)).await,
             Err(refusal @ Refusal::NotAuthorized { account, signer }) => {
-                if !self.replica.look(|market| market.may_have_revoked(account, signer)).await {
+                let may_have_signed = |market: &Market| {
+                    market.may_have_revoked(account, signer) || may_be_inherited(request, market)
+                };
+                if !self.replica.look(may_have_signed).await {
                     return Err(refusal.into());
                 }
                 Ok(Box::pin(self.first_answer(request)).await?.ok_or(refusal)?)
@@ -60,4 +65,26 @@ impl Writes {
             Won { .. } | Discharged | Cancelled | Lapsed | Forged { .. } | Unknown => false,
         }))
     }
+}
+
+/// Whether a hot key may have had this request applied before release 0.3.
+fn may_be_inherited(request: &Request, market: &Market) -> bool {
+    market.is_inherited(match request {
+        Request::Submit(signed) => signed.request.batch,
+        Request::Claim(signed) => signed.request.lease.job.batch,
+        Request::Deliver(signed) => signed.request.lease.job.batch,
+        Request::GiveBack(signed) => signed.request.lease.job.batch,
+        // An abandon comes after every batch of the epoch that it ends.
+        Request::Abandon(signed) => {
+            let Abandon { rollup, epoch, .. } = signed.request;
+            BatchId { rollup, epoch, sequence: Sequence(u64::MAX) }
+        }
+        Request::Upload(signed) => match signed.request.target {
+            UploadTarget::Witness(batch) => batch,
+            UploadTarget::Program(rollup) => return market.is_inherited_rollup(rollup),
+        },
+        Request::Order(_) | Request::Announce(_) | Request::Consent(_) | Request::Amend(_) => {
+            return false;
+        }
+    })
 }

@@ -82,3 +82,21 @@ async fn a_stranger_s_key_gets_no_receipt_for_what_the_holder_has_done() {
         assert!(node.writes.send(copy).await.unwrap_err().is(RefusalCode::NotAuthorized));
     }
 }
+
+// Known issue: a limit, since an account may revoke any number of keys, and its memory has a bound.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a stranger has the receipt")]
+async fn no_stranger_s_key_passes_for_one_of_many_that_were_revoked() {
+    let stage = Stage::new(1, 0, |_| {}).await;
+    let (node, operator, data) = (&stage.nodes[0], &stage.operator, transactions().bytes().clone());
+    for nonce in 2..200u64 {
+        let key = Key::from_seed(&nonce.to_be_bytes()).address();
+        let order = Order { nonce, id: None, instruction: Instruction::Authorize(Some(key)) };
+        node.writes.send(stage.sign(operator, order)).await.unwrap();
+    }
+    stage.submit(operator, data.clone()).await.unwrap();
+    let (stranger, batch) = (Key::from_seed(b"stranger"), stage.submission(first_batch(), &data));
+    let copy = SignedRequest::new(&stranger, node.genesis().id(), operator.address(), batch);
+    let answer = node.writes.submit_batch(copy, stream::iter([Ok(data)])).await;
+    assert!(answer.is_err(), "a stranger has the receipt");
+}

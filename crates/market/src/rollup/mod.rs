@@ -2,9 +2,10 @@
 //!
 //! `chain` holds every change to a rollup, with the batches' deadlines. `leases` finds leases, and
 //! holds their alarms. `risk` tells readers which batches may be late. `terms` holds what its owner can change.
-//! `owners` hands it to another operator.
+//! `owners` hands it to another operator. `inherited` says what earlier releases left unknown.
 
 mod chain;
+mod inherited;
 mod leases;
 mod owners;
 mod risk;
@@ -20,6 +21,7 @@ use coppice_proof::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::inherited::StartInDoubt;
 use self::owners::Succession;
 pub use self::risk::AtRiskPage;
 pub use self::terms::{BatchTerms, TermsVersion};
@@ -51,6 +53,8 @@ pub(crate) struct Rollup {
     pub void_abandons: VoidAbandons,
     /// As in [`RollupView::undone`].
     pub undone: Option<Undone>,
+    /// Its next batch when release 0.3 took over, if it was registered before that.
+    pub inherited_until: Option<(Epoch, Sequence)>,
     /// As in [`RollupView::on_time_since`].
     pub on_time_since: Timestamp,
     /// As in [`RollupView::versions`].
@@ -79,6 +83,7 @@ impl Rollup {
             abandoned: PagedMap::new(),
             void_abandons: VoidAbandons::default(),
             undone: None,
+            inherited_until: None,
             on_time_since: Timestamp::default(),
             versions: Vec::new(),
         }

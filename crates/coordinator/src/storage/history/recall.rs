@@ -1,9 +1,11 @@
-//! What a request needs from history: the answer that it had the first time, or a final state.
+//! What a request needs from history: the answer that it had the first time, or where its batch may start.
 
-use coppice_market::{LeaseId, LeaseOutcome, LeaseRecord, Receipt, Refusal, Rewind};
+use coppice_market::{
+    BatchChange, LeaseId, LeaseOutcome, LeaseRecord, Receipt, Refusal, Rewind, StartInDoubt,
+};
 use coppice_proof::RollupName;
-use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
+use coppice_protocol::{ApiError, MAX_PAGE};
 
 use super::stored::Stored;
 use crate::storage::{Storage, Unavailable};
@@ -63,14 +65,8 @@ impl Storage {
         Ok(answer.ok_or_else(missing_from_history)??)
     }
 
-    /// Refuses a submission whose [`Rewind`] names a state in which that final batch did not end.
+    /// Refuses a [`Rewind`] that names a state in which that final batch did not end.
     /// The market has found the batch to be final, and does not remember its state.
-    pub(crate) async fn check_rewind(&self, request: &Request) -> Result<(), ApiError> {
-        let Request::Submit(signed) = request else { return Ok(()) };
-        self.check_final_state(signed.request.batch.rollup, signed.request.rewind).await
-    }
-
-    /// The same check, for any `rewind` of this `rollup`.
     pub(crate) async fn check_final_state(
         &self,
         rollup: RollupName,
@@ -83,6 +79,35 @@ impl Storage {
             }
         }
         Ok(())
+    }
+
+    /// Whether a rewind has been abandoned since the rollup's last admission.
+    ///
+    /// It reads back from the last event in growing pages, since old ones may be in a store that is out.
+    pub(crate) async fn has_undone_rewind(&self, doubt: StartInDoubt) -> Result<bool, ApiError> {
+        let StartInDoubt { batch, next_cursor, .. } = doubt;
+        let unknown = || {
+            ApiError::unavailable(
+                "the history that says whether a rewind was abandoned cannot be read; name the batch's start",
+            )
+        };
+        let mut end = next_cursor;
+        while end > 0 {
+            let size = (next_cursor - end).clamp(1, MAX_PAGE as u64).min(end);
+            end -= size;
+            let page = self.rollup_events(batch.rollup, end, size as usize).await.ok();
+            let page = page.filter(|it| it.len() as u64 == size).ok_or_else(unknown)?;
+            for event in page.iter().rev() {
+                let admission = event.batch.admission;
+                if event.change == BatchChange::Admitted || admission.batch.epoch == batch.epoch {
+                    return Ok(false);
+                }
+                if event.change == BatchChange::Abandoned && admission.rewind.is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 }
 
