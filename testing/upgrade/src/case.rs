@@ -41,6 +41,8 @@ pub(crate) enum Case {
     Doubts,
     /// Other accounts use later features, beside users of the first release
     Strangers,
+    /// A rewind is abandoned, and a hot key is revoked, under the first release
+    Inherited,
     /// As `rolling`, from the first release and through every switch
     RollingFromFirst,
     /// As `killed`, from the first release and through every switch
@@ -66,7 +68,8 @@ impl Case {
             | Self::SplitFromFirst
             | Self::CrashedFromFirst
             | Self::DoubtsFromFirst
-            | Self::LoneFromFirst => FIRST_LEG,
+            | Self::LoneFromFirst
+            | Self::Inherited => FIRST_LEG,
             _ => LAST_LEG,
         }
     }

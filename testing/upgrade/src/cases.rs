@@ -42,6 +42,7 @@ impl Case {
             Self::Crashed | Self::CrashedFromFirst => trial.crashed().await,
             Self::Doubts
             | Self::DoubtsFromFirst
+            | Self::Inherited
             | Self::Strangers
             | Self::Lone
             | Self::LoneFromFirst

@@ -9,6 +9,7 @@ mod cases;
 mod damaged;
 mod doubts;
 mod features;
+mod inherited;
 mod lone;
 mod moved;
 mod network;

@@ -46,6 +46,9 @@ pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) 
             Case::Doubts | Case::DoubtsFromFirst => {
                 doubts::play(options, folder, first_port, narrator).await.map(|()| true)
             }
+            Case::Inherited => {
+                crate::inherited::play(options, folder, first_port, narrator).await.map(|()| true)
+            }
             Case::Strangers => {
                 strangers::play(options, folder, first_port, narrator).await.map(|()| true)
             }
