@@ -16,7 +16,7 @@ use crate::network::{self, MEMBERS, Network};
 use crate::old_users::OldUsers;
 use crate::trial::{Narrator, Proofs, Trial};
 use crate::trio::Setup;
-use crate::{Options, damaged, doubts, lone, moved, stopped, strangers, verdict};
+use crate::{Options, damaged, doubts, inherited, lone, moved, stopped, strangers, verdict};
 
 const PROVERS_PER_PROCESS: usize = 50;
 /// A case that passes without having been staged is played again. One that fails never is.
@@ -52,6 +52,7 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
         Case::Stopped => stopped::play(&setup).await?,
         Case::Doubts | Case::DoubtsFromFirst => doubts::play(&setup).await?,
         Case::Strangers => strangers::play(&setup).await?,
+        Case::Inherited => inherited::play(&setup).await?,
         _ => return play_under_load(case, setup).await,
     }
     Ok(true)
