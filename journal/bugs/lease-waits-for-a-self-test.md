@@ -12,6 +12,25 @@
 
 **Rejected.** To cancel a running test for a lease. A backend that ignores a cancel is killed, and the lease's job with it. So a pressed lease from an earlier run shares the backend with the start's test.
 
-**Test.** `a_lease_waits_only_while_its_job_still_fits` and `the_last_free_moment_leaves_time_for_the_give_back_and_never_comes_after_it`. Only the finder's script shows the order of test and second try.
+**Test.** `a_lease_waits_only_while_its_job_still_fits` and `the_last_free_moment_leaves_time_for_the_give_back_and_never_comes_after_it`.
 
-**Open, with no test.** A second try that goes first begins at once, on the process that has just failed. An independent model lost bonds that a restart or a short pause would have saved.
+## The second try met the same fault
+
+**Found by** an independent model, testing that fix. One backend's process stayed broken until it was restarted. Another failed for 1 s, late in a job of 30 s. Both lost bonds.
+
+**Cause.** A test does two things besides testing: it outlasts a passing fault, and its failure replaces the process. A second try that went first had neither.
+
+**Fix.** Such a try comes after a pause and a restart with no test (`honest/second_try.rs`). One that fails in under a tenth of the first try's time does not count, and the pause doubles.
+
+**Rejected.** To restart at once: any operator's bad job would then kill its neighbours. So the restart waits for them, and is left out if one is proved. To use all the spare time as the pause: every accident would lose its race.
+
+**Cost.** After a failure that was the job's own fault, a sound program is restarted, and the job goes back that much later.
+
+**What remains.** A lone job that is answered with `failed` still has no second try, as the backend protocol says. A program that needs longer to start than the lease can spare is not restarted.
+
+**Tests.** `simulated/second_tries.rs`, and `a_process_is_replaced_on_request_only_if_it_has_had_a_job_and_there_is_time`.
+
+## The give-back opened the breaker
+
+**Found by** an independent model, reading that fix. Two leases that went back because the backend had not started counted as two failed jobs, so the daemon took no offers for 10 s.
+Only a job that the backend was given counts now. The test is `jobs_that_a_starting_backend_was_never_given_do_not_count_against_it`.

@@ -1,5 +1,7 @@
 //! Each method of a proof system as a call, and each reply back as its result.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use coppice_proof::{
     BatchId, Cancelled, CheckError, Declaration, Digest, GuestProgram, LeafInput, Manifest,
@@ -196,6 +198,10 @@ proof_system!(Backend {
 
     fn doubt(&self) {
         self.supervisors().into_iter().for_each(Supervisor::doubt);
+    }
+
+    fn restart_within(&self, time: Duration) {
+        self.supervisors().into_iter().for_each(|supervisor| supervisor.restart_within(time));
     }
 
     fn wait_until_started(&self) {

@@ -65,6 +65,12 @@ struct State {
     needs_self_test: bool,
     /// Whether this process has answered a call that was not its supervisor's own, or taken a stranger's.
     has_served: bool,
+    /// How long this process took to start.
+    start_time: Duration,
+    /// Whether this process has been given a job that was not its self-test's.
+    has_had_a_job: bool,
+    /// Whether this process was ended by [`Supervisor::restart_within`].
+    is_replaced: bool,
     is_dismissed: bool,
 }
 
@@ -99,6 +105,16 @@ impl Supervisor {
         let mut state = self.0.state.lock();
         state.needs_self_test = true;
         state.outage.get_or_insert_with(|| "it has failed, and is being tested".into());
+    }
+
+    /// See [`coppice_proof::ProofSystem::restart_within`]. A process under test is left to that test.
+    pub(crate) fn restart_within(&self, time: Duration) {
+        let mut state = self.0.state.lock();
+        let may_help = state.outage.is_none() && state.has_had_a_job && state.start_time < time;
+        if let Some(process) = state.living().filter(|_| may_help) {
+            state.is_replaced = true;
+            process.kill("it has failed a job that has no time for a test");
+        }
     }
 
     /// Waits until the first attempt to start it has succeeded or failed.
@@ -158,6 +174,9 @@ impl Shift<'_> {
         call: call::Kind,
         cancelled: Cancelled<'_>,
     ) -> Result<reply::Kind, ProveError> {
+        if call.is_job() {
+            self.supervisor.0.state.lock().has_had_a_job = true;
+        }
         let reply = self.process.call(call, cancelled);
         match &reply {
             Err(ProveError::Unable(_) | ProveError::Failed(CheckError::Unavailable(_))) => {
@@ -195,16 +214,17 @@ impl Minder {
                 tracing::warn!(%system, "a backend is out, and will be started again: {reason}");
             }
             let process = state.process.take().inspect(|process| process.kill(&reason));
-            // If a fit process died during a job, whoever gave the job decides on a self-test.
-            let was_fit = state.outage.is_none();
-            state.needs_self_test |= !(was_fit && process.is_some_and(|it| it.died_during_a_job()));
+            // If a fit process ended over a job, whoever gave the job decides on a self-test.
+            let is_replaced = std::mem::take(&mut state.is_replaced);
+            let is_over_a_job = is_replaced || process.is_some_and(|it| it.died_during_a_job());
+            state.needs_self_test |= !(state.outage.is_none() && is_over_a_job);
             state.outage = Some(reason);
             state.condition = match state.condition {
                 Condition::Living => Condition::Restarting,
                 _ => Condition::Broken,
             };
             // A program that works until something kills it is wanted back at once.
-            let has_served = std::mem::take(&mut state.has_served);
+            let has_served = std::mem::take(&mut state.has_served) || is_replaced;
             pause = if has_served { LEAST_PAUSE } else { MOST_PAUSE.min(2 * pause) };
             self.post.changed.notify_all();
             self.post.changed.wait_while_for(&mut state, |state| !state.is_dismissed, pause);
@@ -219,11 +239,13 @@ impl Minder {
         }
         let Orders { name, pin, program, purpose, deadlines, self_test } = &self.orders;
         let is_dismissed = || self.post.state.lock().is_dismissed;
+        let began = Instant::now();
         let process = Arc::new(Process::start(program, *purpose, *deadlines, &is_dismissed)?);
         self.earlier.push(process.remains());
         process.greeting().mismatch(*name, *pin).map_or(Ok(()), Err)?;
         self.change(|state| {
             state.process = Some(process.clone());
+            (state.start_time, state.has_had_a_job) = (began.elapsed(), false);
             if !state.needs_self_test {
                 (state.outage, state.condition) = (None, Condition::Living);
             }

@@ -184,6 +184,10 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
     /// Says that it has let a job down. A remote system is then out until it has passed a test.
     fn doubt(&self) {}
 
+    /// Replaces a remote system's process with no test, if it has had a job and a start takes less
+    /// than this `time`. Calls that are open fail.
+    fn restart_within(&self, _time: std::time::Duration) {}
+
     /// Waits until a remote system's program has first started, or failed to.
     fn wait_until_started(&self) {}
 }

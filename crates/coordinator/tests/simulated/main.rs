@@ -54,6 +54,7 @@ mod repeats;
 mod rogue;
 mod round_trips;
 mod seals;
+mod second_tries;
 mod silence;
 mod slash_lists;
 mod slow_disk;

@@ -26,6 +26,7 @@ impl HonestExecutor {
         let input = checked_input(job).await?;
         let patience = LEAST_TIMEOUT.max(job.assignment().time_allowed.into());
         let execute = async || {
+            let _at_work = self.count_at_work(system.name());
             let (system, task, input) =
                 (Arc::clone(system), job.assignment().task.clone(), input.clone());
             let work = move |stop: Cancelled<'_>| {

@@ -46,12 +46,19 @@ pub(super) struct SelfTestPolicy {
     pub(super) is_due: bool,
     /// How many jobs are having a second try with no time for a test before it. A test waits for them.
     pub(super) pressed_jobs: usize,
+    /// How many jobs the backend is working on. A restart would fail them.
+    pub(super) jobs_at_work: usize,
 }
 
 impl SelfTestPolicy {
     pub(super) fn proved(&mut self, job: JobId, took: Duration) {
         self.proving_times[usize::from(job.position.is_leaf())] = took;
         self.latest_failure = None;
+    }
+
+    /// Whether the backend has failed a job, and proved none since.
+    pub(super) fn is_suspect(&self) -> bool {
+        self.latest_failure.is_some()
     }
 
     pub(super) fn time_for_a_test(&self) -> Duration {

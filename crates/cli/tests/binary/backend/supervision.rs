@@ -223,6 +223,21 @@ fn a_job_that_failed_is_not_the_test_of_its_backend() {
 }
 
 #[test]
+fn a_process_is_replaced_on_request_only_if_it_has_had_a_job_and_there_is_time() {
+    let (bench, (task, input)) = (Bench::new(""), leaf(ADA));
+    let backend = bench.patient_backend(Purpose::Prove);
+    backend.restart_within(Duration::MAX);
+    backend.prove_leaf(&task, &input, NEVER).unwrap();
+    backend.restart_within(Duration::ZERO);
+    assert_eq!((backend.outage(), bench.starts().len()), (None, 1));
+
+    // With this flaw the next process would fail any test.
+    bench.set("garbles");
+    backend.restart_within(Duration::MAX);
+    eventually("another is fit", || bench.starts().len() == 2 && backend.outage().is_none());
+}
+
+#[test]
 fn a_job_whose_proof_was_bad_is_not_the_test_of_its_backend() {
     let (bench, (mut task, _)) = (Bench::new("garbles-poison"), leaf(ADA));
     let (backend, poison) =

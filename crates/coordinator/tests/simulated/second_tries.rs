@@ -1,0 +1,204 @@
+//! A daemon whose backend lets a lease down, when that lease has no time for a start or a self-test.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_client::Signer;
+use coppice_market::{Instruction, Policy, Registration, Span};
+use coppice_proof::*;
+use coppice_protocol::Key;
+use coppice_prover::{Config, Daemon, Executor, HonestExecutor};
+use coppice_testbed::{FUNDS, eventually};
+use parking_lot::Mutex;
+use tokio::time::{Instant, advance, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::daemon::Line;
+use crate::stage::{Stage, transactions};
+
+const SECOND: Duration = Duration::from_secs(1);
+const JOB_TIME: Duration = Duration::from_secs(30);
+
+/// The stand-in as a backend, which needs [`JOB_TIME`] for a leaf and fails it as soon as it is broken.
+#[derive(Clone, Debug)]
+struct Frail(StandIn, Arc<Mutex<Health>>);
+
+#[derive(Debug, Default)]
+struct Health {
+    is_starting: bool,
+    is_broken_until_restarted: bool,
+    broken_until: Option<Instant>,
+    /// One try at a job of this rollup fails.
+    unlucky: Option<RollupName>,
+    restarts: usize,
+}
+
+impl Frail {
+    /// A paused clock stands still while a blocking thread runs, so the job moves it.
+    async fn work(self, rollup: RollupName) -> Result<(), CheckError> {
+        let (end, restarts) = (Instant::now() + JOB_TIME, self.1.lock().restarts);
+        while Instant::now() < end {
+            advance(Duration::from_millis(1)).await;
+            let mut health = self.1.lock();
+            if health.is_broken_until_restarted
+                || health.broken_until > Some(Instant::now())
+                || health.unlucky.take_if(|it| *it == rollup).is_some()
+                || health.restarts > restarts
+            {
+                return Err(CheckError::Unavailable("its device is lost".into()));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ProofSystem for Frail {
+    fn is_remote(&self) -> bool {
+        true
+    }
+    fn outage(&self) -> Option<String> {
+        self.1.lock().is_starting.then(|| "it is starting".into())
+    }
+    fn restart_within(&self, _: Duration) {
+        let mut health = self.1.lock();
+        health.is_broken_until_restarted = false;
+        health.restarts += 1;
+    }
+    fn prove_leaf(
+        &self,
+        task: &Task,
+        input: &LeafInput,
+        stop: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        let work = tokio::spawn(self.clone().work(task.statement.job.batch.rollup));
+        futures::executor::block_on(work).or(Err(ProveError::Cancelled))??;
+        self.0.prove_leaf(task, input, stop)
+    }
+    fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
+        self.0.check(task, proof)
+    }
+    fn name(&self) -> SystemName {
+        self.0.name()
+    }
+    fn identity(&self) -> Digest {
+        self.0.identity()
+    }
+    fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
+        self.0.validate(profile)
+    }
+    fn merge(&self, _: &Task, _: &[Proof; 2], _: Cancelled<'_>) -> Result<Bytes, ProveError> {
+        unreachable!("each batch has one leaf")
+    }
+    fn describe(
+        &self,
+        _: &Profile,
+        _: Tree,
+        _: State,
+        _: &Transactions,
+    ) -> Result<Manifest, CheckError> {
+        unreachable!("a prover sees no batch")
+    }
+    fn check_final(
+        &self,
+        _: &Profile,
+        _: Tree,
+        _: BatchId,
+        _: State,
+        _: &Transactions,
+        _: &[u8],
+    ) -> Result<State, CheckError> {
+        unreachable!("a prover sees no batch")
+    }
+}
+
+async fn submit(stage: &Stage, name: &str) {
+    let (key, name) = (Key::from_seed(name.as_bytes()), name.parse().unwrap());
+    let registration = Registration {
+        name,
+        profile: StandInSettings::new(Work(10_000), Work(500)).profile(Depth::new(0).unwrap()),
+        start: State(Digest::ZERO),
+        window: Span::seconds(3_600),
+        backlog_limit: 1,
+        thrifty: false,
+    };
+    stage.open_account(&key, Instruction::Register(registration)).await;
+    let batch = BatchId::new(name, Sequence(0));
+    stage.submit_as(batch, &key, transactions().bytes().clone()).await.unwrap();
+}
+
+fn start_daemon(stage: &Stage, key: &Key, health: Health) -> (Frail, Arc<HonestExecutor>) {
+    let backend = Frail(StandIn::new(stage.nodes[0].genesis().stand_in), Arc::new(health.into()));
+    let executor = Arc::new(HonestExecutor::new(Systems::default().with(backend.clone())));
+    let signer = Signer::new(Line::to(stage, Duration::ZERO).client(), key.clone());
+    let daemon = Daemon::new(signer, executor.clone(), Config { slots: 2, stake_target: None });
+    tokio::spawn(daemon.run(CancellationToken::new()));
+    (backend, executor)
+}
+
+/// The `fault` comes at four fifths of the jobs of these `rollups`. Gives the number of restarts.
+async fn wins_despite(rollups: &[&str], fault: impl FnOnce(&mut Health)) -> usize {
+    let stage = Stage::new(3, 0, |rules| rules.policy = Policy::Race).await;
+    let key = Key::from_seed(b"prover");
+    stage.open_account(&key, Instruction::Stake(FUNDS)).await;
+    let (backend, _) = start_daemon(&stage, &key, Health::default());
+    let until_won = async |jobs: usize| {
+        for _ in 0..300 {
+            sleep(SECOND).await;
+            let prover = stage.nodes[0].reads.prover(key.address()).await.unwrap();
+            assert_eq!((prover.expired_bonds, prover.waiting_bonds), (vec![], vec![]));
+            if prover.tally.won as usize == jobs {
+                return;
+            }
+        }
+        panic!("it has not won {jobs} jobs");
+    };
+    // The daemon learns how long a self-test would take.
+    submit(&stage, "first").await;
+    until_won(1).await;
+
+    for rollup in rollups {
+        submit(&stage, rollup).await;
+    }
+    sleep(JOB_TIME * 4 / 5).await;
+    fault(&mut backend.1.lock());
+    until_won(1 + rollups.len()).await;
+    backend.1.lock().restarts
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_stays_broken_is_replaced_before_the_second_tries() {
+    for rollups in [&["heron"][..], &["heron", "egret"]] {
+        assert_eq!(wins_despite(rollups, |it| it.is_broken_until_restarted = true).await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_passing_fault_does_not_use_up_the_second_try() {
+    for length in [SECOND, 6 * SECOND] {
+        wins_despite(&["heron"], |it| it.broken_until = Some(Instant::now() + length)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_job_s_failure_does_not_restart_the_process_under_another() {
+    assert_eq!(wins_despite(&["heron", "egret"], |it| it.unlucky = "heron".parse().ok()).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn jobs_that_a_starting_backend_was_never_given_do_not_count_against_it() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let key = stage.hire("prover", 2).await;
+    submit(&stage, "heron").await;
+    submit(&stage, "egret").await;
+    assert_eq!(stage.lease_offers(&key).await.len(), 2);
+    let (backend, executor) =
+        start_daemon(&stage, &key, Health { is_starting: true, ..Health::default() });
+    eventually("both jobs to be given back", async || {
+        let prover = stage.nodes[0].reads.prover(key.address()).await.unwrap();
+        prover.assignments.iter().all(|it| it.expires_at.is_none()).then_some(())
+    })
+    .await;
+    backend.1.lock().is_starting = false;
+    assert_eq!(executor.systems(), [backend.name()]);
+}
