@@ -36,5 +36,23 @@ between them, bar that kind for 2 minutes.
 **What remains.** A liar can refuse its sample unread, and so take a share of the line, as before. A machine whose line carries only some of its slots'
 proofs in time is not barred, since each win clears its strikes. `max_at_risk` bounds that.
 
-**Open, with no test.** An independent model, with workers and a queue of 0.7 to 2 s on a line of 1.5 Mbit/s, still lost 2 or 3 bonds of 4. The copies left after 17 to 22 s, where the proofs needed 29.
-By reading, the queue's delay is taken off the sample, and a worker never answers the empty question with a receipt.
+## The wait was too short behind one queue
+
+**Found by** an independent model, testing that fix with workers and a queue of 0.7 to 2 s on a line of 1.5 Mbit/s. It lost 2 or 3 bonds of 4. The copies left after 17 to 22 s, where the proofs needed 29.
+
+**Cause.** The wait assumed that a sample has half of the line, as it does on the tests' line, which serves connections in turn. In one queue a burst has all of it.
+And at least 250 ms were taken off each sample for distance, which is 8 s off the wait. The first guess was the workers, which never answered the empty question with a receipt. That was a fault too, but the copies left before any receipt was due.
+
+**Fix.** A sample follows a single byte, and only the difference of their times counts, so distance and queue drop out. The copy waits for all the time that this suggests, from the end of the samples, and longer if more proofs set out.
+A worker passes the empty question on to its coordinator.
+
+**Tried first.** To begin both calls at once. HTTP/2 then put 16 kB of the sample before the end of the single byte's call, which halved the estimate.
+
+| four proofs of 1.3 MB, queues of 0.7 and 2 s, one run each | before | after |
+|---|---|---|
+| BBR | 2 won in the lease's 42 s | 4 won in 34 s |
+| CUBIC | 4 won in 34 s | 4 won in 34 s |
+
+**Cost.** On a thin line, a coordinator that swallows a proof delays the next copy by 1 to 2 times the line's time for it, and by more if a deep queue slows the sample.
+
+**Tests.** `proofs_do_not_share_a_deep_queue_with_their_own_copies`, `a_worker_says_whether_a_proof_has_come_by_another_way`, and the guard `thin_uplink`.

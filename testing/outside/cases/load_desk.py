@@ -16,11 +16,11 @@ class LoadDesk(Desk):
     def flaw_checkers(self, flaw):
         self.put("flaw", flaw)
 
-    async def open(self, machines=0, slots=0, accounts=None):
+    async def open(self, machines=0, slots=0, accounts=None, **rules):
         """Starts the network and the daemons. Unless `accounts` are fewer, each has its own."""
         self.operator, accounts = self.client("operator", 10**15), accounts or machines
         self.wallets(*(f"farm{i}" for i in range(accounts)))
-        await self.up(max_padding_bytes=4 << 20)
+        await self.up(max_padding_bytes=4 << 20, **rules)
         for i in range(machines):
             self.daemon(f"m{i}", "--machine", f"m{i}", "--slots", slots, "--stand-in", "--backend", self.sound, account=f"farm{i % accounts}")
         await self.see(90, lambda: all("announced" in self.text(f"m{i}") for i in range(machines)), "the daemons")

@@ -2,7 +2,8 @@
 //!
 //! A thin line and a coordinator that reads slowly look alike, until bytes are sent to another. So a
 //! copy is preceded by a *sample*: a small part of the proof, which is refused. Its time says how long
-//! the line needs for all the proofs on their way, and the copy waits about so long.
+//! the line needs for all the proofs on their way, and the copy waits so long. That errs on the long side,
+//! since a sample has at most the whole line.
 //!
 //! A sample holds back only the copies for the coordinator that was sent it, so a slow one cannot keep
 //! a proof from a sound one. And each coordinator is waited for only once.
@@ -14,9 +15,10 @@ use std::time::Duration;
 
 use coppice_market::Receipt;
 use coppice_protocol::{ApiError, ErrorCode, MAX_ERRAND_PROOF_BYTES, ProofUpload, Wire};
+use futures::future::join;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Haste, Index, Progress, Stub, Transport, decode, waits};
 use crate::Error;
@@ -25,11 +27,10 @@ use crate::Error;
 const MOST_RESENT_BYTES: usize = 64 << 10;
 /// A sample is one part in so many of the bytes on their way. Two for each of two coordinators add an eighth.
 const SAMPLE_PARTS: usize = 32;
-/// A sample has half of a full line, and the proofs have all of it afterwards. So they need half of
-/// the time that it suggests, and are given half as much again.
-const WAIT_SHARE: f64 = 0.75;
-/// So much of a sample's time is put down to distance, at the least.
+/// A sample that takes no longer than this shows only distance, and no thin line.
 const ROUND_TRIP: Duration = Duration::from_millis(250);
+/// Time for a short call to be written out. HTTP/2 would mix the frames of two calls that begin together.
+const HEAD_START: Duration = Duration::from_millis(10);
 
 /// What a client's deliveries share.
 #[derive(Default)]
@@ -113,26 +114,29 @@ impl<'a> Delivery<'a> {
         stub: &Stub,
         progress: Progress,
     ) -> Result<Option<Receipt>, ApiError> {
-        let asked_at = Instant::now();
         if let Some(receipt) = self.ask(stub).await? {
             return Ok(Some(receipt));
         }
         let wait_for_the_line = async {
-            let pace = self.pace(index, stub, asked_at.elapsed()).await;
-            let load_bytes = self.load_bytes();
-            let time = Duration::from_secs_f64(pace.seconds_per_byte * load_bytes as f64);
-            let wait = time.mul_f64(WAIT_SHARE).min(waits::longest_upload(load_bytes));
-            tracing::debug!(index, load_bytes, ?wait, "a copy of a proof gives way");
-            // After the wait, an attempt has to share the line.
-            progress.allow_overtime(2 * wait);
-            let due = || self.departures.lock().1 + wait;
-            while Instant::now() < due() {
-                sleep_until(due()).await;
+            let (pace, mut load_bytes) = (self.pace(index, stub).await, 0);
+            loop {
+                // Proofs that have set out since share the line too.
+                load_bytes = self.load_bytes().max(load_bytes);
+                let time = Duration::from_secs_f64(pace.seconds_per_byte * load_bytes as f64);
+                let wait = time.min(waits::longest_upload(load_bytes));
+                // The samples may have had the whole line, so their time does not count.
+                let due = self.departures.lock().1.max(pace.found_at) + wait;
+                if due <= Instant::now() {
+                    return Ok(None);
+                }
+                tracing::debug!(index, load_bytes, ?wait, "a copy of a proof gives way");
+                // After the wait, an attempt has to share the line.
+                progress.allow_overtime(2 * wait);
+                sleep_until(due).await;
                 if let Some(receipt) = self.ask(stub).await? {
                     return Ok(Some(receipt));
                 }
             }
-            Ok(None)
         };
         tokio::select! {
             biased;
@@ -142,29 +146,33 @@ impl<'a> Delivery<'a> {
     }
 
     /// The pace to the coordinator at `index`, as found since this delivery began.
-    async fn pace(&self, index: Index, stub: &Stub, question: Duration) -> Pace {
+    async fn pace(&self, index: Index, stub: &Stub) -> Pace {
         let known = self.uplink.paces.lock().entry(index).or_default().clone();
         let mut known = known.lock().await;
         if let Some(pace) = known.filter(|it| it.found_at > self.began_at) {
             return pace;
         }
         let bytes = (self.load_bytes() / SAMPLE_PARTS).min(self.upload.proof.len() - 1);
-        let took = self.time_on_the_line(stub, bytes, question).await.unwrap_or_default();
+        let took = self.time_on_the_line(stub, bytes).await.unwrap_or_default();
         let seconds_per_byte = took.as_secs_f64() / bytes as f64;
         *known.insert(Pace { found_at: Instant::now(), seconds_per_byte })
     }
 
-    /// How much longer so many `bytes` take than a `question`, if they do. The quicker of two counts,
-    /// so that neither one stall nor TCP's slow start passes for a thin line.
-    async fn time_on_the_line(
-        &self,
-        stub: &Stub,
-        bytes: usize,
-        question: Duration,
-    ) -> Option<Duration> {
-        let sample = self.time(stub, bytes).await.filter(|took| *took > ROUND_TRIP)?;
-        let question = question.min(self.time(stub, 0).await?);
-        sample.min(self.time(stub, bytes).await?).checked_sub(question.max(ROUND_TRIP))
+    /// How long a thin line needs for so many `bytes`. The quicker of two samples counts, so that
+    /// neither one stall nor TCP's slow start passes for a thin line.
+    async fn time_on_the_line(&self, stub: &Stub, bytes: usize) -> Option<Duration> {
+        Some(self.sample(stub, bytes).await?.min(self.sample(stub, bytes).await?))
+    }
+
+    /// How long so many `bytes` come after a single one that left just before them, as in a packet
+    /// pair (Keshav, 1991). Both have the same distance to go, and wait in the same queue.
+    async fn sample(&self, stub: &Stub, bytes: usize) -> Option<Duration> {
+        let behind = async {
+            sleep(HEAD_START).await;
+            self.time(stub, bytes).await
+        };
+        let (single, all) = join(self.time(stub, 1), behind).await;
+        all.filter(|took| *took > ROUND_TRIP)?.checked_sub(single?)
     }
 
     /// How long it takes until the proof's first `bytes` are refused as too few, if they are.

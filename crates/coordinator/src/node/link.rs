@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use coppice_admission::Role;
 use coppice_market::{Blob, FarmSize, Receipt};
 use coppice_proof::{Address, JobId, MachineName};
 use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::log::Request;
-use coppice_protocol::{ApiError, Hello, SignedRequest};
+use coppice_protocol::{ApiError, Hello, ProofUpload, SignedRequest};
 use coppice_worker::{Answer, Coordinator, LocatedInputs, LocatedPush, Screening, link};
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -102,7 +103,13 @@ impl Coordinator for Linked {
         blob: Blob,
     ) -> Result<Answer<Receipt>, ApiError> {
         let deliver = async {
-            match Request::open(&request, &self.node.core.opener)?.blob() {
+            let opened = Request::open(&request, &self.node.core.opener)?;
+            match opened.blob() {
+                // A delivery with no bytes asks whether they have come by another way.
+                _ if blob.size == 0 && matches!(opened, Request::Deliver(_)) => {
+                    let question = ProofUpload { request, proof: Bytes::new() };
+                    Box::pin(self.node.writes.deliver_opened(opened, question)).await
+                }
                 Some(named) if named != blob => Err(ApiError::digest_mismatch(named)),
                 _ => self.node.writes.deliver_at(request, self.attachment.handle()).await,
             }

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::Revocations;
-use coppice_market::{Blob, Delivery, Instruction, LeaseId};
-use coppice_proof::{Digest, JobId, Plan, Position, Transactions};
+use coppice_market::{Blob, Delivery, Instruction, LeaseId, Span};
+use coppice_proof::{Digest, JobId, Plan, Position, ProofSystem, StandIn, Transactions};
 use coppice_protocol::proto::worker_client::WorkerClient;
 use coppice_protocol::tls::Certificate;
-use coppice_protocol::{ApiError, Hello, JobInputs, Key, ProofUpload, Wire, era_header};
+use coppice_protocol::{
+    ApiError, GenesisFile, Hello, JobInputs, Key, ProofUpload, Wire, era_header,
+};
 use coppice_testbed::{Cluster, eventually};
 use coppice_worker::link::Peers;
 use coppice_worker::server::{Dialler, WorkerError};
@@ -310,4 +312,36 @@ async fn a_worker_serves_only_stake_and_passes_on_what_its_coordinator_would_say
     let junk = ProofUpload { request, proof: "other".into() };
     let refusal = port.deliver(Request::new(junk.to_wire())).await.unwrap_err();
     assert_eq!(ApiError::from(refusal), ApiError::digest_mismatch(named));
+}
+
+/// A prover asks that before it sends a copy, which would take the line from its other proofs.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_says_whether_a_proof_has_come_by_another_way() {
+    let rules = |genesis: &mut GenesisFile| {
+        genesis.rules.offer_lifetime = Span::seconds(3_600);
+        genesis.rules.lease_allowance = Span::seconds(3_600);
+    };
+    let mut cluster = Cluster::builder(1).genesis(rules).start().await;
+    let worker = cluster.add_worker(0).await;
+    until_probe_says(&mut cluster, worker, "200 OK").await;
+    let (mut world, prover) = (World::new(&cluster, 1).await, cluster.signer().await);
+    let system = StandIn::new(cluster.genesis().stand_in);
+    prover.order(Instruction::Stake(cluster.genesis().rules.minimum_stake)).await.unwrap();
+    prover.announce(1, vec![system.name()]).await.unwrap();
+    world.operator.submit(&Transactions::new(["one", "two"]).unwrap()).await.unwrap();
+    let offer = async || prover.client().prover(prover.account()).await.ok()??.assignments.pop();
+    let offer = eventually("an offer", offer).await;
+    let proof = system.solve(&offer.task, &|| false).unwrap();
+    prover.claim(offer.lease).await.unwrap();
+    let delivery = Delivery { lease: offer.lease, terms: None, proof: Blob::of(&proof) };
+    let request = prover.sign(delivery).await.unwrap();
+    let receipt = prover.client().deliver(&request, proof).await.unwrap();
+
+    let url = format!("http://{}", cluster.worker_config(worker).listen);
+    let mut port = WorkerClient::connect(url).await.unwrap();
+    let hello = prover.sign(Hello::default()).await.unwrap();
+    let _attendance = port.attend(Request::new(hello.to_wire())).await.unwrap();
+    let question = ProofUpload { request, proof: Bytes::new() };
+    let answer = port.deliver(Request::new(question.to_wire())).await.unwrap();
+    assert_eq!(Wire::from_wire(answer.into_inner()), Ok(receipt));
 }

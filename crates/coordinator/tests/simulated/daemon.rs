@@ -15,7 +15,7 @@ use coppice_proof::{
 use coppice_protocol::{Key, LedgerQuery, Notice, SignedRequest, Welcome};
 use coppice_prover::{Caution, Config, Daemon, Executor, GaveUp, HonestExecutor, Job};
 use coppice_testbed::{FUNDS, Lie, Road, eventually};
-use futures::{StreamExt, channel::mpsc};
+use futures::{FutureExt, StreamExt, channel::mpsc};
 use hyper_util::rt::TokioIo;
 use tokio::io::{DuplexStream, duplex, split};
 use tokio::sync::Mutex;
@@ -25,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Endpoint;
 use tower::service_fn;
 
-use crate::slow_lines::{PACKET_BYTES, carry};
+use crate::slow_lines::{PACKET_BYTES, Queue, carry};
 use crate::stage::{Stage, first_batch, member, transactions};
 
 const NODES: usize = 3;
@@ -63,6 +63,8 @@ pub(crate) struct Line {
     upward_byte_time: Arc<Mutex<Duration>>,
     /// Set if node 0 reads so slowly, while the line has room.
     slow_reader: Option<Arc<Mutex<Duration>>>,
+    /// Set if the calls of all connections wait in one queue.
+    upward_queue: Option<Arc<Queue>>,
 }
 
 impl Line {
@@ -72,6 +74,7 @@ impl Line {
             byte_time: Arc::new(Mutex::new(byte_time)),
             upward_byte_time: Arc::default(),
             slow_reader: None,
+            upward_queue: None,
         }
     }
 
@@ -81,6 +84,10 @@ impl Line {
 
     pub(crate) fn with_a_slow_way_up(self, byte_time: Duration) -> Line {
         Line { upward_byte_time: Arc::new(Mutex::new(byte_time)), ..self }
+    }
+
+    pub(crate) fn with_a_queue_on_the_way_up(self, queue: Queue) -> Line {
+        Line { upward_queue: Some(Arc::new(queue)), ..self }
     }
 
     /// These `nodes` refuse every connection.
@@ -129,7 +136,11 @@ impl Dial for Line {
         let (near, far) = duplex(PACKET_BYTES);
         let (calls, to_client) = split(far);
         let slow_reader = self.slow_reader.as_ref().filter(|_| node == 0);
-        let up = carry(calls, to_node, slow_reader.unwrap_or(&self.upward_byte_time).clone());
+        let byte_time = slow_reader.unwrap_or(&self.upward_byte_time).clone();
+        let up = match self.upward_queue.clone() {
+            Some(queue) => queue.carry(calls, to_node).boxed(),
+            None => carry(calls, to_node, byte_time).boxed(),
+        };
         let down = carry(answers, to_client, self.byte_time.clone());
         tokio::spawn(async move {
             tokio::select! {

@@ -10,8 +10,8 @@ use coppice_protocol::{JobInputs, Key};
 use coppice_prover::{Caution, Config, Daemon, HonestExecutor};
 use coppice_testbed::{FUNDS, eventually};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::daemon::{Line, stage_with_a_stake, start, submit_to};
@@ -33,6 +33,38 @@ pub(crate) async fn carry(
         sleep(*byte_time * length as u32).await;
         drop(byte_time);
         _ = to.write_all(&packet[..length]).await;
+    }
+}
+
+/// A line of [`BYTE_TIME`] that serves packets as they come, so that a burst has all of it.
+pub(crate) struct Queue {
+    /// How many packets one connection may have waiting.
+    window: usize,
+    empty_at: parking_lot::Mutex<Instant>,
+}
+
+impl Queue {
+    pub(crate) async fn carry(
+        self: Arc<Self>,
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+    ) {
+        let (sender, mut waiting) = mpsc::channel(self.window);
+        let take_in = async move {
+            let mut packet = [0; PACKET_BYTES];
+            while let Ok(length @ 1..) = from.read(&mut packet).await {
+                let due = Instant::now().max(*self.empty_at.lock()) + BYTE_TIME * length as u32;
+                *self.empty_at.lock() = due;
+                _ = sender.send((due, packet[..length].to_vec())).await;
+            }
+        };
+        let pass_on = async {
+            while let Some((due, packet)) = waiting.recv().await {
+                sleep_until(due).await;
+                _ = to.write_all(&packet).await;
+            }
+        };
+        tokio::join!(take_in, pass_on);
     }
 }
 
@@ -171,6 +203,16 @@ async fn proofs_do_not_share_a_thin_line_with_their_own_copies() {
     for (jobs, bytes) in [(1, 1_000_000), (2, 500_000)] {
         let took = time_to_win(jobs, bytes, |line| line.with_a_slow_way_up(BYTE_TIME)).await;
         assert!(took < Duration::from_secs(16), "{jobs} took {took:?}");
+    }
+}
+
+/// The line needs 10 s for them, and queues 0.15, 0.7 or 2 s of each connection.
+#[tokio::test(start_paused = true)]
+async fn proofs_do_not_share_a_deep_queue_with_their_own_copies() {
+    for window in [10, 47, 133] {
+        let queue = || Queue { window, empty_at: Instant::now().into() };
+        let took = time_to_win(2, 500_000, |line| line.with_a_queue_on_the_way_up(queue())).await;
+        assert!(took < Duration::from_secs(14), "with {window} packets it took {took:?}");
     }
 }
 
