@@ -4,5 +4,6 @@ mod cluster;
 mod conformance;
 mod false_batches;
 mod programs;
+mod restarts;
 mod supervision;
 mod terms;

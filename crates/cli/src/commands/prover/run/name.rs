@@ -7,6 +7,7 @@
 //! same names, and do not see each other's locks. So a daemon notes its name in its home. Where that
 //! is lost too, the market shows which name's leases have no heartbeat.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -62,32 +63,30 @@ impl Name {
         settings: &Settings,
     ) -> Outcome<Name> {
         let mut leases = leases_of_defaults(client, account).await?;
-        let systems = settings.system_names();
-        let is_noted = |&name: &MachineName| {
-            fs::read_to_string(note_path(home, account, name)).is_ok_and(|it| it == systems)
-        };
         let names_where = |runs: bool| {
             BTreeSet::from_iter(
                 leases.iter().filter(|it| settings.runs(it.2) == runs).map(|it| it.0),
             )
         };
-        // With no noted name free, it may be that other daemon, less a backend. It then saves what it can.
         let (mut foreign, runnable) = (names_where(false), names_where(true));
-        if !foreign.is_disjoint(&runnable)
-            && Name::first_free(account, defaults().filter(is_noted)).is_none()
-        {
+        let mut noted = noted_names(account, home, &settings.system_names());
+        noted.retain(|(name, _)| !foreign.contains(name));
+        noted.sort_by_key(|(name, systems)| Reverse((*systems, runnable.contains(name))));
+        let own = Name::first_free(account, noted.into_iter().map(|(name, _)| name));
+        // With no noted name free, it may be that other daemon, less a backend. It then saves what it can.
+        if own.is_none() {
             foreign = &foreign - &runnable;
         }
         leases.retain(|it| !foreign.contains(&it.0));
         let defaults = || defaults().filter(|name| !foreign.contains(name));
         let busy = || defaults().filter(|&name| leases.iter().any(|it| it.0 == name));
-        let name = if let Some(own) = Name::first_free(account, busy().filter(is_noted)) {
-            Some(own)
+        let name = if own.as_ref().is_some_and(|own| runnable.contains(&own.machine)) {
+            own
         } else if let Some(guess) = Name::first_free(account, busy()) {
             let others = Vec::from_iter(leases.iter().copied().filter(|it| it.0 != guess.machine));
             Name::orphan(client, account, &others).await.or(Some(guess))
         } else {
-            Name::first_free(account, defaults().filter(is_noted).chain(defaults()))
+            own.or_else(|| Name::first_free(account, defaults()))
         };
         Name::note(name, account, home, settings)
     }
@@ -187,6 +186,17 @@ impl Drop for Name {
 
 fn note_path(home: &Path, account: Address, machine: MachineName) -> PathBuf {
     home.join(NOTES).join(format!("{account}-{machine}"))
+}
+
+/// The names whose notes list only some of these `systems`, each with how many. The daemon may have been
+/// given another backend since, so the name with the most is likeliest to be its own.
+fn noted_names(account: Address, home: &Path, systems: &str) -> Vec<(MachineName, usize)> {
+    let read = |name| {
+        let note = fs::read_to_string(note_path(home, account, name)).ok()?;
+        let runs_all = note.lines().all(|noted| systems.lines().any(|it| it == noted));
+        runs_all.then(|| (name, note.lines().count()))
+    };
+    defaults().filter_map(read).collect()
 }
 
 /// The account's offers and leases under this host's names.
