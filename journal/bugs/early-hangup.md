@@ -6,6 +6,6 @@
 
 **Cause.** The handlers were set after the key had been unlocked.
 
-**Fix.** SIGHUP is ignored from the start. The stop signals still have their default meaning until then, so that they end a prompt for the password. A container's first process therefore still loses an early SIGTERM.
+**Fix.** SIGHUP is ignored from the start. The stop signals still have their default meaning until then, so that they end a prompt for the password. [A container's first process](first-process.md) needed more.
 
 **Test.** Only the finder's script, since it depends on timing.

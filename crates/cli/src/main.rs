@@ -8,6 +8,8 @@ mod account;
 mod commands;
 mod failure;
 mod files;
+#[cfg(target_os = "linux")]
+mod first_process;
 mod logging;
 mod metrics;
 mod options;
@@ -57,6 +59,10 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    #[cfg(target_os = "linux")]
+    if let Some(status) = first_process::delegate() {
+        return status;
+    }
     coppice_telemetry::set_version(VERSION);
     let Cli { command, output } = match Cli::try_parse() {
         Ok(cli) => cli,

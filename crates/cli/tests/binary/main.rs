@@ -10,6 +10,8 @@ mod coordinator;
 mod dev;
 mod docker;
 mod farm;
+#[cfg(target_os = "linux")]
+mod first_process;
 mod guides;
 mod hosts;
 mod monitoring;
