@@ -12,6 +12,9 @@
 **Rejected.** To tell the worker over its link, before the move: one that was down then, or whose coordinator's machine had died, would never hear.
 To summon in every outage: a worker could then leave the private route that its operator chose.
 
-**Left.** A worker of 0.2.0 takes no summons, and a new machine without `anchor.workers` knows nobody to call. Those workers need their setting changed.
+**Off the roll.** Nobody called a worker that had drained before the move, or any worker if the new machine lacked `anchor.workers`.
+So a worker with no link asks the founders for the membership every 5 s, and also dials the places that it shows (`server/search.rs`).
 
-**Test.** `workers_follow_their_coordinator_whether_they_ran_during_its_move_or_not`, and the guard `moved_coordinator_strands_worker`.
+**Left.** A worker of 0.2.0 does neither. One that is off the roll has nobody to ask if no founder is left at its first URL, as after a sole coordinator's move. Those workers need their setting changed.
+
+**Test.** `workers_follow_their_coordinator_whether_they_ran_during_its_move_or_not`, `a_worker_that_is_not_on_the_roll_learns_of_the_move_from_the_other_members`, and the guard `moved_coordinator_strands_worker`.

@@ -3,10 +3,9 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use coppice_market::{Membership, Proposal};
-use coppice_proof::Address;
 use coppice_protocol::tls::Certificate;
 use coppice_worker::Source;
+use coppice_worker::link::places_since_a_move;
 use coppice_worker::server::Dialler;
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -30,15 +29,4 @@ pub(super) async fn summon_absent_workers(node: &Node, certificate: Certificate)
         };
         join_all(node.workers().absent().into_iter().map(&summon)).await;
     }
-}
-
-/// A member that has never moved has none, so its workers keep to the route that their operator chose.
-fn places_since_a_move(chain: &Membership, own: Address) -> Option<Vec<String>> {
-    let place =
-        |era: &Proposal| Some(era.members.iter().find(|it| it.address == own)?.peer.clone());
-    let mut places =
-        Vec::from_iter([chain.latest(), chain.present()].into_iter().filter_map(place));
-    places.dedup();
-    let mut ever = chain.agreements().filter_map(|agreed| place(&agreed.proposal));
-    ever.any(|earlier| Some(&earlier) != places.first()).then_some(places)
 }

@@ -85,6 +85,21 @@ async fn workers_follow_their_coordinator_whether_they_ran_during_its_move_or_no
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_worker_that_is_not_on_the_roll_learns_of_the_move_from_the_other_members() {
+    let mut cluster = Cluster::start(3).await;
+    let [running, down] = [cluster.add_worker(0).await, cluster.add_worker(0).await];
+    cluster.kill_worker(down);
+    cluster.stop(0);
+    _ = fs::remove_file(cluster.config(0).data_dir.with_added_extension("anchor.workers"));
+    cluster.give_new_port(0);
+    agree_to_cards(&mut cluster, 3, &[1, 2]).await;
+    cluster.restart(0);
+    cluster.restart_worker(down);
+    cluster.listed(running).await;
+    cluster.listed(down).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_of_two_members_may_move_before_the_consent_and_the_other_after_it() {
     let mut cluster = Cluster::start(2).await;
     cluster.stop(0);

@@ -25,6 +25,7 @@ use nix::sys::statvfs::statvfs;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::neighbours::Neighbours;
+use super::quota::{Quota, allocate};
 use super::{Capacity, SPARE_PAYLOAD_BYTES};
 
 /// Its payload, with room for headers and checksums.
@@ -57,6 +58,7 @@ pub struct Ballast {
     stock: OnceLock<Mutex<Stock>>,
     /// Whether the disk has been seen so full that a write may have failed for that.
     was_short: Mutex<bool>,
+    pub(crate) quota: Quota,
     /// Stands in for other programs: no more than this is ever free.
     #[cfg(any(test, feature = "test-util"))]
     pub most_unused: AtomicU64,
@@ -120,6 +122,7 @@ impl Ballast {
             writing,
             stock,
             was_short,
+            quota: Quota::default(),
             #[cfg(any(test, feature = "test-util"))]
             most_unused: AtomicU64::new(u64::MAX),
         }
@@ -158,7 +161,8 @@ impl Ballast {
         let lent: u64 = lent.iter().flat_map(fs::metadata).map(|it| allocated_ahead(&it)).sum();
         let others = self.neighbours().filter(|_| self.is_wanted).map(Neighbours::count);
         let share = others.map(|others| sure_share(others + 1, ballast, unused));
-        Ok(Capacity { size, free: unused + ballast + lent, ballast, share })
+        let free = if self.quota.is_used_up(&self.directory) { 0 } else { unused + ballast + lent };
+        Ok(Capacity { size, free, ballast, share })
     }
 
     fn neighbours(&self) -> Option<&Neighbours> {
@@ -178,7 +182,7 @@ impl Ballast {
 
     /// Only one thread may call it at a time.
     pub fn resize(&self, bytes: u64) -> io::Result<()> {
-        self.resize_with(bytes, allocate)
+        self.resize_with(bytes, |file| allocate(file, SPARE_BYTES))
     }
 
     fn resize_with(&self, bytes: u64, allocate: fn(&File) -> io::Result<()>) -> io::Result<()> {
@@ -299,17 +303,6 @@ fn is_spare(file: fs::Metadata) -> bool {
 fn make_spare(file: &File, allocate: fn(&File) -> io::Result<()>) -> io::Result<()> {
     allocate(file)?;
     if is_spare(file.metadata()?) { Ok(()) } else { Err(ErrorKind::Unsupported.into()) }
-}
-
-#[cfg(target_os = "linux")]
-fn allocate(file: &File) -> io::Result<()> {
-    use nix::fcntl::{FallocateFlags, fallocate};
-    Ok(fallocate(file, FallocateFlags::FALLOC_FL_KEEP_SIZE, 0, SPARE_BYTES.cast_signed())?)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn allocate(_: &File) -> io::Result<()> {
-    Err(ErrorKind::Unsupported.into())
 }
 
 #[cfg(all(test, target_os = "linux"))]

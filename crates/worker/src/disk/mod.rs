@@ -7,6 +7,7 @@ mod ballast;
 mod files;
 mod neighbours;
 mod owner;
+mod quota;
 mod restarts;
 
 use std::{io, ops::Range};

@@ -34,9 +34,13 @@ pub trait RunError: Display + Sized {
     fn at_a_stop_between_runs() -> Result<(), Self>;
 
     /// It goes by the text, since that is all that Raft and the table pass on.
+    fn says(&self, cause: Errno) -> bool {
+        self.to_string().contains(&io::Error::from(cause).to_string())
+    }
+
+    /// Whether it names a lack of space, or a quota.
     fn says_disk_is_full(&self) -> bool {
-        let says = |cause| self.to_string().contains(&io::Error::from(cause).to_string());
-        says(Errno::ENOSPC) || says(Errno::EDQUOT)
+        self.says(Errno::ENOSPC) || self.says(Errno::EDQUOT)
     }
 }
 

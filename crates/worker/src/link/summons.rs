@@ -6,6 +6,8 @@
 use std::path::PathBuf;
 use std::{fs, io};
 
+use coppice_market::{Membership, Proposal};
+use coppice_proof::Address;
 use coppice_protocol::durable;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -22,7 +24,7 @@ pub struct Home {
 }
 
 struct Places {
-    /// The first is from the worker's settings, and the others are from the latest summons.
+    /// The first is from the worker's settings, and the others are from the latest summons, or hints since.
     all: Vec<String>,
     /// Counts the attempts, so that the places take turns.
     turn: usize,
@@ -42,6 +44,13 @@ impl Home {
         let place = all[*turn % all.len()].clone();
         *turn += 1;
         place
+    }
+
+    /// Also tries these `places`, which another member has named. It may be behind, so no place is given up.
+    pub(crate) fn take_hint(&self, mut places: Vec<String>) {
+        let all = &mut self.places.lock().all;
+        places.retain(|place| !all.contains(place));
+        all.extend(places);
     }
 
     /// Takes in a summons. The other end of `stream` must have proved to be this worker's coordinator.
@@ -66,4 +75,17 @@ pub async fn summon<Stream: AsyncRead + AsyncWrite + Unpin>(
         hear::<()>(&mut stream).await.map(drop)
     };
     timeout(COORDINATOR_TIMEOUT, tell).await?
+}
+
+/// Where the member with the address `own` may have its peer port.
+///
+/// A member that has never moved has none, so its workers keep to the route that their operator chose.
+pub fn places_since_a_move(chain: &Membership, own: Address) -> Option<Vec<String>> {
+    let place =
+        |era: &Proposal| Some(era.members.iter().find(|it| it.address == own)?.peer.clone());
+    let mut places =
+        Vec::from_iter([chain.latest(), chain.present()].into_iter().filter_map(place));
+    places.dedup();
+    let mut ever = chain.agreements().filter_map(|agreed| place(&agreed.proposal));
+    ever.any(|earlier| Some(&earlier) != places.first()).then_some(places)
 }

@@ -6,6 +6,7 @@
 mod config;
 mod dial;
 mod error;
+mod search;
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -17,6 +18,8 @@ use coppice_backend::checking_threads;
 use coppice_proof::{Address, MachineName};
 use coppice_protocol::GenesisFile;
 use coppice_protocol::tls::{self, Certificate, Verifier};
+use futures::TryFutureExt;
+use nix::errno::Errno;
 use rustls::sign::SingleCertAndKey;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -28,7 +31,9 @@ pub use self::config::Config;
 use self::dial::SUMMONS_NAME;
 pub use self::dial::{Dialler, LINK_NAME, PEER_NAME, peer_name, seat};
 pub use self::error::WorkerError;
-use crate::disk::{Ballast, DiskFailure, SegmentFiles, claim_directory, outlast_full_disks};
+use crate::disk::{
+    Ballast, DiskFailure, RunError, SegmentFiles, claim_directory, outlast_full_disks,
+};
 use crate::link::{Home, PeerName, Peers};
 use crate::{Backends, Checkers, LocalWorker, Parts, Port, Process, Source, ThreadPool};
 
@@ -40,7 +45,14 @@ const MAX_THREADS: usize = 4;
 /// Runs a worker until it fails, or until `shutdown` has completed and the worker has drained.
 pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(), WorkerError> {
     let ballast = Arc::new(Ballast::of(&config.data_dir, config.ballast));
-    outlast_full_disks(&ballast, shutdown, |_, stop| run_once(&config, ballast.clone(), stop)).await
+    let run = |_, stop| {
+        run_once(&config, ballast.clone(), stop).inspect_err(|error| {
+            if error.says(Errno::EDQUOT) {
+                ballast.quota.note_refusal();
+            }
+        })
+    };
+    outlast_full_disks(&ballast, shutdown, run).await
 }
 
 async fn run_once(
@@ -108,6 +120,7 @@ async fn run_once(
         left = leave => left,
         failure = upkeep => Err(failure.into()),
         never = process.link(dial_home) => match never {},
+        never = search::look_for_a_move(&process, coordinator, &home) => match never {},
         never = trim_when_quiet(&runtimes) => match never {},
     }
 }
