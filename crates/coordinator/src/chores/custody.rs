@@ -8,20 +8,35 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{Custody, Market, Verdict};
-use coppice_proof::BatchId;
+use coppice_proof::{BatchId, RollupName};
 use coppice_protocol::log::Record;
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::sleep;
 
 use crate::log::{Identity, Log};
 use crate::replica::Replica;
 use crate::storage::Storage;
+use crate::storage::key_locks::KeyLocks;
 
 /// How many final proofs are assembled at once, each of them in memory.
 const AT_ONCE: usize = 16;
 /// The pause after a try that left the batch owed.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// The turns to assemble a final proof, which go round the rollups. At most one batch of each rollup is
+/// in the queue, so a backlog holds up no other rollup.
+struct Turns {
+    places_in_queue: KeyLocks<RollupName>,
+    permits: Semaphore,
+}
+
+impl Turns {
+    async fn take(&self, rollup: RollupName) -> SemaphorePermit<'_> {
+        let _place = self.places_in_queue.lock(rollup).await;
+        self.permits.acquire().await.expect("it is never closed")
+    }
+}
 
 /// Takes custody of final proofs.
 pub(crate) struct Custodian {
@@ -34,7 +49,8 @@ pub(crate) struct Custodian {
 impl Custodian {
     /// Each batch is tried by itself, so that one whose parts are lost holds up no other rollup.
     pub(crate) async fn run(self) {
-        let (this, turns) = (&self, &Semaphore::new(AT_ONCE));
+        let turns = Turns { places_in_queue: KeyLocks::new(), permits: Semaphore::new(AT_ONCE) };
+        let (this, turns) = (&self, &turns);
         let (mut in_hand, mut tries) = (BTreeSet::new(), FuturesUnordered::new());
         let mut applied = self.replica.applied.subscribe();
         loop {
@@ -63,8 +79,8 @@ impl Custodian {
     }
 
     /// Gives nothing if the batch is still owed.
-    async fn testify(&self, batch: BatchId, turns: &Semaphore) -> Option<()> {
-        let (coordinator, turn) = (self.replica.own, turns.acquire().await.ok()?);
+    async fn testify(&self, batch: BatchId, turns: &Turns) -> Option<()> {
+        let (coordinator, turn) = (self.replica.own, turns.take(batch.rollup).await);
         let (proved, record) = self.replica.look(|market| market.proved_batch(batch)).await?;
         let root = batch.job(proved.tree().root());
         let assembled = self.storage.assemble_for_custody(proved, record).await;

@@ -7,15 +7,15 @@ use std::{
 
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-pub(super) struct KeyLocks<K>(parking_lot::Mutex<BTreeMap<K, Weak<Mutex<()>>>>);
+pub(crate) struct KeyLocks<K>(parking_lot::Mutex<BTreeMap<K, Weak<Mutex<()>>>>);
 
 impl<K: Ord> KeyLocks<K> {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self(parking_lot::Mutex::default())
     }
 
     /// Waits for those who asked for `key` earlier, and keeps it until the guard is dropped.
-    pub(super) async fn lock(&self, key: K) -> OwnedMutexGuard<()> {
+    pub(crate) async fn lock(&self, key: K) -> OwnedMutexGuard<()> {
         let line = {
             let mut lines = self.0.lock();
             lines.retain(|_, line| line.strong_count() > 0);

@@ -20,7 +20,7 @@ mod archive;
 mod corroborate;
 mod history;
 mod keepsake;
-mod key_locks;
+pub(crate) mod key_locks;
 mod lookup;
 mod peers;
 mod pieces;

@@ -49,14 +49,44 @@ async fn a_final_proof_outlives_every_worker_and_a_power_cut_from_the_moment_of_
     }
 }
 
+/// Registers a rollup, and names the batches of a whole backlog.
+async fn second_rollup<const BACKLOG: usize>(stage: &Stage) -> [BatchId; BACKLOG] {
+    let usual = stage.nodes[0].reads.rollup(first_batch().rollup).await.unwrap().registration;
+    let terms =
+        Registration { name: "heron".parse().unwrap(), backlog_limit: BACKLOG as _, ..usual };
+    let order = Order { nonce: 2, id: None, instruction: Instruction::Register(terms) };
+    stage.nodes[0].writes.send(stage.sign(&stage.operator, order)).await.unwrap();
+    std::array::from_fn(|number| BatchId::new(terms.name, Sequence(number as u64)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_does_not_wait_for_the_custody_of_another_rollup_s_backlog() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let backlog: [_; 100] = second_rollup(&stage).await;
+    let prover = stage.hire("prover", 128).await;
+    for batch in backlog.into_iter().chain([first_batch()]) {
+        stage.submit_as(batch, &stage.operator, transactions().bytes().clone()).await.unwrap();
+    }
+    let mut leases = stage.lease_offers(&prover).await;
+    let last = [backlog[0], first_batch()];
+    while let Some(held) = leases.iter().find(|it| !last.contains(&it.lease.job.batch)) {
+        assert!(has_won(&stage.deliver(0, &prover, held.lease, proof_for(held)).await));
+        leases = stage.lease_offers(&prover).await;
+    }
+    stage.disks.iter().for_each(|disk| disk.with(|it| it.sync_delay = SECOND / 2));
+    for batch in last {
+        let held = leases.iter().find(|it| it.lease.job.batch == batch).unwrap();
+        assert!(has_won(&stage.deliver(0, &prover, held.lease, proof_for(held)).await));
+    }
+    sleep(30 * SECOND).await;
+    let final_at = async |batch| record(&stage, batch).await.finality.unwrap().at;
+    assert!(final_at(first_batch()).await < final_at(backlog[90]).await);
+}
+
 /// Two batches are proved. The second's root is only on these disks, whose workers are gone.
 async fn with_lost_root() -> (Stage, [BatchId; 2], Vec<MemoryDisk>) {
     let (stage, mut hosts) = staffed(0).await;
-    let usual = stage.nodes[0].reads.rollup(first_batch().rollup).await.unwrap().registration;
-    let terms = Registration { name: "heron".parse().unwrap(), backlog_limit: 2, ..usual };
-    let [first, second] = [0, 1].map(|number| BatchId::new(terms.name, Sequence(number)));
-    let order = Order { nonce: 2, id: None, instruction: Instruction::Register(terms) };
-    stage.nodes[0].writes.send(stage.sign(&stage.operator, order)).await.unwrap();
+    let [first, second] = second_rollup(&stage).await;
     let prover = stage.hire("prover", 2).await;
     for batch in [first, second] {
         stage.submit_as(batch, &stage.operator, transactions().bytes().clone()).await.unwrap();
