@@ -45,7 +45,8 @@ impl Reads {
 
     /// A page of the batches that are late, or expected to be.
     pub async fn batches_at_risk(&self, after: Option<RollupName>) -> Result<AtRiskPage, ApiError> {
-        self.log.consult(|market| market.batches_at_risk(after)).await
+        let look = self.replica.look(|market| Ok(market.batches_at_risk(after)));
+        self.log.read_rollup(None, look).await
     }
 
     /// A page of the ledger, newest first.

@@ -79,9 +79,13 @@ impl Replica {
         }
     }
 
-    /// Waits until each of the `rollup`'s open batches that was due before `asked_at` is marked late.
+    /// Waits until each open batch that was due before `asked_at` is marked late, in one `rollup` or all.
     /// A clock that is ahead is not waited for. The market's measure of that allows for a slow log.
-    pub(crate) async fn until_late_marks_are_made(&self, rollup: RollupName, asked_at: Timestamp) {
+    pub(crate) async fn until_late_marks_are_made(
+        &self,
+        rollup: Option<RollupName>,
+        asked_at: Timestamp,
+    ) {
         let lacks_one = |market: &Market| {
             let asked_at = asked_at.min(self.wall_time());
             let skew_ms = market.coordinator(self.own).map_or(i64::MAX, |it| it.skew_ms);

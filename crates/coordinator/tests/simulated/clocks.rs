@@ -134,8 +134,10 @@ async fn no_read_that_begins_after_the_deadline_shows_the_batch_as_on_time() {
         sleep(SECOND / 500).await;
         let (reads, rollup) = (&stage.nodes[1].reads, first_batch().rollup);
         let list = reads.recent_batches(BatchesQuery { rollup, before: None, limit: 1 });
-        let (batch, list) = tokio::join!(reads.batch(first_batch()), list);
+        let (batch, list, at_risk) =
+            tokio::join!(reads.batch(first_batch()), list, reads.batches_at_risk(None));
         assert!(batch.unwrap().record.late && list.unwrap()[0].record.late, "{sync_ms} ms");
+        assert!(at_risk.unwrap().batches[0].record.late, "{sync_ms} ms");
     }
 }
 
