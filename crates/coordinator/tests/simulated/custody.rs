@@ -54,7 +54,7 @@ async fn second_rollup<const BACKLOG: usize>(stage: &Stage) -> [BatchId; BACKLOG
     let usual = stage.nodes[0].reads.rollup(first_batch().rollup).await.unwrap().registration;
     let terms =
         Registration { name: "heron".parse().unwrap(), backlog_limit: BACKLOG as _, ..usual };
-    let order = Order { nonce: 2, id: None, instruction: Instruction::Register(terms) };
+    let order = Order { nonce: 2, id: None, instruction: Instruction::Register(terms.clone()) };
     stage.nodes[0].writes.send(stage.sign(&stage.operator, order)).await.unwrap();
     std::array::from_fn(|number| BatchId::new(terms.name, Sequence(number as u64)))
 }
