@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use coppice_market::MAX_SLOTS;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -10,7 +11,8 @@ use crate::failure::{Exit, Failure, Outcome};
 
 /// Runs `command` to its end on a multi-threaded runtime.
 pub(crate) fn block_on(command: impl Future<Output = Outcome>) -> Outcome {
-    run(&mut Builder::new_multi_thread(), command)
+    // Each of a daemon's jobs has a blocking thread. One that waited for a thread would outlast its lease.
+    run(Builder::new_multi_thread().max_blocking_threads(2 * MAX_SLOTS as usize), command)
 }
 
 /// The same on just so many `threads`.
@@ -69,5 +71,27 @@ impl StopSignals {
             _ = self.interrupt.recv() => {}
             _ = self.terminate.recv() => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use tokio::sync::Barrier;
+
+    #[test]
+    fn a_thousand_jobs_run_at_once() {
+        let all = Arc::new(Barrier::new(1_001));
+        _ = super::block_on(async {
+            for all in std::iter::repeat_n(all.clone(), 1_000) {
+                tokio::task::spawn_blocking(move || futures::executor::block_on(all.wait()));
+            }
+            tokio::time::timeout(Duration::from_mins(1), all.wait())
+                .await
+                .expect("some have no thread");
+            Ok(())
+        });
     }
 }
