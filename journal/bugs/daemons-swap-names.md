@@ -14,3 +14,5 @@ A daemon that restarted on a frozen home was slashed too.
 **Then an added backend voided the note,** as an independent model read in the code. The daemon chose as if it had no note, and so could take another's name and leave its own leases.
 Now a note counts if the daemon runs all that it lists, and the one that lists most comes first. The test is `a_daemon_that_is_given_another_backend_keeps_its_name`.
 If two daemons of one home are down, and one is given the other's only backend, their notes still fit it equally.
+
+**One home on two networks** had the same swap, as an independent model showed on real processes. A note now names its network too. The test is `one_home_s_daemons_on_two_networks_keep_their_names`.

@@ -34,3 +34,12 @@
 
 **Found by** an independent model, reading that fix. Two leases that went back because the backend had not started counted as two failed jobs, so the daemon took no offers for 10 s.
 Only a job that the backend was given counts now. The test is `jobs_that_a_starting_backend_was_never_given_do_not_count_against_it`.
+
+## Two more waits outlasted the bond
+
+**Found by** an independent model, testing daemons on real processes.
+
+- A backend crashed under four jobs of 50 s, with 84 s left. Three waited a quarter of their leases for their turns, and were slashed. That wait ignored the time left. And a known machine's lease is only twice its time to due, so two fifths are too little for a long job.
+  Every optional wait now keeps the time to due. The cost is that more second tries run together. The test is `no_second_try_waits_for_its_turn_until_it_is_too_late`.
+- A restarted daemon kept a lease whose backend greeted and then failed its test, and any lease of a program. Both now go back at the last free moment, with no objection.
+  So does one whose backend's test is merely long. The test is `a_lease_goes_back_for_nothing_if_its_backend_greets_and_passes_no_test`.

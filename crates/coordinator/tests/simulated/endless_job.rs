@@ -49,11 +49,12 @@ async fn a_job_that_never_finishes_is_given_back_before_its_lease_expires() {
     assert!((Span(500)..=Span(3_000)).contains(&left), "it was given back with {left} left");
 }
 
-async fn submit_a_minute_of_work(stage: &Stage) {
+async fn submit_a_minute_of_work(stage: &Stage, proof_bytes: u32) {
+    let settings = StandInSettings { proof_bytes, ..StandInSettings::new(Work(60_000), Work(500)) };
     let (key, batch) = (Key::from_seed(b"heron"), "heron/0".parse::<BatchId>().unwrap());
     let registration = Registration {
         name: batch.rollup,
-        profile: StandInSettings::new(Work(60_000), Work(500)).profile(Depth::new(0).unwrap()),
+        profile: settings.profile(Depth::new(0).unwrap()),
         start: State(Digest::ZERO),
         window: Span::seconds(3_600),
         backlog_limit: 1,
@@ -73,7 +74,7 @@ async fn an_interrupted_daemon_gives_a_job_back_only_while_that_is_free() {
         let daemon = Daemon::new(signer, executor, Config { slots: 1, stake_target: None });
         let stop = CancellationToken::new();
         let run = tokio::spawn(daemon.interrupted_by(stop.clone()).run(stop.clone()));
-        submit_a_minute_of_work(&stage).await;
+        submit_a_minute_of_work(&stage, 0).await;
 
         let view = async || stage.nodes[0].reads.prover(address).await.ok();
         eventually("a lease", async || view().await?.assignments.first()?.expires_at).await;
@@ -84,6 +85,22 @@ async fn an_interrupted_daemon_gives_a_job_back_only_while_that_is_free() {
         let held = view.assignments.iter().filter(|it| it.expires_at.is_some()).count();
         assert_eq!((held, view.waiting_bonds.len()), (left_open, 0));
     }
+}
+
+/// The line needs 10 s for the proof.
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_daemon_gives_back_a_job_whose_proof_is_still_on_its_way() {
+    let (stage, _) = stage_with_a_stake().await;
+    let executor = HonestExecutor::new(stage.nodes[0].genesis().systems()).inline();
+    let line = Line::to(&stage, Duration::ZERO).with_a_slow_way_up(Duration::from_micros(10));
+    let signer = Signer::new(line.client(), Key::from_seed(b"prover"));
+    let daemon = Daemon::new(signer, Arc::new(executor), Config { slots: 1, stake_target: None });
+    let stop = CancellationToken::new();
+    let run = tokio::spawn(daemon.interrupted_by(stop.clone()).run(stop.clone()));
+    submit_a_minute_of_work(&stage, 1_000_000).await;
+    sleep(Duration::from_secs(3)).await;
+    stop.cancel();
+    assert_eq!(run.await.unwrap(), Err(DaemonError::Interrupted { given_back: 1, left_open: 0 }));
 }
 
 /// Needs two minutes for any job, and watches the time as the stock executor does.

@@ -27,20 +27,26 @@ struct Frail(StandIn, Arc<Mutex<Health>>);
 #[derive(Debug, Default)]
 struct Health {
     is_starting: bool,
+    /// It has greeted, though it is still starting.
+    is_under_test: bool,
     is_broken_until_restarted: bool,
     broken_until: Option<Instant>,
     /// One try at a job of this rollup fails.
     unlucky: Option<RollupName>,
     restarts: usize,
+    extra_time: Duration,
+    breaks_at: Option<Instant>,
 }
 
 impl Frail {
     /// A paused clock stands still while a blocking thread runs, so the job moves it.
     async fn work(self, rollup: RollupName) -> Result<(), CheckError> {
         let (end, restarts) = (Instant::now() + JOB_TIME, self.1.lock().restarts);
-        while Instant::now() < end {
+        while Instant::now() < end + self.1.lock().extra_time {
             advance(Duration::from_millis(1)).await;
             let mut health = self.1.lock();
+            health.is_broken_until_restarted |=
+                health.breaks_at.take_if(|at| *at <= Instant::now()).is_some();
             if health.is_broken_until_restarted
                 || health.broken_until > Some(Instant::now())
                 || health.unlucky.take_if(|it| *it == rollup).is_some()
@@ -59,6 +65,9 @@ impl ProofSystem for Frail {
     }
     fn outage(&self) -> Option<String> {
         self.1.lock().is_starting.then(|| "it is starting".into())
+    }
+    fn takes_calls(&self) -> bool {
+        self.outage().is_none() || self.1.lock().is_under_test
     }
     fn restart_within(&self, _: Duration) {
         let mut health = self.1.lock();
@@ -186,16 +195,40 @@ async fn one_job_s_failure_does_not_restart_the_process_under_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_second_try_waits_for_its_turn_until_it_is_too_late() {
+    // Jobs of 36 s fail after 33 s, in leases of 88 s.
+    let crash = |it: &mut Health| {
+        (it.breaks_at, it.extra_time) = (Some(Instant::now() + 9 * SECOND), 6 * SECOND);
+    };
+    wins_despite(&["heron", "egret"], crash).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn jobs_that_a_starting_backend_was_never_given_do_not_count_against_it() {
+    gives_back_untried(Health { is_starting: true, ..Health::default() }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_goes_back_for_nothing_if_its_backend_greets_and_passes_no_test() {
+    gives_back_untried(Health {
+        is_starting: true,
+        is_under_test: true,
+        is_broken_until_restarted: true,
+        ..Health::default()
+    })
+    .await;
+}
+
+async fn gives_back_untried(health: Health) {
     let stage = Stage::new(3, 0, |_| {}).await;
     let key = stage.hire("prover", 2).await;
     submit(&stage, "heron").await;
     submit(&stage, "egret").await;
     assert_eq!(stage.lease_offers(&key).await.len(), 2);
-    let (backend, executor) =
-        start_daemon(&stage, &key, Health { is_starting: true, ..Health::default() });
+    let (backend, executor) = start_daemon(&stage, &key, health);
     eventually("both jobs to be given back", async || {
         let prover = stage.nodes[0].reads.prover(key.address()).await.unwrap();
+        assert_eq!(prover.waiting_bonds, []);
         prover.assignments.iter().all(|it| it.expires_at.is_none()).then_some(())
     })
     .await;

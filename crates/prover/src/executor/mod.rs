@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Client;
-use coppice_market::{Assignment, FailureCause, FailureReason, LeaseTime, Objection};
+use coppice_market::{Assignment, FailureCause, FailureReason, LeaseId, LeaseTime, Objection};
 use coppice_proof::{Blob, Capabilities, Digest, GuestProgram, SystemName};
 use coppice_protocol::{AttemptsQuery, JobInputs};
 use tokio::sync::{Mutex, OnceCell, SetOnce, watch};
@@ -55,19 +55,25 @@ pub trait Executor: Send + Sync {
 pub struct GaveUp {
     reason: String,
     pub(crate) cause: Option<FailureCause>,
+    may_be_the_jobs_fault: bool,
 }
 
 impl GaveUp {
     /// The job cannot be proved here. The daemon gives it back, and tells the market the `cause`.
     /// The `reason` goes to the log and, for a leaf of a rollup's own program, to the public.
     pub fn failed(cause: FailureCause, reason: impl ToString) -> Self {
-        Self { reason: reason.to_string(), cause: Some(cause) }
+        Self { reason: reason.to_string(), cause: Some(cause), may_be_the_jobs_fault: true }
+    }
+
+    /// The job is given back with no objection, since this machine could not try it.
+    pub(crate) fn untried(reason: impl ToString) -> Self {
+        Self { cause: Some(FailureCause::Other), ..Self::because(reason) }
     }
 
     /// Gives up for a `reason` that says nothing about the job. The daemon only leaves the lease
     /// out of its heartbeats, so that the market races it.
     pub fn because(reason: impl ToString) -> Self {
-        Self { reason: reason.to_string(), cause: None }
+        Self { reason: reason.to_string(), cause: None, may_be_the_jobs_fault: false }
     }
 }
 
@@ -82,6 +88,21 @@ pub struct LeaseTimes {
     pub due_at: LeaseTime,
     /// When the bond is forfeit, once it has been claimed.
     pub expires_at: Option<LeaseTime>,
+}
+
+impl LeaseTimes {
+    /// See [`Job::times`].
+    pub(crate) async fn of(lease: LeaseId, client: &Client) -> Option<LeaseTimes> {
+        let query = AttemptsQuery { job: lease.job, from: lease.attempt };
+        let page = until_answered(|| client.attempts(query)).await.ok()?;
+        let open = page.open.iter().find(|open| open.lease == lease)?;
+        Some(LeaseTimes {
+            now: page.lease_time,
+            offered_at: open.offered_at,
+            due_at: open.due_at,
+            expires_at: open.term.map(|term| term.expires_at),
+        })
+    }
 }
 
 /// One offer or lease, and the way to its inputs.
@@ -238,7 +259,8 @@ impl Job {
 
     /// The objection to make after this `failure`. Lack of time is no fault of the leaf.
     pub(crate) fn objection(&self, failure: &GaveUp) -> Option<Objection> {
-        failure.cause.filter(|&cause| cause != FailureCause::OutOfTime && self.runs_program())?;
+        let may_object = failure.may_be_the_jobs_fault && self.runs_program();
+        failure.cause.filter(|&cause| cause != FailureCause::OutOfTime && may_object)?;
         let input_digest = self.arrival.borrow().as_ref()?.digest;
         Some(Objection { input_digest, reason: FailureReason::new(&failure.reason) })
     }
@@ -425,16 +447,7 @@ impl Job {
 
     /// The lease's times on one coordinator's word, unless it has ended.
     pub async fn times(&self) -> Option<LeaseTimes> {
-        let lease = self.assignment.lease;
-        let query = AttemptsQuery { job: lease.job, from: lease.attempt };
-        let page = until_answered(|| self.client.attempts(query)).await.ok()?;
-        let open = page.open.iter().find(|open| open.lease == lease)?;
-        Some(LeaseTimes {
-            now: page.lease_time,
-            offered_at: open.offered_at,
-            due_at: open.due_at,
-            expires_at: open.term.map(|term| term.expires_at),
-        })
+        LeaseTimes::of(self.assignment.lease, &self.client).await
     }
 
     pub(crate) fn change_gateway(&self) {

@@ -26,15 +26,16 @@ impl HonestExecutor {
         job: &Job,
         first_try: Duration,
     ) -> Result<Bytes, GaveUp> {
-        let goes_first = time_to_spare(job).await < self.policy(system.name()).time_for_a_test();
+        let spare = time_to_spare(job).await;
+        let goes_first = spare < self.policy(system.name()).time_for_a_test();
         self.policy(system.name()).pressed_jobs += usize::from(goes_first);
         let _ended = AtEnd(|| self.policy(system.name()).pressed_jobs -= usize::from(goes_first));
         self.begin_any_test(&**system);
-        let _turn = self.turn_for_second_try(job).await;
+        let _turn = timeout(spare, self.turn_for_second_try(job)).await;
         let mut pause = FIRST_PAUSE;
         loop {
             if goes_first {
-                sleep(pause.min(time_to_spare(job).await)).await;
+                sleep(pause.min(time_to_last_chance(job).await)).await;
                 self.restart_if_suspect(&**system, job).await;
             }
             until_fit_or_pressed(&**system, job).await;
@@ -46,7 +47,7 @@ impl HonestExecutor {
             // A job that is itself to blame fails about as late each time. An objection costs no bond.
             let is_still_broken =
                 goes_first && !job.runs_program() && began.elapsed() < first_try / 10;
-            if !is_still_broken || time_to_spare(job).await.is_zero() {
+            if !is_still_broken || time_to_last_chance(job).await.is_zero() {
                 return Err(setback.into());
             }
             pause *= 2;
@@ -67,14 +68,18 @@ impl HonestExecutor {
             policy.jobs_at_work == 0 || !policy.is_suspect()
         };
         _ = timeout(time_to_spare(job).await, until(is_decided)).await;
-        let spare = time_to_spare(job).await;
+        let time = time_to_last_chance(job).await;
         let policy = self.policy(system.name());
         if policy.jobs_at_work == 0 && policy.is_suspect() {
-            system.restart_within(spare);
+            system.restart_within(time);
         }
     }
 }
 
 async fn time_to_spare(job: &Job) -> Duration {
     deadlines::time_to_spare(job, job.times().await)
+}
+
+async fn time_to_last_chance(job: &Job) -> Duration {
+    deadlines::time_to_last_chance(job, job.times().await)
 }

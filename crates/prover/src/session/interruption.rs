@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Session, endings};
 use crate::honest::is_early;
-use crate::{Daemon, DaemonError, Step};
+use crate::{Daemon, DaemonError, LeaseTimes, Step};
 
 /// Enough for an election. A machine that is reclaimed may have only 10 s of notice.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,13 +29,15 @@ impl Session<'_> {
             return DaemonError::Unanswered;
         }
         let (deadline, mut reports) = (Instant::now() + TIMEOUT, JoinSet::new());
-        for (lease, (task, job)) in std::mem::take(&mut self.proving) {
-            task.abort();
+        self.proving.values().for_each(|(task, _)| task.abort());
+        // A proof that is on its way may not arrive before the exit.
+        for lease in self.book.in_progress() {
             // Nothing reads the work stream any more, so the report is a call of its own.
             let (signer, terms) = (self.signer.clone(), self.promises.terms(lease));
             reports.spawn(async move {
                 let report = || endings::give_back(&signer, terms, FailureCause::Other, None);
-                (is_early(&job).await && report().await.is_ok()).then_some(lease)
+                let times = LeaseTimes::of(lease, signer.client()).await;
+                (is_early(times) && report().await.is_ok()).then_some(lease)
             });
         }
         let mut given_back = 0;

@@ -28,7 +28,7 @@ use crate::failure::{Failure, Outcome};
 pub(super) const IN_USE: &str = "machine_in_use";
 /// It leaves room for the hash and the number in a name's 32 bytes.
 const HOST_CHARACTERS: usize = 20;
-/// The folder in a daemon's home that has a file for each name that was taken from there, with its daemon's proof systems.
+/// The folder in a daemon's home that has a file for each name that was taken from there, with its daemon's [`traits`].
 const NOTES: &str = "names";
 /// Twice the time in which a lease with no heartbeat shows as silent, under the default rules.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
@@ -69,9 +69,10 @@ impl Name {
             )
         };
         let (mut foreign, runnable) = (names_where(false), names_where(true));
-        let mut noted = noted_names(account, home, &settings.system_names());
+        let traits = traits(client, settings).await?;
+        let mut noted = noted_names(account, home, &traits);
         noted.retain(|(name, _)| !foreign.contains(name));
-        noted.sort_by_key(|(name, systems)| Reverse((*systems, runnable.contains(name))));
+        noted.sort_by_key(|(name, shared)| Reverse((*shared, runnable.contains(name))));
         let own = Name::first_free(account, noted.into_iter().map(|(name, _)| name));
         // With no noted name free, it may be that other daemon, less a backend. It then saves what it can.
         if own.is_none() {
@@ -88,7 +89,7 @@ impl Name {
         } else {
             own.or_else(|| Name::first_free(account, defaults()))
         };
-        Name::note(name, account, home, settings)
+        Name::note(name, account, home, traits)
     }
 
     /// A default name in place of this one, which another host has taken. That host's daemon may have
@@ -108,7 +109,7 @@ impl Name {
         let machines = until_answered(|| client.prover_report(account)).await?.machines;
         let is_used = |name| machines.iter().any(|it| it.name == Some(name) && it.slots > 0);
         let unused = || Name::first_free(account, defaults().filter(|&name| !is_used(name)));
-        Name::note(orphan.or_else(unused), account, home, settings)
+        Name::note(orphan.or_else(unused), account, home, traits(client, settings).await?)
     }
 
     /// The name of one of these `leases` on which nobody works, if that soon shows.
@@ -142,18 +143,12 @@ impl Name {
     }
 
     /// A note that cannot be made costs only the wait for a silent lease, so no lease waits for the disk.
-    fn note(
-        name: Option<Name>,
-        account: Address,
-        home: &Path,
-        settings: &Settings,
-    ) -> Outcome<Name> {
+    fn note(name: Option<Name>, account: Address, home: &Path, traits: String) -> Outcome<Name> {
         let name = name.ok_or_else(|| {
             Failure::bad_input(IN_USE, "every default name is taken; use --machine")
         })?;
         let (folder, note) = (home.join(NOTES), note_path(home, account, name.machine));
-        let systems = settings.system_names();
-        thread::spawn(|| fs::create_dir_all(folder).and_then(|()| fs::write(note, systems)));
+        thread::spawn(|| fs::create_dir_all(folder).and_then(|()| fs::write(note, traits)));
         Ok(name)
     }
 
@@ -188,12 +183,18 @@ fn note_path(home: &Path, account: Address, machine: MachineName) -> PathBuf {
     home.join(NOTES).join(format!("{account}-{machine}"))
 }
 
-/// The names whose notes list only some of these `systems`, each with how many. The daemon may have been
+/// What tells one home's daemons apart: their proof systems and their network, one on each line.
+async fn traits(client: &Client, settings: &Settings) -> Outcome<String> {
+    let network = until_answered(|| client.network()).await?;
+    Ok(format!("{}{network}\n", settings.system_names()))
+}
+
+/// The names whose notes list nothing but these `traits`, each with how many. The daemon may have been
 /// given another backend since, so the name with the most is likeliest to be its own.
-fn noted_names(account: Address, home: &Path, systems: &str) -> Vec<(MachineName, usize)> {
+fn noted_names(account: Address, home: &Path, traits: &str) -> Vec<(MachineName, usize)> {
     let read = |name| {
         let note = fs::read_to_string(note_path(home, account, name)).ok()?;
-        let runs_all = note.lines().all(|noted| systems.lines().any(|it| it == noted));
+        let runs_all = note.lines().all(|noted| traits.lines().any(|it| it == noted));
         runs_all.then(|| (name, note.lines().count()))
     };
     defaults().filter_map(read).collect()

@@ -145,7 +145,10 @@ impl Reporter {
     pub(super) async fn note_stop(&self, client: &Client, machine: MachineQuery) {
         let sum = |view: Option<ProverView>| {
             let bonds = view.iter().flat_map(|it| it.waiting_bonds.iter().chain(&it.expired_bonds));
-            bonds.fold(Amount::ZERO, |sum, it| sum.saturating_add(it.bond))
+            let leases =
+                view.iter().flat_map(|it| &it.assignments).filter(|it| it.expires_at.is_some());
+            let all = bonds.map(|it| it.bond).chain(leases.map(|it| it.bond));
+            all.fold(Amount::ZERO, Amount::saturating_add)
         };
         let agreed = timeout(TIMEOUT_AT_A_STOP, client.agreed_machine(machine, sum)).await;
         self.0.lock().unsettled = agreed.ok().and_then(Result::ok);
@@ -159,7 +162,7 @@ impl Reporter {
             Some(Amount::ZERO) => format!("Stopped with no lease open. {totals}."),
             Some(bonds) => format!(
                 "Stopped. {totals} so far. Bonds of {bonds} may yet be slashed, for leases that \
-                 expired or were given back late; see `coppice prover status`."
+                 are open, expired or were given back late; see `coppice prover status`."
             ),
             None => format!(
                 "Stopped. {totals} so far. The network did not say whether a bond still waits; \
