@@ -43,3 +43,6 @@ Only a job that the backend was given counts now. The test is `jobs_that_a_start
   Every optional wait now keeps the time to due. The cost is that more second tries run together. The test is `no_second_try_waits_for_its_turn_until_it_is_too_late`.
 - A restarted daemon kept a lease whose backend greeted and then failed its test, and any lease of a program. Both now go back at the last free moment, with no objection.
   So does one whose backend's test is merely long. The test is `a_lease_goes_back_for_nothing_if_its_backend_greets_and_passes_no_test`.
+
+On a line with a round trip of 0.85 s, the same model saw the give-back of the last free moment come too late. The daemon took the coordinator's time for the present.
+It now times its question, and allows for that. The test is `a_give_back_at_the_last_free_moment_is_in_time_on_a_long_line_too`.

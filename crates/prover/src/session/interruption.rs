@@ -36,8 +36,8 @@ impl Session<'_> {
             let (signer, terms) = (self.signer.clone(), self.promises.terms(lease));
             reports.spawn(async move {
                 let report = || endings::give_back(&signer, terms, FailureCause::Other, None);
-                let times = LeaseTimes::of(lease, signer.client()).await;
-                (is_early(times) && report().await.is_ok()).then_some(lease)
+                let times = LeaseTimes::of(lease, signer.client());
+                (is_early(times).await && report().await.is_ok()).then_some(lease)
             });
         }
         let mut given_back = 0;
