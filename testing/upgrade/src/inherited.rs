@@ -2,15 +2,12 @@
 //! after the upgrade are right all the same.
 
 use std::fs;
-use std::path::Path;
 
 use anyhow::{Result, ensure};
 
-use crate::Options;
-use crate::case::{FIRST_LEG, LAST_LEG, LATEST};
+use crate::case::{FIRST_LEG, LAST_LEG};
 use crate::steps::UPGRADE;
-use crate::trial::Narrator;
-use crate::trio::{agree, found_with, install, wait_until_serving};
+use crate::trio::{Setup, agree, install, wait_until_serving};
 
 /// What the first release's user does. Heron ends with an undone rewind, and wren has had a batch since its own.
 const BEFORE: &str = "\
@@ -45,14 +42,9 @@ const AFTER: [(&str, Option<&str>); 6] = [
     ),
 ];
 
-pub(crate) async fn play(
-    options: &Options,
-    directory: &Path,
-    port: u16,
-    narrator: Narrator,
-) -> Result<()> {
-    let [first, latest] = &[FIRST_LEG.founder, LATEST].map(|it| options.program(it));
-    let (mut nodes, user) = found_with(first, directory, port, 3, toml::Table::new()).await?;
+pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
+    let Setup { founder: first, latest, narrator, .. } = setup;
+    let (mut nodes, user) = setup.launch(3, toml::Table::new()).await?;
     fs::write(user.home.join("batch.txt"), "a\n")?;
     for line in BEFORE.lines() {
         user.run(first, line).await?;

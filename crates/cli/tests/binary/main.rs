@@ -10,9 +10,12 @@ mod coordinator;
 mod dev;
 mod docker;
 mod farm;
+#[cfg(target_os = "linux")]
+mod first_process;
 mod guides;
 mod hosts;
 mod monitoring;
+mod names;
 mod network;
 mod offline;
 mod operator;

@@ -40,6 +40,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::later_era::explain_lack;
+pub(crate) use self::overruled::obstacle_to;
 use crate::log::{Identity, Log};
 use crate::machine::{AnchorStore, Tasks};
 use crate::peers::Peers;
@@ -70,6 +71,8 @@ pub(crate) struct Reconfigurer {
     pub(crate) saving_anchor: tokio::sync::Mutex<()>,
     /// Set once this node's key has called from the place to which it has moved.
     pub(crate) is_left_behind: tokio::sync::SetOnce<()>,
+    /// Rung when that call comes from a machine whose files this node has carried on from.
+    pub(crate) stale_mover: tokio::sync::Notify,
 }
 
 impl Reconfigurer {
@@ -89,6 +92,7 @@ impl Reconfigurer {
         tasks.spawn_urgent(self.clone().introduce_self());
         tasks.spawn_urgent(self.clone().relay_promotion());
         tasks.spawn_urgent(self.clone().call_places_left());
+        tasks.spawn_urgent(self.clone().call_stale_mover_back());
         tasks.spawn(self.clone().renew_anchor());
         tasks.spawn(self.clone().report_anchor());
         tasks.spawn(self.clone().learn_overruled());
@@ -112,14 +116,8 @@ impl Reconfigurer {
             if known.is_some_and(|known| progress(&known) != progress(&membership)) {
                 let (change, members) =
                     (membership.latest().serial, membership.latest().addresses());
-                let anchor = self.peers.trusted();
-                let follows =
-                    anchor.covers(&membership) || anchor.advanced_to(&membership).is_some();
-                if !follows || !anchor.vouches_for(&membership) {
-                    tracing::warn!(
-                        change,
-                        "too few of the trust anchor's members have consented to a change after a restore; see the runbook"
-                    );
+                if let Some(obstacle) = self.obstacle(&membership) {
+                    tracing::warn!(change, "{obstacle}");
                 }
                 match membership.stage() {
                     Some(stage) => tracing::info!(change, ?stage, ?members, "members are changing"),

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod alarms;
 mod capabilities;
 mod changing_clients;
 mod claiming;
@@ -54,6 +55,7 @@ mod repeats;
 mod rogue;
 mod round_trips;
 mod seals;
+mod second_tries;
 mod silence;
 mod slash_lists;
 mod slow_disk;
