@@ -21,7 +21,7 @@ To write nothing off meanwhile would have left every node `repairing` for good, 
 **A pause.** A leaver that was silent for a minute counted as dead, so a pause ended that wait. No longer wait tells a pause from a death. Now its copies are given up only if the members agreed to the change during its silence, which the consents show.
 So a dead member is replaced as before.
 
-**An outage.** The start of that silence was at first reckoned from the monotonic clocks, which leap after an outage, and compared with the lease clock, which does not. So a pause that began after the agreement seemed to have begun before it.
+**An outage.** The start of that silence was at first reckoned from the monotonic clocks, and compared with the lease clock, on which they gain over a second with each outage. So after several, a pause that began after the agreement seemed to have begun before it.
 An independent model found that by reading. The market already had the lease clock at each member's last reading, and that is now used.
 
 **A leaver that dies with nothing.** Any death after the agreement held the change up, even if the leaver had just denied all that was written off. Each member that stays now remembers that denial, and stays ready.

@@ -165,17 +165,19 @@ async fn a_leaver_that_dies_after_it_has_denied_what_is_lost_is_replaced() {
     assert!(has_left(&stage));
 }
 
-/// The monotonic clocks leap at the end of an outage, and the lease clock does not.
+/// At the end of each outage the monotonic clocks gain over a second on the lease clock.
 #[tokio::test(start_paused = true)]
-async fn an_outage_does_not_date_a_leaver_s_pause_back_to_before_the_agreement() {
+async fn outages_do_not_date_a_leaver_s_pause_back_to_before_the_agreement() {
     let (stage, ..) = with_absent_workers().await;
     sleep(90 * SECOND).await;
     stage.agree_by(&[1, 2], &[1, 2]).await;
     sleep(10 * SECOND).await;
-    stage.all_behave(&[0, 2], Manner::Vanished);
+    stage.behave(0, Manner::Vanished);
+    for manner in [Manner::Vanished, Manner::Sound].repeat(16) {
+        stage.behave(2, manner);
+        sleep(5 * SECOND).await;
+    }
     sleep(90 * SECOND).await;
-    stage.behave(2, Manner::Sound);
-    sleep(200 * SECOND).await;
     assert!(!has_left(&stage), "it has taken the last copy with it");
 }
 
