@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, LazyLock};
 
 use coppice_proof::MachineName;
-use coppice_protocol::tls::{self, SERVER_NAME, Verifier};
+use coppice_protocol::tls::{self, Port, PortCheck, SERVER_NAME, Verifier};
 use coppice_protocol::{RpcUrl, Security};
 use rustls::RootCertStore;
 use rustls::client::WebPkiServerVerifier;
@@ -59,9 +59,17 @@ pub(super) async fn secure(
             (roots.or_else(|| SYSTEM_ROOTS.as_ref()).ok_or_else(none)?.0.clone(), url.host())
         }
     };
+    // A worker's one port, and a proxy, may ask anybody for a certificate.
+    let is_coordinator = worker.is_none() && name == SERVER_NAME;
     let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
-    let connector = TlsConnector::from(Arc::new(tls::client(verifier, None)));
-    Ok(Box::new(connector.connect(name, connection).await.map_err(|error| explain(error, url))?))
+    let mut config = tls::client(verifier, None);
+    let port = PortCheck::on(&mut config);
+    let handshake = TlsConnector::from(Arc::new(config)).connect(name, connection);
+    let stream = handshake.await.map_err(|error| explain(error, url))?;
+    if is_coordinator {
+        port.confirm(Port::Public)?;
+    }
+    Ok(Box::new(stream))
 }
 
 fn explain(error: io::Error, url: &RpcUrl) -> io::Error {

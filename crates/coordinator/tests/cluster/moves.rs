@@ -133,6 +133,24 @@ async fn mistyped_cards_cost_nothing_though_every_member_reboots() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn cards_with_swapped_ports_cost_nothing_though_every_member_reboots() {
+    let mut cluster = Cluster::start(2).await;
+    let mut proposal = cluster.propose(&[0, 1]).await;
+    for card in &mut proposal.members {
+        let public = card.rpc_url.split_off("https://".len());
+        card.rpc_url += &std::mem::replace(&mut card.peer, public);
+    }
+    cluster.agree(proposal).await;
+    cluster.changed().await;
+    (0..2).for_each(|node| reboot(&mut cluster, node));
+    cluster.ready().await;
+    let client = cluster.client_of(0);
+    client.discover().await.unwrap();
+    assert_eq!(client.agreed_membership().await.unwrap().present().serial, 1);
+    agree_to_cards(&mut cluster, 2, &[0, 1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_empty_disk_serves_after_a_move_and_so_do_backups_of_all_from_before_it() {
     let mut cluster = Cluster::start(3).await;
     for node in 0..3 {

@@ -9,6 +9,7 @@
 //! A coordinator vouches for its workers' certificates in the same way, under another purpose.
 
 mod certificate;
+mod port;
 mod verifier;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use rustls::sign::SingleCertAndKey;
 use rustls::{ClientConfig, ServerConfig, version::TLS13};
 
 pub use self::certificate::{Certificate, holder, plain_pem, worker};
+pub use self::port::{Port, PortCheck};
 pub use self::verifier::Verifier;
 
 /// The server name that asks a coordinator for its own certificate, and not an authority's.

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::tcp;
-use coppice_protocol::tls::{self, Certificate, SERVER_NAME, Verifier};
+use coppice_protocol::tls::{self, Certificate, Port, PortCheck, SERVER_NAME, Verifier};
 use coppice_worker::Transport;
 use coppice_worker::link::Peers;
 use coppice_worker::server::Dialler as WorkerDialler;
@@ -20,6 +20,7 @@ use hyper::Request;
 use hyper::header::{CONTENT_LENGTH, HeaderValue};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
@@ -118,9 +119,9 @@ impl Dialler {
         }
     }
 
-    fn tls_to(&self, peer: Address) -> TlsConnector {
+    fn tls_to(&self, peer: Address) -> ClientConfig {
         let verifier = Verifier::new(move |holder| holder == peer);
-        TlsConnector::from(Arc::new(tls::client(verifier, Some(&self.certificate))))
+        tls::client(verifier, Some(&self.certificate))
     }
 
     /// After a partition TCP may wait for minutes before it tries again, so a connection that falls
@@ -171,16 +172,21 @@ fn request(message: Bytes) -> Request<Body> {
     head.body(Body::new(Full::new(message))).expect("a well-formed call")
 }
 
-/// Connects to the first place at which the peer proves its key.
+/// Connects to the first place at which the peer's own peer port answers.
 async fn shake_hands(
-    tls: TlsConnector,
+    tls: ClientConfig,
     whereabouts: Arc<Mutex<Whereabouts>>,
     name: &'static str,
 ) -> io::Result<TlsStream<BufReader<TcpStream>>> {
     let name = ServerName::try_from(name).expect("a well-formed name");
     let dial = |place: String| {
-        let (tls, name) = (tls.clone(), name.clone());
-        async move { Ok((tls.connect(name, buffered(tcp::connect(&place).await?)).await?, place)) }
+        let (mut tls, name) = (tls.clone(), name.clone());
+        let port = PortCheck::on(&mut tls);
+        async move {
+            let socket = buffered(tcp::connect(&place).await?);
+            let stream = TlsConnector::from(Arc::new(tls)).connect(name, socket).await?;
+            port.confirm(Port::Peer).map(|()| (stream, place))
+        }
     };
     let places = whereabouts.lock().places.clone();
     let (stream, place) = tcp::first_to_answer(places, dial).await?;
