@@ -19,7 +19,8 @@ use crate::peers::{Peers, Topic};
 
 /// The most names that are kept for one other member.
 const MAX_NAMES: usize = 1_024;
-/// How long a peer is left alone once it has had the same names. It may be restored too.
+/// How long a peer is left alone while neither knows of any name. Names are told in every round, since a
+/// peer that has been restored must have them again before the next machine is.
 const REPEAT_AFTER: Duration = Duration::from_secs(30);
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -43,7 +44,10 @@ impl RevokedWorkers {
         let mut due = self.peers.acquaintances();
         due.retain(|peer| {
             let answers = self.answers.lock();
-            answers.get(peer).is_none_or(|(it, at)| *it != told || at.elapsed() >= REPEAT_AFTER)
+            let is_due = |(known, at): &(StampedNames, Instant)| {
+                !told.is_empty() || !known.is_empty() || at.elapsed() >= REPEAT_AFTER
+            };
+            answers.get(peer).is_none_or(is_due)
         });
         let (question, mut forgotten) =
             (self.peers.message(Topic::Revoked, &told), BTreeSet::new());

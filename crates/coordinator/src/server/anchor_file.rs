@@ -179,8 +179,9 @@ impl AnchorStore for AnchorFile {
 fn read_workers(anchor: &Path) -> BTreeMap<MachineName, String> {
     let bytes = fs::read(anchor.with_extension(WORKERS)).unwrap_or_default();
     let parse = |line: &str| {
-        let mut words = line.split_whitespace();
-        Some((words.next()?.parse().ok()?, words.next().unwrap_or_default().into()))
+        // A name may have spaces, and a place has none.
+        let (name, place) = line.rsplit_once(' ').unwrap_or((line, ""));
+        Some((name.parse().ok()?, place.into()))
     };
     String::from_utf8_lossy(&bytes).lines().filter_map(parse).collect()
 }
@@ -367,8 +368,10 @@ mod tests {
     async fn the_names_of_workers_outlast_a_restart() {
         let folder = tempfile::tempdir().unwrap();
         let (config, genesis, _) = founder(folder.path());
-        let names =
-            BTreeMap::from(["oak", "ash"].map(|it| (it.parse().unwrap(), format!("{it}:1"))));
+        let names = BTreeMap::from(
+            [("oak", "oak:1"), ("old ash", "ash:1"), ("old elm", "")]
+                .map(|(name, place)| (name.parse().unwrap(), place.to_owned())),
+        );
         AnchorFile::open(&config, &genesis).unwrap().save_workers(&names).await.unwrap();
         assert_eq!(AnchorFile::open(&config, &genesis).unwrap().workers(), names);
     }

@@ -1,7 +1,7 @@
 //! The names of the workers whose credentials have been revoked, one on each line of a file.
 //!
-//! The file lies beside the trust anchor, because it too must outlive the data directory. A line of three
-//! words is another member's [revocation](crate::chores::RevokedWorkers), which is kept for that member.
+//! The file lies beside the trust anchor, because it too must outlive the data directory. A line that
+//! starts with an address is another member's [revocation](crate::chores::RevokedWorkers), which is kept for that member.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -100,6 +100,19 @@ impl Revocations {
 }
 
 fn of_another_member(line: &str) -> Option<Revocation> {
-    let mut words = line.split_whitespace();
-    Some((words.next()?.parse().ok()?, words.next()?.parse().ok()?, words.next()?.parse().ok()?))
+    let (member, rest) = line.trim().split_once(' ')?;
+    // A name may have spaces.
+    let (name, stamp) = rest.rsplit_once(' ')?;
+    Some((member.parse().ok()?, name.parse().ok()?, stamp.parse().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_proof::{Address, Digest};
+
+    #[test]
+    fn the_name_that_another_member_has_revoked_may_have_a_space() {
+        let line = format!("{} old oak {}", Address::from([1; 20]), Digest::ZERO);
+        assert_eq!(super::of_another_member(&line).unwrap().1.as_str(), "old oak");
+    }
 }

@@ -311,3 +311,24 @@ async fn a_worker_serves_only_stake_and_passes_on_what_its_coordinator_would_say
     let refusal = port.deliver(Request::new(junk.to_wire())).await.unwrap_err();
     assert_eq!(ApiError::from(refusal), ApiError::digest_mismatch(named));
 }
+
+#[tokio::test]
+async fn a_restored_peer_is_told_of_a_revocation_again_within_a_few_rounds() {
+    let mut cluster = Cluster::start(3).await;
+    let [own, peers] = [0, 1].map(|node| Revocations::of(cluster.config(node)).unwrap());
+    let has = |list: &Revocations, name: &str| {
+        fs::read_to_string(&list.path).is_ok_and(|it| it.contains(name)).then_some(())
+    };
+    own.add("oak".parse().unwrap()).unwrap();
+    eventually("the peer to save the revocation", async || has(&peers, "oak")).await;
+    cluster.kill(1);
+    fs::remove_file(&peers.path).unwrap();
+    cluster.restart(1);
+    cluster.ready().await;
+    // Each of these takes a round on both nodes.
+    for name in (0..6).map(|round| format!("ash-{round}")) {
+        peers.add(name.parse().unwrap()).unwrap();
+        eventually("a round", async || has(&own, &name)).await;
+    }
+    has(&peers, "oak").expect("only its own coordinator knows of the revocation");
+}
