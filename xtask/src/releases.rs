@@ -15,6 +15,9 @@ use serde::Deserialize;
 
 use crate::{cargo_command, run, target_directory};
 
+/// Where a release converts the state of the one before it.
+const MIGRATION: &str = "crates/coordinator/src/upgrade/migration";
+
 /// How programs are built.
 #[derive(Clone, Copy)]
 pub(crate) enum Profile {
@@ -94,13 +97,31 @@ impl Release {
         );
         eprintln!("==> building release {version}, from commit {commit}");
         self.unpack(root)?;
+        let built = run(&mut self.cargo(root, profile.build()));
+        built.with_context(|| format!("cannot build release {version}"))?;
+        Ok(self.home(root).join(profile.folder()).join("coppice"))
+    }
+
+    /// Runs the tests of the release's migration, if it has one. Networks still go through it, and its
+    /// code is only in that commit.
+    pub(crate) fn test_migration(&self, root: &Path) -> Result<()> {
+        self.unpack(root)?;
+        if !self.hands_over || !self.source(root).join(MIGRATION).is_dir() {
+            return Ok(());
+        }
+        // With the whole workspace, dependencies have the features with which they are built already.
+        let tested =
+            run(&mut self.cargo(root, "test --locked --workspace --lib upgrade::migration"));
+        tested.with_context(|| format!("the migration of release {} fails its tests", self.version))
+    }
+
+    fn cargo(&self, root: &Path, arguments: &str) -> Command {
         // From inside the source, cargo would join both `.cargo/config.toml` files' flags.
-        let mut cargo = cargo_command(root, profile.build());
+        let mut cargo = cargo_command(root, arguments);
         cargo.arg("--manifest-path").arg(self.source(root).join("Cargo.toml"));
         cargo.env("CARGO_BUILD_BUILD_DIR", target_directory(root));
-        cargo.env("CARGO_TARGET_DIR", self.home(root)).env("COPPICE_COMMIT", commit);
-        run(&mut cargo).with_context(|| format!("cannot build release {version}"))?;
-        Ok(self.home(root).join(profile.folder()).join("coppice"))
+        cargo.env("CARGO_TARGET_DIR", self.home(root)).env("COPPICE_COMMIT", &self.commit);
+        cargo
     }
 
     fn unpack(&self, root: &Path) -> Result<()> {

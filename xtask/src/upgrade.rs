@@ -11,9 +11,12 @@ use crate::{cargo, run, target_directory};
 
 const HARNESS: &str = "coppice-upgrade";
 
-/// Builds the earlier releases ahead of time, so that [`check`] finds them built.
+/// Builds the earlier releases ahead of time, so that [`check`] finds them built, and tests their migrations.
 pub(crate) fn prebuild(root: &Path) -> Result<()> {
-    Release::all(root)?.iter().try_for_each(|release| release.build(root, Profile::Test).map(drop))
+    Release::all(root)?.iter().try_for_each(|release| {
+        release.build(root, Profile::Test)?;
+        release.test_migration(root)
+    })
 }
 
 pub(crate) fn check(root: &Path, arguments: &[&str]) -> Result<()> {
