@@ -22,6 +22,7 @@ STATUSES = dict(malformed=400, not_found=404, unknown_rollup=404, not_final=409,
 MOVING = {"now", "time", "lease_time", "estimate", "deadline", "elapsed"}  # These differ from one moment to the next.
 NUMBERS = {Field.TYPE_UINT32: [0, 0, 0, 1, 1, 2, 3, 8, 9, 31, 32, 64, 255, 256, 257, 2**16, 2**31, 2**32 - 1]}
 NUMBERS[Field.TYPE_UINT64] = [0, 0, 1, 1, 2, 3, 5, 999, 2**32, 2**53 + 1, 2**63 - 1, 2**63, 2**64 - 2, 2**64 - 1]
+STATES = [bytes(32)] * 4 + [b"\xff" * 32, b"short", bytes(20), bytes(33)]
 NAMES = ["tern", "wren"] * 8 + ["nobody", "TERN", "a/b", "a b", "a+b", "%", "%2F", "\0", "é", "a?b#c&d=e", '"\\', "x" * 300, "wren@1"]
 
 
@@ -61,10 +62,11 @@ def fill(message, needed, addresses):
         if field.name in ("draft", "leaves"):
             continue
         if field.type == Field.TYPE_MESSAGE:
-            getattr(message, field.name).SetInParent()
+            if field.name != "rewind":  # It is optional, and a URL has one only if it has one of its fields.
+                getattr(message, field.name).SetInParent()
             words |= fill(getattr(message, field.name), needed, addresses)
         elif f"{{{field.name}}}" in needed or field.name == "data_bytes" or RNG.random() < 0.5:
-            kinds = {**NUMBERS, Field.TYPE_BOOL: [False, True], Field.TYPE_STRING: NAMES, Field.TYPE_BYTES: addresses}
+            kinds = {**NUMBERS, Field.TYPE_BOOL: [False, True], Field.TYPE_STRING: NAMES, Field.TYPE_BYTES: STATES if field.name in ("start", "state") else addresses}
             setattr(message, field.name, value := RNG.choice(kinds[field.type][: RNG.choice([5, None])]))
             words[field.name] = urllib.parse.quote("0x" + value.hex() if isinstance(value, bytes) else json.dumps(value) if isinstance(value, int) else value, "")
     return words
