@@ -16,6 +16,10 @@
 //! If nobody is left to draw, the first two are replaced by a plain majority of heads. A prover that is not
 //! willing to take the job is passed over, as if it had never been drawn.
 //!
+//! An objection that does not call the inputs invalid speaks only for its own machine, and most machines
+//! may honestly be too small for a program. So while most reports are such, and its patience lasts, the
+//! panel is a *search* for one that is not: it needs 256 reports by head, and outvotes no silent member.
+//!
 //! A report of running out of a lease that was shorter than the window is only a *plea* for more time.
 //! No verdict rests on one: a panel that would give one counts its pleas as silence from then on. But
 //! a new panel gets the time once:
@@ -40,6 +44,8 @@ use crate::{Amount, FailureCause, LeaseTime, Policy, Span};
 
 /// The reports that are needed from members drawn by stake, and from members drawn by head.
 const SEATS: usize = 16;
+/// The reports by head that end a search. It misses 3% of the provers less than once in 2,000.
+const SEARCH_SEATS: usize = 256;
 /// How many more reports by head each silent member calls for.
 const REPORTS_FOR_SILENCE: usize = 2;
 /// The most members that a panel waits for at once.
@@ -78,6 +84,15 @@ pub(crate) struct Report {
 }
 
 impl Report {
+    /// No longer lease would help an objector, so its report is no plea for time.
+    pub(super) fn objection(cause: FailureCause) -> Report {
+        Report { cause, time_allowed: Span(u64::MAX) }
+    }
+
+    fn speaks_only_for_its_machine(&self) -> bool {
+        *self == Report::objection(self.cause) && self.cause != FailureCause::InvalidInput
+    }
+
     /// Whether the prover might have proved the job in this `time`.
     fn pleads_for(&self, time: Span) -> bool {
         self.cause == FailureCause::OutOfTime && self.time_allowed < time
@@ -167,12 +182,23 @@ struct Roll {
     reported: Count,
     silent: Count,
     awaited: Count,
+    /// How many of the reports speak only for their machines. None count once the patience has run out.
+    grounds_for_search: usize,
 }
 
 impl Roll {
+    fn is_search(&self) -> bool {
+        2 * self.grounds_for_search > self.reported.heads()
+    }
+
     /// How to draw the next member, unless there are enough if all that are awaited report.
     fn vacancy(&self) -> Option<Weight> {
-        let Roll { reported, silent, awaited } = self;
+        let is_short = self.reported.by_head + self.awaited.by_head < SEARCH_SEATS;
+        self.vacancy_for_vote().or((self.is_search() && is_short).then_some(Weight::Head))
+    }
+
+    fn vacancy_for_vote(&self) -> Option<Weight> {
+        let Roll { reported, silent, awaited, .. } = self;
         let by_stake = SEATS.saturating_sub(reported.by_stake + awaited.by_stake);
         let by_head = (SEATS + REPORTS_FOR_SILENCE * silent.heads())
             .saturating_sub(reported.by_head + awaited.by_head);
@@ -180,9 +206,14 @@ impl Roll {
         (by_stake + by_head > 0).then_some(weight)
     }
 
-    /// Each answer, and each silence, lets one more member be awaited.
+    /// Each answer, and each silence, lets one more member be awaited. Beyond the vote it takes
+    /// [`SEATS`] answers, or a search would put all of the few large machines on one leaf.
     fn may_await_more(&self) -> bool {
-        self.awaited.heads() < MOST_AWAITED.min(1 + self.reported.heads() + self.silent.heads())
+        let earned = match self.vacancy_for_vote() {
+            Some(_) => self.reported.heads() + self.silent.heads(),
+            None => self.reported.heads() / SEATS,
+        };
+        self.awaited.heads() < MOST_AWAITED.min(1 + earned)
     }
 }
 
@@ -275,8 +306,9 @@ impl Panel {
         }
         let has_heads = !has_asked_all || roll.reported.heads() > roll.silent.heads();
         let has_stake = roll.reported.stake > roll.silent.stake;
+        let may_outvote = has_stake && !(roll.is_search() && roll.silent.heads() > 0);
         match self.most_common_cause() {
-            Some(cause) if has_heads && (has_stake || now >= patient_until) => {
+            Some(cause) if has_heads && (may_outvote || now >= patient_until) => {
                 if std::mem::replace(&mut self.has_heard_enough, true) {
                     Finding::Failing(cause)
                 } else if do_most_plead && self.grant_overtime() {
@@ -302,7 +334,8 @@ impl Panel {
         patience: Span,
     ) -> Option<Roll> {
         let mut roll = Roll::default();
-        self.seats.iter().for_each(|seat| self.count(seat, candidates, now, &mut roll));
+        let is_patient = self.began_at.is_some_and(|at| now < at + patience);
+        self.seats.iter().for_each(|seat| self.count(seat, candidates, now, is_patient, &mut roll));
         for _ in 0..MOST_DRAWS {
             let seated = self.seats.iter().map(|seat| seat.number);
             let vacancy = roll.vacancy().filter(|_| roll.may_await_more());
@@ -324,7 +357,7 @@ impl Panel {
             if !candidates.is_willing(seat.prover) {
                 seat.pass_over();
             }
-            self.count(&seat, candidates, now, &mut roll);
+            self.count(&seat, candidates, now, is_patient, &mut roll);
             self.seats.push(seat);
         }
         None
@@ -359,9 +392,20 @@ impl Panel {
         self.reports.get(&seat.prover).filter(counts)
     }
 
-    fn count(&self, seat: &Seat, candidates: Candidates<'_>, now: LeaseTime, roll: &mut Roll) {
+    fn count(
+        &self,
+        seat: &Seat,
+        candidates: Candidates<'_>,
+        now: LeaseTime,
+        is_patient: bool,
+        roll: &mut Roll,
+    ) {
         match self.report(seat) {
-            Some(_) => roll.reported.add(seat),
+            Some(report) => {
+                roll.reported.add(seat);
+                roll.grounds_for_search +=
+                    usize::from(is_patient && report.speaks_only_for_its_machine());
+            }
             None if seat.turn == Turn::Unwilling => {}
             None if self.is_awaited(seat, now) => roll.awaited.add(seat),
             None if !self.has_heard_enough && candidates.is_in_overtime(seat.prover) => {}

@@ -42,12 +42,22 @@ fn object(world: &mut World, offer: &Assignment, cause: FailureCause) -> Answer 
 
 /// For so many `seconds`, the `objectors` object to each leaf. All else is proved within a step.
 fn play(world: &mut World, objectors: &[Address], others: &[Address], seconds: u64) {
+    play_with(world, InvalidInput, objectors, others, seconds);
+}
+
+fn play_with(
+    world: &mut World,
+    cause: FailureCause,
+    objectors: &[Address],
+    others: &[Address],
+    seconds: u64,
+) {
     for _ in 0..Span::seconds(seconds).0 / STEP.0 {
         for offer in
             Vec::from_iter(objectors.iter().chain(others).flat_map(|&it| world.assignments(it)))
         {
             if objectors.contains(&offer.prover()) && offer.lease.job.position.is_leaf() {
-                _ = object(world, &offer, InvalidInput);
+                _ = object(world, &offer, cause);
             } else if let Ok(Receipt::Leased { .. }) = world.claim(&offer) {
                 world.deliver(&offer).unwrap();
             }
@@ -343,4 +353,37 @@ fn an_objector_is_in_line_only_while_some_open_batch_does_not_bar_it() {
     world.submit(tern).unwrap();
     start(&mut world, ADA, 3);
     assert!(world.market.prover_report(ADA).outlook > Outlook::NoDemand);
+}
+
+#[test]
+fn a_leaf_is_not_failing_because_most_machines_are_too_small_for_it() {
+    // The large machines answer at once, or after a third of the panel's patience.
+    for is_away in [false, true] {
+        let mut world = with_a_program(0);
+        let [small, large] = [2..81, 81..82].map(|numbers| Vec::from_iter(numbers.map(address)));
+        small.iter().chain(&large).for_each(|&prover| join(&mut world, prover));
+        world.wait(STEP);
+        large.iter().for_each(|&prover| start(&mut world, prover, (!is_away).into()));
+        world.submit(kestrel(0)).unwrap();
+        let seconds = world.market.rules().panel_patience(WINDOW).0 / 3_000;
+        play_with(&mut world, OutOfMemory, &small, &large, seconds);
+        large.iter().for_each(|&prover| start(&mut world, prover, 1));
+        play_with(&mut world, OutOfMemory, &small, &large, 5);
+        let changes = [BatchChange::Admitted, BatchChange::Objected, BatchChange::Final];
+        assert_eq!(world.story(), changes.map(|change| (change, 0)));
+    }
+}
+
+#[test]
+fn a_leaf_that_is_too_large_for_all_is_failing_within_the_patience_though_some_are_silent() {
+    for silent in [0, 10] {
+        let (mut world, fleet) = (with_a_program(0), Vec::from_iter((2..82).map(address)));
+        fleet.iter().for_each(|&prover| join(&mut world, prover));
+        world.submit(kestrel(0)).unwrap();
+        let patience = world.market.rules().panel_patience(WINDOW).0 / 1_000;
+        let seconds = if silent == 0 { 20 } else { 20 + patience };
+        play_with(&mut world, OutOfMemory, &fleet[silent..], &[], seconds);
+        let failing = world.market.batch(kestrel(0)).unwrap().record.failing;
+        assert_eq!(failing.map(|it| it.cause), Some(OutOfMemory), "with {silent} silent");
+    }
 }

@@ -86,6 +86,20 @@ fn a_floor_a_missing_capability_or_an_objection_leaves_the_work_to_the_willing()
     }
 }
 
+#[test]
+fn no_sound_batch_is_abandoned_because_most_machines_are_too_small_for_it() {
+    let text = "
+        duration = '10s'
+        work = { leaf = '14s', merge = '3s', spread = 0.2 }
+        rollups = [{ name = 'tern', count = 4, every = '1m', depth = 6, window = '10m', transactions = 64, backlog_limit = 6 }]
+        provers = [
+            { name = 'large', count = 5, slots = 8, stake = 400 },
+            { name = 'small', count = 95, slots = 8, stake = 4000, object = ['tern-0', 'tern-1', 'tern-2', 'tern-3'] },
+        ]";
+    let report = simulate(&Scenario::parse(text, Overrides::default()).unwrap(), &Rules::default());
+    assert!(report.passed() && report.service.finalized == 4, "{report}");
+}
+
 /// The one objector is there to give the rollup a program.
 fn late_batches_of_a_program(provers: u32, speed: u32, stall: f64) -> u64 {
     let (leaf, merge) = (20 * speed, 5 * speed);
