@@ -4,14 +4,12 @@
 
 use std::time::Duration;
 
+use coppice_market::{LeaseOutcome, Policy};
 use itertools::Itertools;
 
 use super::fair_slashes::earliest_expiry;
 use super::{Findings, Promise};
 use crate::history::story::{JobStory, LeaseStory, Story};
-
-/// By the default rules, a job's leases take at least so many attempts to grow as long as they can.
-const ATTEMPTS_TO_LONGEST: u32 = 8;
 
 pub(super) struct OneHolder;
 
@@ -28,13 +26,41 @@ impl Promise for OneHolder {
             }
         }
         let policy = story.run.rules.policy;
-        let can_grow = job.leases.iter().any(|it| it.give_back_sent.is_some());
-        let may_be_longest = |it: &LeaseStory| can_grow && it.id.attempt >= ATTEMPTS_TO_LONGEST;
+        let longest_from = first_longest_attempt(job, policy);
+        let may_be_longest =
+            |it: &LeaseStory| longest_from.is_some_and(|from| from <= it.id.attempt);
         let shorter = most_live(job.leases.iter().filter(|it| !may_be_longest(it)), story);
         let counts = [(shorter, policy), (most_live_leases(job, story), policy.for_lease(true))];
         if let Some((live, _)) = counts.iter().find(|(live, by)| *live > by.most_live_leases()) {
             found.add(format!("{} had {live} live leases under the {policy} policy", job.id));
         }
+    }
+}
+
+/// The first attempt that a panel can have offered beyond the bound of the `policy`: the job has been
+/// given back, and has had the timeouts that make its leases as long as they can be.
+fn first_longest_attempt(job: &JobStory, policy: Policy) -> Option<u32> {
+    // By the default rules each timeout adds half of 1.3 or 1.1 times the time to due, up to 16 times.
+    let needed = match policy {
+        Policy::Race => return None,
+        Policy::Timeout => 23,
+        Policy::Duplicate => 28,
+    };
+    job.leases.iter().find(|it| it.give_back_sent.is_some())?;
+    let mut timeouts = 0;
+    (1..).find(|next| {
+        timeouts += most_timeouts(job.leases.iter().find(|it| it.id.attempt == next - 1));
+        timeouts >= needed
+    })
+}
+
+/// An expiry counts as one timeout, and a give-back as up to two. An unseen attempt may have had both.
+fn most_timeouts(lease: Option<&LeaseStory>) -> u32 {
+    let settled = lease.filter(|it| it.give_back_sent.is_none() && it.revised.is_none());
+    match settled.and_then(LeaseStory::outcome) {
+        None | Some(LeaseOutcome::GivenBack) => 3,
+        Some(LeaseOutcome::Lapsed) => 0,
+        Some(_) => 1,
     }
 }
 
@@ -45,11 +71,28 @@ pub(crate) fn most_live_leases(job: &JobStory, story: &Story) -> usize {
     most_live(job.leases.iter(), story)
 }
 
+/// A rollback or a suspension excuses a lease before its expiry, at a moment that no client sees. Its
+/// prover hears of that before the expiry too, unless a fault holds the news up.
+fn may_be_excused_early(lease: &LeaseStory, story: &Story) -> bool {
+    // The fault may have swallowed the news. All that shows is then a refused proof that cost nothing.
+    if let (None, Some(claimed), Some(refused)) =
+        (lease.ended, lease.claim_sent, &lease.delivery_refused)
+    {
+        return lease.slashes.is_empty() && !story.faults.is_calm(claimed..refused.end);
+    }
+    let Some((told, LeaseOutcome::Excused)) = lease.ended else { return false };
+    let term = lease.claim_sent.zip(earliest_expiry(lease, story));
+    term.is_none_or(|(claimed, expiry)| told < expiry || !story.faults.is_calm(claimed..expiry))
+}
+
 fn most_live<'a>(leases: impl Iterator<Item = &'a LeaseStory> + Clone, story: &Story) -> usize {
     let term = |lease: &LeaseStory| {
         let expiry = earliest_expiry(lease, story).or(Some(Duration::ZERO));
         let ends = [expiry, lease.forged_at(), lease.give_back_sent];
-        Some(lease.granted?.0..ends.into_iter().flatten().min()?)
+        let granted = lease.granted?.0;
+        // It is still held against the leases that were live when it was granted.
+        let excused = may_be_excused_early(lease, story).then(|| granted + Duration::from_nanos(1));
+        Some(granted..ends.into_iter().flatten().chain(excused).min()?)
     };
     let terms = leases.filter_map(term);
     let live_at = |moment| terms.clone().filter(|term| term.contains(&moment)).count();

@@ -73,6 +73,36 @@ fn only_a_job_s_longest_leases_may_pass_its_policy_s_bound() {
 }
 
 #[test]
+fn offers_that_lapsed_make_no_lease_a_longest_one() {
+    let mut history = truth();
+    let (_, (lease, prover)) = history.expired_lease();
+    let claimed = history.claimed((lease, prover));
+    for attempt in 4..30 {
+        let lapsed = Step::Ended(LeaseOutcome::Lapsed);
+        history.add_step(claimed, (LeaseId { attempt, ..lease }, STRANGER), lapsed);
+    }
+    let rival = LeaseId { attempt: 30, ..lease };
+    history.grant(claimed + seconds(1), rival);
+    history.add_step(claimed + seconds(2), (rival, STRANGER), Step::GivingBack);
+    history.breaks("one_holder", "2 live leases under the timeout policy");
+}
+
+#[test]
+fn a_lease_that_was_excused_before_its_expiry_makes_room_for_another() {
+    let excused_after = |wait| {
+        let mut history = truth();
+        let (_, (lease, prover)) = history.won_lease();
+        let excused = LeaseId { attempt: 99, ..lease };
+        let claimed = history.claimed((lease, prover));
+        history.grant(claimed, excused);
+        history.add_step(claimed + wait, (excused, STRANGER), Step::Ended(LeaseOutcome::Excused));
+        history
+    };
+    excused_after(seconds(1)).holds();
+    excused_after(seconds(21)).breaks("one_holder", "2 live leases under the timeout policy");
+}
+
+#[test]
 fn a_race_as_wide_as_it_may_be_and_one_wider() {
     let with_rivals = |rivals: usize| {
         let mut history = truth();
