@@ -49,7 +49,7 @@ In `coppice sim`, `one-block.toml` went from 8.2 s to 5.1 s at p99, and `real-ti
 | `trial-farming` | 217, 210 | 199, 218 | 211, 217 |
 
 The last two fall on both sides of honest work, so they were played again at 0.3.0, on seeds 1 to 60 of `real-time.toml`.
-`loafing` makes 8.2% less profit than honest work (standard error 1.4%). **`trial-farming` makes 7.3% more** (0.8%), and is ahead on 54 of the 60. That is open.
+`loafing` makes 8.2% less profit than honest work (standard error 1.4%). **`trial-farming` makes 7.3% more** (0.8%), and is ahead on 54 of the 60. That is open: `farming_trials_does_not_pay_in_short_windows` is expected to fail.
 
 ## Wrong guesses
 

@@ -25,7 +25,8 @@ The reserve that was then added had rules of its own. An independent model, test
 | 500105 | It is late with no conditions too, and on 0.2.0. All 488 slots are then busy from 100 s to 700 s. The scheduler measures about 4 s of overhead for a job, and the reference allows 1.8 s, since it has no waits behind the log's lost packets. That does not show that no scheduler could be in time | Open |
 | 500121 | Partly traced. With 10% of leases missing, capacity by score sinks from 8,060 to under 5,600 while true speed stays level. About 300 of 2,496 slots idle while 1,000 jobs wait. A guess: a distrusted machine gets only leaves, which hardly mend its record | Open |
 
-The survey can also draw floors, capabilities and objections, which showed [two](objectors-within-reach.md) more [bugs](stalls-on-programs-use-up-slots.md). `--conditions=refusals` gives the scenarios above.
+The survey can also draw floors, capabilities and objections, which showed [two](objectors-within-reach.md) more [bugs](stalls-on-programs-use-up-slots.md). `--conditions=refusals` gives the scenarios above. Its seeds 600009 and 600012 are on time.
+Seed 500105 is the test `short_jobs_on_long_lossy_links_are_in_time`, which is expected to fail. Seed 500121 has none: it is long, and on time at an eighth of its size.
 
 **Left.** Reaches are taken to be nested, which keeps too much room where they are not.
 

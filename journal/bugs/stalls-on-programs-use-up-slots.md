@@ -15,5 +15,6 @@
 **Cost.** A field of each machine. One that is over five times slower at leaves than at merges, and slower than declared, has only the report of lack of time. With the stand-in an operator chooses the merges' work too.
 
 **Left.** A stall on a program still holds its slot for 2.5 times as long as on another job, and longer on a machine that is over five times as fast as declared, or has proved no merge. The survey's reference does not allow for that, and some of its scenarios stay late.
+Seeds 610020 and 610067 of `--conditions` are such: they have 40 and 5 late batches, and none with the same objectors and no stalls or drags. Seed 610071 is not traced.
 
 **Tests.** `stalls_on_a_program_do_not_use_up_a_fleet_that_is_faster_than_declared` had 27 of 60 batches late. `quick_merges_shorten_a_lease_to_no_less_than_the_declared_work` holds the bounds.
