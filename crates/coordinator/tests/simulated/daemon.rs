@@ -1,13 +1,11 @@
 //! The SDK and the daemon, behind a gateway that lies or on a line that is slow.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_client::{Client, Connection, Dial, Signer};
-use coppice_coordinator::{Limits, Node, serve_connections};
+use coppice_client::Signer;
 use coppice_market::*;
 use coppice_proof::{
     Address, BatchId, Depth, Digest, Sequence, StandInSettings, State, SystemName, Work,
@@ -15,143 +13,13 @@ use coppice_proof::{
 use coppice_protocol::{Key, LedgerQuery, Notice, SignedRequest, Welcome};
 use coppice_prover::{Caution, Config, Daemon, Executor, GaveUp, HonestExecutor, Job};
 use coppice_testbed::{FUNDS, Lie, Road, eventually};
-use futures::{FutureExt, StreamExt, channel::mpsc};
-use hyper_util::rt::TokioIo;
-use tokio::io::{DuplexStream, duplex, split};
-use tokio::sync::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::transport::Endpoint;
-use tower::service_fn;
 
-use crate::slow_lines::{PACKET_BYTES, Queue, carry};
-use crate::stage::{Stage, first_batch, member, transactions};
-
-const NODES: usize = 3;
-
-/// Where a server takes its connections.
-#[derive(Clone)]
-struct Door(mpsc::UnboundedSender<DuplexStream>);
-
-impl Door {
-    fn of(node: &Arc<Node>) -> Door {
-        let (door, incoming) = mpsc::unbounded();
-        tokio::spawn(serve_connections(node.clone(), incoming, Limits::default()));
-        Door(door)
-    }
-
-    fn behind(self, lie: Lie, road: Road) -> Door {
-        let connect = service_fn(move |_| std::future::ready(self.knock().map(TokioIo::new)));
-        let node = Endpoint::from_static("http://node").connect_with_connector_lazy(connect);
-        let (door, incoming) = mpsc::unbounded();
-        drop(lie.tell(road, node, incoming.map(Ok)).detach());
-        Door(door)
-    }
-
-    fn knock(&self) -> io::Result<DuplexStream> {
-        let (near, far) = duplex(PACKET_BYTES);
-        self.0.unbounded_send(far).map(|()| near).map_err(io::Error::other)
-    }
-}
-
-/// A client's way to the nodes. All their answers share it, and each byte takes `byte_time`.
-pub(crate) struct Line {
-    doors: Vec<Door>,
-    byte_time: Arc<Mutex<Duration>>,
-    /// The same for its calls.
-    upward_byte_time: Arc<Mutex<Duration>>,
-    /// Set if node 0 reads so slowly, while the line has room.
-    slow_reader: Option<Arc<Mutex<Duration>>>,
-    /// Set if the calls of all connections wait in one queue.
-    upward_queue: Option<Arc<Queue>>,
-}
-
-impl Line {
-    pub(crate) fn to(stage: &Stage, byte_time: Duration) -> Line {
-        Line {
-            doors: stage.nodes.iter().map(Door::of).collect(),
-            byte_time: Arc::new(Mutex::new(byte_time)),
-            upward_byte_time: Arc::default(),
-            slow_reader: None,
-            upward_queue: None,
-        }
-    }
-
-    pub(crate) fn with_a_slow_reader(self, byte_time: Duration) -> Line {
-        Line { slow_reader: Some(Arc::new(Mutex::new(byte_time))), ..self }
-    }
-
-    pub(crate) fn with_a_slow_way_up(self, byte_time: Duration) -> Line {
-        Line { upward_byte_time: Arc::new(Mutex::new(byte_time)), ..self }
-    }
-
-    pub(crate) fn with_a_queue_on_the_way_up(self, queue: Queue) -> Line {
-        Line { upward_queue: Some(Arc::new(queue)), ..self }
-    }
-
-    /// These `nodes` refuse every connection.
-    pub(crate) fn without(mut self, nodes: &[usize]) -> Line {
-        nodes.iter().for_each(|node| self.doors[*node] = Door(mpsc::unbounded().0));
-        self
-    }
-
-    /// Puts a liar in front of node 0.
-    pub(crate) fn with_a_liar(mut self, lie: Lie, road: Road) -> Line {
-        self.doors[0] = self.doors[0].clone().behind(lie, road);
-        self
-    }
-
-    /// Puts one in front of every node, so that the lie is told wherever the client turns.
-    pub(crate) fn with_liars(mut self, lie: Lie) -> Line {
-        self.doors = self.doors.into_iter().map(|door| door.behind(lie, Road::Stream)).collect();
-        self
-    }
-
-    /// Its home is node 0.
-    pub(crate) fn client(self) -> Client {
-        let urls = (0..NODES).map(|node| member(node).rpc_url);
-        Client::builder(urls).dialer(Arc::new(self)).seed(0).build().unwrap()
-    }
-
-    /// The same, with its notes of confirmed eras in `folder`.
-    pub(crate) fn client_of_all_with_notes(self, folder: &std::path::Path) -> Client {
-        let builder = Client::builder((0..NODES).map(|node| member(node).rpc_url));
-        builder.anchors(folder.into()).dialer(Arc::new(self)).seed(0).build().unwrap()
-    }
-
-    /// The same, but it is given only node 0.
-    pub(crate) fn client_with_notes(self, folder: &std::path::Path) -> Client {
-        let builder = Client::builder([member(0).rpc_url]).anchors(folder.into());
-        builder.dialer(Arc::new(self)).seed(0).build().unwrap()
-    }
-}
-
-#[async_trait]
-impl Dial for Line {
-    async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        let node =
-            (0..self.doors.len()).find(|&node| member(node).rpc_url.ends_with(address)).unwrap();
-        let (answers, to_node) = split(self.doors[node].knock()?);
-        let (near, far) = duplex(PACKET_BYTES);
-        let (calls, to_client) = split(far);
-        let slow_reader = self.slow_reader.as_ref().filter(|_| node == 0);
-        let byte_time = slow_reader.unwrap_or(&self.upward_byte_time).clone();
-        let up = match self.upward_queue.clone() {
-            Some(queue) => queue.carry(calls, to_node).boxed(),
-            None => carry(calls, to_node, byte_time).boxed(),
-        };
-        let down = carry(answers, to_client, self.byte_time.clone());
-        tokio::spawn(async move {
-            tokio::select! {
-                biased;
-                () = up => {}
-                () = down => {}
-            }
-        });
-        Ok(Box::new(near))
-    }
-}
+pub(crate) use crate::line::Line;
+use crate::line::{Door, NODES};
+use crate::stage::{Stage, first_batch, transactions};
 
 /// Registers a rollup and submits a batch of two leaves and a merge, each of at most a second's work.
 pub(crate) async fn submit(stage: &Stage, proof_bytes: u32) -> BatchId {
@@ -188,7 +56,7 @@ async fn costs_nothing_on(lie: Lie, road: Road) {
     stage.open_account(&key, Instruction::Stake(stake)).await;
 
     let mut line = Line::to(&stage, Duration::ZERO);
-    line.doors[0] = line.doors[0].clone().behind(lie, road);
+    line = line.with_a_liar(lie, road);
     let executor = Arc::new(HonestExecutor::new(stage.nodes[0].genesis().systems()).inline());
     let config = Config { slots: 1, stake_target: Some(stake) };
     let daemon = Daemon::new(Signer::new(line.client(), key), executor, config);
@@ -296,7 +164,7 @@ async fn a_gateway_that_hides_slashes_does_not_let_a_daemon_pass_its_limit() {
         vec![notice]
     });
     let mut line = Line::to(&stage, Duration::ZERO);
-    line.doors[0] = line.doors[0].clone().behind(hide, Road::Stream);
+    line = line.with_a_liar(hide, Road::Stream);
     let executor = Arc::new(Stuck(HonestExecutor::new(stage.nodes[0].genesis().systems())));
     let config = Config { slots: 1, stake_target: None };
     let daemon = Daemon::new(Signer::new(line.client(), key), executor, config);
@@ -339,7 +207,7 @@ async fn kept_claims_cost_nothing(kept: &'static Kept, next: Option<Lie>) {
     let (stage, address) = stage_with_a_stake().await;
     let start_behind = |lie| {
         let mut line = Line::to(&stage, Duration::ZERO);
-        line.doors[0] = line.doors[0].clone().behind(lie, Road::Calls);
+        line = line.with_a_liar(lie, Road::Calls);
         start(&stage, line, None)
     };
     let mut _daemon = start_behind(Lie::KeepsClaims(kept));
@@ -393,7 +261,7 @@ async fn the_report_of_a_pass_cannot_be_used_once_the_offer_is_claimed() {
     static KEPT: Kept = Kept::new(Vec::new());
     let (stage, _) = stage_with_a_stake().await;
     let mut line = Line::to(&stage, Duration::ZERO);
-    line.doors[0] = line.doors[0].clone().behind(Lie::KeepsGiveBacks(&KEPT), Road::Calls);
+    line = line.with_a_liar(Lie::KeepsGiveBacks(&KEPT), Road::Calls);
     let daemon = start(&stage, line, Some(Amount(1)));
     submit(&stage, 1_000).await;
     // The daemon must end before it announces itself again, which would bring it a new offer.

@@ -32,6 +32,7 @@ mod last_report;
 mod later_eras;
 mod leavers;
 mod left_behind;
+mod line;
 mod lying_gateway;
 mod lying_holder;
 mod membership;
