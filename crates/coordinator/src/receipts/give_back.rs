@@ -97,22 +97,24 @@ impl ReceiptJournal {
     async fn take_give_back(&self, request: Request) -> Option<Answer> {
         let Request::GiveBack(signed) = &request else { return None };
         let (coordinator, digest) = (self.replica.own, signed.digest);
-        let vote = |expires_at| {
-            Some(self.identity.seal(ClearanceVote { coordinator, request: digest, expires_at }))
+        let vote = |expires_at, received_at| {
+            let vote = ClearanceVote { coordinator, request: digest, expires_at, received_at };
+            Some(self.identity.seal(vote))
         };
         let admit = |market: &Market| {
             matches!(request.preview(market), Ok(Preview::Vet(_))).then(|| {
                 let is_held = self.replica.is_in_service()
                     && self.replica.holdings.lock().admit_give_back(signed, market);
-                (is_held, market.lease_time())
+                let docket = self.replica.holdings.lock().docket(&request).filter(|_| is_held);
+                (docket.map(|it| it.receive(market.lease_time())), market.lease_time())
             })
         };
         // The log will refuse it, or has it already. If that changes, this vote must count for nothing.
-        let Some((is_held, now)) = self.replica.look(admit).await else {
-            return Some(vote(LeaseTime::default()));
+        let Some((received_at, now)) = self.replica.look(admit).await else {
+            return Some(vote(LeaseTime::default(), None));
         };
         let (prover, lease) = (signed.account, signed.request.lease);
-        if is_held {
+        if received_at.is_some() {
             let receipts = self.clone();
             self.tasks.spawn(async move { receipts.write_memo(&request, now).await });
         }
@@ -121,7 +123,7 @@ impl ReceiptJournal {
             let clearance =
                 self.replica.holdings.lock().clear_give_back(prover, lease, now, PATIENCE);
             match clearance {
-                Clearance::Given => return Some(vote(now + Span::from(PATIENCE))),
+                Clearance::Given => return Some(vote(now + Span::from(PATIENCE), received_at)),
                 Clearance::LeftToOthers => return None,
                 Clearance::HeldUp if Instant::now() >= give_up_at => return Some(None),
                 Clearance::HeldUp => sleep(POLL_INTERVAL).await,

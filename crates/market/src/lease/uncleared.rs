@@ -3,6 +3,8 @@
 //! Its gateway may be a forger's friend, or the other coordinators may only be slow. So the give-back
 //! applies, and its job goes on at once. But its lease stays open, with its bond, for a forgery's verdicts.
 
+use std::cmp::Reverse;
+
 use coppice_proof::{Address, Digest};
 use coppice_scheduler::{Ending, LeaseEvent};
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,8 @@ pub struct ClearanceVote {
     pub request: Digest,
     /// It starts no check under the lease until then. So a vote cannot be saved up for a later forgery.
     pub expires_at: LeaseTime,
+    /// When it first had the give-back, if it holds that for a receipt. The votes mostly reach the log before the receipts.
+    pub received_at: Option<LeaseTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +60,9 @@ impl Market {
             let lease = self.rollups.lease_mut(signed.request.lease);
             lease.uncleared = Some(Uncleared { is_free: false });
         }
-        self.give_back(signed)
+        let earliness = |by| live().find(|it| it.coordinator == by)?.received_at.map(Reverse);
+        let voted_date = self.clock.quorum().reached(earliness).map(|it| it.0);
+        self.give_back(signed, voted_date)
     }
 
     /// Ends a lease or an offer whose give-back has turned out to be free, unless a forgery may yet come

@@ -206,7 +206,7 @@ fn given_back_with_votes(count: usize, lifetime: Span) -> (World, Assignment) {
     let cause = FailureCause::Other;
     let report = signed(ADA, GiveBack { lease: lease.lease, terms: None, cause, objection: None });
     let (request, expires_at) = (report.digest, world.market.lease_time() + lifetime);
-    let vote = |&coordinator| ClearanceVote { coordinator, request, expires_at };
+    let vote = |&coordinator| ClearanceVote { coordinator, request, expires_at, received_at: None };
     let votes = COORDINATORS[..count].iter().map(vote).collect();
     world.apply(Command::VotedGiveBack(report, votes)).unwrap();
     (world, lease)
@@ -219,6 +219,24 @@ fn only_a_majority_s_live_votes_let_a_give_back_overtake_a_forgery() {
         world.prove_everything(BEN);
         assert_eq!(world.forge(&lease).is_err(), is_cleared);
         assert_eq!(world.slashes().is_empty(), is_cleared);
+    }
+}
+
+#[test]
+fn a_give_back_is_dated_by_a_majority_s_live_votes_though_it_overtakes_their_receipts() {
+    for (early, lifetime, is_free) in [(3, 1, true), (2, 1, false), (5, 0, false)] {
+        let (mut world, lease) = ada_holds_the_job();
+        let (cause, claimed_at) = (FailureCause::Other, world.market.lease_time());
+        let report =
+            signed(ADA, GiveBack { lease: lease.lease, terms: None, cause, objection: None });
+        world.wait(Span::seconds(30));
+        let (request, now) = (report.digest, world.market.lease_time());
+        let votes = (0..).zip(COORDINATORS).map(|(number, coordinator)| {
+            let received_at = Some(if number < early { claimed_at } else { now });
+            ClearanceVote { coordinator, request, expires_at: now + Span(lifetime), received_at }
+        });
+        world.apply(Command::VotedGiveBack(report, votes.collect())).unwrap();
+        assert_eq!(world.outcome(&lease), is_free.then_some(LeaseOutcome::GivenBack));
     }
 }
 
