@@ -1,0 +1,10 @@
+# A daemon that is cut off from every worker can lose a short lease
+
+**Found by** an independent model, testing daemons on bad lines.
+
+**How it showed.** Packets to all workers were dropped for 15 s, with the coordinators in reach and a window of 10 s. A merge was given back out of time, and slashed, in two runs of four.
+
+**Cause**, from the logs and the code. A silent road closes after 5 s, but the calls on it go on (`client/transport/worker.rs`): a fetch for 20 s, a delivery for over 10 s.
+By then the call has an attempt at each coordinator, and a hedge goes only to one that has none.
+
+**Open.** No fix was tried. Calls that have had no answer should fail when their road falls silent, except long uploads, which a thin line would then never finish.
