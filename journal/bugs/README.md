@@ -68,6 +68,11 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Wrong answers
 
+- [Restores of one machine after another revived a revoked worker](restores-revive-a-worker.md)
+- [The list of batches at risk showed an overdue batch as not late](at-risk-but-on-time.md)
+- [A page of batches showed a final batch above an open one](final-above-open-in-a-page.md)
+- [A sound batch was shown as failing, since most machines were too small for it](small-machines-outvote-large-ones.md)
+- [The repeat of an abandoned batch is prepared for today's proof system](repeat-under-another-system.md)
 - [New terms started later than the next batch](terms-started-late.md)
 - [Five answers went by a rule, a window or a time of the wrong moment](values-of-the-wrong-moment.md)
 - [A barred prover was told that it was in line](barred-prover-in-line.md)
@@ -167,6 +172,14 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [A container's first process lost a SIGTERM, and left zombies](first-process.md)
+- [A card with its two ports swapped stopped a node, or the network](swapped-ports.md)
+- [A worker whose name has a space did not follow its coordinator's move](worker-name-with-a-space.md)
+- [A worker over its quota kept restarting, and kept getting blobs](worker-over-its-quota.md)
+- [A machine with the founders' anchor waits for an overruled change](founders-anchor-heeds-an-overruled-change.md)
+- [Overruling a lost upgrade stops the newcomer, or every node](overruling-on-the-earlier-release.md)
+- [A rollback without `--to` keeps the lost change](rollback-keeps-the-lost-change.md)
+- [`status --wait` fails after a restore that lost a move](wait-after-a-lost-move.md)
 - [An honest prover's status needed the history store](slash-list-needed-the-store.md)
 - [A PEM file with a byte order mark was refused](pem-with-a-byte-order-mark.md)
 - [After a restore, anchors did not follow a change, and nothing said so](anchor-left-behind-in-silence.md)
@@ -310,6 +323,10 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Slashes
 
+- [A give-back that all had in the free time was slashed](give-back-overtakes-its-receipts.md)
+- [A daemon claimed more jobs than it could run](more-slots-than-threads.md)
+- [A daemon's stop left leases that it could have given back](stop-leaves-leases.md)
+- [A daemon that is cut off from every worker can lose a short lease](calls-outlive-their-road.md)
 - [A daemon on a thin uplink was slashed by its own copies](proof-on-a-thin-uplink.md)
 - [A backend's crash went unnoticed while its helper lived](crash-hidden-by-a-helper.md)
 - [Two daemons of one host swapped their names at a restart](daemons-swap-names.md)
@@ -397,6 +414,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Late batches
 
+- [One rollup's proved backlog held up every other rollup's finality](backlog-holds-up-custody.md)
+- [A newcomer can wait for its first job without a bound](newcomer-waits-for-a-trial.md)
+- [A rollback forgot objections](rollback-forgets-objections.md)
 - [A rollup counted on the provers that object to it](objectors-within-reach.md)
 - [Stalls on a program's jobs used up a fast fleet](stalls-on-programs-use-up-slots.md)
 - [A flood in one proof system made another's rollup late](flood-in-another-system.md)
@@ -454,6 +474,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Tests and tools
 
+- [The history checker counted an excused lease as live](excused-lease-counted-as-live.md)
+- [The outside check took a market with no bonds for one with no offers](lease-records-at-rest.md)
 - [The simulation took a node that kept being killed for sound](liveness-check-missed-kills.md)
 - [The simulation demanded a slash that the rules excuse](check-forgot-missing-inputs.md)
 - [The case `lost_change` failed when one founder had not joined the fork](founder-missed-the-fork.md)

@@ -2,7 +2,7 @@
 
 **Found by** an independent model, testing the core against its own record.
 
-**How it showed.** With no fault, about one page in 25,000 that were read while a run of batches became final had `722` final above `721` open.
+**How it showed.** With no fault, 6 of 371,000 pages that were read while a run of batches became final were wrong, such as `722` final above `721` open.
 
 **Cause.** Each batch was read by itself, and the promise rested on reading them in turn from the newest down. The fix for distant history stores read 16 at once.
 A read that finds the market locked waits, so a later one could overtake it.
