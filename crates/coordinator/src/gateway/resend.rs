@@ -18,7 +18,7 @@ use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
 use tokio::time::{Instant, sleep};
 
-use super::writes::{Original, Writes};
+use super::{Writes, uploads::Original};
 use crate::vetting::{receipt_holders, time_to_last_call};
 
 /// The bond is safe meanwhile. The wait ends because the original's gateway may have died.
