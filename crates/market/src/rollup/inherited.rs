@@ -4,8 +4,7 @@
 
 use coppice_proof::{BatchId, RollupName, State};
 
-use super::Rollups;
-use crate::{Market, Undone};
+use crate::Market;
 
 /// A rollup of which only history can say whether an abandon has undone a rewind since its last admission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,27 +17,7 @@ pub struct StartInDoubt {
     pub next_cursor: u64,
 }
 
-impl Rollups {
-    fn inherit(&mut self) {
-        for name in Vec::from_iter(self.by_name.keys().copied()) {
-            let rollup = self.get_mut(name);
-            rollup.inherited_until = Some((rollup.epoch, rollup.next_sequence));
-            let has_admitted_in_epoch = match rollup.epoch.is_first() {
-                true => rollup.next_sequence.0 > 0,
-                false => rollup.batches.values().any(|it| it.id().epoch == rollup.epoch),
-            };
-            rollup.undone = has_admitted_in_epoch.then(Undone::default);
-        }
-    }
-}
-
 impl Market {
-    /// Takes this as the state that a release before 0.3 has left, and works out what that did not keep.
-    pub fn inherit(&mut self) {
-        self.rollups.inherit();
-        self.rederive();
-    }
-
     /// Whether a batch of this name may have been accepted before release 0.3.
     pub fn is_inherited(&self, batch: BatchId) -> bool {
         let until = self.rollups.find(batch.rollup).ok().and_then(|it| it.inherited_until);
