@@ -1,0 +1,61 @@
+//! Carrying out what the book asks for.
+
+use std::sync::Arc;
+
+use coppice_market::{Assignment, LeaseId, LeaseOutcome};
+
+use super::{Done, Session};
+use crate::Step;
+use crate::book::Action;
+
+impl Session<'_> {
+    pub(super) fn act(&mut self) {
+        while let Some(action) = self.book.next_action() {
+            self.carry_out(action);
+        }
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        match action {
+            Action::Prove(assignment) => self.prove(*assignment),
+            Action::Claim(lease) => self.claim_or_fetch_first(lease),
+            Action::Deliver(lease, proof) => self.deliver(lease, proof),
+            Action::GiveBack(lease, cause) => self.give_back(lease, cause),
+            Action::StopProving(lease) => {
+                self.unclaimed.remove(&lease);
+                self.proving.remove(&lease).iter().for_each(|(task, _)| task.abort())
+            }
+            Action::Conclude(lease, outcome) => self.conclude(lease, outcome),
+        }
+    }
+
+    fn prove(&mut self, assignment: Assignment) {
+        let lease = assignment.lease;
+        let step = if assignment.expires_at.is_some() { Step::Resumed } else { Step::Offered };
+        self.report(lease, step(&assignment));
+        self.promises.make(&assignment);
+        if self.adopt(&assignment) {
+            return;
+        }
+        let job = Arc::new(self.prepare(assignment));
+        let (executor, kept) = (Arc::clone(&self.executor), Arc::clone(&job));
+        let task = self.tasks.spawn(async move {
+            let proof = job.run(&*executor).await;
+            (lease, Done::Proof(proof, job.proving_time()))
+        });
+        self.proving.insert(lease, (task, kept));
+        self.yield_slots();
+    }
+
+    fn conclude(&mut self, lease: LeaseId, outcome: Option<LeaseOutcome>) {
+        self.promises.doubt(lease);
+        self.report(lease, outcome.map_or(Step::Gone, Step::Ended));
+        match outcome {
+            Some(LeaseOutcome::Won { .. }) => self.upkeep.earned(),
+            Some(LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. }) => {
+                self.upkeep.review()
+            }
+            _ => {}
+        }
+    }
+}

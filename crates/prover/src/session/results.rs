@@ -1,0 +1,141 @@
+//! What the session's tasks bring back: proofs, and the answers to requests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_client::Error;
+use coppice_market::{Claim, FailureCause, LeaseId, LeaseOutcome, LeaseTime, RefusalCode};
+
+use super::Session;
+use crate::{DeclineReason, GaveUp, Job, Step};
+
+/// What a task brings back.
+pub(super) enum Done {
+    /// A job whose claim waits has become claimable, or has been dropped.
+    Fetch,
+    Claim(Result<Option<LeaseTime>, Error>),
+    /// With the time since the inputs came.
+    Proof(Result<Bytes, GaveUp>, Option<Duration>),
+    Delivery(Result<LeaseOutcome, Error>, Duration),
+    /// As `Proof`, for a merge that began on its notice.
+    HeadStart(Arc<Job>, Result<Bytes, GaveUp>, Option<Duration>),
+    /// A delivery that was its claim too, on these terms, has been answered.
+    ClaimingDelivery(Claim, Result<LeaseOutcome, Error>, Duration),
+    GiveBack(Result<(), Error>),
+    /// The report of a pass has been sent. If it was lost, the next pass makes another.
+    PassReported,
+    Objection(Result<(), Error>),
+    /// Set if a lease that an earlier run has failed is over.
+    EarlierEnding {
+        is_slashed: Option<bool>,
+    },
+}
+
+impl Session<'_> {
+    pub(super) fn finish(&mut self, lease: LeaseId, done: Done) {
+        match done {
+            Done::Fetch => match self.proving.get(&lease).map(|(_, job)| Arc::clone(job)) {
+                Some(job) if job.is_claimable() => self.claim_if_waiting(&job),
+                // Its offer may have lapsed, and no claim will lift the pause.
+                _ if !self.book.is_claiming(lease) => self.upkeep.review(),
+                _ => {}
+            },
+            Done::PassReported | Done::Objection(Ok(())) => {}
+            Done::EarlierEnding { is_slashed } => {
+                if let (Some(risk_policy), Some(is_slashed)) = (&mut self.risk_policy, is_slashed) {
+                    risk_policy.failures.ended(lease, is_slashed);
+                }
+            }
+            Done::Objection(Err(refusal)) => self.release(lease, Some(refusal)),
+            Done::Claim(Ok(Some(expires_at))) => {
+                self.report(lease, Step::Leased { expires_at });
+                self.book.granted(lease, expires_at);
+            }
+            Done::Claim(answer) => {
+                tracing::debug!(%lease, ?answer, "the claim was declined");
+                self.report(lease, Step::ClaimRefused);
+                self.release(lease, answer.err());
+                self.upkeep.review();
+            }
+            Done::Proof(proof, took) => {
+                self.proved(lease, proof, took);
+                self.claim_all_that_wait();
+            }
+            Done::HeadStart(job, proof, took) => self.finish_head_start(&job, proof, took),
+            Done::ClaimingDelivery(terms, answer, took) => {
+                self.finish_claiming_delivery(terms, answer, took)
+            }
+            Done::Delivery(Ok(outcome), took) => {
+                self.report(lease, Step::Delivered { outcome, took });
+                self.book.ended(lease, outcome);
+            }
+            Done::Delivery(Err(refusal), _) => {
+                tracing::debug!(%lease, %refusal, "the delivery was refused");
+                let had_time =
+                    self.risk_policy.as_ref().is_some_and(|it| it.had_enough_time(lease));
+                self.report(lease, Step::DeliveryRefused);
+                if refusal.is(RefusalCode::LeaseExpired) && !had_time {
+                    self.book.failed(lease, FailureCause::OutOfTime);
+                } else {
+                    self.release(lease, Some(refusal));
+                }
+            }
+            Done::GiveBack(Ok(())) => {
+                self.report(lease, Step::GivenBack);
+                self.book.given_back(lease);
+                self.promises.doubt(lease);
+            }
+            Done::GiveBack(Err(refusal)) => {
+                tracing::debug!(%lease, %refusal, "the job was not taken back");
+                self.report(lease, Step::GiveBackRefused);
+                self.release(lease, Some(refusal));
+            }
+        }
+    }
+
+    fn proved(&mut self, lease: LeaseId, proof: Result<Bytes, GaveUp>, took: Option<Duration>) {
+        let job = self.proving.remove(&lease).map(|(_, job)| job);
+        if let Some(risk_policy) = &mut self.risk_policy {
+            job.iter().for_each(|job| risk_policy.fetched(job));
+            match (&job, &proof) {
+                (Some(job), Ok(proof)) => risk_policy.has_proof(job, proof.len()),
+                (Some(job), Err(reason)) => risk_policy.has_failed(job, reason.cause),
+                (None, _) => {}
+            }
+            let ran_on = |reason: &GaveUp| reason.cause == Some(FailureCause::OutOfTime);
+            risk_policy.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));
+        }
+        if let (Some(job), Err(_)) = (&job, &proof) {
+            self.await_verdict(job.assignment());
+        }
+        match proof {
+            Ok(proof) => {
+                if let Some(job) = &job {
+                    self.overtake_claim(job, &proof);
+                    self.claim_if_waiting(job);
+                }
+                self.book.proved(lease, proof)
+            }
+            Err(reason) => {
+                tracing::info!(%lease, %reason, "gave up");
+                self.promises.note_objection(lease, job.and_then(|job| job.objection(&reason)));
+                self.leave_unclaimed(lease, DeclineReason::Failed, reason.cause);
+                match reason.cause {
+                    Some(cause) => self.book.failed(lease, cause),
+                    None => self.book.gave_up(lease),
+                }
+            }
+        }
+    }
+
+    /// Drops a lease on which a request was turned down.
+    fn release(&mut self, lease: LeaseId, refusal: Option<Error>) {
+        self.book.release(lease);
+        self.promises.doubt(lease);
+        if refusal.is_some_and(|refusal| refusal.is(RefusalCode::WrongTerms)) {
+            tracing::warn!(%lease, "a coordinator misreported an offer");
+            self.change_gateway();
+        }
+    }
+}
