@@ -51,4 +51,7 @@ pub use server::{
     Revocations, found, rewrite_data_dir, run, saved_anchor, seal_anchor, serve_connections,
     set_anchor, set_rollback,
 };
-pub use upgrade::{PREVIOUS, Release, Releases, inherited_key, trial_handover, try_migration};
+pub use upgrade::{
+    PREVIOUS, Release, Releases, inherited_key, is_followed, mark_as_followed, own_config_file,
+    trial_handover, try_migration,
+};

@@ -3,7 +3,7 @@
 use std::io;
 
 use anyhow::Context;
-use coppice_coordinator::{Config, NodeError, Releases, inherited_key};
+use coppice_coordinator::{Config, NodeError, Releases, inherited_key, mark_as_followed};
 use futures::FutureExt;
 
 use crate::failure::Outcome;
@@ -45,6 +45,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     ignore_hangups()?;
     guard_secrets();
     let key = inherited_key().context("cannot take the key from the other release's program")?;
+    let file = arguments.node.file();
     let (config, key) = arguments.node.load_with(key)?;
     if arguments.print_config {
         output.print(&config, config.to_toml());
@@ -61,14 +62,16 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
             failure = misnamed => outcome = Err(failure),
         }
     };
-    let ended = coppice_coordinator::run(config, key.clone(), stop).await;
+    let ended = coppice_coordinator::run(config.clone(), key.clone(), stop).await;
     match ended {
         Err(NodeError::Superseded) if releases.has_next() => {
             give_way(signals, || releases.execute_next(&key))?;
         }
         Err(NodeError::Premature) => {
             let previous = releases.previous()?;
-            give_way(signals, || releases.execute_previous(&previous, &key))?;
+            mark_as_followed(&config.data_dir).map_err(NodeError::DataDirectory)?;
+            let settings = (&config, file.as_deref());
+            give_way(signals, || releases.execute_previous(&previous, settings, &key))?;
         }
         // That is no failure, and a supervisor should not start the node again.
         Err(removed @ NodeError::Removed(_)) => tracing::warn!("{removed}"),

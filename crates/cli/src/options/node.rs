@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use coppice_coordinator::{Config, TlsFiles};
+use coppice_coordinator::{Config, TlsFiles, own_config_file};
 use coppice_proof::Address;
 use coppice_protocol::tcp::bind_address;
 use coppice_protocol::{GenesisFile, Key, RpcUrl};
@@ -66,10 +66,14 @@ impl NodeOptions {
         self.load_with(None)
     }
 
+    /// The config file or its folder, as the operator has named it.
+    pub(crate) fn file(&self) -> Option<PathBuf> {
+        own_config_file(self.config.clone())
+    }
+
     /// Asks for no password if the `key` is known.
     pub(crate) fn load_with(self, key: Option<Key>) -> Outcome<(Config, Key)> {
-        let file =
-            self.config.as_deref().map(|path| Config::load(&config_file(path))).transpose()?;
+        let file = self.file().map(|path| Config::load(&config_file(&path))).transpose()?;
         let keystore = self.keystore.path_or(file.as_ref().map(|file| file.key.as_path()))?;
         let key = key.map_or_else(|| self.keystore.unlock_at(&keystore), Ok)?;
         let base = match file {
@@ -121,4 +125,21 @@ fn config_file(path: &Path) -> PathBuf {
 fn parse_peer(text: &str) -> Result<(Address, String), String> {
     let (address, place) = text.split_once(',').ok_or("give two parts, with a comma between")?;
     Ok((address.parse().map_err(|error| format!("{error}"))?, place.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command};
+
+    use super::*;
+
+    /// The previous release is passed these flags, and exits at one that it does not know.
+    #[test]
+    fn a_later_setting_is_a_key_of_the_config_file_and_no_flag() {
+        let known = "config genesis data-dir anchor listen peer-listen retention watermark \
+            watermark-dir peer tls-certificate tls-key account keystore password-file home backend";
+        let command = NodeOptions::augment_args(Command::new("node"));
+        let flags = Vec::from_iter(command.get_arguments().filter_map(|it| it.get_long()));
+        assert_eq!(flags.join(" "), known);
+    }
 }

@@ -159,20 +159,23 @@ impl Config {
     pub fn load(path: &Path) -> Result<Config, ConfigError> {
         let text = fs::read_to_string(path)
             .map_err(|error| ConfigError::Unreadable { path: path.into(), error })?;
-        let mut config: Config = toml::from_str(&text)
+        let config: Config = toml::from_str(&text)
             .map_err(|error| ConfigError::Invalid { path: path.into(), error: error.into() })?;
+        Ok(config.relative_to(path.parent().unwrap_or(Path::new(""))))
+    }
 
-        let folder = path.parent().unwrap_or(Path::new(""));
-        let required = [&mut config.data_dir, &mut config.key, &mut config.genesis];
-        let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        let optional = [&mut config.anchor, &mut config.clock_offset_file].into_iter().flatten();
-        let credentials = config.history_store.iter_mut().flat_map(|it| &mut it.credentials);
+    /// The same, with each relative path starting at `folder`.
+    pub(crate) fn relative_to(mut self, folder: &Path) -> Config {
+        let required = [&mut self.data_dir, &mut self.key, &mut self.genesis];
+        let tls = self.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        let optional = [&mut self.anchor, &mut self.clock_offset_file].into_iter().flatten();
+        let credentials = self.history_store.iter_mut().flat_map(|it| &mut it.credentials);
         for path in required.into_iter().chain(optional).chain(tls).chain(credentials) {
             *path = folder.join(&path);
         }
-        config.watermark_dir = folder.join(&config.watermark_dir);
-        config.backends.values_mut().for_each(|program| program.anchor(folder));
-        Ok(config)
+        self.watermark_dir = folder.join(&self.watermark_dir);
+        self.backends.values_mut().for_each(|program| program.anchor(folder));
+        self
     }
 
     /// The text of a new coordinator's file, in which every setting is explained. It expects the

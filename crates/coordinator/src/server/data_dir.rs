@@ -15,7 +15,7 @@ use coppice_worker::disk::{claim_directory, with_checksum};
 use crate::layout::LAYOUT;
 use crate::machine::Disk;
 use crate::machine::disk::Ballast;
-use crate::upgrade::{EARLIER, PREVIOUS};
+use crate::upgrade::{PREVIOUS, RELEASED_LAYOUTS};
 use crate::{Config, Node, NodeError};
 
 /// Opens the log's part of the directory, which also locks out a second process.
@@ -29,8 +29,7 @@ pub(super) async fn open_log(
     let (data_dir, directory) = (&config.data_dir, config.watermark_dir.clone());
     let place = WatermarkPlace { directory, owner: owner.clone(), is_enabled: config.watermark };
     let claim_as = |layout| claim_directory(data_dir, &format!("{owner}\n{layout}"));
-    let numbers = [LAYOUT].into_iter().chain(EARLIER.iter().rev().map(|release| release.layout));
-    let layouts = Vec::from_iter(numbers.map(|number| format!("layout {number}")));
+    let layouts = RELEASED_LAYOUTS.map(|number| format!("layout {number}"));
     // The later claims only mend a damaged note of an earlier release.
     let note = layouts.iter().try_fold(String::new(), |_, layout| claim_as(layout));
     let note = note.map_err(NodeError::DataDirectory)?;
@@ -155,7 +154,7 @@ mod tests {
     #[tokio::test]
     async fn a_directory_of_each_earlier_release_opens_and_keeps_its_note() {
         let owner = owner(Address::from([1; 20]), NetworkId(Digest::ZERO));
-        for layout in [26, 29] {
+        for layout in [26, 29, 30] {
             let folder = tempfile::tempdir().unwrap();
             claim_directory(folder.path(), &format!("{owner}\nlayout {layout}")).unwrap();
             let theirs = fs::read(folder.path().join("owner")).unwrap();
@@ -171,7 +170,7 @@ mod tests {
             Address::from([1; 20]),
             NetworkId(Digest::ZERO)
         );
-        for layout in [PREVIOUS.layout - 1, LAYOUT + 1, LAYOUT * 10] {
+        for layout in [28, LAYOUT + 1, LAYOUT * 10] {
             let folder = tempfile::tempdir().unwrap();
             claim_directory(folder.path(), &format!("{owner}\nlayout {layout}")).unwrap();
             let theirs = fs::read(folder.path().join("owner")).unwrap();

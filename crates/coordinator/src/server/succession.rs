@@ -17,7 +17,7 @@ use super::{data_dir, rewrite_data_dir, saved_anchor};
 use crate::layout::LAYOUT;
 use crate::log::layout_of;
 use crate::replica::Handover;
-use crate::upgrade::{Releases, handover_file};
+use crate::upgrade::{Releases, handover_file, settings};
 use crate::{Config, Node, NodeError};
 
 /// How often a node with no state looks whether the previous release should run.
@@ -50,9 +50,10 @@ impl Succession {
         if began_earlier && !has_own_snapshot {
             handover = handover_file::load(&config.data_dir)?;
             if handover.is_none() && !Releases::follows_previous() {
-                let version = version_of(saved_anchor(config)?);
-                releases.check_installed(version)?;
-                seems_earlier = version < VERSION;
+                seems_earlier = version_of(saved_anchor(config)?) < VERSION;
+                if seems_earlier {
+                    releases.previous()?;
+                }
             }
             rewrite_data_dir(&config.data_dir)?;
         }
@@ -87,6 +88,7 @@ impl Succession {
         data_dir::take_over(data_dir, node).map_err(NodeError::DataDirectory)?;
         if self.has_own_snapshot {
             handover_file::remove(data_dir).map_err(NodeError::DataDirectory)?;
+            settings::remove(data_dir).map_err(NodeError::DataDirectory)?;
         } else if !can_replay_from_the_start(node) {
             node.core.replica.until_ready_is(true).await;
             _ = node.core.log.consensus.drop_log().await;

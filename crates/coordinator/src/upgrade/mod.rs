@@ -20,8 +20,10 @@ pub(crate) mod handover_file;
 mod migration;
 mod previous;
 mod releases;
+pub(crate) mod settings;
 
 pub use self::handover_file::{trial_handover, try_migration};
-pub(crate) use self::previous::{EARLIER, releases_from};
+pub(crate) use self::previous::RELEASED_LAYOUTS;
 pub use self::previous::{PREVIOUS, Release};
-pub use self::releases::{Releases, inherited_key};
+pub use self::releases::{Releases, inherited_key, is_followed, mark_as_followed};
+pub use self::settings::own_config_file;

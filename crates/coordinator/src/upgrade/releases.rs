@@ -3,7 +3,7 @@
 //! Every release reads these two variables and the key, so their form never changes.
 
 use std::env;
-use std::ffi::OsString;
+use std::fs::{File, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -11,9 +11,10 @@ use std::process::Command;
 
 use coppice_market::VERSION;
 use coppice_protocol::Key;
+use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 
-use super::{PREVIOUS, Release, releases_from};
-use crate::NodeError;
+use super::{PREVIOUS, settings};
+use crate::{Config, NodeError};
 
 /// The later programs that wait for their turn, nearest first, written like `PATH`.
 const SUCCESSORS: &str = "COPPICE_SUCCESSORS";
@@ -41,16 +42,7 @@ impl Releases {
 
     /// The previous release's program, which is beside this one.
     pub fn previous(&self) -> Result<PathBuf, NodeError> {
-        self.program(&PREVIOUS)
-    }
-
-    /// Fails unless a node can get here from this `version` of the rules.
-    pub(crate) fn check_installed(&self, version: u32) -> Result<(), NodeError> {
-        releases_from(version).iter().try_for_each(|release| self.program(release).map(drop))
-    }
-
-    fn program(&self, release: &Release) -> Result<PathBuf, NodeError> {
-        let path = self.own.with_file_name(format!("coppice-{}", release.name));
+        let path = self.own.with_file_name(format!("coppice-{}", PREVIOUS.name));
         if path.is_file() { Ok(path) } else { Err(NodeError::NoPreviousRelease(path)) }
     }
 
@@ -59,10 +51,20 @@ impl Releases {
         env::var(EXECUTED_BY).is_ok_and(|version| version == (VERSION - 1).to_string())
     }
 
-    /// Becomes the `previous` release, which will execute this one again. Returns only if that fails.
-    pub fn execute_previous(&self, previous: &Path, key: &Key) -> io::Error {
+    /// Becomes the `previous` release, which will execute this one again. That is given what it knows of
+    /// `config`, which was read from `file`. Returns only if it fails.
+    pub fn execute_previous(
+        &self,
+        previous: &Path,
+        (config, file): (&Config, Option<&Path>),
+        key: &Key,
+    ) -> io::Error {
         let successors = [std::slice::from_ref(&self.own), &self.successors].concat();
-        execute(previous, env::args_os().skip(1), &successors, key)
+        let mut previous = Command::new(previous);
+        match settings::hand_down(&mut previous, config, file) {
+            Ok(()) => execute(previous, &successors, key),
+            Err(cause) => cause,
+        }
     }
 
     /// Whether a later release waits for its turn.
@@ -77,27 +79,43 @@ impl Releases {
         };
         // The operator vouched for the disk as it was at the first start.
         let arguments = env::args_os().skip(1).filter(|argument| argument != "--trust-disk");
-        execute(next, arguments, later, key)
+        let mut next = Command::new(next);
+        next.args(arguments);
+        execute(next, later, key)
     }
 }
 
 /// The key goes through a pipe, since nobody is there to type a password at the switch.
-fn execute(
-    program: &Path,
-    arguments: impl Iterator<Item = OsString>,
-    successors: &[PathBuf],
-    key: &Key,
-) -> io::Error {
-    let prepare = || {
+fn execute(mut command: Command, successors: &[PathBuf], key: &Key) -> io::Error {
+    let mut prepare = || {
         let (reader, mut writer) = io::pipe()?;
         writer.write_all(key.secret())?;
-        let mut command = Command::new(program);
-        command.args(arguments).stdin(reader).env(EXECUTED_BY, VERSION.to_string());
+        command.stdin(reader).env(EXECUTED_BY, VERSION.to_string());
         command.env(SUCCESSORS, env::join_paths(successors).map_err(io::Error::other)?);
-        io::Result::Ok(command)
+        io::Result::Ok(())
     };
-    let cause = prepare().map_or_else(|cause| cause, |mut command| command.exec());
-    io::Error::new(cause.kind(), format!("cannot execute {}: {cause}", program.display()))
+    let cause = prepare().map_or_else(|cause| cause, |()| command.exec());
+    let program = command.get_program().display();
+    io::Error::new(cause.kind(), format!("cannot execute {program}: {cause}"))
+}
+
+/// Shows that this release follows the earlier one that is about to run on `data_dir`. That one's status
+/// is the same either way. The mark is a lock, which every program that this process becomes inherits.
+pub fn mark_as_followed(data_dir: &Path) -> io::Result<()> {
+    let directory = File::open(data_dir)?;
+    directory.lock_shared()?;
+    fcntl(&directory, FcntlArg::F_SETFD(FdFlag::empty()))?;
+    std::mem::forget(directory);
+    Ok(())
+}
+
+/// Whether the node on `data_dir` will execute this release at the switch, rather than exit.
+pub fn is_followed(data_dir: &Path) -> io::Result<bool> {
+    match File::open(data_dir)?.try_lock() {
+        Ok(()) => Ok(false),
+        Err(TryLockError::WouldBlock) => Ok(true),
+        Err(TryLockError::Error(cause)) => Err(cause),
+    }
 }
 
 /// The node's key, if another release's program has executed this one. Call it at most once.

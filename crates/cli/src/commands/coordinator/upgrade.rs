@@ -1,11 +1,14 @@
 //! `coppice coordinator upgrade`
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
 use coppice_client::{Client, Signer};
-use coppice_coordinator::{Config, PREVIOUS, Releases, inherited_key, saved_anchor, try_migration};
+use coppice_coordinator::{
+    Config, PREVIOUS, Releases, inherited_key, is_followed, saved_anchor, try_migration,
+};
 use coppice_market::{Membership, Proposal, VERSION};
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFile, Key, RpcUrl};
@@ -22,7 +25,7 @@ First install the new release on every coordinator, and restart the nodes one at
 under the old rules, and you can still go back. Then each coordinator runs this command on its node's
 machine. It tries the migration on a copy of the node's state, and consents. Once a majority has, all
 nodes switch at the same entry of the log. There is no going back after that. A network that is
-two releases behind switches twice, and a majority runs this for each switch.
+further behind passes through each release, and a majority runs this for each switch.
 
 Example:
   coppice coordinator upgrade --config north/node.toml --wait";
@@ -50,6 +53,7 @@ pub(crate) async fn run(
     output: Output,
 ) -> Outcome {
     let key = inherited_key().context("cannot take the key from the other release's program")?;
+    let file = node.file();
     let (config, key) = node.load_with(key)?;
     let (genesis, anchor) = (GenesisFile::load(&config.genesis)?, saved_anchor(&config)?);
     let urls = Vec::from_iter(anchor.voters().map(|member| RpcUrl::of(member).to_string()));
@@ -58,7 +62,7 @@ pub(crate) async fn run(
     let membership = between_switches(&client, &genesis).await?;
     let mut proposal = membership.latest().clone();
     if genesis.rules_version(&proposal) + 1 < VERSION {
-        return leave_to_previous(&key);
+        return leave_to_previous((&config, file.as_deref()), &key);
     }
     if genesis.rules_version(&proposal) < VERSION {
         check_members(&membership)?;
@@ -86,7 +90,7 @@ async fn between_switches(client: &Client, genesis: &GenesisFile) -> Outcome<Mem
 }
 
 /// Only the release that follows the network's rules can try their migration.
-fn leave_to_previous(key: &Key) -> Outcome {
+fn leave_to_previous(settings: (&Config, Option<&Path>), key: &Key) -> Outcome {
     let releases = Releases::find();
     let previous = releases.previous()?;
     tracing::warn!(
@@ -95,7 +99,7 @@ fn leave_to_previous(key: &Key) -> Outcome {
         PREVIOUS.name
     );
     drop(crate::Cleanup);
-    Err(anyhow::Error::from(releases.execute_previous(&previous, key)).into())
+    Err(anyhow::Error::from(releases.execute_previous(&previous, settings, key)).into())
 }
 
 fn refusal(code: &str, advice: impl std::fmt::Display) -> Outcome {
@@ -129,19 +133,19 @@ async fn check_nodes(client: &Client, config: &Config, own: Address) -> Outcome 
             );
         };
         own_is_up |= status.coordinator == own;
-        let release = status.version.split('+').next().unwrap_or_default();
-        if ![PREVIOUS.name, env!("CARGO_PKG_VERSION")].contains(&release) {
-            let advice = format!(
-                "{url} runs release {release}, which stops at the switch; restart it with this program"
-            );
-            if status.coordinator == own {
-                return refusal("node_not_restarted", advice);
-            }
-            tracing::warn!("{advice}");
-        }
     }
-    let advice = format!("this coordinator's node, {own}, does not answer; start it first");
-    if own_is_up { Ok(()) } else { refusal("member_down", advice) }
+    if !own_is_up {
+        let advice = format!("this coordinator's node, {own}, does not answer; start it first");
+        return refusal("member_down", advice);
+    }
+    let data_dir = config.data_dir.display();
+    let followed = is_followed(&config.data_dir)
+        .with_context(|| format!("cannot look at {data_dir}; run this on the node's machine"))?;
+    let advice = format!(
+        "the node on {data_dir} was not started by this program, so it would stop at the switch; \
+         restart it with this program"
+    );
+    if followed { Ok(()) } else { refusal("node_not_restarted", advice) }
 }
 
 /// A migration that failed at the switch would fail on every node, and stop the network.
