@@ -25,8 +25,9 @@ usage: cargo xtask check   tidiness, formatting, clippy, every test, some simula
        cargo xtask install [FOLDER]
                            builds coppice, and the earlier releases that a node runs until its
                            network upgrades, and puts them into FOLDER or ~/.cargo/bin
-       cargo xtask upgrade [CASE...] [--benchmark]
-                           upgrades networks of earlier releases under load (--help says more)
+       cargo xtask upgrade [CASE...] [--every-release] [--benchmark]
+                           upgrades networks of the previous release, or of every release, under
+                           load (--help says more)
        cargo xtask tidy    tidiness alone
        cargo xtask plonky2 the real proofs alone
        cargo xtask zkvm [STEP...]

@@ -15,9 +15,6 @@ use serde::Deserialize;
 
 use crate::{cargo_command, run, target_directory};
 
-/// Where a release converts the state of the one before it.
-const MIGRATION: &str = "crates/coordinator/src/upgrade/migration";
-
 /// How programs are built.
 #[derive(Clone, Copy)]
 pub(crate) enum Profile {
@@ -71,6 +68,11 @@ impl Release {
         Ok(list.release)
     }
 
+    /// The release whose state this one migrates.
+    pub(crate) fn previous(root: &Path) -> Result<Release> {
+        Release::all(root)?.pop().context("releases.toml lists no release")
+    }
+
     /// The name under which `coppice node` looks for the program.
     pub(crate) fn program_name(&self) -> String {
         format!("coppice-{}", self.version)
@@ -100,19 +102,6 @@ impl Release {
         let built = run(&mut self.cargo(root, profile.build()));
         built.with_context(|| format!("cannot build release {version}"))?;
         Ok(self.home(root).join(profile.folder()).join("coppice"))
-    }
-
-    /// Runs the tests of the release's migration, if it has one. Networks still go through it, and its
-    /// code is only in that commit.
-    pub(crate) fn test_migration(&self, root: &Path) -> Result<()> {
-        self.unpack(root)?;
-        if !self.hands_over || !self.source(root).join(MIGRATION).is_dir() {
-            return Ok(());
-        }
-        // With the whole workspace, dependencies have the features with which they are built already.
-        let tested =
-            run(&mut self.cargo(root, "test --locked --workspace --lib upgrade::migration"));
-        tested.with_context(|| format!("the migration of release {} fails its tests", self.version))
     }
 
     fn cargo(&self, root: &Path, arguments: &str) -> Command {

@@ -1,4 +1,4 @@
-//! `cargo xtask upgrade`: builds every release, and gives the programs to `testing/upgrade`.
+//! `cargo xtask upgrade`: builds earlier releases, and gives the programs to `testing/upgrade`.
 
 use std::path::Path;
 use std::process::Command;
@@ -11,12 +11,9 @@ use crate::{cargo, run, target_directory};
 
 const HARNESS: &str = "coppice-upgrade";
 
-/// Builds the earlier releases ahead of time, so that [`check`] finds them built, and tests their migrations.
+/// Builds the previous release ahead of time, so that [`check`] finds it built.
 pub(crate) fn prebuild(root: &Path) -> Result<()> {
-    Release::all(root)?.iter().try_for_each(|release| {
-        release.build(root, Profile::Test)?;
-        release.test_migration(root)
-    })
+    Release::previous(root)?.build(root, Profile::Test).map(drop)
 }
 
 pub(crate) fn check(root: &Path, arguments: &[&str]) -> Result<()> {
@@ -28,11 +25,15 @@ pub(crate) fn check(root: &Path, arguments: &[&str]) -> Result<()> {
     let programs = homes(root).join(profile.folder());
     cargo(root, &format!("{} {harness}", profile.build()))?;
     place(&built.join("coppice"), &programs, "coppice")?;
-    for release in Release::all(root)? {
+    let releases = match arguments.contains(&"--every-release") {
+        true => Release::all(root)?,
+        false => vec![Release::previous(root)?],
+    };
+    for release in releases {
         let program = release.build(root, profile)?;
-        match release.hands_over {
-            true => place(&program, &programs, &release.program_name())?,
-            false => place(&program, &programs.join(&release.version), "coppice")?,
+        place(&program, &programs.join(&release.version), "coppice")?;
+        if release.hands_over {
+            place(&program, &programs, &release.program_name())?;
         }
     }
 

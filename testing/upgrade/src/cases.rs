@@ -1,11 +1,11 @@
-//! The ways in which a network of five gets from an earlier release to the latest.
+//! The ways in which a network of five gets from the previous release to the latest.
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tokio::time::{sleep, timeout};
 
-use crate::case::{Case, LAST_LEG, LATEST, Leg};
+use crate::case::{Case, LATEST, PREVIOUS};
 use crate::network::MEMBERS;
 use crate::steps::TOOK_OVER;
 use crate::terminal::wait_for;
@@ -26,96 +26,74 @@ const LOSSES: [(usize, &str); 4] = [
     (2, "rm -r data; tar -xf backup.tar data anchor.toml"),
     (4, "rm -r data; tar -xf backup.tar anchor.toml"),
 ];
-/// The same with a backup from between two switches.
-const LATER_LOSSES: [(usize, &str); 2] = [
-    (1, "rm -r data; tar -xf later.tar data"),
-    (2, "rm -r data; tar -xf later.tar data anchor.toml"),
+/// The same with the backup that [`older`](crate::older) has made under the founding release.
+const OLDER_LOSSES: [(usize, &str); 2] = [
+    (1, "rm -r data; tar -xf founded.tar data"),
+    (2, "rm -r data; tar -xf founded.tar data anchor.toml"),
 ];
 
 impl Case {
     pub(crate) async fn play(self, trial: &mut Trial<'_>) -> Result<()> {
         match self {
-            Self::Rolling => trial.rolling().await,
-            Self::RollingFromFirst => trial.rolling_twice().await,
-            Self::Killed | Self::KilledFromFirst => trial.killed().await,
-            Self::Split | Self::SplitFromFirst => trial.split().await,
-            Self::Crashed | Self::CrashedFromFirst => trial.crashed().await,
-            Self::Doubts
-            | Self::DoubtsFromFirst
-            | Self::Inherited
-            | Self::Strangers
-            | Self::Lone
-            | Self::LoneFromFirst
-            | Self::Stopped
-            | Self::Damaged
-            | Self::Moved => {
+            Self::Rolling => trial.rolling(&LOSSES).await,
+            Self::FromFirst | Self::FromSecond => {
+                trial.rolling(&[&LOSSES[..], &OLDER_LOSSES].concat()).await
+            }
+            Self::Killed => trial.killed().await,
+            Self::Split => trial.split().await,
+            Self::Crashed => trial.crashed().await,
+            Self::Benchmark => trial.benchmark().await,
+            Self::Doubts | Self::Inherited | Self::Lone | Self::Moved => {
                 unreachable!("a network with no load needs no trial")
             }
-            Self::Benchmark => trial.benchmark().await,
         }
     }
 }
 
 impl Trial<'_> {
-    async fn rolling(&mut self) -> Result<()> {
+    async fn rolling(&mut self, losses: &[(usize, &str)]) -> Result<()> {
         for node in [0, 1] {
-            self.add_later_settings(node)?;
-            self.restart(node, self.leg.founder, self.leg.founder, "").await?;
+            self.add_optional_settings(node)?;
+            self.restart(node, PREVIOUS, PREVIOUS, "").await?;
         }
         self.install_in_turn().await?;
         self.switch(async |trial| trial.agree(&MEMBERS).await).await?;
-        self.lose(&LOSSES).await?;
+        self.lose(losses).await?;
         sleep(LONG_ABSENCE).await;
-        self.lose(&LOSSES).await
-    }
-
-    async fn rolling_twice(&mut self) -> Result<()> {
-        self.install_in_turn().await?;
-        self.switch(async |trial| trial.agree(&MEMBERS).await).await?;
-        [0, 1, 2].into_iter().try_for_each(|node| self.add_later_settings(node))?;
-        self.lose(&LOSSES).await?;
-        for (node, _) in LATER_LOSSES {
-            self.restart(node, LATEST, self.leg.next, "tar -cSf later.tar data anchor.toml")
-                .await?;
-        }
-        self.reach_the_latest(&MEMBERS).await?;
-        let losses = [&LOSSES[..], &LATER_LOSSES].concat();
-        self.lose(&losses).await?;
-        sleep(LONG_ABSENCE).await;
-        self.lose(&losses).await
+        self.lose(losses).await
     }
 
     /// Each node is backed up as it gets the new programs.
     async fn install_in_turn(&mut self) -> Result<()> {
-        let Leg { founder, carrier, .. } = self.leg;
-        self.start_without_the_carrier(0).await?;
+        self.start_without_the_previous_release(0).await?;
         for node in MEMBERS {
-            self.restart(node, LATEST, carrier, "tar -cSf backup.tar data anchor.toml").await?;
+            self.restart(node, LATEST, PREVIOUS, "tar -cSf backup.tar data anchor.toml").await?;
         }
-        self.restart(3, founder, founder, "").await?;
-        self.restart(3, LATEST, carrier, "").await?;
+        self.restart(3, PREVIOUS, PREVIOUS, "").await?;
+        let refusal =
+            self.consent(3).await.err().context("a node that would exit has consented")?;
+        ensure!(refusal.to_string().contains("node_not_restarted"), refusal);
+        self.restart(3, LATEST, PREVIOUS, "").await?;
         self.narrator.say("each node has the new programs, and one has gone back meanwhile");
         Ok(())
     }
 
     async fn killed(&mut self) -> Result<()> {
         let (returning, absent) = ([0, 1, 2, 4], 3);
-        self.kill_all_and_start(&returning, self.leg.carrier).await?;
+        self.kill_all_and_start(&returning, PREVIOUS).await?;
         self.switch(async |trial| trial.agree(&returning).await).await?;
-        self.kill_all_and_start(&returning, self.leg.next).await?;
-        self.reach_the_latest(&returning).await?;
+        self.kill_all_and_start(&returning, LATEST).await?;
         sleep(LONG_ABSENCE).await;
         self.start(absent, LATEST).await
     }
 
-    /// The deciding consent needs a third copy. The node that has it still runs the founding release,
-    /// which cannot hand over and exits. So the two that switch get a majority only with nodes that
+    /// The deciding consent needs a third copy. The node that has it lacks the new programs,
+    /// and exits at the switch. So the two that switch get a majority only with nodes that
     /// were cut off, and still run the old rules.
     async fn split(&mut self) -> Result<()> {
         let (early, unaware, doomed) = ([0, 1], [2, 4], 3);
-        let Leg { carrier, next, .. } = self.leg;
         for node in [early, unaware].concat() {
-            self.restart(node, LATEST, carrier, "").await?;
+            self.restart(node, LATEST, PREVIOUS, "").await?;
         }
         let mut switched = 0;
         let upgrade = async |trial: &mut Self| {
@@ -134,7 +112,7 @@ impl Trial<'_> {
                 let status =
                     wait_for("a status", async || Ok(trial.network.nodes[node].status().await));
                 ensure!(
-                    status.await?.version.starts_with(carrier),
+                    status.await?.version.starts_with(PREVIOUS),
                     "node {node} has switched in a cut"
                 );
             }
@@ -142,30 +120,29 @@ impl Trial<'_> {
                 .narrator
                 .say(&format!("{switched} nodes have switched, 2 have not heard, and 1 is down"));
             trial.network.mesh.reach(|_, _| true);
-            trial.network.wait_until_whole(&[early, unaware].concat(), next).await
+            trial.network.wait_until_whole(&[early, unaware].concat(), LATEST).await
         };
         self.switch(upgrade).await?;
         self.start(doomed, LATEST).await?;
         self.is_staged = switched == early.len();
-        self.reach_the_latest(&MEMBERS).await
+        Ok(())
     }
 
     async fn crashed(&mut self) -> Result<()> {
-        self.kill_all_and_start(&MEMBERS, self.leg.carrier).await?;
+        self.kill_all_and_start(&MEMBERS, PREVIOUS).await?;
         let upgrade = async |trial: &mut Self| {
             trial.consent(0).await?;
             trial.consent(1).await?;
             let _deciding = trial.begin_consent(2)?;
             trial.wait_for_log(&MEMBERS, "handing over").await?;
-            trial.kill_all_and_start(&MEMBERS, trial.leg.next).await
+            trial.kill_all_and_start(&MEMBERS, LATEST).await
         };
-        self.switch(upgrade).await?;
-        self.reach_the_latest(&MEMBERS).await
+        self.switch(upgrade).await
     }
 
     async fn benchmark(&mut self) -> Result<()> {
         for node in MEMBERS {
-            self.restart(node, LATEST, LAST_LEG.carrier, "").await?;
+            self.restart(node, LATEST, PREVIOUS, "").await?;
         }
         sleep(WARM_UP).await;
         let upgrade = async |trial: &mut Self| {

@@ -16,11 +16,11 @@ use coppice_market::{Assignment, Blob, Claim, Instruction, LeaseId, LeaseOutcome
 use coppice_protocol::{AttemptsQuery, Key};
 use tokio::time::timeout;
 
-use crate::case::{LAST_LEG, LATEST};
+use crate::case::LATEST;
 use crate::network::{Node, route_through_a_mesh};
 use crate::steps::UPGRADE;
 use crate::terminal::{Terminal, wait_for};
-use crate::trio::{Setup, agree, hold_a_lease, install, signer, wait_until_serving};
+use crate::trio::{Setup, agree, hold_a_lease, signer, wait_until_serving};
 
 const NODES: u16 = 5;
 const WIPED: usize = 2;
@@ -30,7 +30,7 @@ const ABSENT: usize = 4;
 const UPLOAD: Duration = Duration::from_secs(3);
 
 pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
-    let (&Setup { leg, narrator, .. }, mut scene) = (setup, Scene::new(setup).await?);
+    let (&Setup { narrator, .. }, mut scene) = (setup, Scene::new(setup).await?);
     let oak = scene.authorize("oak").await?;
     scene.run("batch submit --rollup short batch.txt").await?;
     let (doubted, expiry) = hold_a_lease(&oak).await?;
@@ -38,12 +38,6 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
     let elm = scene.authorize("elm").await?;
     scene.cut_off(&[]);
     let slash_delay = elm.client().genesis().await?.rules.slash_delay;
-    let back = scene.nodes[HOLDER].client.market().await?.lease_time;
-    if leg != LAST_LEG {
-        // Under release 0.1, a node doubts only the proofs of which its peers tell it as it repairs.
-        scene.wait_until(back + slash_delay).await?;
-        scene.wipe_beside(&[]).await?;
-    }
     let now = elm.client().market().await?.lease_time;
     ensure!(now < expiry, "not staged: the faults have outlasted the lease");
     scene.run("batch submit --rollup long batch.txt").await?;
@@ -54,7 +48,7 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
     ensure!(outcome.is_none(), "not staged: the lease has ended before the switch, as {outcome:?}");
 
     agree(&scene.nodes, &scene.latest, UPGRADE).await?;
-    wait_until_serving(&scene.nodes[..ABSENT], leg.next).await?;
+    wait_until_serving(&scene.nodes[..ABSENT], LATEST).await?;
     let won = elm.deliver(&open, scene.prove(&open).await?.into()).await?;
     ensure!(matches!(won, LeaseOutcome::Won { .. }), "the open lease ended as {won:?}");
     let outcome = scene.outcome(doubted.lease).await?;
@@ -64,10 +58,6 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
     let outcome = wait_for("the doubt's end", async || scene.outcome(doubted.lease).await).await?;
     let is_fair = matches!(outcome, LeaseOutcome::Won { .. } | LeaseOutcome::Excused);
     ensure!(is_fair, "the lease in doubt ended as {outcome:?}");
-    if leg != LAST_LEG {
-        agree(&scene.nodes, &scene.latest, UPGRADE).await?;
-        wait_until_serving(&scene.nodes, LATEST).await?;
-    }
     scene.check_revocation(&elm).await?;
     let audit = scene.run("audit --full --json").await?;
     ensure!(audit.contains(r#""slashes":0"#), "the prover was slashed: {audit}");
@@ -104,7 +94,7 @@ impl Scene {
             user.run(founder, line).await?;
         }
         let mesh = route_through_a_mesh(&nodes, |number| setup.ports(number).1).await?;
-        install(&mut nodes, latest, setup.leg).await?;
+        setup.install(&mut nodes).await?;
         let owner = signer(&user, &nodes[0])?;
         Ok(Scene { nodes, mesh, user, latest: latest.clone(), owner })
     }
@@ -125,17 +115,17 @@ impl Scene {
     async fn lose_track_of_a_proof(&mut self, key: &Signer, job: &Assignment) -> Result<()> {
         self.leave_proof(key, job, HOLDER).await?;
         self.leave_proof(key, job, WIPED).await?;
-        self.wipe_beside(&[HOLDER]).await?;
+        self.wipe().await?;
         self.leave_proof(key, job, ABSENT).await?;
         self.nodes[ABSENT].kill();
         Ok(())
     }
 
-    /// Has a node lose its disk and repair, while these others are `cut` off.
-    async fn wipe_beside(&mut self, cut: &[usize]) -> Result<()> {
+    /// Has a node lose its disk and repair, while the holder is cut off.
+    async fn wipe(&mut self) -> Result<()> {
         self.nodes[WIPED].kill();
         self.nodes[WIPED].terminal.shell("rm -r data").await?;
-        self.cut_off(cut);
+        self.cut_off(&[HOLDER]);
         self.nodes[WIPED].start(&self.latest).await?;
         let is_whole = async || {
             Ok(self.nodes[WIPED].status().await.filter(|it| it.ready && it.repairing.is_none()))

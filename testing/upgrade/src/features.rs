@@ -1,5 +1,5 @@
-//! What release 0.2.0 added, all in use across its switch: workers, a history store, a program with
-//! witnesses, hot keys and a pending amendment. Only that release's program is run here.
+//! What is in use across the switch besides the load: workers, a program with witnesses, hot keys and a
+//! pending amendment.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,6 +18,7 @@ pub(crate) const WITH_WORKERS: [usize; 3] = [0, 1, 2];
 /// Over the 8 KiB that a coordinator keeps to itself.
 const WITNESS_BYTES: usize = 20_000;
 const PLAN: &str = r#"{"leaves": [{"witness": "leaf-0"}, {"witness": "leaf-1"}]}"#;
+const RUN_WORKER: &str = "worker run --config worker.toml";
 const SUBMIT: &str = "batch submit --rollup egret --plan plan.json batch.txt --owner default";
 
 pub(crate) struct Features {
@@ -44,7 +45,7 @@ impl Features {
             coordinator.run(&program, &init).await?;
             let terminal = Terminal::new(coordinator.home.join("oak"), network.urls())?;
             terminal.shell("sed -i 's/^#ballast = true/ballast = false/' worker.toml").await?;
-            let process = terminal.start(&program, "worker run --config worker.toml").await?;
+            let process = terminal.start(&program, RUN_WORKER).await?;
             workers.push((terminal, process));
         }
         wait_for_workers(network).await?;
@@ -72,8 +73,23 @@ impl Features {
         Ok(Self { program, operator, account, workers, before: None })
     }
 
+    /// Restarts the workers on their disks, the first with the `latest` program and the others with the
+    /// `previous`. The operator goes on with that too.
+    pub(crate) async fn restart_with(&mut self, previous: PathBuf, latest: &Path) -> Result<()> {
+        for (place, (terminal, worker)) in self.workers.iter_mut().enumerate() {
+            // A stop would drain the disk.
+            worker.signal(Signal::SIGKILL);
+            exit_of(worker).await?;
+            *worker =
+                terminal.start(if place == 0 { latest } else { &previous }, RUN_WORKER).await?;
+        }
+        self.program = previous;
+        Ok(())
+    }
+
     /// Leaves an amendment pending, and a batch of the program open.
     pub(crate) async fn before_the_switch(&mut self, network: &Network) -> Result<()> {
+        wait_for_workers(network).await?;
         for node in &MEMBERS[..MEMBERS.len() / 2 + 1] {
             let amend = "rules set price=900 --keystore key.json";
             network.nodes[*node].terminal.run(&self.program, amend).await?;
@@ -85,7 +101,7 @@ impl Features {
         Ok(())
     }
 
-    /// Checks that all of it has come through, and still works. The workers were never restarted.
+    /// Checks that all of it has come through, and still works. No worker was restarted at the switch.
     pub(crate) async fn carry_on(mut self, network: &Network) -> Result<()> {
         let (before, after) = (self.before.take().context("no switch")?, self.read(network).await?);
         ensure!(before == after, "{before:?} has become {after:?}");
@@ -99,8 +115,7 @@ impl Features {
             self.operator.run(&self.program, line).await?;
         }
         for (terminal, worker) in &mut self.workers {
-            worker.signal(Signal::SIGTERM);
-            ensure!(exit_of(worker).await?.success(), "a drain failed:\n{}", terminal.end_of_log());
+            terminal.stop(worker).await?;
         }
         Ok(())
     }

@@ -5,9 +5,8 @@ use std::fs;
 
 use anyhow::{Result, ensure};
 
-use crate::case::{FIRST_LEG, LAST_LEG};
-use crate::steps::UPGRADE;
-use crate::trio::{Setup, agree, install, wait_until_serving};
+use crate::case::PREVIOUS;
+use crate::trio::Setup;
 
 /// What the first release's user does. Heron ends with an undone rewind, and wren has had a batch since its own.
 const BEFORE: &str = "\
@@ -29,7 +28,7 @@ batch submit batch.txt --rollup wren
 batch abandon wren/1
 wallet authorize --revoke";
 
-/// How that user submits after the upgrade, and the refusal that is due.
+/// How that user submits with the previous release, and the refusal that is due.
 const AFTER: [(&str, Option<&str>); 6] = [
     ("--rollup heron", Some("an abandon has undone a rewind")),
     ("--rollup heron --rewind-to start", None),
@@ -43,21 +42,19 @@ const AFTER: [(&str, Option<&str>); 6] = [
 ];
 
 pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
-    let Setup { founder: first, latest, narrator, .. } = setup;
+    let Setup { founder: first, options, narrator, .. } = setup;
     let (mut nodes, user) = setup.launch(3, toml::Table::new()).await?;
     fs::write(user.home.join("batch.txt"), "a\n")?;
     for line in BEFORE.lines() {
         user.run(first, line).await?;
     }
-    install(&mut nodes, latest, FIRST_LEG).await?;
-    for leg in [FIRST_LEG, LAST_LEG] {
-        agree(&nodes, latest, UPGRADE).await?;
-        wait_until_serving(&nodes, leg.next).await?;
-    }
+    setup.install(&mut nodes).await?;
+    setup.upgrade(&nodes).await?;
 
     let mut wrong = Vec::new();
     for (flags, refusal) in AFTER {
-        match (user.run(first, &format!("batch submit batch.txt --json {flags}")).await, refusal) {
+        let submit = format!("batch submit batch.txt --json {flags}");
+        match (user.run(&options.program(PREVIOUS), &submit).await, refusal) {
             (Ok(_), None) => {}
             (Err(error), Some(refusal)) if error.to_string().contains(refusal) => {}
             (answer, _) => wrong.push(format!("`{flags}` should get {refusal:?}: {answer:?}")),

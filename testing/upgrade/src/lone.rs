@@ -1,21 +1,22 @@
 //! Crashes at each point of the hand-over. The node is alone, so no peer can make up for a loss.
 
+use std::os::unix::fs::symlink;
 use std::process::Stdio;
-use std::slice;
 use std::time::Duration;
+use std::{fs, slice};
 
 use anyhow::{Context, Result, bail, ensure};
 use coppice_client::{Client, Signer};
-use coppice_lab::live::process::Process;
 use coppice_market::Instruction;
 use coppice_proof::Address;
 use coppice_protocol::Key;
 use tokio::time::{sleep, timeout};
 use toml::Table;
 
+use crate::case::{LATEST, PREVIOUS};
 use crate::network::Node;
 use crate::steps::UPGRADE;
-use crate::terminal::{PATIENCE, exit_of, spawn_briefly, wait_for};
+use crate::terminal::{PATIENCE, spawn_briefly, wait_for};
 use crate::trio::{FAUCET, Setup, wait_until_serving};
 
 /// The upgrade follows an addition and its cancellation.
@@ -26,9 +27,9 @@ const GLANCE: Duration = Duration::from_millis(1);
 const WATCH: Duration = Duration::from_secs(3);
 /// Many times as long as a killed process takes to end, and less than a command waits for an answer.
 const LAST_BREATH: Duration = Duration::from_mins(1);
-/// What a crash or a bad disk may leave of the state that the carrier saves, as shell commands.
+/// What a crash or a bad disk may leave of the state that the previous release saves, as shell commands.
 const MISHAPS: [&str; 3] = ["true", "rm -f data/handover-*", "truncate -cs 100 data/handover-*"];
-/// What a node logs as it goes from the latest release to the carrier, and back.
+/// What a node logs as it goes from the latest release to the previous release, and back.
 const STAGES: [&str; 4] =
     ["executing another release", "handing over", "took over", "renewed the trust anchor"];
 
@@ -66,23 +67,23 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
 }
 
 impl Lone<'_> {
-    /// Leaves a backup of the moment at which the carrier has saved its state.
+    /// Leaves a backup of the moment at which the previous release has saved its state.
     async fn run_until_the_switch(&mut self) -> Result<()> {
-        let (Setup { options, leg, .. }, terminal) = (self.setup, &self.node.terminal);
         self.setup.found(slice::from_ref(&self.node), Table::new()).await?;
         self.node.terminal.shell("tar -cSf founding.tar data anchor.toml").await?;
 
-        let mut carrier =
-            terminal.command(&options.program(leg.carrier), "node --config node.toml")?;
-        carrier.env("COPPICE_SUCCESSORS", "true");
-        let mut carrier = Process::spawn(carrier).await?;
+        let copy = self.node.terminal.copy(&self.setup.latest).await?;
+        symlink(&self.setup.founder, copy.with_file_name(format!("coppice-{PREVIOUS}")))?;
+        self.node.start(&copy).await?;
         self.fund_an_account().await?;
         self.try_during_a_change_of_members().await?;
         // The command cannot end, since no release takes over.
+        fs::remove_file(copy)?;
         let mut consent = self.node.terminal.command(&self.setup.latest, UPGRADE)?;
         consent.stderr(Stdio::piped());
         let mut consent = spawn_briefly(consent)?;
-        ensure!(exit_of(&mut carrier).await?.success(), "{}", self.node.terminal.end_of_log());
+        self.node.wait_for_exit().await?;
+        ensure!(self.node.terminal.log().contains(STAGES[1]), self.node.terminal.end_of_log());
         consent.start_kill()?;
         // The pipe stays open for as long as any child of the command lives.
         let ended = timeout(LAST_BREATH, consent.wait_with_output()).await;
@@ -129,7 +130,7 @@ impl Lone<'_> {
         self.fund_an_account().await
     }
 
-    /// The whole machine goes back, with its program. A user who saw the upgrade must not believe it.
+    /// The whole machine goes back, with its program, and is wrongly resumed. A user who saw the upgrade must not believe it.
     async fn restore_the_founder(&mut self) -> Result<()> {
         let latest = &self.setup.latest;
         let balance = format!("wallet balance {} --timeout 2s", self.funded[0]);
@@ -142,6 +143,8 @@ impl Lone<'_> {
         self.node.kill();
 
         self.node.terminal.shell("rm -r data anchor.*; tar -xf founding.tar").await?;
+        let resume = "coordinator resume --config node.toml";
+        self.node.terminal.run(&self.setup.founder, resume).await?;
         self.node.start(&self.setup.founder).await?;
         self.fund_an_account().await?;
         wait_for("the client to refuse the node", async || {
@@ -170,7 +173,7 @@ impl Lone<'_> {
     /// The node must serve on the next release, have every acknowledged write, and take another.
     async fn recover_and_crash(&mut self) -> Result<()> {
         self.node.start(&self.setup.latest).await?;
-        wait_until_serving(slice::from_ref(&self.node), self.setup.leg.next).await?;
+        wait_until_serving(slice::from_ref(&self.node), LATEST).await?;
         for &account in &self.funded {
             ensure!(self.client()?.account(account).await?.balance == FAUCET, "a write is lost");
         }

@@ -4,7 +4,7 @@
 use anyhow::Result;
 use toml::Table;
 
-use crate::case::{LAST_LEG, LATEST};
+use crate::case::{LATEST, PREVIOUS};
 use crate::network::Node;
 use crate::steps::UPGRADE;
 use crate::terminal::wait_for;
@@ -17,7 +17,7 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
         nodes[number].stop().await?;
         nodes[number].terminal.shell("tar -cSf backup.tar data").await?;
         nodes[number].start(latest).await?;
-        wait_until_serving(&nodes[number..=number], LAST_LEG.carrier).await?;
+        wait_until_serving(&nodes[number..=number], PREVIOUS).await?;
     }
     agree(&nodes, latest, UPGRADE).await?;
     wait_until_anchored(&nodes, 1).await?;
@@ -41,7 +41,7 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
     for node in &mut nodes {
         node.start(latest).await?;
     }
-    wait_until_serving(&nodes, LAST_LEG.carrier).await?;
+    wait_until_serving(&nodes, PREVIOUS).await?;
     narrator.say("passed: disks from before the switch have found the members that moved after it");
     Ok(())
 }

@@ -5,13 +5,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use coppice_client::Client;
 use coppice_lab::live::Mesh;
 use coppice_lab::live::process::Process;
 use coppice_protocol::{GenesisFile, NodeStatus};
 use futures::future::{join_all, try_join_all};
-use nix::sys::signal::Signal;
 use tokio::time::timeout;
 use toml::Table;
 
@@ -175,21 +174,14 @@ impl Node {
     }
 
     pub(crate) async fn start(&mut self, program: &Path) -> Result<()> {
-        self.start_with(program, "").await
-    }
-
-    pub(crate) async fn start_with(&mut self, program: &Path, flags: &str) -> Result<()> {
         assert!(self.process.is_none(), "the node is running already");
-        let line = format!("node --config node.toml {flags}");
-        self.process = Some(self.terminal.start(program, &line).await?);
+        self.process = Some(self.terminal.start(program, "node --config node.toml").await?);
         Ok(())
     }
 
     /// Stops the node as a supervisor would.
     pub(crate) async fn stop(&mut self) -> Result<()> {
-        self.process.as_mut().context("the node is not running")?.signal(Signal::SIGTERM);
-        ensure!(self.wait_for_exit().await?, "an unclean stop:\n{}", self.terminal.end_of_log());
-        Ok(())
+        self.terminal.stop(&mut self.process.take().context("the node is not running")?).await
     }
 
     pub(crate) fn kill(&mut self) {

@@ -1,16 +1,15 @@
-//! Users who never upgrade: the founding release's command line, prover and Python examples.
+//! Users who stay with the previous release: its command line, prover and Python examples.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use coppice_lab::live::process::Process;
-use nix::sys::signal::Signal;
 
-use crate::terminal::{Terminal, exit_of};
+use crate::terminal::Terminal;
 
 /// The batch that is final before the upgrade. It replaces one that was abandoned.
-pub(crate) const EARLY_BATCH: &str = "heron/0@1";
+const EARLY_BATCH: &str = "heron/0@1";
 
 pub(crate) struct OldUsers {
     program: PathBuf,
@@ -18,7 +17,7 @@ pub(crate) struct OldUsers {
     prover: Terminal,
     daemon: Process,
     /// The final proof of [`EARLY_BATCH`], as the founding release served it.
-    pub(crate) early_proof: Vec<u8>,
+    early_proof: Vec<u8>,
 }
 
 impl OldUsers {
@@ -45,32 +44,32 @@ impl OldUsers {
         Ok(Self { program, operator, prover, daemon, early_proof })
     }
 
-    /// Does the main job again with the same wallets, notes and settings, while the network has no
-    /// other prover: with the daemon that ran through the upgrade, and then with a restarted one.
+    /// Restarts the daemon, and goes on with `program` and the same wallets, notes and settings.
+    pub(crate) async fn restart_with(&mut self, program: PathBuf) -> Result<()> {
+        self.prover.stop(&mut self.daemon).await?;
+        self.daemon = self.prover.start(&program, "prover run").await?;
+        self.program = program;
+        Ok(())
+    }
+
+    /// Does the main job again, while the network has no other prover: with the daemon that ran through
+    /// the upgrade, and then with a restarted one.
     pub(crate) async fn carry_on(&mut self) -> Result<()> {
-        let Self { program, operator, prover, daemon, .. } = self;
-        let submit = async || operator.run(program, "batch submit --wait batch.txt").await;
-        let stop = async |daemon: &mut Process| {
-            daemon.signal(Signal::SIGTERM);
-            ensure!(
-                exit_of(daemon).await?.success(),
-                "the prover failed:\n{}",
-                prover.end_of_log()
-            );
-            Ok(())
-        };
-        submit().await?;
-        stop(daemon).await?;
-        *daemon = prover.start(program, "prover run").await?;
-        submit().await?;
+        self.operator.run(&self.program, "batch submit --wait batch.txt").await?;
+        self.restart_with(self.program.clone()).await?;
+        let Self { program, operator, prover, daemon, early_proof } = self;
+        operator.run(program, "batch submit --wait batch.txt").await?;
         prover.run(program, "prover status").await?;
-        stop(daemon).await?;
+        prover.stop(daemon).await?;
 
         let abandoned = operator.run(program, "batch status heron/0@0").await?;
         ensure!(abandoned.contains("ABANDONED"), "the abandon is forgotten:\n{abandoned}");
-        for line in ["status --wait", "coordinator list", &format!("batch proof {EARLY_BATCH}")] {
+        let fetch = format!("batch proof {EARLY_BATCH} --out late.proof");
+        for line in ["status --wait", "coordinator list", &fetch] {
             operator.run(program, line).await?;
         }
+        let late_proof = fs::read(operator.home.join("late.proof"))?;
+        ensure!(late_proof == *early_proof, "{EARLY_BATCH} has another proof");
         Ok(())
     }
 

@@ -1,22 +1,27 @@
 //! Plays one case from its founding to its verdict.
 
-use anyhow::{Result, bail, ensure};
-use coppice_lab::drill::Load;
+use anyhow::{Context, Result, bail};
+use coppice_lab::drill::{Load, Played};
 use coppice_lab::live::cluster::PortBlock;
 use coppice_lab::live::{Pace, RunDirectory, Stage};
 use coppice_lab::scenario::{Overrides, Scenario};
 use coppice_market::Rules;
+use coppice_proof::Address;
+use coppice_protocol::RecentQuery;
 use coppice_testbed::S3Server;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use crate::case::{Case, LATEST};
+use crate::case::{Case, LATEST, PREVIOUS};
 use crate::features::Features;
 use crate::network::{self, MEMBERS, Network};
 use crate::old_users::OldUsers;
-use crate::trial::{Narrator, Proofs, Trial};
+use crate::terminal::wait_for;
+use crate::trial::{Narrator, Trial};
 use crate::trio::Setup;
-use crate::{Options, damaged, doubts, inherited, lone, moved, stopped, strangers, verdict};
+use crate::verdict::{self, Past};
+use crate::{Options, doubts, inherited, lone, moved, older};
 
 const PROVERS_PER_PROCESS: usize = 50;
 /// A case that passes without having been staged is played again. One that fails never is.
@@ -42,88 +47,102 @@ pub(crate) async fn run(case: Case, options: &Options, first_port: Option<u16>) 
 
 /// Plays a case once, and says whether it was staged.
 async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) -> Result<bool> {
-    let (narrator, leg) = (Narrator(case, Instant::now()), case.leg());
-    let (founder, latest) = (options.program(leg.founder), options.program(LATEST));
-    let setup = Setup { options, directory, first_port, narrator, leg, founder, latest };
+    let narrator = Narrator(case, Instant::now());
+    let (founder, latest) = (options.program(case.founder()), options.program(LATEST));
+    let setup = Setup { options, directory, first_port, narrator, case, founder, latest };
     match case {
-        Case::Lone | Case::LoneFromFirst => lone::play(&setup).await?,
-        Case::Damaged => damaged::play(&setup).await?,
+        Case::Lone => lone::play(&setup).await?,
         Case::Moved => moved::play(&setup).await?,
-        Case::Stopped => stopped::play(&setup).await?,
-        Case::Doubts | Case::DoubtsFromFirst => doubts::play(&setup).await?,
-        Case::Strangers => strangers::play(&setup).await?,
+        Case::Doubts => doubts::play(&setup).await?,
         Case::Inherited => inherited::play(&setup).await?,
-        _ => return play_under_load(case, setup).await,
+        _ => return play_under_load(&setup).await,
     }
     Ok(true)
 }
 
-async fn play_under_load(case: Case, setup: Setup<'_>) -> Result<bool> {
-    let Setup { options, directory, first_port, narrator, leg, founder: first, latest } = setup;
+async fn play_under_load(setup: &Setup<'_>) -> Result<bool> {
+    let &Setup { options, directory, first_port, narrator, case, .. } = setup;
+    let (founder, previous, latest) = (&setup.founder, options.program(PREVIOUS), &setup.latest);
     let (scenario, rules) = setting(case);
     let stage = Stage::new(Scenario::parse(&scenario, Overrides::default())?, Pace::REAL);
-    let (funds, cheats) = (Load::genesis(&stage, Rules::default()), verdict::cheats(&stage));
+    let (funds, mut cheats) = (Load::genesis(&stage, Rules::default()), verdict::cheats(&stage));
 
-    let founder = (first.as_path(), leg.founder);
-    let mut network = Network::found(founder, directory, first_port, &funds, rules).await?;
-    network.change_members(&first, leg.founder).await?;
-    let mut old_users = OldUsers::begin(first.clone(), directory, network.urls()).await?;
-    let (mut features, mut store) = (None, None);
-    if case == Case::Rolling {
+    let release = (founder.as_path(), case.founder());
+    let mut network = Network::found(release, directory, first_port, &funds, rules).await?;
+    network.change_members(founder, case.founder()).await?;
+    let is_older = case.founder() != PREVIOUS;
+    let forger = if is_older { Some(older::forge(setup, &network).await?) } else { None };
+    let mut old_users = OldUsers::begin(founder.clone(), directory, network.urls()).await?;
+    let (mut features, mut store, mut pasts) = (None, None, Vec::new());
+    // Release 0.1.0 has none of the features.
+    if matches!(case, Case::Rolling | Case::FromSecond) {
         let ports = first_port + network::NODE_PORTS;
-        features = Some(Features::begin(first.clone(), directory, &network, ports).await?);
-    }
-    if matches!(case, Case::Rolling | Case::RollingFromFirst) {
-        store = S3Server::start(directory).await;
+        features = Some(Features::begin(founder.clone(), directory, &network, ports).await?);
     }
     narrator.say("founded, with a change of members, an abandon and a final proof");
+    if is_older {
+        pasts.push(Past::read(&network.client).await?);
+        old_users.restart_with(previous.clone()).await?;
+        older::reach_the_previous(setup, &mut network).await?;
+    }
+    if let Some(features) = &mut features {
+        features.restart_with(previous, latest).await?;
+    }
+    if is_older || case == Case::Rolling {
+        store = S3Server::start(directory).await;
+    }
 
     let mut load =
-        Load::start(stage, &network.genesis, &latest, PROVERS_PER_PROCESS, directory).await?;
+        Load::start(stage, &network.genesis, latest, PROVERS_PER_PROCESS, directory).await?;
     if !options.benchmark {
         load.probe_every(PROBE_INTERVAL);
     }
-    let (clock, old_proofs, switches) = (load.clock(), Proofs::new(), Vec::new());
-    let mut trial = Trial {
-        options,
-        network,
-        leg,
-        features,
-        store,
-        old_proofs,
-        switches,
-        is_staged: true,
-        clock,
-        narrator,
-    };
+    let (clock, switch, is_staged) = (load.clock(), None, true);
+    let mut trial =
+        Trial { options, network, features, store, pasts, switch, is_staged, clock, narrator };
     let work = async {
-        trial.wait_for_a_slash().await?;
+        wait_for_a_slash(&trial.network).await?;
         case.play(&mut trial).await?;
         trial.network.wait_until_whole(&MEMBERS, LATEST).await?;
         narrator.say("all five are whole on the latest release, and the load drains");
         Ok(())
     };
     let played = load.during(work).await?;
-    verdict::check_report(&played.report)?;
-    let mut network = trial.network;
-    ensure!(!trial.switches.is_empty(), "the case never ended");
+    cheats.extend(forger);
+    judge(trial, old_users, &played, &cheats).await
+}
 
+async fn wait_for_a_slash(network: &Network) -> Result<()> {
+    wait_for("the forger's slash", async || {
+        let query = RecentQuery { account: None, before: None, limit: 1 };
+        Ok(network.client.recent_slashes(query).await?.slashes.pop().map(drop))
+    })
+    .await
+}
+
+/// Checks all that must hold after an upgrade under load, and says whether its case was staged.
+async fn judge(
+    trial: Trial<'_>,
+    mut old_users: OldUsers,
+    played: &Played,
+    cheats: &BTreeSet<Address>,
+) -> Result<bool> {
+    let Trial { options, mut network, narrator, .. } = trial;
+    verdict::check_report(&played.report)?;
+    let switch = trial.switch.context("the case never ended")?;
     if let Some(features) = trial.features {
         features.carry_on(&network).await?;
     }
     old_users.carry_on().await?;
-    old_users.run_python_examples(&options.sources.join(leg.founder).join("source")).await?;
-    old_users.audit_with(&first, "").await?;
-    old_users.audit_with(&latest, "").await?;
-    old_users.audit_with(&latest, "--full").await?;
-    let ledger =
-        verdict::read_from_each_member(&network, &old_users.early_proof, &trial.old_proofs).await?;
-    verdict::check_slashes(&ledger, &cheats)?;
-    for switch in &trial.switches {
-        let carried = verdict::leases_won_across(switch, &ledger, &network).await?;
-        let pause = verdict::longest_pause(&played.observations, &switch.during);
-        narrator.say(&format!("{carried} leases won across a switch; writes paused {pause:.2?}"));
+    old_users.run_python_examples(&options.sources.join(PREVIOUS).join("source")).await?;
+    for (release, flags) in [(PREVIOUS, "--full"), (LATEST, ""), (LATEST, "--full")] {
+        old_users.audit_with(&options.program(release), flags).await?;
     }
+    let Past { ledger, .. } = Past::read_from_each_member(&network, &trial.pasts).await?;
+    verdict::check_slashes(&ledger, cheats)?;
+    let carried = verdict::leases_won_across(&switch, &ledger, &network).await?;
+    let pause = verdict::longest_pause(&played.observations, &switch.during);
+    narrator.say(&format!("{carried} leases won across the switch; writes paused {pause:.2?}"));
     network.check_processes()?;
 
     let (batches, entries) = (played.report.service.finalized, ledger.len());
@@ -138,7 +157,7 @@ fn setting(case: Case) -> (String, toml::Table) {
     let mut rules = toml::toml! { lease_allowance = 60_000 offer_lifetime = 10_000 };
     match case {
         Case::Benchmark => (include_str!("../benchmark.toml").into(), toml::Table::new()),
-        Case::Rolling => {
+        Case::Rolling | Case::FromSecond => {
             // So an amendment stays pending throughout. Proofs of this size go to workers.
             rules.insert("unbonding_delay".into(), 7_200_000.into());
             (load.replace("[work]\n", "[work]\nproof_bytes = 10_000\n"), rules)

@@ -10,11 +10,11 @@ use coppice_market::Timestamp;
 use coppice_proof::Digest;
 use tokio::process::Child;
 
-use crate::case::{LAST_LEG, LATEST};
+use crate::case::{LATEST, PREVIOUS};
 use crate::network::{MEMBERS, edit};
 use crate::terminal::{spawn_briefly, wait_for};
 use crate::trial::{Switch, Trial};
-use crate::verdict::final_proofs;
+use crate::verdict::Past;
 
 /// The command with which a node's operator consents to the upgrade.
 pub(crate) const UPGRADE: &str = "coordinator upgrade --config node.toml";
@@ -29,9 +29,7 @@ impl Trial<'_> {
         &mut self,
         upgrade: impl AsyncFnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        for (batch, digest) in final_proofs(&self.network.client).await? {
-            self.old_proofs.entry(batch).or_insert(digest);
-        }
+        self.pasts.push(Past::read(&self.network.client).await?);
         if let Some(features) = &mut self.features {
             features.before_the_switch(&self.network).await?;
         }
@@ -49,7 +47,7 @@ impl Trial<'_> {
         let take_over = self.watch_for_a_take_over();
         let ((), (), after) = tokio::try_join!(upgrade(self), new_rules, take_over)?;
         self.narrator.say("the network has switched");
-        self.switches.push(Switch { during: began..self.clock.now(), before, after });
+        self.switch = Some(Switch { during: began..self.clock.now(), before, after });
         Ok(())
     }
 
@@ -72,22 +70,12 @@ impl Trial<'_> {
         for &node in &running[..MEMBERS.len() / 2 + 1] {
             self.consent(node).await?;
         }
-        self.network.wait_until_whole(running, self.leg.next).await
+        self.network.wait_until_whole(running, LATEST).await
     }
 
-    /// Takes a network that has passed a switch through any that are left.
-    pub(crate) async fn reach_the_latest(&mut self, running: &[usize]) -> Result<()> {
-        if self.leg == LAST_LEG {
-            return Ok(());
-        }
-        self.network.wait_until_whole(running, self.leg.next).await?;
-        self.leg = LAST_LEG;
-        self.switch(async |trial| trial.agree(running).await).await
-    }
-
-    /// Gives a node what 0.1.1 rejects, from its next start on: a history store, and a backend that
-    /// the genesis file does not list.
-    pub(crate) fn add_later_settings(&self, node: usize) -> Result<()> {
+    /// Gives a node a history store, and a backend that the genesis file does not list, from its next
+    /// start on.
+    pub(crate) fn add_optional_settings(&self, node: usize) -> Result<()> {
         let backend = format!("{} backend example", self.options.program(LATEST).display());
         let store = self.store.as_ref().map(|it| toml::Value::try_from(it.config(LOCAL_BYTES)));
         let store = store.transpose()?.map(|store| ("history_store".into(), store));
@@ -100,7 +88,7 @@ impl Trial<'_> {
     /// Has each node suffer its loss, given as a shell's script, and become whole again.
     pub(crate) async fn lose(&mut self, losses: &[(usize, &str)]) -> Result<()> {
         for &(node, loss) in losses {
-            self.restart(node, LATEST, self.leg.next, loss).await?;
+            self.restart(node, LATEST, LATEST, loss).await?;
             self.narrator.say(&format!("node {node} is whole after `{loss}`"));
         }
         Ok(())
@@ -149,15 +137,12 @@ impl Trial<'_> {
         Ok(())
     }
 
-    /// Restarts a node of the founding release until it follows another.
+    /// Restarts a node that lacks the new programs until it follows another.
     pub(crate) async fn move_the_lead_from(&mut self, node: usize) -> Result<()> {
         wait_for("another leader", async || {
             let Some(status) = self.network.nodes[node].status().await else { return Ok(None) };
             if status.leader == Some(status.coordinator) {
-                return self
-                    .restart(node, self.leg.founder, self.leg.founder, "")
-                    .await
-                    .map(|()| None);
+                return self.restart(node, PREVIOUS, PREVIOUS, "").await.map(|()| None);
             }
             Ok(status.leader.map(drop))
         })
@@ -173,26 +158,23 @@ impl Trial<'_> {
         .await
     }
 
-    /// The latest program alone must fail, say how to install the carrier, and change no file.
-    pub(crate) async fn start_without_the_carrier(&mut self, number: usize) -> Result<()> {
+    /// The latest program alone must fail, say how to install the other, and change no file.
+    pub(crate) async fn start_without_the_previous_release(&mut self, number: usize) -> Result<()> {
         let node = &mut self.network.nodes[number];
-        let (alone, data) = (node.terminal.home.join("coppice"), node.terminal.home.join("data"));
-        // A file that this process had open for writing could not be executed while a child has it.
-        let mut copy = node.terminal.command(Path::new("cp"), "")?;
-        copy.arg(self.options.program(LATEST)).arg(&alone);
-        node.terminal.finish(copy).await?;
+        let alone = node.terminal.copy(&self.options.program(LATEST)).await?;
+        let data = node.terminal.home.join("data");
         node.stop().await?;
 
         let before = digests(&data)?;
         node.start(&alone).await?;
         let has_succeeded =
-            node.wait_for_exit().await.context("a node runs without its carrier")?;
+            node.wait_for_exit().await.context("a node runs without that release")?;
         let said = node.terminal.end_of_log();
         ensure!(!has_succeeded && said.contains("cargo xtask install"), "no advice in:\n{said}");
-        ensure!(digests(&data)? == before, "a node without its carrier has changed its data");
+        ensure!(digests(&data)? == before, "a node that could not start has changed its data");
         fs::remove_file(alone)?;
-        self.start(number, self.leg.founder).await?;
-        self.network.wait_until_whole(&[number], self.leg.founder).await
+        self.start(number, PREVIOUS).await?;
+        self.network.wait_until_whole(&[number], PREVIOUS).await
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coppice_lab::live::process::{self, Process};
+use nix::sys::signal::Signal;
 use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
@@ -42,6 +43,21 @@ impl Terminal {
 
     pub(crate) async fn start(&self, program: &Path, arguments: &str) -> Result<Process> {
         Ok(Process::spawn(self.command(program, arguments)?).await?)
+    }
+
+    /// Stops a `process` of this terminal as a supervisor would. It must exit cleanly.
+    pub(crate) async fn stop(&self, process: &mut Process) -> Result<()> {
+        process.signal(Signal::SIGTERM);
+        ensure!(exit_of(process).await?.success(), "an unclean stop:\n{}", self.end_of_log());
+        Ok(())
+    }
+
+    /// Copies a program into this user's folder, where no other release is beside it.
+    pub(crate) async fn copy(&self, program: &Path) -> Result<PathBuf> {
+        // A file that this process had open for writing could not be executed while a child has it.
+        let (mut copy, path) = (self.command(Path::new("cp"), "")?, self.home.join("coppice"));
+        copy.arg(program).arg(&path);
+        self.finish(copy).await.map(|_| path)
     }
 
     /// Runs a program that must succeed, and returns its standard output.

@@ -11,8 +11,9 @@ use futures::future::try_join_all;
 use toml::Table;
 
 use crate::Options;
-use crate::case::Leg;
+use crate::case::{Case, LATEST};
 use crate::network::{Node, edit};
+use crate::steps::UPGRADE;
 use crate::terminal::{PASSWORD, PATIENCE, Terminal, wait_for};
 use crate::trial::Narrator;
 
@@ -25,8 +26,7 @@ pub(crate) struct Setup<'a> {
     pub(crate) directory: &'a Path,
     pub(crate) first_port: u16,
     pub(crate) narrator: Narrator,
-    /// The releases around its first switch.
-    pub(crate) leg: Leg,
+    pub(crate) case: Case,
     /// The program that founds the network.
     pub(crate) founder: PathBuf,
     pub(crate) latest: PathBuf,
@@ -75,20 +75,29 @@ impl Setup<'_> {
         for node in &mut nodes {
             node.start(&self.founder).await?;
         }
-        wait_until_serving(&nodes, self.leg.founder).await?;
+        wait_until_serving(&nodes, self.case.founder()).await?;
         let user = self.user("user", &nodes)?;
         Ok((nodes, user))
     }
-}
 
-/// Restarts the nodes in turn with the `latest` program, which runs the carrier of this `leg`.
-pub(crate) async fn install(nodes: &mut [Node], latest: &Path, leg: Leg) -> Result<()> {
-    for node in nodes {
-        node.stop().await?;
-        node.start(latest).await?;
-        wait_until_serving(std::slice::from_ref(node), leg.carrier).await?;
+    /// Restarts the nodes in turn with the latest program, which runs an earlier one.
+    pub(crate) async fn install(&self, nodes: &mut [Node]) -> Result<()> {
+        for node in nodes {
+            node.stop().await?;
+            node.start(&self.latest).await?;
+            wait_until_serving(std::slice::from_ref(node), self.case.earlier_releases()[0]).await?;
+        }
+        Ok(())
     }
-    Ok(())
+
+    /// Takes `nodes` that have the latest programs through each switch.
+    pub(crate) async fn upgrade(&self, nodes: &[Node]) -> Result<()> {
+        for next in self.case.earlier_releases()[1..].iter().chain(&[LATEST]) {
+            agree(nodes, &self.latest, UPGRADE).await?;
+            wait_until_serving(nodes, next).await?;
+        }
+        Ok(())
+    }
 }
 
 /// The default wallet of a `user`, who knows the URL of one `node`.

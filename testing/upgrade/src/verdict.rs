@@ -1,6 +1,6 @@
 //! What must hold after every upgrade, judged by the public API alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,14 +10,13 @@ use coppice_lab::history::{Fact, Observation};
 use coppice_lab::live::Stage;
 use coppice_lab::report::Report;
 use coppice_market::{Entry, Reason};
-use coppice_proof::{Address, BatchId, BatchQuery, Digest, Sequence};
-use coppice_protocol::{AttemptsQuery, LedgerQuery};
+use coppice_proof::{Address, BatchQuery, Digest, RollupName, Sequence};
+use coppice_protocol::{AttemptsQuery, LedgerQuery, SlashReport};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::network::{MEMBERS, Network};
-use crate::old_users::EARLY_BATCH;
-use crate::trial::{Proofs, Switch};
+use crate::trial::Switch;
 
 /// Nothing acknowledged is lost, no job is redone, and every batch is final inside its window.
 pub(crate) fn check_report(report: &Report) -> Result<()> {
@@ -42,37 +41,50 @@ pub(crate) fn check_slashes(ledger: &[Entry], cheats: &BTreeSet<Address>) -> Res
     Ok(())
 }
 
-/// Returns the ledger, once each member alone has given all of it, the evidence for its slashes,
-/// and the `early_proof` and all other `old_proofs` from before the upgrade.
-pub(crate) async fn read_from_each_member(
-    network: &Network,
-    early_proof: &[u8],
-    old_proofs: &Proofs,
-) -> Result<Vec<Entry>> {
-    let length = network.client.market().await?.supply.next_serial as usize;
-    let read = async |member: usize| {
-        let client = &network.nodes[member].client;
-        let proof = client.final_proof(EARLY_BATCH.parse::<BatchId>()?).await?;
-        ensure!(proof == early_proof, "node {member} has another proof of {EARLY_BATCH}");
-        let proofs = final_proofs(client).await?;
-        let altered = old_proofs.iter().find(|(batch, digest)| proofs.get(batch) != Some(digest));
-        ensure!(altered.is_none(), "node {member} has another proof than {altered:?}");
-        let ledger = client.follow_ledger(LedgerQuery::default()).take(length);
-        let (ledger, mut evidence) = (ledger.try_collect::<Vec<_>>().await?, Vec::new());
-        for entry in &ledger {
-            if let Reason::Slash(lease) = entry.reason {
-                evidence.push(client.slash(lease).await?);
-            }
-        }
-        Ok((ledger, evidence, proofs))
-    };
-    let mut histories = try_join_all(MEMBERS.map(read)).await?;
-    ensure!(histories.iter().all(|it| *it == histories[0]), "the members' histories differ");
-    Ok(histories.swap_remove(0).0)
+/// What a network has to keep for good.
+#[derive(PartialEq)]
+pub(crate) struct Past {
+    pub(crate) ledger: Vec<Entry>,
+    slashes: Vec<SlashReport>,
+    /// The digest of each batch's final proof.
+    proofs: BTreeMap<(RollupName, Sequence), Digest>,
 }
 
-/// Reads every final proof.
-pub(crate) async fn final_proofs(client: &Client) -> Result<Proofs> {
+impl Past {
+    pub(crate) async fn read(client: &Client) -> Result<Past> {
+        Past::read_until(client, client.market().await?.supply.next_serial).await
+    }
+
+    async fn read_until(client: &Client, serial: u64) -> Result<Past> {
+        let ledger = client.follow_ledger(LedgerQuery::default()).take(serial.try_into()?);
+        let (ledger, mut slashes) = (ledger.try_collect::<Vec<_>>().await?, Vec::new());
+        for entry in &ledger {
+            if let Reason::Slash(lease) = entry.reason {
+                slashes.push(client.slash(lease).await?);
+            }
+        }
+        Ok(Past { ledger, slashes, proofs: final_proofs(client).await? })
+    }
+
+    /// Returns it once each member alone has given the same, with all of each `earlier` one in it.
+    pub(crate) async fn read_from_each_member(network: &Network, earlier: &[Past]) -> Result<Past> {
+        let serial = network.client.market().await?.supply.next_serial;
+        let read = |member: usize| Past::read_until(&network.nodes[member].client, serial);
+        let mut pasts = try_join_all(MEMBERS.map(read)).await?;
+        ensure!(pasts.iter().all(|it| *it == pasts[0]), "the members' histories differ");
+        let whole = pasts.swap_remove(0);
+        for Past { ledger, slashes, proofs } in earlier {
+            ensure!(!slashes.is_empty() && !proofs.is_empty(), "there was too little to keep");
+            ensure!(whole.ledger.starts_with(ledger), "the ledger has changed");
+            ensure!(whole.slashes.starts_with(slashes), "the evidence for a slash has changed");
+            let altered = proofs.iter().find(|(batch, it)| whole.proofs.get(batch) != Some(it));
+            ensure!(altered.is_none(), "a final proof is no longer {altered:?}");
+        }
+        Ok(whole)
+    }
+}
+
+async fn final_proofs(client: &Client) -> Result<BTreeMap<(RollupName, Sequence), Digest>> {
     let rollups = client.rollups().await?;
     let batches = rollups.iter().flat_map(|rollup| {
         (0..rollup.next_final.0).map(|number| (rollup.registration.name, Sequence(number)))
