@@ -18,7 +18,11 @@ from coppice.v1.coordinator_pb2_grpc import CoordinatorStub
 
 SERVER_NAME = "coordinator.coppice.invalid"
 LOOPBACK = ("127.0.0.1", "::1", "localhost")
-OPTIONS = [("grpc.max_receive_message_length", 256 << 20), ("grpc.max_reconnect_backoff_ms", 1000)]
+OPTIONS = [
+    ("grpc.primary_user_agent", "coppice/0.4.0"),  # The release whose documents this follows.
+    ("grpc.max_receive_message_length", 256 << 20),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+]
 # gRPC gives these by itself, with no ErrorInfo, and would give them again.
 PERMANENT = {
     grpc.StatusCode.OUT_OF_RANGE: "too_large",

@@ -134,13 +134,7 @@ async def minimum_stake(wallet):
     """The minimum in force. An amendment may have replaced the genesis file's."""
 
     async def ask(stub):
-        try:
-            rules = (await stub.GetRules(Empty())).rules
-        except grpc.RpcError as error:
-            if error.code() != grpc.StatusCode.UNIMPLEMENTED:
-                raise
-            # Release 0.1 has no amendments.
-            return wallet.genesis["rules"]["minimum_stake"]
+        rules = (await stub.GetRules(Empty())).rules
         return next(rule.value for rule in rules if rule.name == "minimum_stake")
 
     return await wallet.network.call(ask)

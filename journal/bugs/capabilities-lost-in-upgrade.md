@@ -11,4 +11,4 @@ That was not enough on real processes: a network that goes from 0.1 only as far 
 
 **Cost.** One field, and at most one needless announcement in a run. A daemon of 0.2.0 does not read it, and still needs a restart.
 
-**Test.** `crates/coordinator/tests/simulated/capabilities.rs`, and with earlier releases the case `upgraded_daemon_gets_no_new_jobs`.
+**Test.** `crates/coordinator/tests/simulated/capabilities.rs`. The part for networks of 0.1 and 0.2 went [with their support](../one-predecessor.md).

@@ -56,7 +56,7 @@ pub use self::room::share::{Share, Turn};
 pub use self::sockets::{arrivals, listen, move_socket};
 pub use self::threads::{Threads, cores};
 pub use self::trim_memory::trim_when_quiet;
-pub use self::visitor::{Debt, FirstSdk, Hold, Role, Visitor};
+pub use self::visitor::{Debt, Hold, Role, Visitor};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// The bursts let all the provers of a coordinator that has died come at once, from one address.

@@ -1,8 +1,7 @@
 //! One connection, as those who serve it see it.
 
 use std::pin::Pin;
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -36,15 +35,6 @@ pub struct Visitor {
     voucher: Mutex<Option<(Address, Address, Instant)>>,
     pub(crate) backlog: Mutex<Backlog>,
     pub(crate) long_reads: Arc<Semaphore>,
-    /// Set if the connection is from the SDK of release 0.1.
-    pub first_sdk: OnceLock<FirstSdk>,
-}
-
-/// What is known of a client that has the SDK of release 0.1.
-#[derive(Default)]
-pub struct FirstSdk {
-    /// Whether it has asked for the ledger's totals, as its audit does before it reads any entry.
-    pub has_read_totals: AtomicBool,
 }
 
 /// What a regular does for its account.
@@ -84,7 +74,6 @@ impl Visitor {
             voucher: Mutex::default(),
             backlog: Mutex::new(Backlog::new()),
             long_reads: Semaphore::new(MAX_LONG_READS).into(),
-            first_sdk: OnceLock::new(),
         }
     }
 

@@ -373,11 +373,6 @@ impl Client {
         Ok(())
     }
 
-    /// Whether it has confirmed an era with later rules than those of release 0.1. It asks nobody.
-    pub fn knows_of_an_upgrade(&self) -> bool {
-        self.transport.chains.lock().has_upgrade()
-    }
-
     /// Takes note of a chain on which a majority has agreed, or of the founders if none is known.
     pub(crate) async fn remember(&self, genesis: &GenesisFile, chain: Membership) {
         let folder = {

@@ -14,14 +14,11 @@ use futures::FutureExt;
 use futures::future::{RemoteHandle, try_join};
 use tokio::time::{sleep, timeout};
 
-use crate::majority::batch_view;
 use crate::transport::{Haste, Stub, decode};
 use crate::{Client, Error};
 
 /// A stream that is silent for so long is opened again. The other members are heard meanwhile.
 const LONGEST_SILENCE: Duration = Duration::from_secs(15);
-/// How often a coordinator of release 0.1 is asked, since it has no such stream.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The longest that a pushed proof shares the line with a download of the same proof.
 const LONGEST_OVERLAP: Duration = Duration::from_secs(3);
 
@@ -67,12 +64,7 @@ impl Client {
         let query = FinalityQuery { batch, with_proof: false };
         self.poll((Haste::Wait, 0), |index, progress| async move {
             let stub = self.transport.stub(index);
-            match hear_end(stub.clone(), query, || progress.note()).await {
-                Err(error) if error.is(ErrorCode::Unsupported) => {
-                    poll_for_end(stub, batch, || progress.note()).await
-                }
-                end => end.map(|(record, _)| record),
-            }
+            hear_end(stub, query, || progress.note()).await.map(|(record, _)| record)
         })
         .await
     }
@@ -157,25 +149,6 @@ async fn hear_end(
             FinalityUpdate { record: Some(record), proof } => return Ok((record, proof)),
             FinalityUpdate { record: None, .. } => pulse(),
         }
-    }
-}
-
-/// The same from a coordinator of release 0.1.
-async fn poll_for_end(
-    mut stub: Stub,
-    batch: BatchQuery,
-    pulse: impl Fn(),
-) -> Result<BatchRecord, ApiError> {
-    loop {
-        let rollup = stub.get_rollup(tonic::Request::new(batch.rollup.to_wire()));
-        let rollup: coppice_market::RollupView =
-            decode(unless_silent(rollup).await??.into_inner())?;
-        let found = unless_silent(batch_view(stub.clone(), batch)).await?;
-        if let Some(record) = FinalityQuery::end_of(batch, &rollup, found)? {
-            return Ok(record);
-        }
-        pulse();
-        sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -52,12 +52,8 @@ impl Client {
     }
 }
 
-/// A coordinator of release 0.1 lacks the call, and its network has no amendments.
 async fn rulebook(mut stub: Stub) -> Result<Rulebook, ApiError> {
-    match stub.get_rules(()).await {
-        Err(status) if status.code() == tonic::Code::Unimplemented => Ok(Rulebook::default()),
-        answer => decode(answer.map_err(no_answer)?.into_inner()),
-    }
+    decode(stub.get_rules(()).await.map_err(no_answer)?.into_inner())
 }
 
 /// Equal to another if their amendments are.

@@ -1,6 +1,6 @@
 //! The terms of a rollup's batches: changing them, and learning which a batch has.
 
-use coppice_market::{BatchTerms, Instruction, RefusalCode, TermsChange};
+use coppice_market::{BatchTerms, Instruction, TermsChange};
 use coppice_proof::{BatchQuery, GuestProgram, Profile, RollupName, Sequence};
 use coppice_protocol::Wire;
 
@@ -76,12 +76,7 @@ impl Signer {
             let (from, terms) = decide(&agreed)?;
             let change = TermsChange { rollup, from, terms };
             // Terms that are in force are ordered too, since another process's change may be on its way.
-            let is_in_force = agreed.registration.is_in_force(&agreed.versions, &change);
-            let answer = match self.order_at(nonce, Instruction::SetTerms(change)).await {
-                // Release 0.2 refuses a repeat once its first batch is accepted.
-                Err(error) if is_in_force && error.is(RefusalCode::AlreadyAccepted) => Ok(()),
-                answer => answer,
-            };
+            let answer = self.order_at(nonce, Instruction::SetTerms(change)).await;
             if !self.pause_after_clash(&answer, &mut clashes).await {
                 return Ok(answer?);
             }

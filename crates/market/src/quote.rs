@@ -43,7 +43,7 @@ pub struct QuoteQuery {
     /// Its [`Submission::max_fee`].
     pub max_fee: Option<Amount>,
     /// Whether the batch will name no start if the query names none. Otherwise it is taken to name the
-    /// right one, since a client of release 0.2 has no way to say that it will.
+    /// right one.
     pub exact_start: bool,
 }
 

@@ -39,9 +39,6 @@ const CLASH_PAUSE: Duration = Duration::from_millis(50);
 /// How often a second coordinator is asked whether offers reach this machine. Each time costs a connection.
 const CHECKUP_INTERVAL: Duration = Duration::from_secs(60);
 
-/// How often the client is asked whether it has learnt of an upgrade. That costs no call.
-const UPGRADE_INTERVAL: Duration = Duration::from_secs(2);
-
 /// No top-up takes the stake above `most`, until this is `lifted`.
 pub(crate) struct StakeCap {
     pub(crate) most: Amount,
@@ -58,24 +55,12 @@ pub(crate) struct Upkeep {
     neglect: Notify,
     /// Whether the market has had this process's announcement.
     had_name: AtomicBool,
-    /// Whether the latest announcement is known not to have gone to release 0.1.
-    was_understood: AtomicBool,
 }
 
 impl Upkeep {
     pub(crate) fn new(signer: Signer, config: Config, executor: Arc<dyn Executor>) -> Self {
-        let (doubt, income, neglect, had_name, was_understood) = Default::default();
-        Self {
-            signer,
-            config,
-            stake_cap: None,
-            executor,
-            doubt,
-            income,
-            neglect,
-            had_name,
-            was_understood,
-        }
+        let (doubt, income, neglect, had_name) = Default::default();
+        Self { signer, config, stake_cap: None, executor, doubt, income, neglect, had_name }
     }
 
     pub(crate) fn with_stake_cap(self, stake_cap: Option<StakeCap>) -> Self {
@@ -103,26 +88,10 @@ impl Upkeep {
             let unannounced = prover.unannounced_capabilities;
             prover.instance == self.signer.instance()
                 && unannounced.without(self.executor.capabilities()) == unannounced
-                && !self.may_predate_upgrade()
                 && prover.slots == self.config.slots
                 && prover.systems == systems
                 && prover.standing != Standing::Paused
         })
-    }
-
-    /// Release 0.1 drops all capabilities, and release 0.2 does not say which it lacks.
-    fn may_predate_upgrade(&self) -> bool {
-        !self.was_understood.load(Relaxed) && self.signer.client().knows_of_an_upgrade()
-    }
-
-    async fn review_after_upgrade(&self) -> Infallible {
-        while !(self.had_name.load(Relaxed) && self.signer.client().knows_of_an_upgrade()) {
-            sleep(UPGRADE_INTERVAL).await;
-        }
-        if self.may_predate_upgrade() {
-            self.review();
-        }
-        std::future::pending().await
     }
 
     /// Whether another process has announced itself as this machine since this one did. A machine
@@ -139,7 +108,6 @@ impl Upkeep {
             biased;
             error = self.keep_fit() => error,
             never = self.check_up() => match never {},
-            never = self.review_after_upgrade() => match never {},
         }
     }
 
@@ -264,7 +232,6 @@ impl Upkeep {
         if !self.is_announced(prover.as_ref(), systems) {
             let slots = self.config.slots;
             let latest = prover.as_ref().map_or(0, |view| view.announcement_serial);
-            let is_understood = self.signer.client().knows_of_an_upgrade();
             let took_effect = match self.announce(latest, slots, systems.to_vec()).await {
                 // A farm's names are forgotten while its stake is away.
                 Err(error) if error.is(RefusalCode::InsufficientStake) && prover.is_some() => {
@@ -277,7 +244,6 @@ impl Upkeep {
                 self.review();
                 return Ok(Some(shortfall));
             }
-            self.was_understood.store(is_understood, Relaxed);
             tracing::info!(slots, ?systems, "announced");
         }
         self.had_name.store(true, Relaxed);

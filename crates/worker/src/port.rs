@@ -19,7 +19,7 @@ use coppice_proof::JobId;
 use coppice_protocol::proto::worker_server::{self, WorkerServer};
 use coppice_protocol::{
     ApiError, JobInputs, MAX_ENCLOSED_BYTES, PULSE, ProofUpload, PushedInputs, SignedRequest, Wire,
-    era_header, proto,
+    era_header, proto, release,
 };
 use coppice_telemetry::Monitored;
 use futures::future::try_join_all;
@@ -77,6 +77,9 @@ impl Handler for Port {
         outbox: Arc<Outbox>,
         request: hyper::Request<Incoming>,
     ) -> hyper::Response<Body> {
+        if let Err(refusal) = release::check_caller(request.headers()) {
+            return Status::from(refusal).into_http();
+        }
         let demand = request.headers().get(era_header::NAME);
         let call = Arc::new(Call {
             process: self.process.clone(),

@@ -31,8 +31,6 @@ use crate::process::Process;
 const SEATS: usize = 4;
 /// A worker that has not drained in this time is started again, with its disk.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
-/// A worker of release 0.2.0 leaves after so many sweeps in a row have found nothing that it has read.
-const EARLIER_SWEEPS: u32 = 4;
 /// Ample. The space of workers adds up, so their disks need a size.
 const DISK_BYTES: u64 = 1 << 40;
 
@@ -277,14 +275,9 @@ impl WorkerHost {
             tokio::spawn(accept(visits, peers, worker, move |_, it| drop(provers.send(it))));
             let link = (place, Place::Node(node));
             let dial = || ready(Ok(network.visit(link, Visitor::Worker(name))));
-            let is_earlier = plot.has_troubled_drains() && plot.seed.0 % 2 == 1;
             let leave = async {
                 drain.cancelled().await;
-                tokio::select! {
-                    biased;
-                    drained = timeout(DRAIN_TIMEOUT, process.drain()) => drained == Ok(true),
-                    () = relay.until_sweeps_find_nothing(EARLIER_SWEEPS), if is_earlier => true,
-                }
+                timeout(DRAIN_TIMEOUT, process.drain()).await == Ok(true)
             };
             tokio::select! {
                 biased;

@@ -1,7 +1,7 @@
 """Scaffolding for the open bugs: a `Council`, a user's terminal beside it, stock daemons, and machines with faults.
 
 Each script that uses it takes the argument `control`, which leaves its trigger out. It must then hold.
-COPPICE_RELEASES names the folder with VERSION/coppice for each earlier release, if it is not where `cargo xtask upgrade` leaves it.
+COPPICE_RELEASES names the folder with VERSION/coppice for each earlier release, if it is not where `cargo xtask upgrade --every-release` leaves it.
 """
 
 import urllib.parse
@@ -24,9 +24,9 @@ def needed(program, remedy):
 
 def first_release():
     """The program of release 0.1.0. To take over from it, COPPICE needs the programs in between beside it."""
-    for between in "coppice-0.1.1", "coppice-0.2.1":
-        needed(pathlib.Path(STOCK).with_name(between), "run `cargo xtask upgrade`, and set COPPICE=target/releases/debug/coppice")
-    return needed(RELEASES / "0.1.0/coppice", "run `cargo xtask upgrade`, or set COPPICE_RELEASES")
+    for between in "coppice-0.1.1", "coppice-0.2.1", "coppice-0.3.0":
+        needed(pathlib.Path(STOCK).with_name(between), "run `cargo xtask upgrade --every-release`, and set COPPICE=target/releases/debug/coppice")
+    return needed(RELEASES / "0.1.0/coppice", "run `cargo xtask upgrade --every-release`, or set COPPICE_RELEASES")
 
 
 def slowed(backend, calls, seconds):

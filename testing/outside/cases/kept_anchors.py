@@ -10,7 +10,7 @@ from desk import *
 
 SIZE, EARLIER = int(sys.argv.pop(1)), "earlier" in sys.argv
 TO = [] if "unnamed" in sys.argv else ["--to", 0]
-L = Desk(SIZE, spare=2, founder=needed(RELEASES / "0.2.0/coppice", "run `cargo xtask upgrade`") if EARLIER else STOCK)
+L = Desk(SIZE, spare=2, founder=needed(RELEASES / "0.2.0/coppice", "run `cargo xtask upgrade --every-release`") if EARLIER else STOCK)
 
 
 async def start(nodes):

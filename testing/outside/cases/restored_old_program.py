@@ -18,7 +18,7 @@ async def main():
     assert await L.healthy() is not None
     everyone, L.nodes = L.nodes, L.founders
     await L.upgrade()
-    await L.see(60, lambda: int(L.status(0).get("anchor", 0)) >= 2, "the end of the second switch")
+    await L.see(60, lambda: int(L.status(0).get("anchor", 0)) >= 3, "the end of the last switch")
     L.nodes = everyone
     await L.renew_members(None, 1, 2)
     L.reboot(*everyone)

@@ -1,4 +1,4 @@
-"""A network is rolled back to backups from the time of 0.1, and passes both switches again. One node is then wiped at once.
+"""A network is rolled back to backups from the time of 0.1, and passes each switch again. One node is then wiped at once.
 
 Must hold: each `coordinator upgrade` that is part of a switch exits with 0, and the wiped node rejoins by itself.
 With `control` there is no rollback. With `early` the node is wiped after the first of the switches that follow the rollback.
@@ -11,7 +11,7 @@ L = Desk(founder=first_release())
 
 async def switch(times):
     failures = []
-    for release in ["0.2.1", L.cli("--version").split()[1]][:times]:
+    for release in ["0.2.1", "0.3.0", L.cli("--version").split()[1]][:times]:
         answers = [await L.attempt("coordinator", "upgrade", "--config", f"n{n}/node.toml") for n in (0, 1)]
         await L.see(90, lambda: all(L.status(n).get("version", "").startswith(release) for n in L.nodes), "the switch")
         assert await L.healthy() is not None
@@ -42,7 +42,7 @@ async def main():
         L.stop(n)
         await L.copy(f"n{n}", f"backup{n}")
     await start_all()
-    times = 1 if "early" in sys.argv else 2
+    times = 1 if "early" in sys.argv else 3
     broken = await switch(times)
     if not CONTROL:
         await roll_back()

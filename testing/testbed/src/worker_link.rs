@@ -13,7 +13,6 @@ use coppice_worker::{
     Abstention, Checked, Lane, LocalWorker, Origin, Source, Sweep, Worker, WorkerStatus,
 };
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::time::sleep;
 
 /// Passes a coordinator's calls on to a worker.
@@ -21,8 +20,6 @@ pub struct WorkerLink {
     worker: Arc<LocalWorker>,
     /// How long a store takes to arrive, and its answer to come back.
     pub store_delays: Mutex<[Duration; 2]>,
-    /// How many sweeps in a row have found no named blob that the worker has read.
-    fruitless_sweeps: watch::Sender<u32>,
     /// The lease time at which the latest sweep set out.
     pub swept_at: Mutex<LeaseTime>,
 }
@@ -30,14 +27,8 @@ pub struct WorkerLink {
 impl WorkerLink {
     /// With no delay.
     pub fn to(worker: Arc<LocalWorker>) -> Arc<WorkerLink> {
-        let (store_delays, fruitless_sweeps, swept_at) = Default::default();
-        Arc::new(WorkerLink { worker, store_delays, fruitless_sweeps, swept_at })
-    }
-
-    /// Waits for so many more sweeps in a row that find nothing. They end a drain of release 0.2.0.
-    pub async fn until_sweeps_find_nothing(&self, count: u32) {
-        self.fruitless_sweeps.send_replace(0);
-        _ = self.fruitless_sweeps.subscribe().wait_for(|sweeps| *sweeps >= count).await;
+        let (store_delays, swept_at) = Default::default();
+        Arc::new(WorkerLink { worker, store_delays, swept_at })
     }
 }
 
@@ -74,13 +65,8 @@ impl Worker for WorkerLink {
     }
 
     async fn sweep(&self, sweep: Sweep) -> Result<Vec<bool>, Abstention> {
-        let vouched =
-            Vec::from_iter(sweep.needs.vouched.iter().map(|&digest| Blob { digest, size: 0 }));
         *self.swept_at.lock() = sweep.needs.now;
-        let held = self.worker.sweep(sweep).await?;
-        let is_fruitless = !held.contains(&true) && self.worker.blobs.doubtful(&vouched) == vouched;
-        self.fruitless_sweeps.send_modify(|it| *it = if is_fruitless { *it + 1 } else { 0 });
-        Ok(held)
+        self.worker.sweep(sweep).await
     }
 
     async fn introduce(&self, peers: Vec<Source>) {

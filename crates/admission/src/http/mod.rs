@@ -1,6 +1,5 @@
 //! A public port: TLS, then HTTP, then each call to a [`Handler`], priced and metered.
 
-mod first_sdk;
 mod framing;
 mod intake;
 mod outbox;
@@ -160,7 +159,6 @@ async fn converse(
     handler: Arc<impl Handler>,
     visitor: Arc<Visitor>,
 ) -> Option<()> {
-    let stream = first_sdk::watch(stream, visitor.clone());
     let mut stream = BufReader::with_capacity(HTTP2_PREFACE.len(), stream);
     let start = stream.fill_buf().await.ok().filter(|start| !start.is_empty())?;
     let calls = service_fn(move |request| answer(handler.clone(), visitor.clone(), request));

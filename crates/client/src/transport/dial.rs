@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use coppice_proof::MachineName;
-use coppice_protocol::{RpcUrl, Security, tcp};
+use coppice_protocol::{RpcUrl, Security, release, tcp};
 use futures::future::{OptionFuture, select_ok};
 use hyper_util::rt::TokioIo;
 use tokio::{
@@ -105,6 +105,8 @@ pub(super) fn channel(url: &RpcUrl, worker: Option<MachineName>, connector: &Con
     // The connector has the real URL. Told of `https`, tonic might add a TLS of its own.
     Endpoint::from_static("http://coordinator")
         .origin(origin)
+        .user_agent(release::STATEMENT)
+        .expect("a version is fit for a header")
         .connect_timeout(CONNECT_TIMEOUT)
         .initial_stream_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)

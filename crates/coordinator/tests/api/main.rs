@@ -14,6 +14,7 @@ mod late_copies;
 mod liars;
 mod looking_around;
 mod proving;
+mod releases;
 mod repeats;
 mod scene;
 mod signing_blind;

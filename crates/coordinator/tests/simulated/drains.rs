@@ -17,14 +17,9 @@ use crate::workers::Farm;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Whether the drain ends in half a minute, by the rule of this release or by that of 0.2.0.
+/// Whether the drain ends in half a minute.
 async fn drains(host: &WorkerHost) -> bool {
-    tokio::select! {
-        biased;
-        () = host.worker.drain() => true,
-        () = host.link.until_sweeps_find_nothing(2) => true,
-        () = sleep(30 * SECOND) => false,
-    }
+    timeout(30 * SECOND, host.worker.drain()).await.is_ok()
 }
 
 impl Farm {
@@ -153,7 +148,6 @@ async fn a_blob_that_moves_slowly_is_not_pruned_where_it_arrives() {
     assert!(proofs.iter().all(|proof| farm.hosts[1].holds(*proof)));
 }
 
-/// A coordinator of release 0.2.0 sweeps a draining worker like any other.
 #[tokio::test(start_paused = true)]
 async fn a_worker_stays_unless_a_sweep_names_everything_and_all_of_that_is_absent() {
     let stage = Stage::new(1, 0, |_| {}).await;

@@ -74,9 +74,8 @@ impl Sender {
         Some(Lane(lane))
     }
 
-    /// Queues a `head` of a few bytes behind whatever is in `lane`, without waiting.
-    pub(super) fn send_now(&self, Lane(lane): Lane, head: Bytes) {
-        let message = Message { head, attachment: Bytes::new() };
+    /// Queues a `message` of a few bytes behind whatever is in `lane`, without waiting.
+    pub(super) fn send_now(&self, Lane(lane): Lane, message: Message) {
         // If the writer has gone, so has the link.
         let _ = self.queues[lane].send(Queued { message, is_started: false, _room: None });
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{io, panic};
 
 use bytes::Bytes;
-use coppice_protocol::codec;
+use coppice_protocol::{codec, release};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ enum Head<'a> {
     Call(u64, &'a [u8]),
     Reply(u64, &'a [u8]),
     Cancel(u64),
+    /// Its attachment states the sender's [`release`].
     Heartbeat(Option<Box<WorkerStatus>>),
 }
 
@@ -76,7 +77,8 @@ struct Pending<'a> {
 impl Drop for Pending<'_> {
     fn drop(&mut self) {
         if let (Some(_), Some(lane)) = (self.caller.claim(self.number), self.lane) {
-            self.caller.sender.send_now(lane, codec::encode(&Head::Cancel(self.number)));
+            let head = codec::encode(&Head::Cancel(self.number));
+            self.caller.sender.send_now(lane, Message { head, attachment: Bytes::new() });
         }
     }
 }
@@ -147,8 +149,9 @@ impl End {
     /// Sends heartbeats, until too many have passed with nothing heard.
     async fn beat<S: Server>(&self, server: &S, silence: &AtomicU32) {
         while HEARTBEAT_INTERVAL * silence.fetch_add(1, Ordering::Relaxed) < S::TIMEOUT {
-            let heartbeat = Head::Heartbeat(server.status().map(Box::new));
-            self.caller.sender.send_now(Lane::SHORT, codec::encode(&heartbeat));
+            let head = codec::encode(&Head::Heartbeat(server.status().map(Box::new)));
+            let attachment = Bytes::from_static(release::STATEMENT.as_bytes());
+            self.caller.sender.send_now(Lane::SHORT, Message { head, attachment });
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }
@@ -189,8 +192,47 @@ impl End {
                     }
                 }
                 Head::Cancel(number) => serving.remove(&number).iter().for_each(AbortHandle::abort),
-                Head::Heartbeat(status) => status.into_iter().for_each(|it| server.hear(*it)),
+                Head::Heartbeat(status) => {
+                    release::check(&attachment).map_err(|it| io::Error::other(it.message))?;
+                    status.into_iter().for_each(|it| server.hear(*it));
+                }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Idle;
+
+    impl Server for Idle {
+        const TIMEOUT: Duration = Duration::from_secs(1);
+        type Call = ();
+
+        async fn answer(&self, (): (), _: Bytes) -> (Bytes, Bytes) {
+            Default::default()
+        }
+    }
+
+    /// Sends one heartbeat with this `statement`. Gives the other end's, and why that has ended the link.
+    async fn exchange(statement: &'static str) -> (Bytes, String) {
+        let ((near, far), (sender, writer)) = (tokio::io::duplex(1 << 16), framing::queues());
+        let (incoming, outgoing) = tokio::io::split(far);
+        let head = codec::encode(&Head::Heartbeat(None));
+        let ended = tokio::spawn(End::new().run(near, Idle));
+        let heard = Reader::new(incoming).next(&AtomicU32::new(0)).await.unwrap();
+        sender.send_now(Lane::SHORT, Message { head, attachment: statement.into() });
+        tokio::spawn(writer.run(outgoing));
+        (heard.attachment, ended.await.unwrap().to_string())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_end_states_its_release_and_ends_a_link_to_one_that_is_too_far() {
+        let (stated, reason) = exchange("coppice/9.0.0").await;
+        assert_eq!(stated, release::STATEMENT);
+        assert!(reason.contains("releases 9.0.0 and"), "{reason}");
+        assert!(exchange("").await.1.contains("nothing came"));
     }
 }

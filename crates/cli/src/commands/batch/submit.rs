@@ -7,7 +7,6 @@ use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Ti
 use coppice_proof::{
     BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Transactions, Tree,
 };
-use coppice_protocol::ErrorCode;
 use serde::Serialize;
 
 use super::quote::{DryRun, warn_if_at_risk};
@@ -232,9 +231,6 @@ async fn submit(
         None => signer.client().seal_time().await?,
     };
 
-    let is_extended = options.start.is_some()
-        || options.max_fee.is_some()
-        || options.tree.is_some_and(Tree::is_uneven);
     let mut clashes_left = if arguments.sequence.is_some() { 0 } else { MOST_CLASHES };
     loop {
         let sequence = arguments.sequence.unwrap_or(next.sequence);
@@ -254,10 +250,6 @@ async fn submit(
             Err(error) if error.is(RefusalCode::BatchConflict) && clashes_left > 0 => {
                 clashes_left -= 1;
                 next = signer.client().agreed_rollup(rollup).await?.next;
-            }
-            Err(error) if error.is(ErrorCode::Malformed) && is_extended => {
-                let advice = "A network of release 0.1.0 refuses --start, --leaves and --max-fee.";
-                return Err(Failure::from(error).advising(advice));
             }
             answer => {
                 let advice = format!(

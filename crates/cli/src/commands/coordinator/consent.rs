@@ -110,7 +110,6 @@ impl ConsentOptions {
 }
 
 /// The user may end the movers next. If they are a majority, only they can tell the clients where they go.
-/// A client of release 0.2.0 follows only a change that is complete.
 async fn let_clients_follow(client: &Client, proposal: &Proposal) -> Outcome {
     let membership = client.agreed_membership().await?;
     let movers = membership.movers();

@@ -58,7 +58,7 @@ async fn route(
     request: Request<Incoming>,
 ) -> Result<Response<Body>, ApiError> {
     let (head, body) = request.into_parts();
-    service.check_era(&head.headers)?;
+    service.check_headers(&head.headers)?;
     let (rules, visitor) = (*service.node.core.replica.call_limits.lock(), service.visitor.clone());
     let largest = coppice_protocol::max_request_bytes(rules.max_proof_bytes);
     let (limit, intake) = match head.uri.path().rsplit('/').next() {

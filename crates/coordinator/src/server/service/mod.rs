@@ -1,6 +1,5 @@
 //! The public gRPC service: a node's gateway, with each call charged to its connection.
 
-mod first_release;
 mod methods;
 mod read_costs;
 mod work;
@@ -9,7 +8,7 @@ use std::sync::Arc;
 
 use coppice_market::Receipt;
 use coppice_proof::Address;
-use coppice_protocol::{ApiError, SignedRequest, era_header};
+use coppice_protocol::{ApiError, SignedRequest, era_header, release};
 use hyper::{HeaderMap, Response};
 
 use crate::Node;
@@ -32,8 +31,10 @@ impl Service {
         Arc::new(Service { node, visitor: outbox.visitor.clone(), outbox })
     }
 
-    /// Refuses a call whose `headers` demand an era that this node lacks.
-    pub(super) fn check_era(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+    /// Refuses a call whose `headers` state a release that this node does not serve, or demand an era
+    /// that it lacks.
+    pub(super) fn check_headers(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+        release::check_caller(headers)?;
         let demand = headers.get(era_header::NAME);
         self.node.check_era(demand.map(|it| it.to_str().unwrap_or_default()))
     }

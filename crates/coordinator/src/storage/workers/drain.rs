@@ -1,8 +1,7 @@
 //! When a draining worker may go, and its disk be deleted.
 //!
-//! A worker ends its drain once a few sweeps in a row find nothing there. A worker of release 0.2.0
-//! also finds nothing if it cannot read its disk, or if the sweep does not name all that is needed.
-//! So the coordinator decides, on its own evidence, and a sweep is its leave to go:
+//! A worker ends its drain once a few sweeps in a row find nothing there. Only its coordinator knows
+//! all that is needed. So that decides, on its own evidence, and a sweep is its leave to go:
 //!
 //! 1. From the moment that it hears of the drain, it counts no new copy on that worker.
 //! 2. Repair moves every blob that has its place there, whatever needs that blob.

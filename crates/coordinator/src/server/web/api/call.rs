@@ -67,7 +67,7 @@ impl Call {
         self,
         method: &MethodDescriptor,
     ) -> Result<Streaming<DynamicMessage>, ApiError> {
-        self.service.check_era(&self.headers)?;
+        self.service.check_headers(&self.headers)?;
         let request = Request::new(json::fill(method.input(), &self.fields)?);
         let path = format!("/{}/{}", method.parent_service().full_name(), method.name());
         let path = path.parse().expect("a method's name is fit for a path");
