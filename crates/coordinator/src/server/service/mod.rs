@@ -92,7 +92,7 @@ mod tests {
         let methods = Vec::from_iter(service.methods());
         let topics = variants(include_str!("../../peers/mod.rs"), "enum Topic {");
         let commands =
-            variants(include_str!("../../../../market/src/command.rs"), "enum Command {");
+            variants(include_str!("../../../../market/src/command/mod.rs"), "enum Command {");
         // Those that are routed by their names: gRPC's standard services, and the probes.
         let quoted = |source: &'static str, start| {
             let lines = source.lines().filter(move |line| line.trim_start().starts_with(start));
