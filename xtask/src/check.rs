@@ -68,9 +68,14 @@ fn lint_and_test(root: &Path) -> Result<()> {
     beside(|| upgrade::check(root, &[]), || plonky2::check_plugged_in(root))
 }
 
+/// The first seed of each kind, and how many of that kind every check runs.
+pub(crate) fn seeds_per_check() -> impl Iterator<Item = (u32, u32)> {
+    [(0, SEEDS_PER_CHECK)].into_iter().chain(OTHER_SEEDS.iter().copied())
+}
+
 fn simulate_each_kind(root: &Path) -> Result<()> {
-    let mut kinds = [(0, SEEDS_PER_CHECK)].into_iter().chain(OTHER_SEEDS.iter().copied());
-    kinds.try_for_each(|(first, seeds)| simulate(root, &format!("--first {first} --seeds {seeds}")))
+    seeds_per_check()
+        .try_for_each(|(first, seeds)| simulate(root, &format!("--first {first} --seeds {seeds}")))
 }
 
 /// The real proofs alone.

@@ -5,9 +5,11 @@ mod fuzz;
 mod imports;
 mod install;
 mod layout;
+mod lint;
 mod mutants;
 mod outside;
 mod plonky2;
+mod release_check;
 mod releases;
 mod tidy;
 mod upgrade;
@@ -21,7 +23,11 @@ use anyhow::{Context, Result, bail, ensure};
 
 const USAGE: &str = "\
 usage: cargo xtask check   tidiness, formatting, clippy, every test, some simulation, real proofs
-                           and upgrades
+                           and the upgrade from the previous release
+       cargo xtask release-check [STEP...]
+                           the upgrades from every release, new seeds, the planted bugs, the
+                           outside checker and its guards (needs root, and takes hours)
+       cargo xtask lint    lints and type-checks Python, JavaScript and Solidity (needs npm)
        cargo xtask install [FOLDER]
                            builds coppice, and the earlier releases that a node runs until its
                            network upgrades, and puts them into FOLDER or ~/.cargo/bin
@@ -56,6 +62,8 @@ fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["check"] => check::everything(root),
+        ["release-check", ref steps @ ..] => release_check::check(root, steps),
+        ["lint"] => lint::check(root),
         ["install"] => install::install(root, None),
         ["install", folder] if !folder.starts_with('-') => install::install(root, Some(folder)),
         ["upgrade", ref arguments @ ..] => upgrade::check(root, arguments),
