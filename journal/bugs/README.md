@@ -476,6 +476,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 - [The history checker counted an excused lease as live](excused-lease-counted-as-live.md)
 - [The outside check took a market with no bonds for one with no offers](lease-records-at-rest.md)
+- [The history checker took a repeated claim for a new lease](repeated-claim-taken-for-a-grant.md)
 - [The simulation took a node that kept being killed for sound](liveness-check-missed-kills.md)
 - [The simulation demanded a slash that the rules excuse](check-forgot-missing-inputs.md)
 - [The case `lost_change` failed when one founder had not joined the fork](founder-missed-the-fork.md)

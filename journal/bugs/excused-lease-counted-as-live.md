@@ -8,10 +8,12 @@
 
 It was also too loose. It took any lease from a job's ninth attempt on for a longest one, which may pass the policy's bound, even if the earlier offers had only lapsed.
 
-**Fix.** A lease whose prover hears that it was excused, before its expiry or across a fault, counts only at its grant. So does one whose valid proof is refused across a fault, with no ending and no slash. And a lease may be a longest one only after the attempts before it can have had 23 timeouts, or 28 under `duplicate`.
+**A first fix, too lenient.** A lease whose prover heard that it was excused, or whose proof was refused, counted only at its grant if any fault was in force. In the simulation some fault nearly always is.
+
+**Fix.** The simulation records the tick in which a node first applies a rollback or a suspension, as `Fact::Amnesty`. Only that ends a lease early, and only one that was claimed before it. Seed 30820111 passes. And a lease may be a longest one only after the attempts before it can have had 23 timeouts, or 28 under `duplicate`.
 
 **Wrong guess.** That the prover is always told of the excuse. In this seed its history has only a refused delivery.
 
 **Left.** An attempt that nobody saw counts as three timeouts, and so does a give-back of any cause. A shorter lease that is granted beside a longest one passes, since no client sees when overtime stops counting as live.
 
-**Tests.** `a_lease_that_was_excused_before_its_expiry_makes_room_for_another`, `offers_that_lapsed_make_no_lease_a_longest_one`.
+**Tests.** `only_an_amnesty_before_the_next_grant_ends_an_excused_lease_early`, `offers_that_lapsed_make_no_lease_a_longest_one`.

@@ -8,4 +8,6 @@ The nodes are read over 20 s, so it can end between two of them.
 
 **A wrong guess** was that the offer never ended.
 
-**Fix.** The check was wrong. An unclaimed offer that a node shows as open now stands for its later record, if that record's end is no earlier than the node's answer. Any other difference still breaks P15.
+**A first fix, on that guess.** An offer that a node showed as open stood for its later record.
+
+**Fix.** P15 compares the records exactly again. The run now waits until no tree shows an open offer before it calls the market at rest. If the guess was wrong, the difference will show again.

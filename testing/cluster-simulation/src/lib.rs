@@ -80,7 +80,8 @@ fn run(plot: Plot, trace: bool) -> Outcome {
     let played = play(&world, &mut clients, &record, &mut inspector);
     let (length, traffic) = (world.now(), world.network.trace());
     let Record { faults, observations } = record.into_inner();
-    let history: Vec<_> = merge([observations, clients.into_history()]).collect();
+    let amnesties = std::mem::take(&mut inspector.amnesties.observations);
+    let history: Vec<_> = merge([observations, amnesties, clients.into_history()]).collect();
     let digest = Some(Digest::of_value("run", &(traffic.as_bytes(), &history)));
     history.iter().for_each(|observation| note(observation, trace));
 

@@ -109,10 +109,7 @@ def proofs_of_jobs(r, want):
 @check
 def lease_records(r, want):
     for c in r.good("whole WatchTree") if r.rested else []:
-        # A withdrawn offer holds no slot and no bond, so it can be open at rest, and end between two nodes' answers.
-        since = [e for update in c.answer for it in update.open if (e := r.leases.get(lease_key(it.lease))) and not e.HasField("term") and e.ended_at >= update.lease_time]
-        told = [e for update in c.answer for e in update.ended]
-        want.same("P15 all nodes give the same lease records", batch_key(c.request), sorted(e.SerializeToString() for e in told + [e for e in since if e not in told]), c.node)
+        want.same("P15 all nodes give the same lease records", batch_key(c.request), sorted(e.SerializeToString() for update in c.answer for e in update.ended), c.node)
     endings = [(lease_key(n.ended.lease), n.ended.outcome) for c in r.good("Work") for n in c.answer.notices if kind(n) == "ended"]
     endings += [(lease_key(action(c).deliver.lease), c.answer.delivered) for c in r.good("deliver")]
     for key, outcome in endings + [(key, lease.outcome) for key, lease in r.leases.items()]: want.same("P14 a lease ends once", key, outcome)

@@ -71,28 +71,20 @@ pub(crate) fn most_live_leases(job: &JobStory, story: &Story) -> usize {
     most_live(job.leases.iter(), story)
 }
 
-/// A rollback or a suspension excuses a lease before its expiry, at a moment that no client sees. Its
-/// prover hears of that before the expiry too, unless a fault holds the news up.
-fn may_be_excused_early(lease: &LeaseStory, story: &Story) -> bool {
-    // The fault may have swallowed the news. All that shows is then a refused proof that cost nothing.
-    if let (None, Some(claimed), Some(refused)) =
-        (lease.ended, lease.claim_sent, &lease.delivery_refused)
-    {
-        return lease.slashes.is_empty() && !story.faults.is_calm(claimed..refused.end);
-    }
-    let Some((told, LeaseOutcome::Excused)) = lease.ended else { return false };
-    let term = lease.claim_sent.zip(earliest_expiry(lease, story));
-    term.is_none_or(|(claimed, expiry)| told < expiry || !story.faults.is_calm(claimed..expiry))
+/// The first amnesty after the lease's claim, unless the lease is known to have outlived it.
+fn excused_at(lease: &LeaseStory, story: &Story) -> Option<Duration> {
+    let is_excused = lease.outcome().is_none_or(|outcome| outcome == LeaseOutcome::Excused)
+        && lease.rewards.is_empty()
+        && lease.slashes.is_empty();
+    let claimed = lease.claim_sent.filter(|_| is_excused)?;
+    story.amnesties.iter().copied().find(|at| claimed <= *at)
 }
 
 fn most_live<'a>(leases: impl Iterator<Item = &'a LeaseStory> + Clone, story: &Story) -> usize {
     let term = |lease: &LeaseStory| {
         let expiry = earliest_expiry(lease, story).or(Some(Duration::ZERO));
-        let ends = [expiry, lease.forged_at(), lease.give_back_sent];
-        let granted = lease.granted?.0;
-        // It is still held against the leases that were live when it was granted.
-        let excused = may_be_excused_early(lease, story).then(|| granted + Duration::from_nanos(1));
-        Some(granted..ends.into_iter().flatten().chain(excused).min()?)
+        let ends = [expiry, lease.forged_at(), lease.give_back_sent, excused_at(lease, story)];
+        Some(lease.granted?.0..ends.into_iter().flatten().min()?)
     };
     let terms = leases.filter_map(term);
     let live_at = |moment| terms.clone().filter(|term| term.contains(&moment)).count();

@@ -168,6 +168,8 @@ pub enum Fact {
         /// The batch.
         batch: BatchId,
     },
+    /// A rollback or a suspension has excused every open lease. Only a simulation sees that moment.
+    Amnesty,
 }
 
 /// A submission with its answer.

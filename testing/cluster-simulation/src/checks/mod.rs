@@ -4,6 +4,7 @@
 //! right crashes happened to follow.
 
 mod agreement;
+mod amnesties;
 mod confirmation;
 mod custody;
 mod durability;
@@ -25,6 +26,7 @@ use coppice_lab::history::Observation;
 use coppice_lab::report::Violation;
 
 use self::agreement::Agreement;
+use self::amnesties::Amnesties;
 use self::confirmation::Confirmations;
 use self::custody::Custodies;
 use self::forks::Forks;
@@ -45,6 +47,7 @@ use crate::world::World;
 #[derive(Default)]
 pub(crate) struct Inspector {
     agreement: Agreement,
+    pub(crate) amnesties: Amnesties,
     confirmations: Confirmations,
     custodies: Custodies,
     forks: Forks,
@@ -86,6 +89,7 @@ impl Inspector {
             self.verdicts.inspect(number, &node);
             space::inspect_reservation(world, &node).map_err(broke("space_is_reserved"))?;
             node.inspect(|market, applied| {
+                self.amnesties.inspect(world, market);
                 self.confirmations.inspect(world, node.address(), market);
                 self.agreement.inspect(number, market, applied).map_err(broke("replicas_agree"))?;
                 self.short_disks.inspect(world, market).map_err(broke("space_is_not_withheld"))?;

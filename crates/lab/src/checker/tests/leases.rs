@@ -88,18 +88,25 @@ fn offers_that_lapsed_make_no_lease_a_longest_one() {
 }
 
 #[test]
-fn a_lease_that_was_excused_before_its_expiry_makes_room_for_another() {
-    let excused_after = |wait| {
+fn only_an_amnesty_before_the_next_grant_ends_an_excused_lease_early() {
+    let with = |facts: &[(u64, Fact)]| {
         let mut history = truth();
-        let (_, (lease, prover)) = history.won_lease();
-        let excused = LeaseId { attempt: 99, ..lease };
-        let claimed = history.claimed((lease, prover));
-        history.grant(claimed, excused);
-        history.add_step(claimed + wait, (excused, STRANGER), Step::Ended(LeaseOutcome::Excused));
+        let (_, staller @ (lease, _)) = history.expired_lease();
+        let (claimed, excused) = (history.claimed(staller), LeaseId { attempt: 99, ..lease });
+        let moment = |millis| claimed - Duration::from_millis(3) + Duration::from_millis(millis);
+        history.grant(moment(1), excused);
+        history.add_step(claimed, (excused, STRANGER), Step::Ended(LeaseOutcome::Excused));
+        for (after, fact) in facts {
+            history.add(moment(*after), fact.clone());
+        }
         history
     };
-    excused_after(seconds(1)).holds();
-    excused_after(seconds(21)).breaks("one_holder", "2 live leases under the timeout policy");
+    with(&[(2, Fact::Amnesty)]).holds();
+    let fault =
+        [(2, Fact::FaultStarted { fault: 0, nodes: vec![0] }), (3, Fact::FaultEnded { fault: 0 })];
+    for facts in [&[][..], &fault, &[(0, Fact::Amnesty)], &[(2_000, Fact::Amnesty)]] {
+        with(facts).breaks("one_holder", "2 live leases under the timeout policy");
+    }
 }
 
 #[test]

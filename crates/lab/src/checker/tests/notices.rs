@@ -87,3 +87,28 @@ fn a_job_redone_by_a_delivery_that_is_its_claim() {
     }
     history.breaks("never_redone", "was granted after a proof");
 }
+
+/// Its prover was cut off once a majority had the proof, and claims long after a rival has won.
+#[test]
+fn a_late_claim_may_get_a_lease_that_its_proof_made_before_the_win_but_no_later_one() {
+    let granted_after = |wait: u64| {
+        let mut history = truth();
+        let (at, winner) = history.won_lease();
+        let Step::Leased { expires_at } =
+            *history.step(winner, |step| matches!(step, Step::Leased { .. })).1
+        else {
+            unreachable!()
+        };
+        let offer = *history.step(winner, |step| matches!(step, Step::Offered { .. })).1;
+        let (absent, expires_at) = ((winner.0, STRANGER), expires_at + Span::seconds(wait));
+        for step in [VALID, offer] {
+            history.add_step(at - seconds(1), absent, step);
+        }
+        for step in [Step::Claiming, Step::Leased { expires_at }] {
+            history.add_step(at + seconds(60), absent, step);
+        }
+        history.judge().violations.into_iter().any(|it| it.promise == "never_redone")
+    };
+    assert!(!granted_after(0));
+    assert!(granted_after(10));
+}

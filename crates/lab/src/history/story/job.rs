@@ -19,6 +19,8 @@ pub(crate) struct JobStory {
     /// The honest proving that each head start did before any offer: by whom, how much at speed 1, and when.
     worked_ahead: Vec<(Address, Duration, Range<Duration>)>,
     sent_ahead: Vec<SentAhead>,
+    /// A time that the lease clock had not passed when the job was won.
+    pub(super) won_before: Option<LeaseTime>,
     pub(super) last_heard: Duration,
 }
 
@@ -77,8 +79,9 @@ pub(crate) struct Payment {
 
 impl JobStory {
     pub(super) fn new(id: JobId, reopened: bool) -> Self {
-        let (worked_ahead, sent_ahead, last_heard) = Default::default();
-        Self { id, reopened, leases: Vec::with_capacity(1), worked_ahead, sent_ahead, last_heard }
+        let (worked_ahead, sent_ahead, won_before, last_heard) = Default::default();
+        let leases = Vec::with_capacity(1);
+        Self { id, reopened, leases, worked_ahead, sent_ahead, won_before, last_heard }
     }
 
     /// Takes in what `prover` did on a notice. A proof counts for the first offer, if that is its prover's.
@@ -135,7 +138,8 @@ impl JobStory {
     /// A lease that was asked for after a proof of the job was acknowledged, and still granted.
     ///
     /// The claim is what counts, because an offer may have been on its way all the while. A proof
-    /// that is sent on a notice is a claim too, and any claim that follows its win is only a repeat.
+    /// that is sent on a notice is a claim too. A later claim only repeats it if that proof won, or if
+    /// the answer shows a lease from before the win.
     pub(crate) fn redone_by(&self) -> Option<&LeaseStory> {
         let acknowledged = if self.reopened { Duration::ZERO } else { self.first_win()?.0 };
         self.leases.iter().find(|lease| {
@@ -148,7 +152,10 @@ impl JobStory {
             let by_claim = lease.granted.and(lease.claim_sent);
             let is_late = |sent: Option<Duration>| sent > Some(acknowledged);
             let is_repeat = by_proof.is_some() && lease.won_at() == Some(acknowledged);
-            is_late(by_proof) || is_late(by_claim) && !is_repeat
+            let is_older = lease.was_sent_ahead()
+                && !is_late(lease.first_proof_sent())
+                && lease.granted_at().is_some_and(|at| Some(at) <= self.won_before);
+            is_late(by_proof) || is_late(by_claim) && !is_repeat && !is_older
         })
     }
 
@@ -238,6 +245,15 @@ impl LeaseStory {
 
     pub(crate) fn was_sent_ahead(&self) -> bool {
         !self.senders_ahead.is_empty()
+    }
+
+    fn first_proof_sent(&self) -> Option<Duration> {
+        self.valid_proof_sent.into_iter().chain(self.forgery_sent).min()
+    }
+
+    /// The lease clock at its grant, by its stated expiry. Extra time makes that seem later.
+    pub(super) fn granted_at(&self) -> Option<LeaseTime> {
+        Some(LeaseTime(self.granted?.1.0.saturating_sub(self.time_allowed?.0)))
     }
 
     /// When it sent a forgery that may have ended it. None did if it is known to have expired.

@@ -11,7 +11,7 @@ mod job;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::{Entry, LeaseId, Pot, Reason, Rules};
+use coppice_market::{Entry, LeaseId, LeaseTime, Pot, Reason, Rules, Span};
 use coppice_proof::{Address, BatchId, JobId, RollupName};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -48,11 +48,15 @@ pub(crate) struct Story {
     pub(crate) provers: FxHashMap<Address, String>,
     pub(crate) batches: BTreeMap<BatchId, BatchStory>,
     pub(crate) faults: Faults,
+    /// When a rollback or a suspension excused every open lease, in order.
+    pub(crate) amnesties: Vec<Duration>,
     /// The serial after the last ledger entry read.
     pub(crate) entries_read: u64,
     /// When the ledger was last known to have been read to its end.
     pub(crate) audited_at: Option<Duration>,
     pub(crate) now: Duration,
+    /// The latest claim that made a lease: when it was sent, and the lease clock at its grant.
+    last_grant: Option<(Duration, LeaseTime)>,
     jobs: FxHashMap<JobId, JobStory>,
     next_sweep: Duration,
 }
@@ -65,9 +69,11 @@ impl Story {
             provers: FxHashMap::default(),
             batches: BTreeMap::new(),
             faults: Faults::new(&run),
+            amnesties: Vec::new(),
             entries_read: 0,
             audited_at: None,
             now: Duration::ZERO,
+            last_grant: None,
             jobs: FxHashMap::default(),
             next_sweep: QUIET,
             run,
@@ -94,7 +100,13 @@ impl Story {
                 step: step @ (Step::WorkedAhead { .. } | Step::DeliveringAhead { .. }),
             } => self.job(lease.job).absorb_ahead(at, prover, machine, step),
             &Fact::Lease { prover, machine, lease, step } => {
-                self.lease(lease, prover).absorb(at, machine, step)
+                let story = self.lease(lease, prover);
+                story.absorb(at, machine, step);
+                if matches!(step, Step::Leased { .. }) && !story.was_sent_ahead() {
+                    let grant = story.claim_sent.zip(story.granted_at());
+                    self.last_grant = self.last_grant.max(grant);
+                }
+                self.date_win(lease.job);
             }
             Fact::Submitted(submitted) => self.batch(submitted.batch).submitted(at, submitted),
             Fact::Event { event, .. } => self.batch(event.batch.admission.batch).told(at, event),
@@ -104,6 +116,7 @@ impl Story {
             Fact::Joined { prover, group } => drop(self.provers.insert(*prover, group.clone())),
             Fact::FaultStarted { fault, nodes } => self.faults.started(at, *fault, nodes),
             Fact::FaultEnded { fault } => self.faults.ended(at, *fault),
+            Fact::Amnesty => self.amnesties.push(at),
             Fact::Entry(entry) if self.is_new(entry) => self.entry(at, entry),
             Fact::Slash(slash) => {
                 self.lease(slash.lease, slash.prover).evidence = Some(slash.clone());
@@ -142,11 +155,24 @@ impl Story {
         match (entry.reason, entry.from.account(), entry.to.account()) {
             (Reason::Reward(lease), _, Some(prover)) => {
                 self.lease(lease, prover).rewards.push(payment);
+                self.date_win(lease.job);
             }
             (Reason::Slash(lease), Some(prover), _) => {
                 self.lease(lease, prover).slashes.push(payment);
             }
             _ => {}
+        }
+    }
+
+    /// Notes how far the lease clock can have come when a job's win is first known. It runs no faster than a true one.
+    fn date_win(&mut self, job: JobId) {
+        let latest = self.last_grant.map(|(sent, granted_at)| {
+            let since = self.now.saturating_sub(sent) + self.faults.tolerance;
+            granted_at + Span::from(since / self.run.timeline.speedup)
+        });
+        let job = self.job(job);
+        if job.won_before.is_none() && job.first_win().is_some() {
+            job.won_before = latest;
         }
     }
 
