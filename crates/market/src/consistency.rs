@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use coppice_proof::{Address, JobId, SystemName};
 
 use crate::batch::Batch;
-use crate::lease::Phase;
+use crate::lease::{Hold, State};
 use crate::{LeaseId, Market, Pot};
 
 impl Market {
@@ -21,11 +21,15 @@ impl Market {
                 self.assert_not_forgotten(batch, job);
                 let Some(contest) = batch.contest(job.position) else { continue };
                 open_leases += contest.leases.len();
-                for offer in contest.leases.iter().filter(|it| it.withdrawn_as.is_some()) {
-                    assert!(contest.alarm.is_some() && offer.phase == Phase::Lapsed);
+                for offer in
+                    contest.leases.iter().filter(|it| matches!(it.state, State::Withdrawn { .. }))
+                {
+                    assert!(contest.alarm.is_some());
                     withdrawn.entry(offer.prover).or_default().push(offer.machine);
                 }
-                for lease in contest.leases.iter().filter(|lease| lease.phase != Phase::Lapsed) {
+                for lease in
+                    contest.leases.iter().filter(|lease| lease.state.hold() != Hold::Nothing)
+                {
                     assert!(contest.alarm.is_some(), "nothing will ever end a lease on {job}");
                     let id = LeaseId { job, attempt: lease.attempt };
                     held.entry(lease.prover).or_default().push((id, lease));

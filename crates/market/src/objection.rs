@@ -21,7 +21,7 @@ use coppice_scheduler::Objector;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
-use crate::lease::{Lease, Phase};
+use crate::lease::{Lease, State};
 use crate::{BatchChange, FailureCause, LeaseId, Market, Span};
 
 /// How many provers' reasons are kept for one leaf. The most common of them is shown.
@@ -110,15 +110,21 @@ impl Objections {
 
 impl Market {
     /// Ends a lease whose prover has objected in time.
-    pub(crate) fn object(&mut self, id: LeaseId, cause: FailureCause, reason: FailureReason) {
-        let &mut Lease { prover, machine, phase, time_allowed, .. } = self.rollups.lease_mut(id);
-        if phase == Phase::Lapsed {
+    pub(crate) fn object(
+        &mut self,
+        id: LeaseId,
+        cause: FailureCause,
+        reason: FailureReason,
+        is_cleared: bool,
+    ) {
+        let &Lease { prover, machine, terms, ref state, .. } = self.rollups.lease(id);
+        if matches!(state, State::Lapsed { .. }) {
             self.unpause(prover, machine);
         }
-        self.void_waiting_slash(id);
+        self.let_go(id, self.clock.lease_time(), is_cleared);
         // An overdue lease outlasts a rival's win. Its objection is overruled as it comes.
         if let Some(proof) = self.rollups.batch(id.job.batch).proof(id.job.position) {
-            self.overrule(id.job, prover, proof.prover, time_allowed);
+            self.overrule(id.job, prover, proof.prover, terms.time_allowed);
             return self.job_changed(id.job);
         }
         // Every machine of the account would reject the same inputs. One may have more memory.

@@ -3,7 +3,6 @@
 use coppice_proof::{Address, BatchId, Digest, JobId, MachineName, Profile, RollupName, Sequence};
 
 use crate::batch::Batch;
-use crate::lease::Phase;
 use crate::rollup::Rollup;
 use crate::{
     AccountView, Assignment, Attempts, BatchView, Blob, Consent, CoordinatorView, Copies, FarmSize,
@@ -132,15 +131,13 @@ impl Market {
     /// An offer or lease that its prover should be working on: not lapsed, expired or ended.
     pub fn assignment(&self, id: LeaseId) -> Option<Assignment> {
         let (batch, lease) = self.rollups.find_lease(id).ok()?;
-        lease.phase.takes_a_slot().then(|| lease.assignment(id, batch))
+        lease.takes_a_slot().then(|| lease.assignment(id, batch))
     }
 
     /// When a lease expires, or did, if it still takes a proof.
     pub fn expiry(&self, id: LeaseId) -> Option<LeaseTime> {
-        match self.rollups.find_lease(id).ok()?.1.phase {
-            Phase::Held(term) | Phase::Expired(term) => Some(term.expires_at),
-            _ => None,
-        }
+        let lease = self.rollups.find_lease(id).ok()?.1;
+        lease.term().filter(|_| lease.state.is_binding()).map(|term| term.expires_at)
     }
 
     /// One rollup.

@@ -9,8 +9,8 @@ use coppice_proof::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Assignment, BatchRecord, BatchTerms, Blob, BootId, LeafPlan, LeaseId, MonotonicTime,
-    ObjectionSummary, Registration, Rewind, TermsVersion, Timestamp, Workload,
+    Amount, Assignment, BatchRecord, BatchTerms, Blob, BootId, LeafPlan, LeaseId, LeaseTime,
+    MonotonicTime, ObjectionSummary, Registration, Rewind, TermsVersion, Timestamp, Workload,
 };
 
 /// An account's money. An account that was never used has none.
@@ -81,6 +81,8 @@ pub struct ProverView {
     pub waiting_bonds: Vec<WaitingBond>,
     /// The leases that have expired, and whose slashes have not settled.
     pub expired_bonds: Vec<WaitingBond>,
+    /// Those of both kinds whose bonds a valid proof can still save.
+    pub owed: Vec<OwedLease>,
     /// The offers that have lapsed, and that a late claim may yet make into leases.
     pub lapsed_offers: Vec<WaitingBond>,
     /// In the view of one machine, the process that announced it last. Otherwise zero.
@@ -106,6 +108,15 @@ pub struct WaitingBond {
     pub lease: LeaseId,
     /// What may be slashed.
     pub bond: Amount,
+}
+
+/// A lease that has expired or was given back late, and that its prover can still make good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwedLease {
+    /// What to prove.
+    pub assignment: Assignment,
+    /// A valid proof saves the bond if a majority has it before this. It falls if the batch goes late.
+    pub make_good_until: LeaseTime,
 }
 
 /// Whether a prover can be offered a job.

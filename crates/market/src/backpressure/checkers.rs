@@ -108,7 +108,7 @@ impl Checkers {
         }
     }
 
-    pub(super) fn gave_a_verdict_after(&self, system: SystemName, time: LeaseTime) -> bool {
-        self.0.get(&system).is_some_and(|panel| panel.last_verdict_at > time)
+    pub(super) fn last_verdict_at(&self, system: SystemName) -> LeaseTime {
+        self.0.get(&system).map(|panel| panel.last_verdict_at).unwrap_or_default()
     }
 }

@@ -27,7 +27,7 @@ impl Market {
         let Ok((batch, lease)) = self.rollups.find_lease(id) else { return false };
         let now = self.clock.lease_time();
         let mut rivals = batch.contest(id.job.position).into_iter().flat_map(|it| it.active());
-        lease.phase.takes_a_slot()
+        lease.takes_a_slot()
             && lease.hinted_by.is_none()
             && !rivals.any(|rival| rival.hinted_by == Some(coordinator) && !rival.is_overdue(now))
     }

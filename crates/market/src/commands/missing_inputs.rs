@@ -17,11 +17,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use coppice_proof::{Address, JobId};
+use coppice_proof::{Address, JobId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::lease::Phase;
-use crate::{BatchChange, Blob, Failing, FailureCause, LeaseId, LeaseTime, Market, Span, Term};
+use crate::batch::Batch;
+use crate::{BatchChange, Blob, Failing, FailureCause, LeaseTime, Market, Span};
 
 /// A member repeats its report this often.
 const REPORT_INTERVAL: Span = Span::seconds(5);
@@ -39,6 +39,13 @@ pub(crate) struct MissingInputs {
     since: Option<LeaseTime>,
     /// Leases that were claimed before this time are excused. Each report of a majority moves it on.
     excused_until: LeaseTime,
+}
+
+impl Batch {
+    /// Until when a majority may have been unable to get the inputs of `job`.
+    pub(crate) fn inputs_missing_until(&self, job: Position) -> LeaseTime {
+        self.missing_inputs.get(&job).map(|it| it.excused_until).unwrap_or_default()
+    }
 }
 
 impl Market {
@@ -87,29 +94,7 @@ impl Market {
     /// Whether a majority may have been unable to get the inputs of `job` at any time from `start` on.
     pub fn has_missed_inputs_since(&self, job: JobId, start: LeaseTime) -> bool {
         let batch = self.rollups.find_batch(job.batch);
-        let missing = batch.and_then(|batch| batch.missing_inputs.get(&job.position));
-        missing.is_some_and(|missing| start < missing.excused_until)
-    }
-
-    /// Whether missing inputs excuse a lease that has brought no proof. Nobody knows how much time they
-    /// took from a prover that says that it lacked some. A silent one is excused only if they came back
-    /// too late for the job. Otherwise it had the time to deliver, or else to give the job back.
-    pub(crate) fn is_excused_by_missing_inputs(&self, id: LeaseId, term: Term) -> bool {
-        let (_, lease) = self.rollups.find_lease(id).expect("the lease is being settled");
-        let to_spare = match lease.phase {
-            Phase::GivenBack { .. } => Span::ZERO,
-            _ => lease.time_allowed - lease.time_to_due() - self.rules.lease_allowance,
-        };
-        self.has_missed_inputs_since(id.job, term.claimed_at + to_spare)
-    }
-
-    /// Whether a lease was given back only after it had had its inputs for long enough to do the job.
-    /// That is a miss, though it is excused: a record is a forecast, which needs no proof.
-    pub(crate) fn has_outstayed_missing_inputs(&self, id: LeaseId) -> bool {
-        let (_, lease) = self.rollups.find_lease(id).expect("the lease is being settled");
-        let needed = lease.time_to_due() + self.rules.lease_allowance;
-        matches!(lease.phase, Phase::GivenBack { .. })
-            && !self.has_missed_inputs_since(id.job, lease.quit_at.before(needed))
+        batch.is_some_and(|batch| start < batch.inputs_missing_until(job.position))
     }
 
     pub(super) fn note_missing_inputs(

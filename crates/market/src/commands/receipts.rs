@@ -14,7 +14,9 @@ impl Market {
     pub fn awaits(&self, id: LeaseId, kind: RequestKind) -> Option<LeaseTime> {
         let lease = self.rollups.find_lease(id).ok()?.1;
         let deadline = lease.awaits(kind).map(|term| kind.deadline(term, &self.rules));
-        lease.takes(kind).then(|| deadline.unwrap_or(self.clock.lease_time() + lease.time_allowed))
+        lease
+            .takes(kind)
+            .then(|| deadline.unwrap_or(self.clock.lease_time() + lease.terms.time_allowed))
     }
 
     /// Whether `coordinator`'s receipt for this `request` would be taken, and has not been.
@@ -64,7 +66,7 @@ impl Market {
         let Ok((_, lease)) = self.rollups.find_lease(request.lease) else { return false };
         lease.takes(request.kind)
             && request.account == lease.prover
-            && self.accounts.may_have_worked(lease.prover, request.signer, lease.offered_at)
+            && self.accounts.may_have_worked(lease.prover, request.signer, lease.terms.offered_at)
     }
 
     pub(crate) fn note_receipts(&mut self, batch: ReceiptBatch) -> Result<Receipt, Refusal> {

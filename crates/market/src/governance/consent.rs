@@ -1,6 +1,6 @@
 //! A coordinator consents to an amendment. A majority of matching consents starts its notice period.
 
-use crate::lease::Phase;
+use crate::lease::State;
 use crate::{
     AgreedAmendment, AmendmentConsent, AmendmentPledge, AmendmentStatus, Change, LeaseTime, Market,
     Preview, Receipt, Refusal, Rules, Signed, Span,
@@ -99,9 +99,13 @@ impl Market {
             let contests = batch.tree().positions().filter_map(|job| batch.contest(job));
             contests.flat_map(|contest| &contest.leases)
         });
-        let expiries = leases.filter(|it| it.phase.locks_a_bond()).map(|lease| match lease.phase {
-            Phase::GivenBack { term, void_at: Some(void_at) } => void_at.max(term.expires_at),
-            phase => phase.term().map_or(lease.lapses_at + lease.time_allowed, |it| it.expires_at),
+        let expiries = leases.filter_map(|lease| match lease.state {
+            State::Offered { lapses_at, .. } => Some(lapses_at + lease.terms.time_allowed),
+            State::GivenBack { ref claimed, void_at: Some(at), .. }
+            | State::Uncleared { ref claimed, until: at, .. } => {
+                Some(at.max(claimed.term.expires_at))
+            }
+            _ => lease.term().map(|it| it.expires_at),
         });
         let leases_end = expiries.fold(now, LeaseTime::max).min(now + LONGEST_WAIT_FOR_LEASES);
         let unbonding = self.longest_unbonding_before(self.amendments().len() as u64 + 1);

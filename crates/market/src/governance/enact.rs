@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 
 use coppice_proof::{Address, BatchId, SystemName};
-use coppice_scheduler::{Ending, LeaseEvent};
 
-use crate::lease::Phase;
-use crate::{Amendment, AmendmentStatus, Amount, Change, Event, LeaseId, LeaseOutcome, Market};
+use crate::lease::Cause;
+use crate::{Amendment, AmendmentStatus, Amount, Change, Event, LeaseId, Market};
 
 impl Market {
     /// Enacts each amendment whose notice period has ended.
@@ -111,15 +110,8 @@ impl Market {
         let jobs = batch.tree().positions().filter(|&job| batch.has_leases(job));
         for job in Vec::from_iter(jobs.map(|position| id.job(position))) {
             while let Some(lease) = self.rollups.contest_mut(job).leases.first() {
-                let outcome = match lease.phase {
-                    Phase::Lapsed => lease.withdrawn_as.unwrap_or(LeaseOutcome::Lapsed),
-                    Phase::Offered => LeaseOutcome::Cancelled,
-                    Phase::Held(_) | Phase::Expired(_) => LeaseOutcome::Excused,
-                    Phase::GivenBack { .. } => LeaseOutcome::GivenBack,
-                };
                 let lease = LeaseId { job, attempt: lease.attempt };
-                self.scheduler.lease_changed(lease, LeaseEvent::Ended(Ending::Excused));
-                self.end_lease(lease, outcome, None);
+                self.end_lease(lease, Cause::Suspended);
             }
             self.job_changed(job);
         }

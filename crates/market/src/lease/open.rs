@@ -3,7 +3,7 @@
 use coppice_proof::{Address, JobId, MachineName, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{Lease, Phase};
+use super::{Lease, State, Terms};
 use crate::batch::Batch;
 use crate::{Amount, LeaseId, LeaseTime, Term};
 
@@ -37,6 +37,8 @@ pub struct OpenLease {
     pub reward: Amount,
     /// What expiry costs.
     pub bond: Amount,
+    /// Until when a valid proof saves that bond, if one is still wanted. Nothing under rules before version 8.
+    pub make_good_until: Option<LeaseTime>,
 }
 
 /// How an [`OpenLease`] stands.
@@ -72,17 +74,18 @@ impl Batch {
 }
 
 fn view(job: JobId, lease: &Lease, now: LeaseTime) -> OpenLease {
-    let Lease { attempt, prover, offered_at, due_at, reward, bond, .. } = *lease;
-    let phase = match lease.phase {
-        Phase::Offered => OpenPhase::Offered,
-        Phase::Lapsed => OpenPhase::Lapsed,
-        Phase::Held(_) if lease.is_overdue(now) => OpenPhase::Overdue,
-        Phase::Held(_) if lease.hinted_by.is_some() => OpenPhase::Silent,
-        Phase::Held(_) => OpenPhase::Held,
-        Phase::Expired(_) => OpenPhase::Expired,
-        Phase::GivenBack { .. } => OpenPhase::GivenBack,
+    let Lease { attempt, prover, terms: Terms { offered_at, due_at, reward, bond, .. }, .. } =
+        *lease;
+    let phase = match lease.state {
+        State::Offered { .. } => OpenPhase::Offered,
+        State::Lapsed { .. } | State::Withdrawn { .. } => OpenPhase::Lapsed,
+        State::Held { .. } if lease.is_overdue(now) => OpenPhase::Overdue,
+        State::Held { .. } if lease.hinted_by.is_some() => OpenPhase::Silent,
+        State::Held { .. } => OpenPhase::Held,
+        State::Expired { .. } => OpenPhase::Expired,
+        State::GivenBack { .. } | State::Uncleared { .. } => OpenPhase::GivenBack,
     };
-    let term = lease.phase.term();
+    let term = lease.term();
     OpenLease {
         lease: LeaseId { job, attempt },
         prover,
@@ -93,5 +96,6 @@ fn view(job: JobId, lease: &Lease, now: LeaseTime) -> OpenLease {
         term,
         reward,
         bond,
+        make_good_until: None,
     }
 }

@@ -20,8 +20,8 @@ impl Market {
         if to_move > batch.manifest.work(id.job.position).0 {
             let levels = u64::from(batch.tree().depth().get()) + 1;
             let time_left = batch.record.admission.deadline - self.clock.now();
-            let wait = time_left.scaled(1, SLACK_DIVISOR * levels).min(lease.time_allowed);
-            self.scheduler.lease_changed(id, LeaseEvent::InTransit(lease.offered_at + wait));
+            let wait = time_left.scaled(1, SLACK_DIVISOR * levels).min(lease.terms.time_allowed);
+            self.scheduler.lease_changed(id, LeaseEvent::InTransit(lease.terms.offered_at + wait));
         }
     }
 }

@@ -9,10 +9,9 @@ use coppice_proof::{Address, Digest};
 use coppice_scheduler::{Ending, LeaseEvent};
 use serde::{Deserialize, Serialize};
 
-use super::{Lease, Phase};
+use super::{Cause, Lease, State};
 use crate::{
-    GiveBack, LeaseId, LeaseOutcome, LeaseTime, Market, Preview, Receipt, Refusal, RequestReceipt,
-    Rules, Signed,
+    GiveBack, LeaseId, LeaseTime, Market, Receipt, Refusal, RequestReceipt, Rules, Signed,
 };
 
 /// A coordinator's signed word that it clears a give-back.
@@ -28,22 +27,16 @@ pub struct ClearanceVote {
     pub received_at: Option<LeaseTime>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Uncleared {
-    /// Whether the lease would have ended by now, so that only a forgery can cost it anything.
-    pub is_free: bool,
-}
-
 impl Lease {
-    /// Until when a forgery may come to light, now that it takes no more proofs. Any proof under a
+    /// Until when a forgery may come to light, if it has taken no proof `since` then. Any proof under a
     /// check has a receipt within `slash_delay`.
-    pub(super) fn awaits_verdicts_until(&self, rules: &Rules) -> LeaseTime {
+    pub(super) fn awaits_verdicts_until(&self, since: LeaseTime, rules: &Rules) -> LeaseTime {
         let mut wait = rules.slash_delay;
         if self.receipts.mention_a_delivery() {
-            let renewed_after = self.receipts.renewed_at - self.quit_at;
+            let renewed_after = self.receipts.renewed_at - since;
             wait = (renewed_after + RequestReceipt::LIFETIME).min(rules.longest_slash_delay());
         }
-        self.quit_at + wait
+        since + wait
     }
 }
 
@@ -56,28 +49,32 @@ impl Market {
         let now = self.clock.lease_time();
         let live = || votes.iter().filter(|it| it.request == signed.digest && now < it.expires_at);
         let is_cleared = self.clock.quorum().is_met(|by| live().any(|it| it.coordinator == by));
-        if !is_cleared && self.preview_give_back(&signed)? == Preview::Vet(()) {
-            let lease = self.rollups.lease_mut(signed.request.lease);
-            lease.uncleared = Some(Uncleared { is_free: false });
-        }
         let earliness = |by| live().find(|it| it.coordinator == by)?.received_at.map(Reverse);
         let voted_date = self.clock.quorum().reached(earliness).map(|it| it.0);
-        self.give_back(signed, voted_date)
+        self.give_back(signed, voted_date, is_cleared)
     }
 
-    /// Ends a lease or an offer whose give-back has turned out to be free, unless a forgery may yet come
-    /// to light. That returns the bond, and restores the prover's record.
-    pub(crate) fn void_waiting_slash(&mut self, id: LeaseId) {
-        let lease = self.rollups.lease_mut(id);
-        let until = lease.awaits_verdicts_until(&self.rules);
-        match (&mut lease.uncleared, lease.phase.term()) {
-            (Some(_), None) => self.withdraw_offer(id, LeaseOutcome::GivenBack),
-            (Some(uncleared), Some(term)) if self.clock.lease_time() < until => {
-                uncleared.is_free = true;
-                self.enter_phase(id, Phase::GivenBack { term, void_at: Some(until) });
+    /// Ends a lease or an offer whose give-back of that time is free. That returns the bond, and restores
+    /// the prover's record. Unless the give-back `is_cleared`, it first waits for a forgery to come to light.
+    pub(crate) fn let_go(&mut self, id: LeaseId, since: LeaseTime, is_cleared: bool) {
+        let lease = self.rollups.lease(id);
+        let until = lease.awaits_verdicts_until(since, &self.rules);
+        match lease.state.claimed().cloned() {
+            None if !is_cleared => self.withdraw_offer(id, Cause::GivenBack),
+            Some(claimed) if !is_cleared && self.clock.lease_time() < until => {
+                self.enter_state(id, State::Uncleared { claimed, since, until });
                 self.scheduler.lease_changed(id, LeaseEvent::Ended(Ending::Excused));
             }
-            _ => self.end_lease(id, LeaseOutcome::GivenBack, None),
+            _ => _ = self.end_lease(id, Cause::GivenBack),
+        }
+    }
+
+    /// [Lets go](Self::let_go) of a lease that was given back earlier.
+    pub(crate) fn void_waiting_slash(&mut self, id: LeaseId) {
+        match self.rollups.lease(id).state {
+            State::GivenBack { report, .. } => self.let_go(id, report.at, report.is_cleared),
+            State::Uncleared { since, .. } => self.let_go(id, since, false),
+            _ => unreachable!("{id} has not been given back"),
         }
     }
 }

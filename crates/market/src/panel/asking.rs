@@ -101,7 +101,7 @@ impl Panels {
                 let contest = batch.contest(position).expect("the job has been reported");
                 let mut own = contest.leases.iter().filter(|lease| lease.prover == prover);
                 let has_the_job = own.any(|lease| {
-                    lease.time_allowed >= overtime && contest.involves(prover, lease.machine)
+                    lease.terms.time_allowed >= overtime && contest.involves(prover, lease.machine)
                 });
                 let terms = || match (id.job(position), holder.id(machine)) {
                     (job, machine) if overtime == Span::ZERO => Some(scheduler.terms(job, machine)),

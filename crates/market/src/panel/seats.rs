@@ -256,8 +256,8 @@ impl Panel {
         let is_full = !contest.has_room(policy) || self.overtime > Span::ZERO;
         for seat in &mut self.seats {
             let own = contest.active().filter(|lease| lease.prover == seat.prover);
-            let long_enough = own.filter(|lease| lease.time_allowed >= self.overtime);
-            let due_at = long_enough.map(|lease| lease.due_at).min();
+            let long_enough = own.filter(|lease| lease.terms.time_allowed >= self.overtime);
+            let due_at = long_enough.map(|lease| lease.terms.due_at).min();
             if seat.turn != Turn::Asked && due_at.is_some() {
                 seat.ask();
             }

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use coppice_proof::{Capabilities, MachineName};
 
 use super::Prover;
-use crate::lease::Phase;
 use crate::rollup::Rollups;
 use crate::{Amount, FarmSize, LeaseTime, ProverView, Rules, WaitingBond};
 
@@ -13,7 +12,7 @@ impl Prover {
     /// When its oldest open offer or lease was made. Even for one that has lapsed, a forgery may be under a check.
     pub(crate) fn oldest_offer(&self, rollups: &Rollups) -> Option<LeaseTime> {
         let open = self.bonds.iter().chain(self.machines.iter().flat_map(|it| &it.lapsed));
-        open.filter_map(|&id| Some(rollups.find_lease(id).ok()?.1.offered_at)).min()
+        open.filter_map(|&id| Some(rollups.find_lease(id).ok()?.1.terms.offered_at)).min()
     }
 
     /// Whether it has a withdrawn offer, which [`Prover::oldest_offer`] does not see.
@@ -25,14 +24,14 @@ impl Prover {
     /// Whether it holds a job, and all that it holds are on overtime.
     pub(crate) fn works_only_overtime(&self, rollups: &Rollups) -> bool {
         let leases = self.bonds.iter().filter_map(|&id| Some(rollups.find_lease(id).ok()?.1));
-        self.slots.busy > 0 && leases.filter(|it| it.phase.takes_a_slot()).all(|it| it.is_overtime)
+        self.slots.busy > 0 && leases.filter(|it| it.takes_a_slot()).all(|it| it.terms.is_overtime)
     }
 
     /// What it would lose if every offer and lease that locks a bond ended in a forgery.
     pub(crate) fn at_risk(&self, rollups: &Rollups, rules: &Rules) -> Amount {
         let leases = self.bonds.iter().filter_map(|&id| rollups.find_lease(id).ok());
         leases
-            .map(|(_, lease)| lease.forgery_slash(rules))
+            .map(|(_, lease)| lease.terms.forgery_slash(rules))
             .fold(Amount::ZERO, Amount::saturating_add)
     }
 
@@ -61,18 +60,18 @@ impl Prover {
         let own = leases.filter(|(_, (_, lease))| indexes.binary_search(&lease.machine).is_ok());
         let (mut assignments, mut waiting_bonds, mut expired_bonds) = (vec![], vec![], vec![]);
         for (id, (batch, lease)) in own {
-            if lease.phase.takes_a_slot() {
+            if lease.takes_a_slot() {
                 assignments.push(lease.assignment(id, batch));
-            } else if matches!(lease.phase, Phase::GivenBack { .. }) {
-                waiting_bonds.push(WaitingBond { lease: id, bond: lease.bond });
-            } else if matches!(lease.phase, Phase::Expired(_)) {
-                expired_bonds.push(WaitingBond { lease: id, bond: lease.bond });
+            } else if lease.state.is_given_back() {
+                waiting_bonds.push(WaitingBond { lease: id, bond: lease.terms.bond });
+            } else {
+                expired_bonds.push(WaitingBond { lease: id, bond: lease.terms.bond });
             }
         }
         let lapsed = machines().flat_map(|machine| &machine.lapsed).map(|&id| {
             let (_, offer) =
                 rollups.find_lease(id).expect("a lapsed offer is listed until it ends");
-            WaitingBond { lease: id, bond: offer.bond }
+            WaitingBond { lease: id, bond: offer.terms.bond }
         });
         let serials = machines().map(|machine| machine.announced.0).chain(self.replaced_serial);
         ProverView {
@@ -84,6 +83,7 @@ impl Prover {
             assignments,
             waiting_bonds,
             expired_bonds,
+            owed: Vec::new(),
             lapsed_offers: lapsed.collect(),
             instance: 0,
             unannounced_capabilities: machines()

@@ -1,0 +1,170 @@
+//! What the end of a lease pays and costs. [`Lease::settle`] alone decides that, and it changes nothing.
+
+use bytes::Bytes;
+use coppice_proof::Task;
+use coppice_scheduler::Ending;
+
+use super::{Lease, State};
+use crate::clock::Clock;
+use crate::{Amount, Blob, Evidence, LeaseOutcome, LeaseTime, Rules, Span};
+
+/// Why a lease ends.
+#[derive(Clone, Debug)]
+pub(crate) enum Cause {
+    /// A majority has found its `proof` valid. It `is_first` if its job had none.
+    Proved { proof: Blob, is_first: bool },
+    /// A majority has found its `proof` bad. That may cost at `most` so much.
+    Forged { proof: Blob, delivery: Bytes, task: Box<Task>, most: Option<Amount> },
+    /// Its job does not need it.
+    Cancelled,
+    /// It is an offer that is kept no longer.
+    Lapsed,
+    /// Its give-back is free.
+    GivenBack,
+    /// Its proof system is suspended.
+    Suspended,
+    /// It is known that no majority had its proof or its give-back in time.
+    Undelivered,
+    /// It has waited for as long as it may, and that is still not known.
+    Undecided,
+}
+
+/// All that a settlement depends on, besides the lease.
+pub(super) struct Circumstances<'a> {
+    pub clock: &'a Clock,
+    pub rules: &'a Rules,
+    /// When its batch was abandoned.
+    pub abandoned_at: Option<LeaseTime>,
+    /// The most that a slash can take from its prover.
+    pub within_reach: Amount,
+    /// Until when a majority may have been unable to get its job's inputs.
+    pub inputs_missing_until: LeaseTime,
+    /// When a majority last agreed on a proof of its system.
+    pub last_verdict_at: LeaseTime,
+}
+
+/// What follows from the end of a lease.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Settlement {
+    /// It names the reward, or the amount of the slash.
+    pub outcome: LeaseOutcome,
+    /// The proof that ended it.
+    pub proof: Option<Blob>,
+    /// Set if, and only if, the outcome is a slash.
+    pub evidence: Option<Evidence>,
+    /// What it says about the machine. A record is a forecast, so it needs no evidence.
+    pub ending: Ending,
+    /// Whether the prover gets a [strike](super::unchecked).
+    pub is_strike: bool,
+}
+
+impl Settlement {
+    /// One that moves no money.
+    fn free(outcome: LeaseOutcome, ending: Ending) -> Settlement {
+        Settlement { outcome, proof: None, evidence: None, ending, is_strike: false }
+    }
+}
+
+impl Lease {
+    pub(super) fn settle(&self, cause: Cause, at: &Circumstances) -> Settlement {
+        match cause {
+            Cause::Proved { proof, is_first } => {
+                let won = LeaseOutcome::Won { reward: self.terms.reward };
+                let outcome = if is_first { won } else { LeaseOutcome::Discharged };
+                let was_stuck = self.is_stuck_on(proof, at.clock);
+                let ending = if was_stuck { Ending::Delayed } else { Ending::Proved };
+                Settlement { proof: Some(proof), ..Settlement::free(outcome, ending) }
+            }
+            Cause::Forged { proof, delivery, task, most } => {
+                let slashed = self.terms.forgery_slash(at.rules).min(at.within_reach);
+                let slashed = most.map_or(slashed, |most| most.min(slashed));
+                Settlement {
+                    proof: Some(proof),
+                    evidence: Some(Evidence::Forgery { delivery, task, proof }),
+                    ..Settlement::free(LeaseOutcome::Forged { slashed }, Ending::Forged)
+                }
+            }
+            Cause::Cancelled => self.unfinished(LeaseOutcome::Cancelled, at),
+            Cause::Lapsed => self.unfinished(self.outcome_of_a_lapse(), at),
+            Cause::GivenBack => self.unfinished(LeaseOutcome::GivenBack, at),
+            Cause::Suspended => {
+                let outcome = match self.state {
+                    State::Offered { .. } => LeaseOutcome::Cancelled,
+                    State::Lapsed { .. } | State::Withdrawn { .. } => self.outcome_of_a_lapse(),
+                    State::Held { .. } | State::Expired { .. } => LeaseOutcome::Excused,
+                    State::GivenBack { .. } | State::Uncleared { .. } => LeaseOutcome::GivenBack,
+                };
+                Settlement::free(outcome, Ending::Excused)
+            }
+            Cause::Undelivered => self.undelivered(at),
+            Cause::Undecided => self.undecided(at),
+        }
+    }
+
+    fn outcome_of_a_lapse(&self) -> LeaseOutcome {
+        match self.state {
+            State::Withdrawn { outcome, .. } => outcome,
+            _ => LeaseOutcome::Lapsed,
+        }
+    }
+
+    /// An end with no proof, and no slash.
+    fn unfinished(&self, outcome: LeaseOutcome, at: &Circumstances) -> Settlement {
+        // A rival that wins must not spare it the miss that its lapse would have been.
+        let lapses_at = self.terms.due_at.max(self.terms.offered_at + at.rules.offer_lifetime);
+        let has_stalled = self.is_fetching() && lapses_at <= at.clock.lease_time();
+        let ending = match outcome {
+            LeaseOutcome::Lapsed => Ending::Declined,
+            LeaseOutcome::Cancelled if at.abandoned_at.is_some() => Ending::Excused,
+            LeaseOutcome::Cancelled if has_stalled => Ending::Declined,
+            LeaseOutcome::Cancelled => Ending::Outrun,
+            _ => Ending::Excused,
+        };
+        Settlement::free(outcome, ending)
+    }
+
+    /// It loses its bond, unless it promised nothing, held nothing up, or lacked its inputs.
+    fn undelivered(&self, at: &Circumstances) -> Settlement {
+        let claimed = self.state.claimed().expect("only a lease can be undelivered");
+        let term = claimed.term;
+        let is_abandoned = at.abandoned_at.is_some_and(|time| time < term.expires_at);
+        let excuse = match self.state {
+            State::GivenBack { .. } => LeaseOutcome::GivenBack,
+            _ if is_abandoned => LeaseOutcome::Cancelled,
+            _ => LeaseOutcome::Excused,
+        };
+        let Some(claim) = claimed.envelope.clone().filter(|_| !is_abandoned) else {
+            return self.unfinished(excuse, at);
+        };
+        // Nobody knows how much time missing inputs took from a prover that says that it lacked some.
+        // A silent one is excused only if they came back too late for the job.
+        let needed = self.terms.time_to_due() + at.rules.lease_allowance;
+        let (to_spare, has_outstayed) = match self.state {
+            State::GivenBack { report, .. } => {
+                (Span::ZERO, at.inputs_missing_until <= report.at.before(needed))
+            }
+            _ => (self.terms.time_allowed - needed, false),
+        };
+        if term.claimed_at + to_spare < at.inputs_missing_until {
+            let ending = if has_outstayed { Ending::Expired } else { Ending::Excused };
+            return Settlement::free(excuse, ending);
+        }
+        let settled_at = at.clock.lease_time();
+        Settlement {
+            evidence: Some(Evidence::Expiry { claim, term, settled_at }),
+            ..Settlement::free(LeaseOutcome::Expired { slashed: self.terms.bond }, Ending::Expired)
+        }
+    }
+
+    /// No majority denies its request, which saves its bond. It is a miss unless they vouch for that,
+    /// and a strike if its proof stopped checkers that went on to check others.
+    fn undecided(&self, at: &Circumstances) -> Settlement {
+        let is_strike = self.stuck_since().is_some_and(|since| since < at.last_verdict_at);
+        let ending = match self.is_vouched_for(at.clock) {
+            false => Ending::Expired,
+            true if is_strike => Ending::Forged,
+            true => Ending::Excused,
+        };
+        Settlement { is_strike, ..Settlement::free(LeaseOutcome::Excused, ending) }
+    }
+}

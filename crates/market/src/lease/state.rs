@@ -1,0 +1,132 @@
+//! The states of a lease. Any of them can be its last: see [`settle`](super::settle).
+//!
+//! | state | comes from | on |
+//! |---|---|---|
+//! | `Lapsed` | `Offered` | no claim in time |
+//! | `Withdrawn` | `Offered`, `Lapsed` | an end that no majority has cleared |
+//! | `Held` | `Offered`, `Lapsed` | a claim |
+//! | `Expired` | `Held` | the expiry |
+//! | `GivenBack` | `Held`, `Expired` | a late give-back |
+//! | `Uncleared` | `Held`, `Expired`, `GivenBack` | a give-back that is free, and that no majority has cleared |
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{LeaseId, LeaseOutcome, LeaseTime, Market, Term};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum State {
+    /// It waits for its claim. It is renewed if its prover has asked for time to fetch the inputs.
+    Offered { lapses_at: LeaseTime, is_renewed: bool },
+    /// Unclaimed for too long, and kept for a late claim.
+    Lapsed { lapses_at: LeaseTime, is_renewed: bool },
+    /// A [withdrawn](super::withdrawn) offer, which took its last proof at `since`. It ends with this
+    /// `outcome` unless a forgery comes to light.
+    Withdrawn { since: LeaseTime, outcome: LeaseOutcome },
+    /// It is in extra time once `time_awaited` has passed. Its job then treats it as expired.
+    Held { claimed: Claimed, is_in_extra_time: bool },
+    /// Past expiry. It is not judged before `reprieved_until`, since coordinators were still vetting.
+    Expired { claimed: Claimed, reprieved_until: LeaseTime },
+    /// Given back late. It is judged as an expiry is, unless the job is unproved until `void_at`.
+    /// That is nothing once the job is proved.
+    GivenBack {
+        claimed: Claimed,
+        report: LateReport,
+        void_at: Option<LeaseTime>,
+        reprieved_until: LeaseTime,
+    },
+    /// Given back at `since`, and [kept](super::uncleared) `until` then. Only a forgery can cost it anything.
+    Uncleared { claimed: Claimed, since: LeaseTime, until: LeaseTime },
+}
+
+/// What a claim fixed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claimed {
+    pub term: Term,
+    /// The signed claim, as evidence. Nothing if a delivery was the claim: its prover then promised
+    /// nothing, so no expiry is slashed.
+    pub envelope: Option<Bytes>,
+}
+
+/// A give-back that was not free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LateReport {
+    pub at: LeaseTime,
+    pub ran_out_of_time: bool,
+    /// Whether a majority has said that it holds no proof of the lease that may be forged.
+    pub is_cleared: bool,
+}
+
+/// What a lease takes from its prover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Hold {
+    Nothing,
+    Bond,
+    BondAndSlot,
+}
+
+impl State {
+    pub(crate) fn claimed(&self) -> Option<&Claimed> {
+        match self {
+            State::Held { claimed, .. }
+            | State::Expired { claimed, .. }
+            | State::GivenBack { claimed, .. }
+            | State::Uncleared { claimed, .. } => Some(claimed),
+            State::Offered { .. } | State::Lapsed { .. } | State::Withdrawn { .. } => None,
+        }
+    }
+
+    pub(crate) fn hold(&self) -> Hold {
+        match self {
+            State::Lapsed { .. } | State::Withdrawn { .. } => Hold::Nothing,
+            State::Expired { .. } | State::GivenBack { .. } | State::Uncleared { .. } => Hold::Bond,
+            State::Offered { .. } | State::Held { .. } => Hold::BondAndSlot,
+        }
+    }
+
+    /// Whether it has been claimed, and not given back.
+    pub(crate) fn is_binding(&self) -> bool {
+        matches!(self, State::Held { .. } | State::Expired { .. })
+    }
+
+    /// Whether it has been claimed, and then given back.
+    pub(crate) fn is_given_back(&self) -> bool {
+        matches!(self, State::GivenBack { .. } | State::Uncleared { .. })
+    }
+
+    /// Whether it is unclaimed, and its prover has asked for time to fetch the inputs.
+    pub(crate) fn is_renewed(&self) -> bool {
+        matches!(
+            self,
+            State::Offered { is_renewed: true, .. } | State::Lapsed { is_renewed: true, .. }
+        )
+    }
+
+    /// The table above. A state that only waits longer stays as it is.
+    fn may_become(&self, next: &State) -> bool {
+        match next {
+            State::Offered { .. } => false,
+            State::Lapsed { .. } => matches!(self, State::Offered { .. }),
+            State::Withdrawn { .. } | State::Held { .. } => {
+                matches!(self, State::Offered { .. } | State::Lapsed { .. })
+            }
+            State::Expired { .. } => matches!(self, State::Held { .. }),
+            State::GivenBack { .. } => self.is_binding(),
+            State::Uncleared { .. } => self.claimed().is_some(),
+        }
+    }
+}
+
+impl Market {
+    /// Changes a lease's state, and takes or frees its machine's slot and its prover's bond to match.
+    pub(crate) fn enter_state(&mut self, id: LeaseId, state: State) {
+        let lease = self.rollups.lease_mut(id);
+        assert!(lease.state.may_become(&state), "{id} went from {:?} to {state:?}", lease.state);
+        let holds = [lease.state.hold(), state.hold()];
+        lease.state = state;
+        let (prover, machine, bond) = (lease.prover, lease.machine, lease.terms.bond);
+        if holds[0] != holds[1] {
+            self.update_prover(prover, |it, _| it.hold(id, machine, bond, holds));
+        }
+    }
+}
