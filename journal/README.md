@@ -100,6 +100,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 ## Finding out whether it holds
 
 - [Upgrades are tested with each release's real program](upgrade-test.md)
+- [One check for each commit, and one for each release](two-checks.md)
 - [The checker folds a history into stories, and forgets the settled ones](history-checker.md) · `3d926a3`
 - [The simulator runs the real market and models the rest](simulator.md) · `4549c26`
 - [Drills break real processes from user space](drills.md) · `58ff85a`

@@ -89,7 +89,7 @@ impl Inspector {
             self.verdicts.inspect(number, &node);
             space::inspect_reservation(world, &node).map_err(broke("space_is_reserved"))?;
             node.inspect(|market, applied| {
-                self.amnesties.inspect(world, market);
+                self.amnesties.inspect(world, market, applied);
                 self.confirmations.inspect(world, node.address(), market);
                 self.agreement.inspect(number, market, applied).map_err(broke("replicas_agree"))?;
                 self.short_disks.inspect(world, market).map_err(broke("space_is_not_withheld"))?;
