@@ -13,8 +13,8 @@ use tokio::process::Child;
 use crate::case::{LATEST, PREVIOUS};
 use crate::network::{MEMBERS, edit};
 use crate::terminal::{spawn_briefly, wait_for};
-use crate::trial::{Switch, Trial};
-use crate::verdict::Past;
+use crate::trial::Trial;
+use crate::verdict::{Past, Switch};
 
 /// The command with which a node's operator consents to the upgrade.
 pub(crate) const UPGRADE: &str = "coordinator upgrade --config node.toml";

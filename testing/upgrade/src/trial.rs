@@ -1,17 +1,15 @@
 //! What every case works with: a network under load, and the moment of its switch.
 
-use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use coppice_lab::live::Clock;
-use coppice_market::{LeaseTime, Timestamp};
 use coppice_testbed::S3Server;
 
 use crate::Options;
 use crate::case::Case;
 use crate::features::Features;
 use crate::network::Network;
-use crate::verdict::Past;
+use crate::verdict::{Past, Switch};
 
 /// A network under load, as a case sees it.
 pub(crate) struct Trial<'a> {
@@ -27,16 +25,6 @@ pub(crate) struct Trial<'a> {
     /// The clock of the load's observations.
     pub(crate) clock: Clock,
     pub(crate) narrator: Narrator,
-}
-
-/// Bounds on the moment at which the rules changed.
-pub(crate) struct Switch {
-    /// By the load's clock.
-    pub(crate) during: Range<Duration>,
-    /// The last reading of the lease clock under the old rules.
-    pub(crate) before: LeaseTime,
-    /// An entry with a later date than this was made under the new rules.
-    pub(crate) after: Timestamp,
 }
 
 /// Says how far a case has come.

@@ -9,14 +9,23 @@ use coppice_client::Client;
 use coppice_lab::history::{Fact, Observation};
 use coppice_lab::live::Stage;
 use coppice_lab::report::Report;
-use coppice_market::{Entry, Reason};
+use coppice_market::{Entry, LeaseTime, Reason, Timestamp};
 use coppice_proof::{Address, BatchQuery, Digest, RollupName, Sequence};
 use coppice_protocol::{AttemptsQuery, LedgerQuery, SlashReport};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::network::{MEMBERS, Network};
-use crate::trial::Switch;
+
+/// Bounds on the moment at which the rules changed.
+pub(crate) struct Switch {
+    /// By the load's clock.
+    pub(crate) during: Range<Duration>,
+    /// The last reading of the lease clock under the old rules.
+    pub(crate) before: LeaseTime,
+    /// An entry with a later date than this was made under the new rules.
+    pub(crate) after: Timestamp,
+}
 
 /// Nothing acknowledged is lost, no job is redone, and every batch is final inside its window.
 pub(crate) fn check_report(report: &Report) -> Result<()> {
