@@ -14,9 +14,10 @@ use std::time::Duration;
 use coppice_proof::{Address, MachineName};
 use coppice_protocol::proto::worker_client::WorkerClient;
 use coppice_protocol::{ApiError, ErrorCode, RpcUrl, Security, SignedRequest, Wire, era_header};
+use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tonic::codegen::http::{Request, Response, Uri};
 use tonic::{Status, body::Body, transport};
 use tower::ServiceExt;
@@ -65,13 +66,17 @@ impl Roads {
 pub(super) struct Road {
     pub(super) channel: transport::Channel,
     pub(super) failed: Notify,
+    /// Set when its worker's pulses stop. That fails its unanswered calls, each of which would keep
+    /// a hedge from that coordinator.
+    silent: Arc<SetOnce<()>>,
     /// One for each prompt answer, less [`RACE_COST`] for each lost race. At most [`MOST_CREDIT`].
     credit: Mutex<u32>,
 }
 
 impl Road {
     pub(super) fn new(channel: transport::Channel) -> Arc<Self> {
-        Arc::new(Self { channel, failed: Notify::new(), credit: Mutex::new(0) })
+        let (failed, silent, credit) = Default::default();
+        Arc::new(Self { channel, failed, silent, credit })
     }
 
     /// The worker's call that does what the coordinator's call at `uri` does.
@@ -91,11 +96,20 @@ impl Road {
         request: Request<Body>,
     ) -> impl Future<Output = Response<Body>> {
         let (road, call) = (Arc::downgrade(&self), self.channel.clone().oneshot(request));
+        let silent = self.silent.clone();
         async move {
-            let failure = match call.await {
-                Ok(answer) if answer.headers().contains_key(era_header::NAME) => return answer,
-                Ok(answer) => Status::from_header_map(answer.headers()),
-                Err(error) => Some(Status::from_error(error.into())),
+            let answer = tokio::select! {
+                biased;
+                answer = call => Some(answer),
+                () = silent.wait() => None,
+            };
+            let failure = match answer {
+                Some(Ok(answer)) if answer.headers().contains_key(era_header::NAME) => {
+                    return answer;
+                }
+                Some(Ok(answer)) => Status::from_header_map(answer.headers()),
+                Some(Err(error)) => Some(Status::from_error(error.into())),
+                None => None,
             };
             let is_busy = failure.clone().is_some_and(|it| ApiError::from(it).is(ErrorCode::Busy));
             road.upgrade().filter(|_| !is_busy).inspect(|road| road.failed.notify_one());
@@ -116,15 +130,28 @@ impl Transport {
     ) -> Result<Infallible, ApiError> {
         let channel = self.worker_channel(index, worker, address)?;
         let mut stub = WorkerClient::new(channel.clone());
-        let mut pulses = stub.attend(tonic::Request::new(hello.to_wire())).await?.into_inner();
-        let road = Road::new(channel);
+        let pulses = stub.attend(tonic::Request::new(hello.to_wire())).await?.into_inner();
+        self.keep_open((index, duty), Road::new(channel), pulses).await
+    }
+
+    /// Keeps the `road` open for as long as its worker's `pulses` come.
+    pub(super) async fn keep_open<Pulse>(
+        &self,
+        (index, duty): (Index, Duty),
+        road: Arc<Road>,
+        mut pulses: impl Stream<Item = Result<Pulse, Status>> + Unpin,
+    ) -> Result<Infallible, ApiError> {
         loop {
             let pulse = tokio::select! {
                 biased;
-                () = road.failed.notified() => None,
-                pulse = waits::within(SILENCE, pulses.message()) => pulse.transpose()?.flatten(),
+                () = road.failed.notified() => Some(None),
+                pulse = waits::within(SILENCE, pulses.next()) => pulse,
             };
-            pulse.ok_or_else(|| ApiError::unavailable("the worker is silent, or has failed"))?;
+            let Some(pulse) = pulse else {
+                _ = road.silent.set(());
+                return Err(ApiError::unavailable("the worker is silent"));
+            };
+            pulse.ok_or_else(|| ApiError::unavailable("the worker has failed"))??;
             self.roads.open(index, duty, &road);
         }
     }

@@ -3,6 +3,7 @@
 mod calls;
 mod downloads;
 mod polls;
+mod roads;
 mod streams;
 
 use std::{future::pending, sync::Arc};
