@@ -67,20 +67,16 @@ impl Market {
             Standing::Paused => {
                 let Some(offer) = machine.paused_by else {
                     let text = "Its machines have let the same jobs lapse, or given them back, \
-                                too often. They get no offers for a while. Nothing was lost.";
+                                too often. They get no offers for a while.";
                     return (Outlook::Paused, text.into());
                 };
                 let text = format!(
                     "It did not claim the offer {offer} in time, so it gets no more until it is \
-                     heard from. Nothing was lost. Check that it is running."
+                     heard from. Check that it is running."
                 );
                 (Outlook::Paused, text)
             }
-            Standing::Busy => {
-                let text =
-                    "Every slot that it announced is taken. With more, it could hold more jobs.";
-                (Outlook::Busy, text.into())
-            }
+            Standing::Busy => (Outlook::Busy, "Every slot that it announced is taken.".into()),
             Standing::ShortOfStake => {
                 let (free, needed) = (self.free_stake(address), self.rules.working_stake());
                 let text = format!(

@@ -109,6 +109,17 @@ fn a_lapsed_offer_does_not_help_a_forger() {
 }
 
 #[test]
+fn a_paused_prover_that_was_slashed_is_not_told_that_nothing_was_lost() {
+    let mut world = after_level_7(true);
+    world.announce(ADA, 1).unwrap();
+    world.offer_to(ADA);
+    world.wait(world.market.rules().offer_lifetime.scaled(2, 1));
+    let ProverReport { outlook, explanation, prover, .. } = world.market.prover_report(ADA);
+    assert!(outlook == Outlook::Paused && prover.unwrap().tally.slashed > Amount::ZERO);
+    assert!(!explanation.contains("lost"), "{explanation}");
+}
+
+#[test]
 fn proofs_that_run_a_little_long_do_not_help_a_forger() {
     let forged = after_level_7(true);
     let without = leaves_offered_to_ada(fork(&forged));
