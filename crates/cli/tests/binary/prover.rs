@@ -216,6 +216,7 @@ fn a_lease_holds_its_bond_and_its_prover_until_a_second_signal() {
 
     send(prover.id(), Signal::SIGTERM);
     eventually("the prover takes no more jobs", || status()["slots"] == 0);
+    eventually("it heeds another signal", || prover.log().contains("signal again"));
     assert_eq!(prover.stop(Signal::SIGTERM), Some(FAILED));
 }
 

@@ -14,7 +14,7 @@ use coppice_client::{Client, Error};
 use coppice_market::RefusalCode;
 use coppice_prover::until_answered;
 use futures::FutureExt;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::last_network::LastNetwork;
@@ -32,6 +32,9 @@ const WATCHED_INTERVAL: Duration = Duration::from_secs(2);
 const USUAL_INTERVAL: Duration = Duration::from_secs(20);
 /// The URLs have this long to name their network, before the daemon looks for its leases without them.
 const WAIT_FOR_URLS: Duration = Duration::from_secs(1);
+/// Signals within this time ask for one stop. A signal to a whole group of processes comes twice if a
+/// container's first process or a wrapper passes it on.
+const ONE_STOP: Duration = Duration::from_millis(500);
 /// With the first, a port for each of 64 daemons on one host.
 const SPARE_METRICS_PORTS: u16 = 63;
 
@@ -77,13 +80,13 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let key = signing.keystore.unlock_at(&signing.keystore.path_or(keystore.as_deref())?)?;
     let account = signing.owner_or(*owner)?.unwrap_or(key.address());
     let (client, conditions) = (signing.network.client_that_stays()?, settings.conditions()?);
-    let (signals, reporter) = (StopSignals::listen()?, Arc::<Reporter>::default());
+    let (mut signals, reporter) = (StopSignals::listen()?, Arc::<Reporter>::default());
     let (home, stop) = (signing.network.notes_home(), Stop::default());
     let interval = serve_metrics(&settings, spare_ports, &reporter).await?;
     let shift = Shift { settings, account, key, conditions, home, reporter, interval, output };
     tokio::select! {
         ended = Box::pin(work_where_the_urls_lead(&shift, &client, &signing.network, &stop)) => ended?,
-        never = heed(signals, &stop) => match never {},
+        never = heed(async || signals.next().await, &stop) => match never {},
     }
     let (summary, text) = shift.reporter.summary();
     output.print_event(&summary, text);
@@ -155,11 +158,18 @@ async fn work_where_the_urls_lead(
     shift.work(&client, None, stop).await
 }
 
-async fn heed(mut signals: StopSignals, stop: &Stop) -> Infallible {
-    signals.next().await;
-    tracing::info!("finishing the leases in hand; signal again to stop sooner");
+async fn heed(mut signal: impl AsyncFnMut(), stop: &Stop) -> Infallible {
+    signal().await;
+    tracing::info!("finishing the leases in hand");
     stop.shutdown.cancel();
-    signals.next().await;
+    let copies = async {
+        loop {
+            signal().await;
+        }
+    };
+    _ = timeout(ONE_STOP, copies).await;
+    tracing::info!("signal again to stop sooner");
+    signal().await;
     stop.interrupted.cancel();
     pending().await
 }
@@ -174,4 +184,24 @@ async fn serve_metrics(
     let listener = metrics::listen(address, spare_ports).await?;
     tokio::spawn(coppice_telemetry::serve(listener, reporter.clone()));
     Ok(WATCHED_INTERVAL)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_signal_that_is_passed_on_is_one_stop_and_a_later_one_hurries_it() {
+        for (pauses, is_interrupted) in [(&[0, 5][..], false), (&[0, 5, 1_000][..], true)] {
+            let (stop, mut pauses) = (Stop::default(), pauses.iter().peekable());
+            let signal = async || {
+                let Some(&&pause) = pauses.peek() else { return pending().await };
+                sleep(Duration::from_millis(pause)).await;
+                pauses.next();
+            };
+            _ = timeout(Duration::from_mins(1), heed(signal, &stop)).await;
+            assert!(stop.shutdown.is_cancelled());
+            assert_eq!(stop.interrupted.is_cancelled(), is_interrupted);
+        }
+    }
 }
