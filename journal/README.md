@@ -65,6 +65,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Timing each new feature as a user meets it](features-timed.md)
 - [The daemon passes on offers, and then rests](prudence.md) · `bc98a61`
 - [When the daemon gives a job back](giving-back-in-the-daemon.md) · `d5db04a`
+- [The daemon owns its device, and makes good](device.md)
 - [Farms: a name for each daemon, and who has it](farms.md)
 - [Probes, metrics and a ceremony with no signatures](operations.md) · `bf894b3`
 

@@ -68,9 +68,11 @@ class Prover:
             yield WorkReport(heartbeat=Heartbeat(leases=[lease for lease, _ in self.jobs.values()]))
 
     async def catch_up(self, prover):
-        for ended in self.jobs.keys() - {name(held.lease) for held in prover.assignments}:
+        # An owed lease has expired, and a proof can still save its bond.
+        leases = [*prover.assignments, *(owed.assignment for owed in prover.owed)]
+        for ended in self.jobs.keys() - {name(held.lease) for held in leases}:
             self.drop(ended)
-        for held in prover.assignments:
+        for held in leases:
             self.start(held)
         if prover.slots != SLOTS or prover.standing == STANDING_PAUSED:
             await self.announce()
@@ -96,7 +98,8 @@ class Prover:
     async def work(self, offer):
         promise = dict(lease=offer.lease, terms=terms(offer))
         try:
-            if (await self.wallet.send(claim=Claim(**promise))).HasField("leased"):
+            is_claimed = offer.HasField("expires_at")
+            if is_claimed or (await self.wallet.send(claim=Claim(**promise))).HasField("leased"):
                 proof = await self.prove(offer.task)
                 request = self.wallet.sign(deliver=Delivery(proof=blob(proof), **promise))
                 upload = ProofUpload(request=request, proof=proof)

@@ -1,7 +1,5 @@
 //! Each method of a proof system as a call, and each reply back as its result.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use coppice_proof::{
     BatchId, Cancelled, CheckError, Declaration, Digest, GuestProgram, LeafInput, Manifest,
@@ -192,16 +190,16 @@ proof_system!(Backend {
         outages.reduce(|first, next| next.and(first))?
     }
 
-    fn takes_calls(&self) -> bool {
-        self.supervisors().into_iter().any(|supervisor| supervisor.process().is_ok())
-    }
-
     fn doubt(&self) {
         self.supervisors().into_iter().for_each(Supervisor::doubt);
     }
 
-    fn restart_within(&self, time: Duration) {
-        self.supervisors().into_iter().for_each(|supervisor| supervisor.restart_within(time));
+    fn restart(&self) {
+        self.supervisors().into_iter().for_each(Supervisor::restart);
+    }
+
+    fn starts(&self) -> u64 {
+        self.supervisors().into_iter().map(Supervisor::starts).sum()
     }
 
     fn wait_until_started(&self) {

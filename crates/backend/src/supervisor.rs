@@ -65,11 +65,9 @@ struct State {
     needs_self_test: bool,
     /// Whether this process has answered a call that was not its supervisor's own, or taken a stranger's.
     has_served: bool,
-    /// How long this process took to start.
-    start_time: Duration,
-    /// Whether this process has been given a job that was not its self-test's.
-    has_had_a_job: bool,
-    /// Whether this process was ended by [`Supervisor::restart_within`].
+    /// How many processes have greeted.
+    starts: u64,
+    /// Whether this process was ended by [`Supervisor::restart`].
     is_replaced: bool,
     is_dismissed: bool,
 }
@@ -100,21 +98,24 @@ impl Supervisor {
         state.outage.clone().or_else(|| state.process.as_ref()?.death())
     }
 
-    /// Has the process test itself. It still takes calls meanwhile, for the sake of leases in hand.
+    /// Has the process test itself. It still takes calls meanwhile.
     pub(crate) fn doubt(&self) {
         let mut state = self.0.state.lock();
         state.needs_self_test = true;
         state.outage.get_or_insert_with(|| "it has failed, and is being tested".into());
     }
 
-    /// See [`coppice_proof::ProofSystem::restart_within`]. A process under test is left to that test.
-    pub(crate) fn restart_within(&self, time: Duration) {
+    /// See [`coppice_proof::ProofSystem::restart`]. A process under test is left to that test.
+    pub(crate) fn restart(&self) {
         let mut state = self.0.state.lock();
-        let may_help = state.outage.is_none() && state.has_had_a_job && state.start_time < time;
-        if let Some(process) = state.living().filter(|_| may_help) {
+        if let Some(process) = state.living().filter(|_| state.outage.is_none()) {
             state.is_replaced = true;
-            process.kill("it has failed a job that has no time for a test");
+            process.kill("it has failed a job, and proved none since");
         }
+    }
+
+    pub(crate) fn starts(&self) -> u64 {
+        self.0.state.lock().starts
     }
 
     /// Waits until the first attempt to start it has succeeded or failed.
@@ -174,9 +175,6 @@ impl Shift<'_> {
         call: call::Kind,
         cancelled: Cancelled<'_>,
     ) -> Result<reply::Kind, ProveError> {
-        if call.is_job() {
-            self.supervisor.0.state.lock().has_had_a_job = true;
-        }
         let reply = self.process.call(call, cancelled);
         match &reply {
             Err(ProveError::Unable(_) | ProveError::Failed(CheckError::Unavailable(_))) => {
@@ -239,13 +237,20 @@ impl Minder {
         }
         let Orders { name, pin, program, purpose, deadlines, self_test } = &self.orders;
         let is_dismissed = || self.post.state.lock().is_dismissed;
+        // A prover's next process needs the memory of the last.
         let began = Instant::now();
+        while *purpose == Purpose::Prove
+            && self.earlier.last().is_some_and(|remains| !remains.are_gone())
+            && began.elapsed() < deadlines.cancel
+        {
+            thread::sleep(TICK);
+        }
         let process = Arc::new(Process::start(program, *purpose, *deadlines, &is_dismissed)?);
         self.earlier.push(process.remains());
         process.greeting().mismatch(*name, *pin).map_or(Ok(()), Err)?;
         self.change(|state| {
             state.process = Some(process.clone());
-            (state.start_time, state.has_had_a_job) = (began.elapsed(), false);
+            state.starts += 1;
             if !state.needs_self_test {
                 (state.outage, state.condition) = (None, Condition::Living);
             }

@@ -176,17 +176,16 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
         None
     }
 
-    /// Whether a call would reach it, as one does while it is being tested. This never blocks.
-    fn takes_calls(&self) -> bool {
-        self.outage().is_none()
-    }
-
     /// Says that it has let a job down. A remote system is then out until it has passed a test.
     fn doubt(&self) {}
 
-    /// Replaces a remote system's process with no test, if it has had a job and a start takes less
-    /// than this `time`. Calls that are open fail.
-    fn restart_within(&self, _time: std::time::Duration) {}
+    /// Replaces a remote system's process, with no test. Calls that are open fail.
+    fn restart(&self) {}
+
+    /// How many processes a remote system has had, which names the present one. This never blocks.
+    fn starts(&self) -> u64 {
+        0
+    }
 
     /// Waits until a remote system's program has first started, or failed to.
     fn wait_until_started(&self) {}

@@ -98,6 +98,7 @@ impl Daemon {
         if config.stake_target.is_some() && !signer.is_owner() {
             return Err(DaemonError::HotKeyCannotStake);
         }
+        executor.set_slots(config.slots);
         let upkeep =
             Upkeep::new(signer.clone(), config, executor.clone()).with_stake_cap(stake_cap);
         let draining = CancellationToken::new();

@@ -11,7 +11,10 @@
 //!
 //! The work starts while the claim is in flight, and stops as soon as the claim is declined or the
 //! lease ends. Heartbeats name every lease that is still making progress. A job that cannot be proved
-//! is given back, so that the market offers it again at once. A daemon with [`Caution`] claims large
+//! is given back, so that the market offers it again at once. A lease that has expired or was given back
+//! late is still proved while that saves its bond: see `session/making_good.rs`.
+//!
+//! A daemon with [`Caution`] claims large
 //! inputs only when they have come and have been checked.
 //!
 //! In a tight batch the inputs are pushed, and a merge starts on its notice: see `session/notices.rs`.
@@ -23,7 +26,8 @@
 //! It announces only the proof systems that are fit for work, and claims no offer for any other. So
 //! a backend that breaks can cost the bonds of the leases in hand, and no more.
 //!
-//! How one job is done is up to a [`Executor`]. This crate has only the [`HonestExecutor`].
+//! How one job is done is up to an [`Executor`]. This crate has only the [`HonestExecutor`], whose
+//! `device` decides when a job may run, and mends the backend after a failure.
 //!
 //! # Where things are
 //!
@@ -36,6 +40,7 @@ mod calibration;
 mod config;
 mod daemon;
 mod decline_reason;
+mod device;
 mod error;
 mod executor;
 mod honest;

@@ -19,8 +19,10 @@ pub enum Step<'a> {
     Offered(&'a Assignment),
     /// An offer arrived, and was left to lapse.
     Declined(DeclineReason),
-    /// A lease turned up that an earlier run of the daemon had claimed.
+    /// A lease turned up that is claimed, as by an earlier run of the daemon. It may have expired.
     Resumed(&'a Assignment),
+    /// A job that was given back is tried again, since a proof can still save the bond.
+    Retried(&'a Assignment),
     /// The claim is about to be sent.
     Claiming,
     /// The claim was granted.

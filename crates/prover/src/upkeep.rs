@@ -10,7 +10,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use coppice_client::{Error, Signer};
@@ -50,6 +50,8 @@ pub(crate) struct Upkeep {
     config: Config,
     stake_cap: Option<StakeCap>,
     executor: Arc<dyn Executor>,
+    /// How many of its slots are to be announced.
+    slots: AtomicU32,
     doubt: Notify,
     income: Notify,
     neglect: Notify,
@@ -60,7 +62,8 @@ pub(crate) struct Upkeep {
 impl Upkeep {
     pub(crate) fn new(signer: Signer, config: Config, executor: Arc<dyn Executor>) -> Self {
         let (doubt, income, neglect, had_name) = Default::default();
-        Self { signer, config, stake_cap: None, executor, doubt, income, neglect, had_name }
+        let slots = AtomicU32::new(config.slots);
+        Self { signer, config, stake_cap: None, executor, slots, doubt, income, neglect, had_name }
     }
 
     pub(crate) fn with_stake_cap(self, stake_cap: Option<StakeCap>) -> Self {
@@ -70,6 +73,13 @@ impl Upkeep {
     /// Asks for a look, because something may be amiss.
     pub(crate) fn review(&self) {
         self.doubt.notify_one();
+    }
+
+    /// Has so many `slots` announced from now on.
+    pub(crate) fn set_slots(&self, slots: u32) {
+        if self.slots.swap(slots, Relaxed) != slots {
+            self.review();
+        }
     }
 
     pub(crate) fn has_had_name(&self) -> bool {
@@ -88,7 +98,7 @@ impl Upkeep {
             let unannounced = prover.unannounced_capabilities;
             prover.instance == self.signer.instance()
                 && unannounced.without(self.executor.capabilities()) == unannounced
-                && prover.slots == self.config.slots
+                && prover.slots == self.slots.load(Relaxed)
                 && prover.systems == systems
                 && prover.standing != Standing::Paused
         })
@@ -230,7 +240,7 @@ impl Upkeep {
             tracing::info!("no offers will come until there is more free stake");
         }
         if !self.is_announced(prover.as_ref(), systems) {
-            let slots = self.config.slots;
+            let slots = self.slots.load(Relaxed);
             let latest = prover.as_ref().map_or(0, |view| view.announcement_serial);
             let took_effect = match self.announce(latest, slots, systems.to_vec()).await {
                 // A farm's names are forgotten while its stake is away.

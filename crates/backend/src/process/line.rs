@@ -124,7 +124,8 @@ impl Line {
         Ok(line)
     }
 
-    /// Fails only if the program dies. A cancelled call is answered at once, on its behalf.
+    /// Fails only if the program dies. A cancelled job returns once the program has answered it or has
+    /// been killed, since it holds its memory until then. Any other cancelled call returns at once.
     pub(super) fn call(
         &self,
         kind: call::Kind,
@@ -132,14 +133,8 @@ impl Line {
         cancelled: Cancelled<'_>,
     ) -> Result<reply::Kind, String> {
         let (reply, replied) = mpsc::sync_channel(1);
-        let allowed = deadlines.of(&kind);
-        let open = Open {
-            reply,
-            since: Instant::now(),
-            allowed,
-            is_cancelled: false,
-            is_job: kind.is_job(),
-        };
+        let (allowed, is_job) = (deadlines.of(&kind), kind.is_job());
+        let open = Open { reply, since: Instant::now(), allowed, is_cancelled: false, is_job };
         let id = self.shared.0.lock().begin(open)?;
         // If the writer has gone, so has the program, and the wait below says why.
         let _ = self.outbox.send(Call { id, kind: Some(kind) });
@@ -157,6 +152,9 @@ impl Line {
             (open.since, open.allowed, open.is_cancelled) =
                 (Instant::now(), deadlines.cancel, true);
             let _ = self.outbox.send(Call { id, kind: Some(call::Kind::Cancel(Empty {})) });
+        }
+        if is_job {
+            _ = replied.recv();
         }
         Ok(reply::Kind::Cancelled(Empty {}))
     }

@@ -1,4 +1,4 @@
-//! A daemon whose backend lets a lease down, when that lease has no time for a start or a self-test.
+//! A daemon whose backend lets a lease down, or is not yet fit for it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use coppice_market::{Instruction, Policy, Registration, Span};
 use coppice_proof::*;
 use coppice_protocol::Key;
 use coppice_prover::{Config, Daemon, Executor, HonestExecutor};
-use coppice_testbed::{FUNDS, eventually};
+use coppice_testbed::FUNDS;
 use parking_lot::Mutex;
 use tokio::time::{Instant, advance, sleep};
 use tokio_util::sync::CancellationToken;
@@ -27,7 +27,6 @@ struct Frail(StandIn, Arc<Mutex<Health>>);
 #[derive(Debug, Default)]
 struct Health {
     is_starting: bool,
-    /// It has greeted, though it is still starting.
     is_under_test: bool,
     is_broken_until_restarted: bool,
     broken_until: Option<Instant>,
@@ -40,7 +39,7 @@ struct Health {
 
 impl Frail {
     /// A paused clock stands still while a blocking thread runs, so the job moves it.
-    async fn work(self, rollup: RollupName) -> Result<(), CheckError> {
+    async fn work(self, rollup: RollupName) -> Result<(), ProveError> {
         let (end, restarts) = (Instant::now() + JOB_TIME, self.1.lock().restarts);
         while Instant::now() < end + self.1.lock().extra_time {
             advance(Duration::from_millis(1)).await;
@@ -52,7 +51,7 @@ impl Frail {
                 || health.unlucky.take_if(|it| *it == rollup).is_some()
                 || health.restarts > restarts
             {
-                return Err(CheckError::Unavailable("its device is lost".into()));
+                return Err(ProveError::Unable("its device is lost".into()));
             }
         }
         Ok(())
@@ -64,12 +63,17 @@ impl ProofSystem for Frail {
         true
     }
     fn outage(&self) -> Option<String> {
-        self.1.lock().is_starting.then(|| "it is starting".into())
+        let health = &mut *self.1.lock();
+        health.is_under_test &= health.broken_until > Some(Instant::now());
+        (health.is_starting || health.is_under_test).then(|| "it is not fit".into())
     }
-    fn takes_calls(&self) -> bool {
-        self.outage().is_none() || self.1.lock().is_under_test
+    fn doubt(&self) {
+        self.1.lock().is_under_test = true;
     }
-    fn restart_within(&self, _: Duration) {
+    fn starts(&self) -> u64 {
+        self.1.lock().restarts as u64 + 1
+    }
+    fn restart(&self) {
         let mut health = self.1.lock();
         health.is_broken_until_restarted = false;
         health.restarts += 1;
@@ -162,7 +166,6 @@ async fn wins_despite(rollups: &[&str], fault: impl FnOnce(&mut Health)) -> usiz
         }
         panic!("it has not won {jobs} jobs");
     };
-    // The daemon learns how long a self-test would take.
     submit(&stage, "first").await;
     until_won(1).await;
 
@@ -204,34 +207,6 @@ async fn no_second_try_waits_for_its_turn_until_it_is_too_late() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn jobs_that_a_starting_backend_was_never_given_do_not_count_against_it() {
-    gives_back_untried(Health { is_starting: true, ..Health::default() }).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_lease_goes_back_for_nothing_if_its_backend_greets_and_passes_no_test() {
-    gives_back_untried(Health {
-        is_starting: true,
-        is_under_test: true,
-        is_broken_until_restarted: true,
-        ..Health::default()
-    })
-    .await;
-}
-
-async fn gives_back_untried(health: Health) {
-    let stage = Stage::new(3, 0, |_| {}).await;
-    let key = stage.hire("prover", 2).await;
-    submit(&stage, "heron").await;
-    submit(&stage, "egret").await;
-    assert_eq!(stage.lease_offers(&key).await.len(), 2);
-    let (backend, executor) = start_daemon(&stage, &key, health);
-    eventually("both jobs to be given back", async || {
-        let prover = stage.nodes[0].reads.prover(key.address()).await.unwrap();
-        assert_eq!(prover.waiting_bonds, []);
-        prover.assignments.iter().all(|it| it.expires_at.is_none()).then_some(())
-    })
-    .await;
-    backend.1.lock().is_starting = false;
-    assert_eq!(executor.systems(), [backend.name()]);
+async fn a_lone_job_that_fails_once_is_proved_by_a_new_process() {
+    assert_eq!(wins_despite(&["heron"], |it| it.unlucky = "heron".parse().ok()).await, 1);
 }

@@ -139,10 +139,6 @@ pub(super) fn stops_when_cancelled(rig: &Rig, specimen: &Specimen) -> Result<()>
             Ok(_) | Err(ProveError::Cancelled) => {}
             Err(failure) => return Err(failure.into()),
         }
-        // Its deadline ends this wait, by killing it.
-        while !rig.prover.is_idle() {
-            thread::sleep(PAUSE);
-        }
         rig.prover.death().map_or(Ok(()), |death| Err(anyhow!(death)))?;
     }
     let began = Instant::now();

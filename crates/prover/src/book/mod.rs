@@ -188,6 +188,10 @@ impl Book {
         self.held.contains_key(&id)
     }
 
+    pub(crate) fn is_in_progress(&self, id: LeaseId) -> bool {
+        self.held.get(&id).is_some_and(|lease| lease.progress != Progress::GaveUp)
+    }
+
     pub(crate) fn is_claiming(&self, id: LeaseId) -> bool {
         self.held.get(&id).is_some_and(|lease| lease.expires_at.is_none())
     }

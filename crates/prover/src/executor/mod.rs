@@ -35,9 +35,17 @@ pub trait Executor: Send + Sync {
         Capabilities::NONE
     }
 
-    /// How many jobs it may be given at once, if the daemon has so many `slots`.
+    /// Tells it how many `slots` its daemon has, before any job.
+    fn set_slots(&self, _slots: u32) {}
+
+    /// How many jobs it may be given at once just now. The daemon announces no more than this.
     fn capacity(&self, slots: u32) -> usize {
         slots as usize
+    }
+
+    /// Whether it is given a job again that it has failed, while a proof would still save the bond.
+    fn makes_good(&self) -> bool {
+        true
     }
 
     /// Runs a leaf of a rollup's own program without proving it. The claim waits for this.
@@ -65,8 +73,8 @@ impl GaveUp {
         Self { reason: reason.to_string(), cause: Some(cause), may_be_the_jobs_fault: true }
     }
 
-    /// The job is given back with no objection, since this machine could not try it.
-    pub(crate) fn untried(reason: impl ToString) -> Self {
+    /// The job is given back with no objection, since this machine does not run its proof system.
+    pub(crate) fn unsupported(reason: impl ToString) -> Self {
         Self { cause: Some(FailureCause::Other), ..Self::because(reason) }
     }
 
@@ -86,8 +94,10 @@ pub struct LeaseTimes {
     pub offered_at: LeaseTime,
     /// From when the job may be raced.
     pub due_at: LeaseTime,
-    /// When the bond is forfeit, once it has been claimed.
+    /// When it expires, once it has been claimed.
     pub expires_at: Option<LeaseTime>,
+    /// Until when a proof saves the bond, if the network lets the lease be made good. It may fall.
+    pub make_good_until: Option<LeaseTime>,
 }
 
 impl LeaseTimes {
@@ -101,6 +111,7 @@ impl LeaseTimes {
             offered_at: open.offered_at,
             due_at: open.due_at,
             expires_at: open.term.map(|term| term.expires_at),
+            make_good_until: open.make_good_until,
         })
     }
 }
@@ -130,6 +141,17 @@ pub struct Job {
     /// Whether the claim still waits for [`Executor::execute`].
     must_execute: watch::Sender<bool>,
     taken_at: Instant,
+    /// Set if its lease has been given back, and is now to be made good.
+    pub(crate) retry: Option<Retry>,
+}
+
+/// Why a job that was given back is tried again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Retry {
+    /// Another machine has proved it. So the job is sound, and its bond is lost without a proof.
+    ProvedElsewhere,
+    /// Another machine may yet prove it, too late for a try after that.
+    LastChance,
 }
 
 /// Inputs that have come whole, and have the digest that their offer names.
@@ -169,6 +191,7 @@ impl Job {
             arrival: watch::Sender::new(arrival),
             ahead: parking_lot::Mutex::default(),
             taken_at: Instant::now(),
+            retry: None,
         }
     }
 
@@ -401,7 +424,12 @@ impl Job {
         }
     }
 
-    /// How long the executor has had the inputs, if they have come.
+    /// Counts its proving time from now. A wait for the device says nothing of the job.
+    pub(crate) fn begin_try(&self) {
+        self.arrival.send_modify(|it| it.iter_mut().for_each(|it| it.at = Instant::now()));
+    }
+
+    /// How long the executor has worked on the inputs, if they have come.
     pub(crate) fn proving_time(&self) -> Option<Duration> {
         self.arrival.borrow().as_ref().map(|arrival| arrival.at.elapsed())
     }

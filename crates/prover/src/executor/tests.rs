@@ -38,22 +38,6 @@ async fn a_lease_needs_time_for_a_second_download_and_for_a_second_proof_if_it_h
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_proof_that_was_ready_with_half_of_its_lease_to_spare_had_enough_time() {
-    let cases = [(25, 160_000, None, true), (26, 160_000, None, false), (1, 800_000, None, false)];
-    let resumed = (1, 1_000, Some(LeaseTime::default()), false);
-    for (seconds, bytes, expires_at, had_time) in cases.into_iter().chain([resumed]) {
-        let (mut job, mut risk_policy) =
-            (fetched(false, 0..0), RiskPolicy::new(Caution::default()));
-        job.assignment.expires_at = expires_at;
-        let lease = job.assignment.lease;
-        risk_policy.follow(lease, crate::Step::Offered(job.assignment()), Instant::now());
-        tokio::time::sleep(Duration::from_secs(seconds)).await;
-        risk_policy.has_proof(&job, bytes);
-        assert_eq!(risk_policy.had_enough_time(lease), had_time, "{bytes} bytes at {seconds} s");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn downloads_that_shared_the_line_are_counted_once() {
     let fit = |seconds: &[Range<u64>]| {
         let jobs = Vec::from_iter(seconds.iter().map(|it| fetched(false, it.clone())));

@@ -1,7 +1,6 @@
 //! Running a leaf of a rollup's own program before its claim.
 //!
-//! The operator chooses the program, so no failure here is evidence against the backend. None starts
-//! a self-test, or counts for the circuit breaker.
+//! The operator chooses the program, so no failure here starts a self-test.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,14 +9,15 @@ use coppice_market::FailureCause;
 use coppice_proof::{Cancelled, LeafInput, ProofSystem, ProveError};
 use tokio::time::timeout;
 
-use super::{HonestExecutor, Setback, TRIES, blame, blocking, cause_in, until};
+use super::attempt::{Setback, blame, cause_in};
+use super::{HonestExecutor, TRIES};
 use crate::{GaveUp, Job};
 
 /// An execution has its lease's time, and at least this. A zkVM may need a minute to load a program.
 const LEAST_TIMEOUT: Duration = Duration::from_mins(2);
 
 impl HonestExecutor {
-    /// A failure that may have been an accident, or another job's doing, gets a second try.
+    /// A failure that may be the device's gets further tries, since an objection bars this machine.
     pub(super) async fn execute_leaf(
         &self,
         system: &Arc<dyn ProofSystem>,
@@ -25,31 +25,24 @@ impl HonestExecutor {
     ) -> Result<(), GaveUp> {
         let input = checked_input(job).await?;
         let patience = LEAST_TIMEOUT.max(job.assignment().time_allowed.into());
-        let execute = async || {
-            let _at_work = self.count_at_work(system.name());
+        let ticket = self.ticket(system, job, true);
+        loop {
             let (system, task, input) =
                 (Arc::clone(system), job.assignment().task.clone(), input.clone());
             let work = move |stop: Cancelled<'_>| {
                 system.execute_leaf(&task, &input, stop).map_err(blame(Setback::BadInputs))
             };
-            if self.is_inline {
-                return Ok(work(&|| false));
-            }
             let endless = |_| {
                 GaveUp::failed(
                     FailureCause::Other,
                     format!("the program was still running after {patience:.0?}"),
                 )
             };
-            timeout(patience, blocking(work)).await.map_err(endless)?
-        };
-        match execute().await? {
-            Err(setback) if !self.is_the_jobs_fault(&setback) => {
-                let _turn = self.turn_for_second_try(job).await;
-                until(|| system.outage().is_none()).await;
-                execute().await?.map_err(in_backends_words)
+            let turn = self.device.turn(&ticket).await;
+            match timeout(patience, self.work(&turn, work)).await.map_err(endless)?? {
+                Err(Setback::Interrupted(_)) if turn.failed() => {}
+                outcome => return outcome.map_err(in_backends_words),
             }
-            outcome => outcome.map_err(in_backends_words),
         }
     }
 }

@@ -2,7 +2,10 @@
 
 use coppice_proof::*;
 use coppice_proof::{LeafInput, Tree};
+use coppice_protocol::JobInputs;
+use futures::FutureExt;
 
+use super::attempt::*;
 use super::*;
 
 const NEVER: Cancelled<'static> = &|| false;
@@ -78,16 +81,28 @@ fn a_leafs_input_is_checked_too() {
 }
 
 #[tokio::test]
-async fn dropping_a_job_stops_its_thread() {
-    let (stopped, has_stopped) = tokio::sync::oneshot::channel();
-    let endless = blocking(|cancelled| {
+async fn dropping_a_job_stops_its_thread_which_keeps_the_slot_until_it_has_returned() {
+    let executor = HonestExecutor::new(Systems::default());
+    executor.set_slots(1);
+    let job = merge().0.statement.job;
+    let request = Request { job, work: Work(1), is_execution: false, is_sound: false };
+    let ticket = || executor.device.ticket(Arc::new(StandIn::default()), request);
+    let (stopping, is_stopping) = tokio::sync::oneshot::channel();
+    let (let_go, may_let_go) = std::sync::mpsc::channel::<()>();
+    let turn = executor.device.turn(&ticket()).await;
+    let endless = executor.work(&turn, move |cancelled| {
         while !cancelled() {
             std::thread::yield_now();
         }
-        stopped.send(())
+        _ = (stopping.send(()), may_let_go.recv());
     });
-    assert!(tokio::time::timeout(Duration::ZERO, endless).await.is_err());
-    has_stopped.await.unwrap();
+    assert!(endless.now_or_never().is_none());
+    drop(turn);
+    is_stopping.await.unwrap();
+
+    assert!(executor.device.turn(&ticket()).now_or_never().is_none());
+    drop(let_go);
+    executor.device.turn(&ticket()).await;
 }
 
 /// The stand-in on a machine whose memory garbles every merge that it makes.

@@ -55,8 +55,6 @@ struct Taken {
     unsent_since: Option<Instant>,
     /// Whether a claim exists. Whoever has seen it may use it, whatever the answer was.
     is_signed: bool,
-    /// Whether its proof was ready in time for the slowest link, with half of the lease to spare.
-    was_early: bool,
     /// What its claim has stated.
     extra_time: Option<Span>,
 }
@@ -285,15 +283,11 @@ impl RiskPolicy {
         }
     }
 
-    /// Notes how much of the job's lease is left, now that it has a proof of so many `bytes`.
-    pub(crate) fn has_proof(&mut self, job: &Job, bytes: usize) {
-        let Assignment { lease, time_allowed, expires_at, .. } = *job.assignment();
+    /// Notes that the job has a proof, which has yet to reach the market.
+    pub(crate) fn has_proof(&mut self, job: &Job) {
         self.memory.proved(job.assignment(), Instant::now());
-        let needed = Span::from(job.age() + longest_time(bytes as u64));
-        if let Some(taken) = self.taken.get_mut(&lease) {
+        if let Some(taken) = self.taken.get_mut(&job.assignment().lease) {
             taken.unsent_since = Some(Instant::now() - job.age());
-            // A lease of an earlier run is older than its job.
-            taken.was_early = expires_at.is_none() && needed <= time_allowed.scaled(1, 2);
         }
     }
 
@@ -317,18 +311,13 @@ impl RiskPolicy {
         self.failures.proved_by_another(lease);
     }
 
-    /// Whether the lease was long enough, so that a late proof means that this machine was cut off.
-    pub(crate) fn had_enough_time(&self, lease: LeaseId) -> bool {
-        self.taken.get(&lease).is_some_and(|taken| taken.was_early)
-    }
-
     pub(crate) fn follow(&mut self, lease: LeaseId, step: Step<'_>, now: Instant) {
         self.follow_proof(lease, step, now);
         match step {
-            Step::Offered(assignment) | Step::Resumed(assignment) => {
+            Step::Offered(assignment) | Step::Resumed(assignment) | Step::Retried(assignment) => {
                 let is_signed = assignment.expires_at.is_some();
                 // The job may have ended the earlier run, and may end this one before it can fail.
-                if is_signed {
+                if matches!(step, Step::Resumed(_)) {
                     self.failures.failed(assignment, (self.before_start, now), true);
                 }
                 let (assignment, proving_since) = (assignment.clone(), Some(now));
@@ -337,7 +326,6 @@ impl RiskPolicy {
                     proving_since,
                     unsent_since: None,
                     is_signed,
-                    was_early: false,
                     extra_time: None,
                 };
                 self.taken.insert(lease, taken);

@@ -297,7 +297,7 @@ async fn proofs_that_keep_coming_too_late_bar_their_kind_unless_one_arrives_betw
         for (index, steps) in (0..).zip(endings) {
             assert!(story.takes(index));
             let client = coppice_client::Client::builder(["oak.invalid:7400"]).build().unwrap();
-            story.risk_policy.has_proof(&Job::new(offer(index), client, None), 1_300_000);
+            story.risk_policy.has_proof(&Job::new(offer(index), client, None));
             story.risk_policy.proved(offer(index).lease, None);
             tokio::time::sleep(Duration::from_secs(40)).await;
             story.now = Instant::now();

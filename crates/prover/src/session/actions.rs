@@ -31,15 +31,25 @@ impl Session<'_> {
 
     fn prove(&mut self, assignment: Assignment) {
         let lease = assignment.lease;
-        let step = if assignment.expires_at.is_some() { Step::Resumed } else { Step::Offered };
+        let (retry, proof) = self.terms_of_debt(lease);
+        let step = match (retry, assignment.expires_at) {
+            (Some(_), _) => Step::Retried,
+            (None, Some(_)) => Step::Resumed,
+            (None, None) => Step::Offered,
+        };
         self.report(lease, step(&assignment));
         self.promises.make(&assignment);
         if self.adopt(&assignment) {
             return;
         }
-        let job = Arc::new(self.prepare(assignment));
+        let mut job = self.prepare(assignment);
+        job.retry = retry;
+        let job = Arc::new(job);
         let (executor, kept) = (Arc::clone(&self.executor), Arc::clone(&job));
         let task = self.tasks.spawn(async move {
+            if let Some(proof) = proof {
+                return (lease, Done::Proof(Ok(proof), None));
+            }
             let proof = job.run(&*executor).await;
             (lease, Done::Proof(proof, job.proving_time()))
         });
@@ -49,6 +59,7 @@ impl Session<'_> {
 
     fn conclude(&mut self, lease: LeaseId, outcome: Option<LeaseOutcome>) {
         self.promises.doubt(lease);
+        self.forget_debt(lease);
         self.report(lease, outcome.map_or(Step::Gone, Step::Ended));
         match outcome {
             Some(LeaseOutcome::Won { .. }) => self.upkeep.earned(),

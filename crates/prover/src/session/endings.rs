@@ -1,7 +1,7 @@
 //! The two requests that end a lease, and what follows if either is late.
 //!
-//! A report of running out of time counts for `slash_delay` after the expiry, and may save the bond.
-//! But it also gives up the reward, and there is no time for a second try. So a majority says whether
+//! A report of running out of time counts for `slash_delay` after a proof no longer does, and may save
+//! the bond. There is no time for a second try. So a majority says whether
 //! a request was late, and a majority is given each report.
 
 use std::time::Duration;
@@ -43,16 +43,17 @@ pub(super) async fn deliver(
     }
 }
 
-/// Waits until a majority says that the lease has expired, and half of the time for a report has gone.
+/// Waits until a majority says that no proof counts any more, and half of the time for a report has gone.
 async fn until_report_is_due(client: &Client, lease: LeaseId) {
     let query = AttemptsQuery { job: lease.job, from: lease.attempt };
     loop {
         sleep(CLOCK_PAUSE).await;
         let Ok(genesis) = client.genesis().await else { continue };
         let is_due = |page: AttemptPage| {
-            let term = page.open.iter().find(|it| it.lease == lease).and_then(|it| it.term);
+            let open = page.open.iter().find(|it| it.lease == lease);
+            let end = open.and_then(|it| it.make_good_until.or(Some(it.term?.expires_at)));
             let wait = genesis.rules.slash_delay.scaled(1, 2);
-            term.is_some_and(|term| page.lease_time >= term.expires_at + wait)
+            end.is_some_and(|end| page.lease_time >= end + wait)
         };
         if client.agreed_attempts(query, is_due).await == Ok(true) {
             return;

@@ -1,7 +1,7 @@
 //! Leaving at once, with leases still in hand.
 //!
-//! A job is given back only if that is free. A late give-back costs the bond as an expiry does, and
-//! would also take away the chance that a restarted daemon has to finish the job.
+//! A job is given back only if that is free. The other leases are left to the next run, which can finish
+//! them or make them good.
 
 use std::time::Duration;
 

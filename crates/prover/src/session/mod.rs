@@ -5,12 +5,12 @@ mod earlier_failures;
 mod endings;
 mod inputs;
 mod interruption;
+mod making_good;
 mod news;
 mod notices;
 mod offers;
 mod requests;
 mod results;
-mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
@@ -20,11 +20,13 @@ use std::sync::Arc;
 
 use coppice_client::{Error, Signer, WorkStream};
 use coppice_market::{Assignment, Claim, FailureCause, LeaseId, Tally};
+use coppice_protocol::AttemptPage;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use self::inputs::Kept;
+use self::making_good::Debt;
 use self::notices::{ClaimingDelivery, HeadStart};
 use self::results::Done;
 use crate::book::Book;
@@ -54,8 +56,9 @@ pub(crate) struct Session<'a> {
     promises: Promises,
     looks: JoinSet<Finding>,
     audits: JoinSet<(Audit, Option<Statement>)>,
-    /// Each gives a failed lease, if another machine proves its job.
-    verdicts: JoinSet<Option<LeaseId>>,
+    debts: BTreeMap<LeaseId, Debt>,
+    /// One for each debt.
+    questions: JoinSet<(LeaseId, Option<AttemptPage>)>,
     saving: JoinSet<()>,
     /// Only proving is ever aborted. A request runs until it is answered, even if a notice has
     /// ended its lease, because cutting it off would save the coordinator nothing.
@@ -102,7 +105,8 @@ impl<'a> Session<'a> {
             promises: Promises::default(),
             looks: JoinSet::new(),
             audits: JoinSet::new(),
-            verdicts: JoinSet::new(),
+            debts: BTreeMap::new(),
+            questions: JoinSet::new(),
             saving: JoinSet::new(),
             tasks: JoinSet::new(),
             proving: BTreeMap::new(),
@@ -128,8 +132,8 @@ impl<'a> Session<'a> {
     ) -> Result<Option<DaemonError>, Error> {
         let mut unanswered = pin!(interruption::patience_after(draining));
         self.recall_failures().await;
-        // Until its welcome the book lacks the leases of an earlier run.
-        while !(self.is_welcomed && self.book.is_drained() && self.promises.are_settled()) {
+        while !self.may_leave() {
+            self.announce_free_slots();
             self.audit();
             self.save_failures();
             let look_at = self.promises.next_look(self.book.is_drained());
@@ -154,10 +158,8 @@ impl<'a> Session<'a> {
                 Some(Ok((audit, agreed))) = self.audits.join_next() => {
                     self.risk_policy.as_mut().expect("it began the audit").audited(audit, agreed);
                 }
-                Some(verdict) = self.verdicts.join_next() => {
-                    if let (Ok(Some(lease)), Some(risk_policy)) = (verdict, &mut self.risk_policy) {
-                        risk_policy.proved_by_another(lease);
-                    }
+                Some(answer) = self.questions.join_next() => {
+                    answer.into_iter().for_each(|(lease, page)| self.review_debt(lease, page));
                 }
                 Some(_) = self.saving.join_next() => {}
                 () = until(look_at) => {
@@ -189,6 +191,14 @@ impl<'a> Session<'a> {
             input_cache.keep_only(BTreeSet::new()).await;
         }
         Ok(None)
+    }
+
+    /// Until its welcome the book lacks the leases of an earlier run.
+    fn may_leave(&self) -> bool {
+        self.is_welcomed
+            && self.book.is_drained()
+            && self.promises.are_settled()
+            && !self.has_new_debt()
     }
 
     fn drain(&mut self) {

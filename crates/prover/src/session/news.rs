@@ -4,7 +4,7 @@ use coppice_market::Tally;
 use coppice_protocol::{Notice, Welcome};
 
 use super::Session;
-use crate::promises::Finding;
+use crate::promises::{Binding, Finding};
 
 impl Session<'_> {
     pub(super) fn hear(&mut self, notice: Notice) {
@@ -52,8 +52,10 @@ impl Session<'_> {
             self.upkeep.review();
         }
         self.tally = tally;
-        let open = prover.into_iter().flat_map(|prover| prover.assignments);
-        let (leases, mut offers): (Vec<_>, _) = open.partition(|it| it.expires_at.is_some());
+        let (open, owed) = prover.map(|it| (it.assignments, it.owed)).unwrap_or_default();
+        let owed = Vec::from_iter(owed.into_iter().map(|it| it.assignment));
+        let (leases, mut offers): (Vec<_>, _) =
+            open.into_iter().partition(|it| it.expires_at.is_some());
         let (known, mut new): (Vec<_>, _) =
             leases.into_iter().partition(|it| self.book.knows(it.lease));
         self.relisted =
@@ -64,7 +66,9 @@ impl Session<'_> {
             self.promises.doubt_the_list(self.signer.instance());
         }
         new.truncate(self.room());
-        self.book.welcomed(now, [known, new].concat());
+        let owed_in_hand = owed.iter().filter(|it| self.book.holds(it.lease)).cloned().collect();
+        self.book.welcomed(now, [known, new, owed_in_hand].concat());
+        owed.into_iter().for_each(|assignment| self.owe(assignment));
         offers.truncate(self.most_postponed());
         offers.into_iter().for_each(|offer| self.consider(Box::new(offer)));
     }
@@ -74,7 +78,11 @@ impl Session<'_> {
         if let (Some(input_cache), Finding::Known { .. }) = (&self.input_cache, &finding) {
             input_cache.release_inherited();
         }
-        let (binding, was_misled) = self.promises.learn(finding, self.book.is_drained());
+        let (found, was_misled) = self.promises.learn(finding, self.book.is_drained());
+        let mut binding = Vec::new();
+        for Binding { assignment, is_owed } in found {
+            if is_owed { self.owe(assignment) } else { binding.push(assignment) }
+        }
         if !self.promises.doubts_the_list() {
             self.relisted.clear();
         }

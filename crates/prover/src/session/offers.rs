@@ -18,8 +18,15 @@ impl Session<'_> {
     pub(super) fn room(&self) -> usize {
         let capacity = self.executor.capacity(self.slots);
         // Requests outlive their leases, so a gateway could pile them up.
-        let is_jammed = self.tasks.len() > capacity.saturating_mul(4).saturating_add(SPARE);
+        let most_tasks = capacity.max(self.slots as usize).saturating_mul(4).saturating_add(SPARE);
+        let is_jammed = self.tasks.len() > most_tasks;
         if is_jammed { 0 } else { capacity.saturating_sub(self.proving.len()) }
+    }
+
+    /// Keeps the market from offering what there is no room for, since each lapse is a miss.
+    pub(super) fn announce_free_slots(&self) {
+        let capacity = self.executor.capacity(self.slots).min(self.slots as usize);
+        self.upkeep.set_slots(capacity.saturating_sub(self.debts_in_hand()) as u32);
     }
 
     pub(super) fn has_room_for_an_offer(&self) -> bool {

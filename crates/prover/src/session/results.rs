@@ -72,10 +72,8 @@ impl Session<'_> {
             }
             Done::Delivery(Err(refusal), _) => {
                 tracing::debug!(%lease, %refusal, "the delivery was refused");
-                let had_time =
-                    self.risk_policy.as_ref().is_some_and(|it| it.had_enough_time(lease));
                 self.report(lease, Step::DeliveryRefused);
-                if refusal.is(RefusalCode::LeaseExpired) && !had_time {
+                if refusal.is(RefusalCode::LeaseExpired) {
                     self.book.failed(lease, FailureCause::OutOfTime);
                 } else {
                     self.release(lease, Some(refusal));
@@ -99,15 +97,19 @@ impl Session<'_> {
         if let Some(risk_policy) = &mut self.risk_policy {
             job.iter().for_each(|job| risk_policy.fetched(job));
             match (&job, &proof) {
-                (Some(job), Ok(proof)) => risk_policy.has_proof(job, proof.len()),
+                (Some(job), Ok(_)) => risk_policy.has_proof(job),
                 (Some(job), Err(reason)) => risk_policy.has_failed(job, reason.cause),
                 (None, _) => {}
             }
             let ran_on = |reason: &GaveUp| reason.cause == Some(FailureCause::OutOfTime);
             risk_policy.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));
         }
-        if let (Some(job), Err(_)) = (&job, &proof) {
-            self.await_verdict(job.assignment());
+        match (&job, &proof) {
+            (Some(job), Ok(proof)) => self.keep_for_debts(job.assignment(), proof),
+            (Some(job), Err(_)) if !self.unclaimed.contains(&lease) => {
+                self.may_owe(job.assignment().clone())
+            }
+            _ => {}
         }
         match proof {
             Ok(proof) => {

@@ -171,6 +171,7 @@ fn a_job_whose_cancel_is_ignored_is_killed_with_all_that_it_started() {
     let bench = Bench::new("ignores-cancel");
     let (backend, (task, input)) = (bench.backend(Purpose::Prove), leaf(ADA));
     assert_eq!(backend.prove_leaf(&task, &input, &|| true), Err(ProveError::Cancelled));
+    assert!(backend.outage().is_some() || backend.starts() > 1, "the call did not wait for it");
     eventually("it is killed", || !is_running(bench.starts()[0]));
     eventually("another proves", || backend.prove_leaf(&task, &input, NEVER).is_ok());
 }
@@ -181,7 +182,7 @@ fn a_job_that_heeds_its_cancel_keeps_its_process() {
     let process = Process::start(&bench.program(), Purpose::Prove, Deadlines::default(), NEVER);
     let process = process.unwrap();
     assert_eq!(process.prove_leaf(&task, &input, &|| true), Err(ProveError::Cancelled));
-    eventually("it stops", || process.is_idle());
+    assert!(process.is_idle(), "the call returned before the job had stopped");
     assert_eq!(process.death(), None);
 }
 
@@ -223,18 +224,16 @@ fn a_job_that_failed_is_not_the_test_of_its_backend() {
 }
 
 #[test]
-fn a_process_is_replaced_on_request_only_if_it_has_had_a_job_and_there_is_time() {
-    let (bench, (task, input)) = (Bench::new(""), leaf(ADA));
+fn a_process_is_replaced_on_request_with_no_test() {
+    let bench = Bench::new("");
     let backend = bench.patient_backend(Purpose::Prove);
-    backend.restart_within(Duration::MAX);
-    backend.prove_leaf(&task, &input, NEVER).unwrap();
-    backend.restart_within(Duration::ZERO);
-    assert_eq!((backend.outage(), bench.starts().len()), (None, 1));
+    assert_eq!((backend.outage(), backend.starts()), (None, 1));
 
     // With this flaw the next process would fail any test.
     bench.set("garbles");
-    backend.restart_within(Duration::MAX);
-    eventually("another is fit", || bench.starts().len() == 2 && backend.outage().is_none());
+    backend.restart();
+    eventually("another is fit", || backend.starts() == 2 && backend.outage().is_none());
+    assert_eq!(bench.starts().len(), 2);
 }
 
 #[test]

@@ -158,6 +158,12 @@ impl Executor for Actor {
         usize::MAX
     }
 
+    /// A cheat's plan for a lease is its last word on it.
+    fn makes_good(&self) -> bool {
+        let ProverGroup { stall, drag, sandbag, give_back, forge, .. } = *self.group;
+        stall + drag + sandbag + give_back + forge == 0.0
+    }
+
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
         let (clock, assignment) = (self.recorder.clock, job.assignment());
         let expires = clock.now() + clock.0.length(assignment.time_allowed);
@@ -223,6 +229,7 @@ impl Observer for Actor {
             }
             Told::Declined(_)
             | Told::Resumed(_)
+            | Told::Retried(_)
             | Told::Delivered { .. }
             | Told::GiveBackRefused
             | Told::Gone => return,

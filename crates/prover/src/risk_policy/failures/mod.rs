@@ -179,14 +179,14 @@ impl Failures {
             let record = self.record_mut(kind, failed_at);
             record.retry_at = None;
             let strikes = &mut record.strikes;
-            // A lease begins once, however many runs take it up.
-            let began_at =
-                strikes.iter().find(|it| it.lease == lease).map_or(began_at, |it| it.began_at);
+            // A lease begins once, however often it is taken up.
+            let earlier = strikes.iter().find(|it| it.lease == lease).unwrap_or(&strike);
+            let Strike { began_at, is_own_fault, .. } = *earlier;
             strikes.retain(|earlier| earlier.lease.job != lease.job);
             if strikes.len() == MOST_STRIKES {
                 strikes.remove(1);
             }
-            strikes.push(Strike { began_at, ..strike });
+            strikes.push(Strike { began_at, is_own_fault, ..strike });
             if record.waited_at.is_none_or(|at| at + TIME_BETWEEN_WAITS <= failed_at)
                 && record.bars(kind, job, failed_at, true)
             {

@@ -125,7 +125,7 @@ impl Name {
                 let page = until_answered(|| client.attempts(query)).await;
                 let mut open = page.into_iter().flat_map(|page| page.open);
                 match open.find(|it| it.lease == lease).map(|it| it.phase) {
-                    Some(OpenPhase::Silent | OpenPhase::Overdue) => {
+                    Some(OpenPhase::Silent | OpenPhase::Overdue | OpenPhase::Expired) => {
                         if let Some(name) = Name::lock(account, name) {
                             return Some(name);
                         }
@@ -200,14 +200,15 @@ fn noted_names(account: Address, home: &Path, traits: &str) -> Vec<(MachineName,
     defaults().filter_map(read).collect()
 }
 
-/// The account's offers and leases under this host's names.
+/// The account's offers and leases under this host's names, with those that can still be made good.
 async fn leases_of_defaults(
     client: &Client,
     account: Address,
 ) -> Outcome<Vec<(MachineName, LeaseId, SystemName)>> {
     let (prover, names) =
         (until_answered(|| client.prover(account)).await?, BTreeSet::from_iter(defaults()));
-    let open = prover.into_iter().flat_map(|prover| prover.assignments);
+    let (open, owed) = prover.map(|it| (it.assignments, it.owed)).unwrap_or_default();
+    let open = open.into_iter().chain(owed.into_iter().map(|it| it.assignment));
     Ok(open
         .filter_map(|it| Some((*names.get(&it.machine?)?, it.lease, it.task.profile.system)))
         .collect())

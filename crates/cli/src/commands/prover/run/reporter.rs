@@ -45,6 +45,7 @@ impl Observer for Reporter {
         match step {
             Step::Offered(_) => counters.is_holding_back = false,
             Step::Resumed(_) => tracing::info!(%lease, "took up a lease from an earlier run"),
+            Step::Retried(_) => tracing::info!(%lease, "trying the job again, to save its bond"),
             Step::Declined(reason) => {
                 tracing::warn!(%lease, "left an offer to lapse, at no cost: {reason}");
                 counters.is_holding_back = true;
@@ -76,7 +77,7 @@ impl Counters {
                 ("won", format!("won {reward}"))
             }
             LeaseOutcome::Discharged => {
-                ("discharged", "overdue, and another prover won; the bond is safe".into())
+                ("discharged", "late, and another prover won; the bond is safe".into())
             }
             LeaseOutcome::Cancelled => {
                 ("cancelled", "another prover won the race; nothing is lost".into())
@@ -89,7 +90,7 @@ impl Counters {
             LeaseOutcome::GivenBack => ("given_back", "it was given back; nothing is lost".into()),
             LeaseOutcome::Expired { slashed } => {
                 self.lost = self.lost.saturating_add(slashed);
-                ("expired", format!("lost {slashed}, since no proof came before the lease expired"))
+                ("expired", format!("lost {slashed}, since no proof came in time"))
             }
             LeaseOutcome::Forged { slashed } => {
                 self.lost = self.lost.saturating_add(slashed);

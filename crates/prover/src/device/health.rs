@@ -1,0 +1,208 @@
+//! What a backend's failures say of it, and what is done about them. There is no I/O here.
+//!
+//! A failure has one of four causes, which are ruled out in the order of their cost:
+//!
+//! | the cause | is ruled out by |
+//! |---|---|
+//! | other jobs took its room | a try beside half as many |
+//! | the process is worn or spoilt | a new process, unless this one proves another job first |
+//! | the device is broken | a self-test, which must pass before any other try |
+//! | the job | nothing: it is given back |
+//!
+//! Any operator can submit jobs that fail. So each batch starts one self-test at most, and from then
+//! on its jobs get one try each. Restarts that mend no job come ever more seldom.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use coppice_proof::{BatchId, JobId, Work};
+use tokio::time::Instant;
+
+/// The first pause between two restarts that mend nothing, and the first rest. Each doubles.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(10);
+const LONGEST_PAUSE: Duration = Duration::from_mins(10);
+/// More than the largest batch has.
+const MOST_FAILED_JOBS: usize = 4_096;
+const MOST_BATCHES: usize = 256;
+
+/// What a backend is asked to do.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Request {
+    pub(crate) job: JobId,
+    pub(crate) work: Work,
+    /// Whether it only runs an operator's program, which says nothing of the backend's proofs.
+    pub(crate) is_execution: bool,
+    /// Whether another machine has proved the job.
+    pub(crate) is_sound: bool,
+}
+
+/// One try, once it has ended.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Try {
+    pub(super) request: Request,
+    /// See [`coppice_proof::ProofSystem::starts`].
+    pub(super) process: u64,
+    /// Whether the process had had no job before.
+    pub(super) is_first: bool,
+    /// The most jobs that ran at once meanwhile, with itself.
+    pub(super) at_once: usize,
+}
+
+/// What is done to a backend as soon as it is idle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Remedy {
+    Restart { process: u64 },
+    SelfTest,
+}
+
+/// What a failure shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Diagnosis {
+    /// Whether another try could end otherwise.
+    pub(super) may_retry: bool,
+    /// Whether the device is known to lack room, or known not to.
+    pub(super) is_crowded: Option<bool>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Health {
+    pub(super) remedy: Option<Remedy>,
+    /// The latest process that has had a job, and the most jobs at once with which it has proved one.
+    process: Option<(u64, usize)>,
+    /// The first process that has failed with more jobs at once than that. If a second does, they lack room.
+    maybe_crowded: Option<u64>,
+    /// The most work in a proved merge and in a proved leaf.
+    proved: [Option<Work>; 2],
+    /// For each of those two, the batches that have failed before any was proved.
+    failed_unproved: [VecDeque<BatchId>; 2],
+    rests_until: Option<Instant>,
+    /// Each job's latest failure, and whether it had failed before.
+    failures: BTreeMap<JobId, (Try, bool)>,
+    /// The batches that have started a self-test.
+    tested: VecDeque<BatchId>,
+    /// How many restarts there were since a failed job was last proved, and when the next may be.
+    restarts: Option<(usize, Instant)>,
+}
+
+impl Health {
+    pub(super) fn takes_offers(&self, now: Instant) -> bool {
+        self.remedy.is_none() && self.rests_until.is_none_or(|until| until <= now)
+    }
+
+    /// Whether it has proved a job that was as large, and so is likely to prove this one in the end.
+    pub(super) fn has_proved_as_much(&self, request: &Request) -> bool {
+        self.proved[place(request)] >= Some(request.work)
+    }
+
+    /// How many jobs may run at once during the next try, which this `process` would get.
+    pub(super) fn most_at_once(&self, request: &Request, process: u64) -> usize {
+        match self.failures.get(&request.job) {
+            Some(_) if self.is_likely_to_fail(request) => usize::MAX,
+            Some((failure, false)) if failure.process != process => usize::MAX,
+            Some((failure, _)) => failure.at_once.div_ceil(2),
+            None => usize::MAX,
+        }
+    }
+
+    fn is_likely_to_fail(&self, request: &Request) -> bool {
+        !request.is_sound && self.tested.contains(&request.job.batch)
+    }
+
+    /// Says whether the `process` has had no job before.
+    pub(super) fn begin(&mut self, process: u64) -> bool {
+        let is_first = self.process.is_none_or(|(latest, _)| latest != process);
+        if is_first {
+            self.process = Some((process, 0));
+        }
+        is_first
+    }
+
+    /// Gives the number of jobs at once with which the same process has failed the job, if that was more.
+    pub(super) fn proved(&mut self, proof: Try) -> Option<usize> {
+        let Try { request, process, at_once, .. } = proof;
+        let most = &mut self.proved[place(&request)];
+        *most = Some(request.work).max(*most);
+        self.process = self.process.max(Some((process, at_once)));
+        self.maybe_crowded.take_if(|_| at_once > 1);
+        self.remedy.take_if(|remedy| *remedy == Remedy::Restart { process });
+        let (failure, _) = self.failures.remove(&request.job)?;
+        self.restarts = None;
+        self.tested.retain(|&batch| batch != request.job.batch);
+        (failure.process == process && failure.at_once > at_once).then_some(failure.at_once)
+    }
+
+    pub(super) fn failed(&mut self, failure: Try, now: Instant) -> Diagnosis {
+        let Try { request, process, is_first, at_once } = failure;
+        if self.failures.len() == MOST_FAILED_JOBS {
+            self.failures.pop_first();
+        }
+        let earlier = self.failures.get(&request.job).map(|(earlier, _)| earlier.process);
+        self.failures.insert(request.job, (failure, earlier.is_some()));
+        if at_once == 1 && !request.is_execution {
+            self.rest_if_unproven(&request, now);
+        }
+        if at_once == 1 && (is_first || earlier.is_some_and(|earlier| earlier != process)) {
+            let is_news = !request.is_execution && remember(&mut self.tested, request.job.batch);
+            if is_news {
+                self.remedy = Some(Remedy::SelfTest);
+            }
+            let may_retry = is_news || self.restart_for_sound_job(failure);
+            return Diagnosis { may_retry, is_crowded: is_news.then_some(false) };
+        }
+        let may_retry = !self.is_likely_to_fail(&request);
+        let is_due = self.restarts.is_none_or(|(_, due_at)| due_at <= now);
+        if self.remedy.is_none() && (is_due || may_retry && earlier.is_some()) {
+            let count = self.restarts.map_or(0, |(count, _)| count);
+            self.restarts = Some((count + 1, now + pause(count)));
+            self.remedy = Some(Remedy::Restart { process });
+        }
+        let is_untried = at_once > 1 && may_retry && self.process < Some((process, at_once));
+        let is_crowded = is_untried && *self.maybe_crowded.get_or_insert(process) != process;
+        Diagnosis { may_retry, is_crowded: is_crowded.then_some(true) }
+    }
+
+    /// A job that is known to be sound is given up only on a process that has had no other.
+    fn restart_for_sound_job(&mut self, Try { request, process, is_first, .. }: Try) -> bool {
+        let may_help = request.is_sound && !is_first;
+        if may_help {
+            self.remedy.get_or_insert(Remedy::Restart { process });
+        }
+        may_help
+    }
+
+    /// A self-test repeats proved jobs, so it misses a backend that has never proved a merge, say. Such
+    /// a backend rests after each batch that fails but the first, until it has proved one.
+    fn rest_if_unproven(&mut self, request: &Request, now: Instant) {
+        let batches = &mut self.failed_unproved[place(request)];
+        if self.proved[place(request)].is_none()
+            && remember(batches, request.job.batch)
+            && let Some(count) = batches.len().checked_sub(2)
+        {
+            let rest = pause(count);
+            self.rests_until = Some(now + rest);
+            tracing::warn!(
+                "the backend has failed several jobs and proved none of their kind; \
+                 no offers are taken for {rest:?}"
+            );
+        }
+    }
+}
+
+fn place(request: &Request) -> usize {
+    usize::from(request.job.position.is_leaf())
+}
+
+/// The pause that follows so many others.
+fn pause(count: usize) -> Duration {
+    LONGEST_PAUSE.min(SHORTEST_PAUSE * (1 << count.min(16)))
+}
+
+/// Says whether the `batch` is new.
+fn remember(batches: &mut VecDeque<BatchId>, batch: BatchId) -> bool {
+    let is_new = !batches.contains(&batch);
+    if is_new {
+        batches.push_front(batch);
+        batches.truncate(MOST_BATCHES);
+    }
+    is_new
+}

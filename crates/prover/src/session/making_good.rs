@@ -1,0 +1,179 @@
+//! Leases that have expired or were given back late, and whose bonds a proof can still save.
+//!
+//! | the lease | is proved |
+//! |---|---|
+//! | has expired | at once |
+//! | was given back | once another machine has proved the job, since only that costs the bond, and again after each failure |
+//! | was given back, and its time to make good is ending | once, since another machine may yet prove the job |
+//!
+//! So a job that nobody can prove takes one more try, and holds no slot meanwhile. That another machine
+//! has proved a failed job also tells the risk policy of a flaw, long before the slash would.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_market::{Assignment, LeaseId, LeaseOutcome, OpenLease, OpenPhase};
+use coppice_protocol::{AttemptPage, AttemptsQuery};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep};
+
+use super::Session;
+use crate::executor::Retry;
+use crate::retry::until_answered;
+
+/// The first pause before a question about a debt. Few jobs take less.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
+/// It is a small part of the time to make good, and spares the coordinators where many jobs fail.
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+/// The longest wait between two tries at a sound job. It leaves time for one after a fault of minutes.
+const LONGEST_REST: Duration = Duration::from_secs(30);
+/// So many earlier leases of the job are read too, since one of them may be its winner.
+const EARLIER_LEASES: u32 = 16;
+/// How many debts are followed beyond one for each slot, since any operator can submit jobs that fail.
+const SPARE_DEBTS: usize = 256;
+
+/// A lease that may have to be made good.
+pub(super) struct Debt {
+    assignment: Assignment,
+    /// There is always one question on its way.
+    question: Option<AbortHandle>,
+    pause: Duration,
+    /// No try begins before this. Each failure doubles the `rest`.
+    rests_until: Instant,
+    rest: Duration,
+    /// Whether the network has named it, and no answer has yet said what to do.
+    is_new: bool,
+    /// Why it was last taken up, if it had been given back.
+    retry: Option<Retry>,
+    /// The proof that was made under another lease of its job.
+    proof: Option<Bytes>,
+}
+
+impl Session<'_> {
+    /// Follows a lease that the network lists as owed.
+    pub(super) fn owe(&mut self, assignment: Assignment) {
+        self.follow(assignment, Duration::ZERO);
+    }
+
+    /// Follows a lease whose job has failed, and which is owed unless its give-back turns out to be free.
+    pub(super) fn may_owe(&mut self, assignment: Assignment) {
+        if let Some(debt) = self.debts.get_mut(&assignment.lease) {
+            debt.rest = (2 * debt.rest).clamp(4 * SHORTEST_PAUSE, LONGEST_REST);
+            debt.rests_until = Instant::now() + debt.rest;
+        }
+        self.follow(assignment, SHORTEST_PAUSE);
+    }
+
+    fn follow(&mut self, assignment: Assignment, pause: Duration) {
+        let lease = assignment.lease;
+        if let Some(debt) = self.debts.get_mut(&lease) {
+            debt.assignment = assignment;
+        } else if self.executor.makes_good() && self.debts.len() < self.slots as usize + SPARE_DEBTS
+        {
+            let is_new = pause.is_zero();
+            let debt = Debt {
+                assignment,
+                question: None,
+                pause,
+                rests_until: Instant::now(),
+                rest: Duration::ZERO,
+                is_new,
+                retry: None,
+                proof: None,
+            };
+            self.debts.insert(lease, debt);
+            self.ask_about(lease);
+        }
+    }
+
+    fn ask_about(&mut self, lease: LeaseId) {
+        let debt = self.debts.get_mut(&lease).expect("it is followed");
+        let (client, pause) = (self.signer.client().clone(), debt.pause);
+        let from = lease.attempt.saturating_sub(EARLIER_LEASES);
+        let question = self.questions.spawn(async move {
+            sleep(pause).await;
+            let ask = || client.attempts(AttemptsQuery { job: lease.job, from });
+            (lease, until_answered(ask).await.ok())
+        });
+        debt.question.replace(question).inspect(AbortHandle::abort);
+        debt.pause = (pause + pause / 8).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+    }
+
+    /// Acts on what a coordinator says of the debt's job.
+    pub(super) fn review_debt(&mut self, lease: LeaseId, page: Option<AttemptPage>) {
+        let Some(debt) = self.debts.get_mut(&lease) else { return };
+        let was_new = std::mem::take(&mut debt.is_new);
+        let Some(AttemptPage { lease_time, open, ended, .. }) = page else {
+            self.signer.client().move_on();
+            return self.ask_about(lease);
+        };
+        let Some(&OpenLease { phase, term, make_good_until, .. }) =
+            open.iter().find(|it| it.lease == lease)
+        else {
+            // If that is a lie, a look finds the lease again, and another coordinator is asked.
+            if was_new {
+                self.signer.client().move_on();
+            }
+            self.forget_debt(lease);
+            return self.promises.doubt_again(lease);
+        };
+        let is_proved = ended.iter().any(|it| matches!(it.outcome, LeaseOutcome::Won { .. }));
+        if let Some(risk_policy) = self.risk_policy.as_mut().filter(|_| is_proved) {
+            risk_policy.proved_by_another(lease);
+        }
+        let time_left = make_good_until.filter(|&it| it > lease_time).map(|it| it - lease_time);
+        let is_idle = !self.book.is_in_progress(lease) && debt.rests_until <= Instant::now();
+        if let Some(left) = time_left.filter(|_| is_idle) {
+            let is_last_chance = left <= debt.assignment.time_allowed + LONGEST_PAUSE.into();
+            debt.assignment.expires_at = term.map(|term| term.expires_at);
+            match phase {
+                OpenPhase::Expired => self.make_good(lease, None),
+                OpenPhase::GivenBack if is_proved => {
+                    self.make_good(lease, Some(Retry::ProvedElsewhere))
+                }
+                OpenPhase::GivenBack
+                    if is_last_chance && debt.retry.is_none() && !self.book.is_draining() =>
+                {
+                    self.make_good(lease, Some(Retry::LastChance))
+                }
+                _ => {}
+            }
+        }
+        self.ask_about(lease);
+    }
+
+    fn make_good(&mut self, lease: LeaseId, retry: Option<Retry>) {
+        if self.debts_in_hand() >= self.slots.max(1) as usize {
+            return;
+        }
+        let debt = self.debts.get_mut(&lease).expect("it is followed");
+        debt.retry = retry;
+        self.book.release(lease);
+        self.book.reopened(debt.assignment.clone());
+    }
+
+    pub(super) fn forget_debt(&mut self, lease: LeaseId) {
+        self.debts.remove(&lease).and_then(|debt| debt.question).inspect(AbortHandle::abort);
+    }
+
+    /// Keeps a `proof` for the other leases on its job. It binds the account, and not the lease.
+    pub(super) fn keep_for_debts(&mut self, proved: &Assignment, proof: &Bytes) {
+        let alike = self.debts.values_mut().filter(|debt| debt.assignment.task == proved.task);
+        alike.for_each(|debt| debt.proof = Some(proof.clone()));
+    }
+
+    /// Why the `lease` is tried again, if it is, and any proof that it needs no work for.
+    pub(super) fn terms_of_debt(&mut self, lease: LeaseId) -> (Option<Retry>, Option<Bytes>) {
+        self.debts.get_mut(&lease).map_or((None, None), |debt| (debt.retry, debt.proof.take()))
+    }
+
+    /// The market counts no slot for these.
+    pub(super) fn debts_in_hand(&self) -> usize {
+        self.debts.keys().filter(|lease| self.proving.contains_key(lease)).count()
+    }
+
+    /// Whether a daemon that is leaving may still have a lease to make good at once.
+    pub(super) fn has_new_debt(&self) -> bool {
+        self.debts.values().any(|debt| debt.is_new)
+    }
+}

@@ -1,0 +1,57 @@
+# The daemon owns its device
+
+## The problem
+
+Release 0.3.0 had four owners of a backend's failures: a second try, a policy for self-tests, a circuit breaker, and a rule that blamed a lone job.
+Each guessed from times and from batches, and none knew how many jobs the backend was running. Backends that played a graphics card showed the result:
+
+| the card | 0.3.0 |
+|---|---|
+| leaks after three proofs | was restarted once in a batch, and then failed 275 to 385 jobs. The sound batch was late, and shown as failing |
+| is spoilt once, under a zkVM | was never restarted. Its daemon objected to a sound leaf |
+| takes 1 s to stop a cancelled job | got the next job meanwhile, on one slot. Three daemons lost 3 to 5 bonds in 150 s |
+| has room for one job, and two slots | lost 10 to 15 bonds in four minutes, and its owner was advised to add slots |
+| queues eight jobs | lost 6 and 18 bonds in five minutes |
+
+## The decision
+
+One `Device` gives out turns. A turn belongs to the thread that waits for the backend, so a slot is busy until the backend has answered. Every failure goes to the device,
+which rules out crowding, then the process, then the hardware, and only then blames the job. [The manual](../docs/backends.md#a-provers-device) has the rules.
+The device holds no global state, so a daemon can have one for each card.
+
+| option | why not |
+|---|---|
+| Test the backend after each failure | A test proves a leaf and a merge. On a card that leaks after three proofs it uses two of them. The failed job is the better test of a new process |
+| Restart at once | It fails the other jobs, and any operator could do that at will. So the device drains first, and a proof from a neighbour calls the restart off |
+| Bound restarts by batch | That was the bug. They are bounded by time, and only while they mend nothing |
+| Lower the slots at each failure beside other jobs | A batch of bad leaves would take every machine down to one slot, and so would a leak. The job must pass beside fewer, or two processes must fail alike |
+| Always give back while that is free | It is best for the bond, but each such report is a vote that the job is bad. Two leaking daemons would outvote a sound job. So only a job that is larger than any proved goes back at once |
+| Never give back while a remedy is left | A machine that is too small for a job would lose the free give-back, and then the bond |
+| Let a lease go ahead of a self-test when it is short of time | It took four moments on the lease clock. With time to make good, a lease can simply wait |
+
+Two wrong guesses. A failed raise first took a quarter off too, so the limit swung between 3 and 5 on a card with room for 4, and its waits never grew. It is now undone.
+And one process that failed with more jobs than it had ever proved at once seemed evidence enough of crowding. But a new daemon's first pair of jobs is such a case.
+One crash then ran their second tries in turn, and the later one missed its lease (`no_second_try_waits_for_its_turn_until_it_is_too_late`).
+
+## Making good
+
+A late give-back no longer bars the proof, so the daemon reports at once and proves again later.
+
+| option | why not |
+|---|---|
+| Keep the job, and retry until the time is over | A job that nobody can prove would hold a slot for five minutes, and its panel would wait as long for each report |
+| Retry blindly, with backoff | It multiplies what a bad batch costs by about eight |
+| **Retry when another machine has proved the job, or once at the last chance** | The bond of a lease that was given back is at stake only then |
+
+A try is cut at the expiry if it has had four fifths of the lease, since a stuck backend looks just like a slow job. Its progress is lost. Without the cut the job's leases would not grow,
+and the backend would not be restarted. Those four fifths are counted in ticks, so a machine that wakes from a pause finishes its proof.
+
+The market counts no slot for an owed lease, so the daemon announces fewer meanwhile. Otherwise each offer would lapse, and be a miss.
+
+## What it costs
+
+- A sound-looking job that nobody can prove is tried three or four times before its first report, once in each batch, and costs a restart and a self-test.
+- A restart waits for the longest job in hand, and no other job starts meanwhile.
+- A lease waits for a self-test, and may lose its reward by that.
+- A card that breaks for good now loses the bonds of jobs that it could have given back for free in their first moments.
+- Calls to a worker fail after 5 s of silence, long uploads too. On a line so full that no pulse passes, such an upload starts again at the coordinator.
