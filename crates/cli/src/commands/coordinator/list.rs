@@ -131,7 +131,7 @@ pub(super) fn progress(membership: &Membership) -> Vec<String> {
     for ((members, version), backers) in proposed {
         let change = match version > membership.latest().version {
             true => format!("an upgrade to version {version} of the rules"),
-            false => list(members.iter().map(|member| member.address)),
+            false => describe_change(membership.present(), members),
         };
         let (count, backers) = (backers.len(), list(backers));
         lines.push(format!("Proposed: {change}. It has {count} of {needed} consents: {backers}."));
@@ -139,6 +139,53 @@ pub(super) fn progress(membership: &Membership) -> Vec<String> {
     lines
 }
 
+/// What is to differ from the `present` members. Every new place is named, since a consent covers it.
+fn describe_change(present: &Proposal, members: &[Member]) -> String {
+    let arrivals = members.iter().filter(|it| !present.members.contains(it)).map(|member| {
+        let Member { address, rpc_url, peer } = member;
+        match present.includes(*address) {
+            true => format!("move {address} to {rpc_url} (peer {peer})"),
+            false => format!("add {address} at {rpc_url} (peer {peer})"),
+        }
+    });
+    let leavers =
+        present.members.iter().filter(|old| members.iter().all(|it| it.address != old.address));
+    let steps = Vec::from_iter(arrivals.chain(leavers.map(|it| format!("remove {}", it.address))));
+    if steps.is_empty() { "keep the present members".into() } else { steps.join("; ") }
+}
+
 fn list(addresses: impl IntoIterator<Item = Address>) -> String {
     addresses.into_iter().map(|address| address.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn member(number: u8, host: &str) -> Member {
+        let (rpc_url, peer) = (format!("https://{host}:1"), format!("{host}:2"));
+        Member { address: [number; 20].into(), rpc_url, peer }
+    }
+
+    #[test]
+    fn a_proposal_shows_each_new_place_and_who_comes_and_goes() {
+        let [oak, ash, elm] = [member(1, "oak"), member(2, "ash"), member(3, "elm")];
+        let mut known = Membership::founded_by(vec![oak.clone(), ash.clone(), elm.clone()]);
+        let mut show = |members: Vec<Member>| {
+            let (proposal, signed_at, lease_time) =
+                (known.propose(members), Timestamp(0), Default::default());
+            let consent = coppice_market::Consent { proposal, signed_at, lease_time };
+            let (coordinator, envelope) = (oak.address, Default::default());
+            known.pledges = vec![coppice_market::Pledge { coordinator, consent, envelope }];
+            Listing::of(&known).to_string()
+        };
+        let (moved, newcomer) = (member(2, "new-ash"), member(4, "fir"));
+        let said = show(vec![oak.clone(), moved, newcomer.clone()]);
+        let steps = format!(
+            "move {} to https://new-ash:1 (peer new-ash:2); add {} at https://fir:1 (peer fir:2); remove {}.",
+            ash.address, newcomer.address, elm.address
+        );
+        assert!(said.contains(&steps), "{said}");
+        assert!(show(vec![oak.clone(), ash, elm]).contains("keep the present members"));
+    }
 }
