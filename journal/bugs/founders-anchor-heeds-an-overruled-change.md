@@ -11,3 +11,5 @@ A daemon of the lost era showed it the lost changes, and it said `waiting for ch
 To believe fewer would let one key hide a true change, and a stop is better than a fork. `coppice coordinator anchor` mends the node. With a rollback in place of the overruling, it rejoined.
 
 **Test.** None.
+
+**Closed** in 0.4.0, which has no overruling: see [generations](../generations.md).

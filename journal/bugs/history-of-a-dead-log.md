@@ -28,3 +28,5 @@ One now demands the refusal. The other gets its gap from a full disk, which rais
 **Tests.** `history_that_was_given_up_is_fetched_again_though_another_node_has_it_too`, `a_disk_whose_catalog_names_history_that_was_given_up_serves_none_of_it`
 and `a_dead_history_is_served_at_no_moment_after_the_snapshot`, `a_dead_stretch_with_no_page_between_two_gaps_hides_no_entry`,
 `a_dead_history_s_pointer_hides_no_true_entry_at_an_earlier_page`
+
+**Since 0.4.0** a rollback [starts a generation](../generations.md), and such a disk is set aside before it is read.

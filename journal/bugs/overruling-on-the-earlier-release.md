@@ -11,3 +11,5 @@ With one lost change the newcomer waited for ever. With two, every node stopped 
 beside daemons of the lost era, and through a replacement, the upgrade and a stop of all nodes.
 
 **Test.** The guard `kept_anchors 3 earlier` takes that rollback, with no daemons. The stop itself has no test.
+
+**Closed** in 0.4.0, which has no overruling: see [generations](../generations.md).

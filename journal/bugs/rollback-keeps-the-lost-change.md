@@ -9,3 +9,5 @@
 **Open.** The runbook says always to give `--to`. A second rollback, with `--to` and a new file, ended the wait on real processes: once with the data restored again, and once without.
 
 **Test.** The outside case `kept_anchors 3 unnamed` is expected to be broken.
+
+**Closed** in 0.4.0: the command [finds the era in the data](../generations.md), and the case is the guard `kept_anchors 3`.

@@ -10,3 +10,5 @@
 The runbook says to make the move again.
 
 **Test.** None.
+
+**Since 0.4.0** the command names `coordinator replace`, and the one procedure for a restore ends with making lost changes again.

@@ -66,8 +66,8 @@ impl fmt::Display for Gate {
             // Every newcomer is here for a while, and must not be tempted to found a second cluster.
             Self::TooManyEmpty(nodes) => {
                 let advice = "only a brand-new network is founded. If most members have lost their \
-                              data for good, start every member with --trust-disk, which gives up \
-                              whatever the remaining disks lack";
+                              data for good, restore a backup and run `coppice coordinator \
+                              rollback`; see \"Restore\" in the runbook";
                 write!(f, "waiting for more members with data (empty: {}); {advice}", list(nodes))
             }
             Self::WaitingForAssurance => write!(

@@ -45,11 +45,12 @@ pub use config::{Config, ConfigError, HistoryStoreConfig, TlsFiles, sweep_waterm
 pub use coppice_admission::Limits;
 pub use gateway::{Feed, Reads, Work, Writes};
 pub use machine::Machine;
+pub use membership::{anchor_of_backup, describe_backup};
 pub use node::{Node, NodeError, Settings};
 pub use replica::Letter;
 pub use server::{
-    Revocations, found, rewrite_data_dir, run, saved_anchor, seal_anchor, serve_connections,
-    set_anchor, set_rollback,
+    Revocations, StoppedNode, found, rewrite_data_dir, run, saved_anchor, seal_anchor,
+    serve_connections, set_anchor, trusts_earlier_release,
 };
 pub use upgrade::{
     PREVIOUS, Release, Releases, inherited_key, is_followed, mark_as_followed, own_config_file,

@@ -15,7 +15,7 @@ use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::log::endorsement::is_genuine;
-use crate::membership::{first_unsigned, is_endorsed, signers};
+use crate::membership::{first_unsigned, is_endorsed};
 use crate::{GenesisFile, Malformed, NetworkId};
 
 const HEADER: &str = "\
@@ -41,38 +41,16 @@ impl Anchor {
         Anchor { network: genesis.id(), eras, promoted: None }
     }
 
-    /// The anchor at the present era of `membership`, if that continues this one, or if this one's
-    /// own members have since chosen it instead. They do when every disk has been restored from a
-    /// backup that is older than a change, and they then make another.
+    /// The anchor at the present era of `membership`, if that continues this one.
     pub fn advanced_to(&self, membership: &Membership) -> Option<Anchor> {
-        let shared = self.eras_shared_with(&membership.eras);
-        let continues = first_unsigned(membership, shared.checked_sub(1)?, self.network).is_none()
-            && (shared == self.eras.len() || self.is_overruled_by(&membership.eras[shared - 1..]));
-        let eras = self.eras[..shared].iter().chain(&membership.eras[shared..]).cloned();
+        let continues = self.is_start_of(membership)
+            && first_unsigned(membership, self.eras.len() - 1, self.network).is_none();
         continues.then(|| {
+            let eras = self.eras.iter().chain(&membership.eras[self.eras.len()..]).cloned();
             let kept = || self.promoted.clone().filter(|_| self.covers(membership));
             let promoted = self.promotion_in(membership).or_else(kept);
             Anchor { network: self.network, eras: eras.collect(), promoted }
         })
-    }
-
-    fn eras_shared_with(&self, eras: &[Era]) -> usize {
-        let is_ours =
-            |(ours, theirs): &(&Era, &Era)| ours.agreement.proposal == theirs.agreement.proposal;
-        self.eras.iter().zip(eras).take_while(is_ours).count()
-    }
-
-    /// Whether this anchor has the change under way in `membership`, or can be
-    /// [advanced](Self::advanced_to) to it once it is complete.
-    pub fn can_follow(&self, membership: &Membership) -> bool {
-        let Some(Transition { agreement, given_up, .. }) = membership.transition.clone() else {
-            return true;
-        };
-        let mut eras = membership.eras.clone();
-        eras.push(Era { agreement, given_up, ..self.eras[0].clone() });
-        let shared = self.eras_shared_with(&eras);
-        shared == self.eras.len().min(eras.len())
-            || self.is_overruled_by(&eras[shared.saturating_sub(1)..])
     }
 
     /// This anchor as it was when the change `serial` was complete, if that is one of its eras.
@@ -92,52 +70,17 @@ impl Anchor {
         })
     }
 
-    /// Whether half of the present members signed for a change in `branch` that is a rival to one of
-    /// this anchor's, after their own era was agreed. Only that shows that they had lost this history.
-    /// A consent names no era before it, so removed keys could put one to a later change in any branch.
-    fn is_overruled_by(&self, branch: &[Era]) -> bool {
-        let signed = |before: &Era, after: &Agreement| {
-            signers(&before.agreement.proposal, after, self.network)
-        };
-        let ours = self.eras.windows(2).flat_map(|pair| signed(&pair[0], &pair[1].agreement));
-        let agreed_at = ours.map(|(_, time)| time).max();
-        let is_rival = |change: &&Agreement| {
-            let mut ours = self.eras.iter().flat_map(Era::agreements);
-            change.proposal.serial <= self.present().serial
-                && ours.all(|it| it.proposal != change.proposal)
-        };
-        let members = self.present().addresses();
-        branch.windows(2).any(|pair| {
-            pair[1].agreements().filter(is_rival).any(|rival| {
-                let signers = signed(&pair[0], rival);
-                let has_signed_since = |member: &&Address| signers.get(member).copied() > agreed_at;
-                2 * members.iter().filter(has_signed_since).count() >= members.len()
-            })
-        })
-    }
-
-    /// Whether the changes in `membership` are no forgery by keys that this anchor shows as removed.
-    /// Their signatures must have been checked from the founders on.
-    ///
-    /// On a branch that leaves this anchor, each new change needs the consent of half of the members
-    /// other than oneself. Members give that after a restore from backups. A node that was away while
-    /// so many were removed can be misled in any case.
+    /// Whether the changes in `membership` are no forgery by keys that this anchor shows as removed:
+    /// it continues this anchor, or has no change that the anchor lacks. Their signatures must have
+    /// been checked from the founders on.
     pub fn vouches_for(&self, membership: &Membership) -> bool {
-        let members = self.present().addresses();
-        let is_vouched_for = |before: &Era, change: &Agreement| {
-            let mut ours = self.eras.iter().flat_map(Era::agreements);
-            ours.any(|it| it.proposal == change.proposal) || {
-                let signers = signers(&before.agreement.proposal, change, self.network);
-                2 * signers.keys().filter(|it| members.contains(it)).count() + 1 >= members.len()
-            }
+        let is_ours = |change: &Agreement| {
+            self.eras.iter().flat_map(Era::agreements).any(|it| it.proposal == change.proposal)
         };
-        let later = membership.eras.iter().skip(1).map(|it| (&it.given_up, &it.agreement));
-        let under_way = membership.transition.iter().map(|it| (&it.given_up, &it.agreement));
-        let mut steps = membership.eras.iter().zip(later.chain(under_way));
+        let under_way = membership.transition.iter();
+        let under_way = under_way.flat_map(|it| it.given_up.iter().chain([&it.agreement]));
         self.is_start_of(membership)
-            || steps.all(|(before, (given_up, last))| {
-                given_up.iter().chain([last]).all(|change| is_vouched_for(before, change))
-            })
+            || membership.eras.iter().flat_map(Era::agreements).chain(under_way).all(is_ours)
     }
 
     /// Ranks two branches that both continue this anchor, for the anchor's `holder`.
@@ -255,14 +198,19 @@ impl Anchor {
     /// Reads an anchor's file, and checks its signatures back to the founders.
     pub fn from_toml(text: &str, genesis: &GenesisFile) -> Result<Anchor, Malformed> {
         let read: Anchor = toml::from_str(text).map_err(|error| Malformed::new(error.message()))?;
-        if read.network != genesis.id() {
-            return Err(Malformed::new(format!("it is of network {}", read.network)));
+        read.check(genesis).map(|()| read)
+    }
+
+    /// Checks its signatures back to the founders.
+    pub(crate) fn check(&self, genesis: &GenesisFile) -> Result<(), Malformed> {
+        if self.network != genesis.id() {
+            return Err(Malformed::new(format!("it is of network {}", self.network)));
         }
-        let membership = read.membership();
+        let membership = self.membership();
         genesis.check_membership(&membership)?;
         let promoted = Anchor::of_founders(genesis).promotion_in(&membership);
-        match promoted == read.promoted {
-            true => Ok(read),
+        match promoted == self.promoted {
+            true => Ok(()),
             false => Err(Malformed::new("no majority promoted its newcomers")),
         }
     }

@@ -91,7 +91,7 @@ fn follows(before: &Proposal, after: &Agreement, network: NetworkId) -> bool {
 }
 
 /// Who signed for the change from `before` to `after`, and when.
-pub(crate) fn signers(
+fn signers(
     before: &Proposal,
     after: &Agreement,
     network: NetworkId,

@@ -1,10 +1,9 @@
-//! A majority's decision that a restore from backups stands, though it has lost changes of members.
+//! The part of a [`Generation`](crate::Generation) that gives up changes of members. Its format is
+//! frozen, since a backup may run an earlier release, which reads this and nothing else.
 //!
 //! Anybody can replay the [`Promotion`] of a lost change, and so stop the restored nodes. A rollback
 //! voids every change between the era that it keeps and its `next_serial`, known or not. The next
 //! change takes that serial, so no later change has the digest of a lost one.
-//!
-//! The serial comes from the wall clock, because a counter would be restored with the machines.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,16 +31,10 @@ pub struct Rollback {
 }
 
 impl Rollback {
-    /// An unsigned rollback to the present era of `anchor`, decided at this time.
-    pub fn new(anchor: &Anchor, unix_seconds: u64) -> Rollback {
-        Rollback::keeping(anchor.present().clone(), anchor, unix_seconds)
-    }
-
-    /// The same to any era of `anchor`. It voids the anchor's later changes, whatever the time.
-    pub fn keeping(kept: Proposal, anchor: &Anchor, unix_seconds: u64) -> Rollback {
-        let strides = unix_seconds.max(anchor.latest().serial / Proposal::ROLLBACK_STRIDE + 2);
-        let next_serial = strides.saturating_mul(Proposal::ROLLBACK_STRIDE);
-        Rollback { network: anchor.network(), next_serial, kept, signatures: BTreeMap::new() }
+    /// An unsigned rollback to the present era of `kept`.
+    pub(crate) fn new(kept: &Anchor, next_serial: u64) -> Rollback {
+        let (network, kept) = (kept.network(), kept.present().clone());
+        Rollback { network, next_serial, kept, signatures: BTreeMap::new() }
     }
 
     /// The era from which the network goes on.
@@ -59,13 +52,13 @@ impl Rollback {
     }
 
     /// Adds the signature of `key`.
-    pub fn sign(&mut self, key: &Key) {
+    pub(crate) fn sign(&mut self, key: &Key) {
         let signature = key.sign(PURPOSE, self.network, &self.payload());
         self.signatures.insert(key.address(), Bytes::copy_from_slice(&signature.0));
     }
 
     /// The members of the kept era who have signed.
-    pub fn signers(&self) -> BTreeSet<Address> {
+    fn signers(&self) -> BTreeSet<Address> {
         let payload = self.payload();
         let signer = |member: &Address| {
             let signature = Signature(self.signatures.get(member)?[..].try_into().ok()?);
@@ -88,13 +81,8 @@ impl Rollback {
     }
 
     /// Whether the change with this `serial` is one of those that are given up.
-    pub fn voids(&self, serial: u64) -> bool {
+    fn voids(&self, serial: u64) -> bool {
         self.kept.serial < serial && serial < self.next_serial
-    }
-
-    /// The `anchor` without the changes that are given up, if it ends in one.
-    pub fn undo_in(&self, anchor: &Anchor) -> Option<Anchor> {
-        anchor.back_at(self.kept.serial).filter(|_| self.voids(anchor.latest().serial))
     }
 
     /// Whether `chain` goes beyond `anchor`, and only by changes that are given up.

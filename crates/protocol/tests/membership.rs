@@ -173,7 +173,7 @@ fn each_era_needs_the_signatures_of_a_majority_of_the_one_before() {
 }
 
 #[test]
-fn an_anchor_gives_way_to_another_branch_only_by_its_own_members_later_consent() {
+fn an_anchor_gives_way_to_no_other_branch() {
     let genesis = GenesisFile::new("grove", [0, 1, 2, 3, 4].map(member).into());
     let changed = |members: &[u8], signers: [u8; 3], time| {
         let mut membership = Membership::founded_by(genesis.coordinators.clone());
@@ -189,10 +189,7 @@ fn an_anchor_gives_way_to_another_branch_only_by_its_own_members_later_consent()
     let lost = changed(&[0, 1, 5], [0, 1, 2], 10);
     let anchor = Anchor::of_founders(&genesis).advanced_to(&lost).unwrap();
 
-    let chosen = changed(&[0, 1, 6], [0, 1, 2], 20);
-    let renewed = anchor.advanced_to(&chosen).unwrap();
-    assert_eq!(renewed.membership().eras, chosen.eras);
-    assert_eq!(renewed.advanced_to(&lost), None);
+    assert_eq!(anchor.advanced_to(&changed(&[0, 1, 6], [0, 1, 2], 20)), None);
     // By removed keys, by those and one member, and with consents from before.
     for (signers, time) in [([2, 3, 4], 20), ([1, 2, 3], 20), ([0, 1, 2], 10)] {
         assert_eq!(anchor.advanced_to(&changed(&[2, 3, 4], signers, time)), None);
@@ -225,9 +222,10 @@ fn an_anchor_vouches_for_no_branch_that_a_former_majority_and_one_member_have_si
     let anchor = Anchor::of_founders(&genesis).advanced_to(&after(&[first, second])).unwrap();
     let (third, after_a_restore) =
         ((&[1, 6][..], &[1, 2, 3][..], 30), (&[1, 2, 7][..], &[1, 2][..], 30));
-    for changes in [&[][..], &[first], &[first, second, third], &[first, after_a_restore]] {
+    for changes in [&[][..], &[first], &[first, second, third]] {
         assert!(anchor.vouches_for(&after(changes)));
     }
+    assert!(!anchor.vouches_for(&after(&[first, after_a_restore])));
 
     let mut forged = after(&[(&[0, 5], &[0], 30), (&[5, 9], &[0, 5], 40)]);
     genesis.check_membership(&forged).unwrap();

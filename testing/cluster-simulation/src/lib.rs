@@ -19,6 +19,7 @@ mod log_watch;
 mod network;
 mod plot;
 mod process;
+mod rollback;
 mod system_clock;
 mod worker_host;
 mod world;
@@ -76,6 +77,9 @@ fn run_watched(seed: u64, trace: bool) -> Outcome {
 fn run(plot: Plot, trace: bool) -> Outcome {
     let (world, record) = (World::new(plot), RefCell::default());
     let mut clients = Clients::start(&world.plot, &world.network);
+    if world.plot.has_rollbacks() {
+        return rollback::run(&world, &mut clients, &record);
+    }
     let mut inspector = Inspector::default();
     let played = play(&world, &mut clients, &record, &mut inspector);
     let (length, traffic) = (world.now(), world.network.trace());

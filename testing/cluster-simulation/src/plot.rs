@@ -54,6 +54,8 @@ const TIGHT_SEEDS: Range<u64> = 90_000_000..100_000_000;
 const STORE_SEEDS: Range<u64> = 130_000_000..140_000_000;
 /// In these any or all hosts take up to 1.5 s for each sync, and must still replace a lost leader.
 const SLOW_HOST_SEEDS: Range<u64> = 150_000_000..160_000_000;
+/// In these every disk is lost once or twice, and the members roll back. Some have workers, or stores.
+const ROLLBACK_SEEDS: Range<u64> = 160_000_000..170_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -188,7 +190,11 @@ impl Plot {
     }
 
     pub(crate) fn has_history_stores(&self) -> bool {
-        STORE_SEEDS.contains(&self.seed.0)
+        STORE_SEEDS.contains(&self.seed.0) || adds_to_rollbacks(self.seed, "stores")
+    }
+
+    pub(crate) fn has_rollbacks(&self) -> bool {
+        ROLLBACK_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn has_slow_hosts(&self) -> bool {
@@ -239,7 +245,13 @@ impl Plot {
 }
 
 fn has_workers(Seed(seed): Seed) -> bool {
-    WORKER_SEEDS.contains(&seed) || TIGHT_SEEDS.contains(&seed) && seed % 2 == 1
+    WORKER_SEEDS.contains(&seed)
+        || TIGHT_SEEDS.contains(&seed) && seed % 2 == 1
+        || adds_to_rollbacks(Seed(seed), "workers")
+}
+
+fn adds_to_rollbacks(seed: Seed, feature: &str) -> bool {
+    ROLLBACK_SEEDS.contains(&seed.0) && seed.draws(feature, 0).random_ratio(1, 3)
 }
 
 fn checks_stakes(Seed(seed): Seed) -> bool {

@@ -13,7 +13,8 @@ use coppice_coordinator::NodeError;
 use coppice_coordinator::machine::MemoryAnchors;
 use coppice_market::{Membership, Quorum};
 use coppice_proof::Address;
-use coppice_protocol::{Anchor, Key, Rollback};
+use coppice_protocol::{Anchor, Key};
+use coppice_testbed::sign_rollback;
 use futures::FutureExt;
 
 use crate::clients::administrator::{Change, until_complete};
@@ -40,6 +41,8 @@ pub(crate) struct World {
     /// How to end each fault that would otherwise last for good.
     cures: RefCell<Vec<Cure>>,
     has_changed_members: Cell<bool>,
+    /// Set from a loss of every disk until the members have recovered. No more data may be lost meanwhile.
+    pub(crate) is_rolling_back: Cell<bool>,
     now: Cell<Duration>,
 }
 
@@ -59,6 +62,7 @@ impl World {
             bystanders: RefCell::default(),
             cures: RefCell::default(),
             has_changed_members: Cell::default(),
+            is_rolling_back: Cell::default(),
             plot,
             network,
             now: Cell::default(),
@@ -78,6 +82,10 @@ impl World {
             let is_to_stay =
                 self.members.borrow().last().is_some_and(|it| it.contains(&host.number));
             match host.run(now) {
+                // A rollback may make the key a member's again, so no thief gets it.
+                Err(NodeError::Removed(_)) if self.plot.has_rollbacks() => {
+                    host.duty = Duty::Retired
+                }
                 Err(NodeError::Removed(_)) if !is_to_stay => {
                     host.duty = Duty::Retired;
                     let thief = theft::start(host.number, &self.plot, &self.network, now);
@@ -262,17 +270,23 @@ impl World {
         if self.is_changing_members() || !is_present || !anchors.iter().all(is_settled) {
             return false;
         }
-        let mut rollback = Rollback::new(&anchors[0], 0);
-        members.iter().for_each(|member| rollback.sign(&self.plot.keys[*member]));
+        let machines = Vec::from_iter(self.hosts().map(|host| host.signatory()));
+        let Some(rollback) = sign_rollback(&self.plot.genesis, &machines, 0) else { return false };
         self.hosts().for_each(|mut host| host.install(rollback.clone()));
         self.has_changed_members.set(true);
         self.members.borrow_mut().push(members);
         let (plot, network) = (self.plot.clone(), self.network.clone());
-        let work = async move {
-            until_complete(&connect(&plot, &network, 0), rollback.next_serial()).await
-        };
+        let work =
+            async move { until_complete(&connect(&plot, &network, 0), rollback.serial()).await };
         self.administrator.replace(Some(Process::start(self.now(), self.plot.seed.0, work)));
         true
+    }
+
+    /// Forgets the change under way and all that was applied, since the network goes on from `members`.
+    pub(crate) fn begin_again(&self, members: BTreeSet<usize>) {
+        self.departed.borrow_mut().extend(self.administrator.take());
+        self.members.replace(vec![members]);
+        self.membership.borrow_mut().0 = LogIndex(0);
     }
 
     /// The operators of a network of one or two give their word once after a reboot, and only truthfully.

@@ -35,8 +35,11 @@ async def main():
         L.stop(n)
     for n in 0, 2:
         shutil.rmtree(L.folder / f"n{n}/data")
+    for n in 1, 0, 2, 1:
+        await L.must("coordinator", "rollback", "rollback.toml", "--config", f"n{n}/node.toml")
     for n in L.founders:
-        L.start(n, "--trust-disk")
+        L.start(n)
+    await L.must("coordinator", "accept-rollback")
     L.daemon("bob", "--slots", 1)
     await L.see(150, lambda: L.is_final("heron/0") or L.record("heron/0").get("failing"), "the batch's fate")
     if L.is_final("heron/0") and (answer := await L.attempt("batch", "proof", "heron/0")).status != 0:

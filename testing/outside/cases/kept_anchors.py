@@ -1,6 +1,6 @@
-"""kept_anchors.py FOUNDERS [earlier] [unnamed]: the founders add two members. Their data is then restored from before that, and their anchors are kept.
+"""kept_anchors.py FOUNDERS [earlier]: the founders add two members. Their data is then restored from before that, and their anchors are kept.
 
-With `earlier` the backups are from release 0.2.0, so the upgrade is lost too. With `unnamed` the rollback lacks `--to`: a known issue.
+With `earlier` the backups are from release 0.2.0, so the upgrade is lost too.
 
 Must hold: after the runbook's rollback the founders serve the backups' state. The lost newcomers can be added again, and
 all outlive a reboot and a power cut.
@@ -9,7 +9,6 @@ all outlive a reboot and a power cut.
 from desk import *
 
 SIZE, EARLIER = int(sys.argv.pop(1)), "earlier" in sys.argv
-TO = [] if "unnamed" in sys.argv else ["--to", 0]
 L = Desk(SIZE, spare=2, founder=needed(RELEASES / "0.2.0/coppice", "run `cargo xtask upgrade --every-release`") if EARLIER else STOCK)
 
 
@@ -45,8 +44,8 @@ async def main():
     L.present = L.founders
     for n in L.nodes:
         await L.copy(f"n{n}/old" if n in L.founders else None, f"n{n}/data")
-    for n in [*L.founders] * 2:
-        if (said := await L.attempt("coordinator", "rollback", "rollback.toml", *TO, "--config", f"n{n}/node.toml")).status:
+    for n in [*L.founders] * 3:
+        if (said := await L.attempt("coordinator", "rollback", "rollback.toml", "--config", f"n{n}/node.toml")).status:
             return [f"the rollback fails: {said}"]
     if not await start(L.founders):
         return [f"the founders do not serve after the rollback: {conditions()}"]

@@ -52,9 +52,9 @@ async def main():
         return [f"a founder serves though the newcomer has reached it: {conditions()}"]
     if "coppice coordinator rollback" not in L.get(0, "/readyz"):
         return [f"a founder does not say how to go on: {conditions()}"]
-    for n in 0, 1, 2, 0:
-        L.cli("coordinator", "rollback", "rollback.toml", "--config", f"n{n}/node.toml")
     L.kill(*L.founders)
+    for n in [*L.founders] * 2:
+        L.cli("coordinator", "rollback", "rollback.toml", "--config", f"n{n}/node.toml")
     for n in L.founders:
         L.start(n)
     if await L.healthy(30, L.founders) is None:

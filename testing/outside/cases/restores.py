@@ -1,9 +1,9 @@
 """restores.py [none|add|replace|remove] [all|one]: every disk is lost, and the backups are older than a change of members.
 
 The three founders were backed up one after another, between payments. With `all`, each gets its backup back. With `one`,
-only the newest backup is left. If they then wait, every member is started with --trust-disk, as docs/runbook.md says.
+only the newest backup is left. The founders then roll back, as docs/runbook.md says.
 
-Must hold: the founders that are left serve again, with the payments of the newest backup. The change is lost with all else
+Must hold: the founders serve again, with the payments of the newest backup. The change is lost with all else
 that came later, but another can be made, and the new members outlive a lost disk and a power cut.
 """
 
@@ -31,30 +31,22 @@ async def main():
         assert (said := await asyncio.to_thread(L.consent, n, *words)).startswith("rc=0"), said
     assert await L.healthy(60, members) is not None and await L.pay(payer, members, 30)
     L.reboot(*L.nodes)
+    members = [0, 1, 2]
     for n in members:
-        await L.copy(f"n{n}/old" if n == 1 or n < 3 and BACKUPS == "all" else None, f"n{n}/data")
-    for flags in [], ["--trust-disk"]:
-        L.reboot(*L.nodes)
-        for n in members:
-            L.start(n, *flags)
-        served = await L.pay(payer, members, 20)
-        say(flags, served, conditions := {n: L.get(n, "/readyz").strip()[:150] for n in members}, L.dead())
-        if served:
-            break
-    else:
-        return [f"the network does not come back: {conditions}"]
-    members = [n for n in members if n < 3]
-    L.reboot(3)
-    if set((nonces := {n: await L.nonce(payer, n) for n in members}).values()) - {None} != {4}:
+        await L.copy(f"n{n}/old" if n == 1 or BACKUPS == "all" else None, f"n{n}/data")
+    for n in ([] if BACKUPS == "all" else [1]) + members * 2:
+        L.cli("coordinator", "rollback", "rollback.toml", "--config", f"n{n}/node.toml")
+    for n in members:
+        L.start(n)
+    if not await L.pay(payer, members, 20) or await L.healthy(40, members) is None:
+        return [f"the network does not come back: { {n: L.get(n, '/readyz').strip()[:150] for n in members} }"]
+    if set((nonces := {n: await L.nonce(payer, n) for n in members}).values()) != {4}:
         return [f"the newest backup has 3 payments, one more was made, and the members show {nonces}"]
-    if CHANGE != "none":
-        # The command line saw the lost change, and believes no founder until it is told to.
-        assert (said := await asyncio.to_thread(L.tool, "coordinator", "accept-rollback")).startswith("rc=0"), said
+    assert (said := await asyncio.to_thread(L.tool, "coordinator", "accept-rollback")).startswith("rc=0"), said
     shutil.copy(L.folder / "n0/anchor.toml", L.folder / "n4")
     L.start(4)
     for n in 0, 1:
-        words = ["add"] if 2 in members else ["replace", L.addresses[2]]
-        if not (said := await asyncio.to_thread(L.consent, n, *words, L.cards[4], *["--wait"] * n)).startswith("rc=0"):
+        if not (said := await asyncio.to_thread(L.consent, n, "add", L.cards[4], *["--wait"] * n)).startswith("rc=0"):
             return [f"another change fails: {said[-300:]}; {L.log(0)[-300:]}"]
     members.append(4)
     for fault in "none", "a lost disk", "a power cut":

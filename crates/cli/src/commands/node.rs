@@ -3,7 +3,9 @@
 use std::io;
 
 use anyhow::Context;
-use coppice_coordinator::{Config, NodeError, Releases, inherited_key, mark_as_followed};
+use coppice_coordinator::{
+    Config, NodeError, Releases, inherited_key, mark_as_followed, trusts_earlier_release,
+};
 use futures::FutureExt;
 
 use crate::failure::Outcome;
@@ -31,7 +33,7 @@ pub(crate) const THREADS: usize = 3;
 #[command(after_help = EXAMPLES, override_usage = USAGE)]
 pub(crate) struct Arguments {
     /// Start on the word of a bare majority, when a coordinator is gone for good and the others
-    /// wait for it. Acknowledged writes are lost if a disk in that majority is old
+    /// wait for it. Their disks must be sound: after a restore, use `coordinator rollback`
     #[arg(long)]
     trust_disk: bool,
     /// Print the settings that flags, variables and the file add up to, and do not start
@@ -70,6 +72,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         Err(NodeError::Premature) => {
             let previous = releases.previous()?;
             mark_as_followed(&config.data_dir).map_err(NodeError::DataDirectory)?;
+            let trust_disk = trusts_earlier_release(&config, key.address()).await?;
+            let config = Config { trust_disk, ..config };
             let settings = (&config, file.as_deref());
             give_way(signals, || releases.execute_previous(&previous, settings, &key))?;
         }

@@ -103,7 +103,8 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     }
     market?;
     if is_overdue {
-        let advice = "not every coordinator is whole yet; see its /readyz, or raise --timeout";
+        let advice = "not every coordinator is whole yet; see its /readyz, or raise --timeout. If one \
+                      has a new address, a majority must run `coppice coordinator replace`";
         return Err(Failure::new(Exit::Unreachable, "not_whole", advice));
     }
     Ok(())

@@ -56,12 +56,25 @@ fn a_rollback_is_installed_only_with_the_signatures_of_a_majority_for_the_same_t
     assert!(!installs("oak") && !installs("oak"));
     let by_oak = user.read("signed.toml");
 
-    user.write("signed.toml", by_oak.replace("next_serial = ", "next_serial = 1"));
-    assert!(!installs("ash"), "oak has signed for another serial");
-    for spoilt in [&by_oak.replace("elm.invalid", "yew.invalid"), "junk"] {
+    let altered =
+        [("next_serial = ", "next_serial = 1"), ("index = ", "index = 1"), ("elm.", "yew.")];
+    for spoilt in
+        altered.map(|(old, new)| by_oak.replace(old, new)).into_iter().chain(["junk".into()])
+    {
         user.write("signed.toml", spoilt);
         user.fails(&sign("ash"), BAD_INPUT, "bad_rollback");
     }
     user.write("signed.toml", by_oak);
     assert!(installs("ash") && installs("oak"));
+}
+
+#[test]
+fn init_writes_the_settings_for_a_key_that_was_restored_without_them() {
+    let user = User::new();
+    let init = "coppice coordinator init oak --host 127.0.0.1";
+    let (card, key) = (user.run(init), user.read("oak/key.json"));
+    assert!(!user.fails(init, BAD_INPUT, "wallet_exists").contains("remove"));
+    user.run("rm oak/node.toml");
+    assert_eq!((user.run(init), user.read("oak/key.json")), (card, key));
+    user.run("coppice node --config oak --print-config");
 }

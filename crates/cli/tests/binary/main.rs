@@ -22,6 +22,7 @@ mod operator;
 mod prover;
 mod releases;
 mod restored;
+mod rollbacks;
 mod sim;
 mod slips;
 mod systemd;

@@ -3,6 +3,7 @@
 mod contents;
 mod directory;
 mod headroom;
+mod inspection;
 mod log_files;
 #[cfg(test)]
 mod power_cuts;
@@ -22,6 +23,7 @@ use openraft::{EntryPayload, Membership};
 
 pub use self::directory::read_snapshot;
 pub use self::headroom::{Headroom, allocated_ahead};
+pub use self::inspection::Position;
 pub use self::simulated::{SimulatedDisk, SimulatedMemory};
 pub(crate) use self::store::{
     Change, Entries, LogStore, SavedSnapshot, SightingStore, SnapshotStore, Summary, Synced,

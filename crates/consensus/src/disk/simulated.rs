@@ -32,6 +32,7 @@ struct Device {
     log: Contents,
     snapshot: Option<SavedSnapshot>,
     sightings: Vec<u8>,
+    label: u64,
     sync_time: Duration,
     full: bool,
     fails_to_sync: bool,
@@ -53,10 +54,34 @@ impl SimulatedDisk {
     /// directory, the changes of a failed sync are found, and are written again.
     pub fn open(&self) -> Disk {
         self.end_process();
-        let device = self.0.lock();
-        let mount = Mount { disk: self.clone(), cuts: device.cuts };
-        let (syncs, begun) = mpsc::unbounded_channel();
-        tokio::spawn(mount.clone().finish_syncs(begun));
+        let (mount, (syncs, begun)) = (self.mount(), mpsc::unbounded_channel());
+        tokio::spawn(mount.finish_syncs(begun));
+        self.open_with(syncs)
+    }
+
+    /// A copy to look at, which needs no runtime and never syncs.
+    pub fn inspect(&self) -> Disk {
+        let copy = self.backup();
+        copy.fail_reads(false);
+        copy.open_with(mpsc::unbounded_channel().0)
+    }
+
+    /// A number that its owner keeps on it, as in a file beside the log. It is 0 at first.
+    pub fn label(&self) -> u64 {
+        self.0.lock().label
+    }
+
+    /// Changes that number, durably.
+    pub fn set_label(&self, label: u64) {
+        self.0.lock().label = label;
+    }
+
+    fn mount(&self) -> Mount {
+        Mount { disk: self.clone(), cuts: self.0.lock().cuts }
+    }
+
+    fn open_with(&self, syncs: mpsc::UnboundedSender<Sync>) -> Disk {
+        let (mount, device) = (self.mount(), self.0.lock());
         let (mut cache, unsynced) = (device.log.clone(), device.stranded.clone());
         unsynced.iter().for_each(|change| cache.apply(change.clone()));
         let log = CachedLog { disk: self.clone(), cache, unsynced, syncs };

@@ -47,7 +47,7 @@ pub(crate) fn awaits_assurance(node: &Node) -> bool {
 
 fn needs_assurance(node: &Node) -> bool {
     let is_backup = node.found_on_disk.roster.is_some() && node.log.watermark().is_proven_old();
-    !node.config.trust_disk && node.peers.transport.needs_assurance(is_backup)
+    !node.config.takes_bare_majority() && node.peers.transport.needs_assurance(is_backup)
 }
 
 /// Whether the other attesters in `round` are a majority of the members that the transport knows.

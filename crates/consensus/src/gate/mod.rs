@@ -65,7 +65,7 @@ pub(crate) use self::watermark::{Freshness, Watermark};
 use crate::node::Node;
 use crate::peers::wire::Request;
 use crate::raft::{LogId, Raft};
-use crate::{Fatal, Gate, LogIndex, Member, Members, NodeId};
+use crate::{Fatal, Gate, LogIndex, Member, Members, NodeId, Position};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
@@ -128,7 +128,7 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         let answered = latest.keys().copied().collect();
         let has_listened = has_listened && node.peers.transport.has_asked(&answered);
         let knows_members = has_listened && has_assurance(node, &latest);
-        let waiting = match conclude(&earlier, &latest, config.trust_disk) {
+        let waiting = match conclude(&earlier, &latest, config) {
             Ok(floor) if knows_members => return (floor, latest),
             Ok(_) if has_listened => Gate::WaitingForAssurance,
             Ok(_) => Gate::WaitingFor(BTreeSet::new()),
@@ -163,7 +163,7 @@ pub(crate) fn unconfirmed(node: &Node) -> Option<BTreeSet<NodeId>> {
 /// transport nor an incarnation waits for anybody whom the floor does without.
 fn counts_itself(node: &Node) -> bool {
     let has_data = node.freshness() != Freshness::Old && node.found_on_disk.roster.is_some();
-    node.config.trust_disk
+    node.config.takes_bare_majority()
         || node.freshness() == Freshness::Current
         || node.config.old_disks == Some(0) && has_data
 }
@@ -225,7 +225,7 @@ async fn survey_again(node: &Node, partial: &mut PartialSurvey) -> Floor {
         sleep(node.config.election_timeout).await;
         if node.status.borrow().leader.is_none() {
             let (latest, contacts) = probe(node, &earlier).await;
-            if let Ok(floor) = conclude(&earlier, &latest, node.config.trust_disk) {
+            if let Ok(floor) = conclude(&earlier, &latest, &node.config) {
                 return floor;
             }
             if let Some(floor) = partial.attempt(node, (&earlier, &latest), &contacts).await {
@@ -237,6 +237,7 @@ async fn survey_again(node: &Node, partial: &mut PartialSurvey) -> Floor {
 }
 
 fn set_log_floor(node: &Node, floor: Option<LogId>) {
+    let floor = floor.max(node.config.backup_end.map(Position::log_id));
     *node.log_floor.lock() = floor;
     node.set_gate(Gate::CatchingUp(LogIndex(floor.map_or(0, |floor| floor.index))));
 }
@@ -284,7 +285,7 @@ fn round_of(node: &Node, answers: Vec<Option<(NodeId, Report)>>) -> Round {
     attester::take_in(node, &mut round);
     for roster in round.values_mut().filter_map(|report| report.roster.as_mut()) {
         roster.excuse_removed(&eras);
-        if !node.config.trust_disk {
+        if !node.config.takes_bare_majority() {
             roster.widen_to(&eras);
         }
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{Incarnations, Roster};
 use crate::member::Boot;
 use crate::raft::{LeaderId, LogId};
-use crate::{Gate, NodeId};
+use crate::{Config, Gate, NodeId};
 
 /// What a node must respect in place of the promises that it may have forgotten.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ pub(super) fn steady(earlier: &Round, latest: &Round) -> Round {
 }
 
 /// The floor, if two consecutive rounds establish one; otherwise what stands in the way.
-pub(super) fn conclude(earlier: &Round, latest: &Round, trust_disk: bool) -> Result<Floor, Gate> {
+pub(super) fn conclude(earlier: &Round, latest: &Round, config: &Config) -> Result<Floor, Gate> {
     let empty = || {
         let empty = latest.iter().filter(|(_, report)| report.roster.is_none());
         Gate::TooManyEmpty(empty.map(|(id, _)| *id).collect())
@@ -98,11 +98,14 @@ pub(super) fn conclude(earlier: &Round, latest: &Round, trust_disk: bool) -> Res
     let members = newest.needed(&newest.members).chain(former);
     let awaited: BTreeSet<NodeId> = members.filter(|id| !steady.contains_key(id)).collect();
 
-    let enough = awaited.is_empty() || (trust_disk && newest.has_majority(&steady, |_| true));
+    let enough = awaited.is_empty()
+        || (config.takes_bare_majority() && newest.has_majority(&steady, |_| true));
     if !enough {
         return Err(Gate::WaitingFor(awaited));
     }
-    if !trust_disk && !newest.has_majority(latest, |report| report.roster.is_some()) {
+    if !config.has_promised_nothing
+        && !newest.has_majority(latest, |report| report.roster.is_some())
+    {
         return Err(empty());
     }
     Ok(Floor::of_survey(earlier, latest, newest))

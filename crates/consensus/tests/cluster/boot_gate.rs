@@ -23,7 +23,7 @@ fn nodes(ids: impl IntoIterator<Item = u64>) -> BTreeSet<NodeId> {
 fn empty_disks_never_make_a_cluster() {
     simulate(async {
         let mut cluster = Cluster::new(3, LAN, 0);
-        cluster.config.trust_disk = true;
+        (cluster.config.trust_disk, cluster.config.has_promised_nothing) = (true, true);
         for id in 1..=3 {
             cluster.start(id).await;
         }
@@ -191,12 +191,17 @@ fn a_majority_of_empty_disks_is_left_to_the_operator() {
         }
         sleep(5 * SECOND).await;
         assert_eq!(cluster.status(1).gate, Gate::TooManyEmpty(nodes([2, 3])));
-        assert!(cluster.status(1).gate.to_string().contains("every member with --trust-disk"));
+        assert!(cluster.status(1).gate.to_string().contains("coordinator rollback"));
 
         cluster.config.trust_disk = true;
-        for id in 1..=3 {
-            cluster.kill(id);
-            cluster.start(id).await;
+        for has_promised_nothing in [false, true] {
+            assert_eq!(cluster.status(1).gate, Gate::TooManyEmpty(nodes([2, 3])));
+            cluster.config.has_promised_nothing = has_promised_nothing;
+            for id in 1..=3 {
+                cluster.kill(id);
+                cluster.start(id).await;
+            }
+            sleep(5 * SECOND).await;
         }
         cluster.settle().await;
     });

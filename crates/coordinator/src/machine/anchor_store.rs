@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use async_trait::async_trait;
 use coppice_market::Proposal;
 use coppice_proof::{Digest, MachineName};
-use coppice_protocol::{Anchor, GenesisFile, Promotion, Rollback};
+use coppice_protocol::{Anchor, Generation, GenesisFile, Promotion, Rollback};
 use parking_lot::Mutex;
 
-/// Holds one [`Anchor`], and beside it its seal, the changes that it has given up, at most two
-/// [`Promotion`]s, at most one forewarning, at most one [`Rollback`] and the names of the node's workers.
+/// Holds one [`Anchor`], and beside it its seal, at most two [`Promotion`]s, at most one forewarning,
+/// the node's [`Generation`] and the names of its workers.
 #[async_trait]
 pub trait AnchorStore: Send + Sync {
     /// The anchor that was saved last.
@@ -32,11 +32,10 @@ pub trait AnchorStore: Send + Sync {
     /// Notes that the saved anchor names the present members.
     async fn seal(&self) -> io::Result<()>;
 
-    /// The digests of the changes that the anchor once proved, and has given up for rivals.
-    fn overruled(&self) -> BTreeSet<Digest>;
-
-    /// Replaces them, atomically and durably.
-    async fn save_overruled(&self, changes: &BTreeSet<Digest>) -> io::Result<()>;
+    /// The digests of the changes that the anchor gave up for rivals, under release 0.3.0.
+    fn overruled(&self) -> BTreeSet<Digest> {
+        BTreeSet::new()
+    }
 
     /// The promotions that were saved last. The anchor may have passed them since.
     fn promotions(&self) -> Vec<Promotion>;
@@ -50,8 +49,19 @@ pub trait AnchorStore: Send + Sync {
     /// Replaces it, atomically and durably, or deletes it.
     async fn save_forewarning(&self, growth: Option<&Proposal>) -> io::Result<()>;
 
-    /// The rollback that the node's operator has installed. A majority has signed it.
-    fn rollback(&self) -> Option<Rollback>;
+    /// The last generation that was installed. A majority has signed it.
+    fn generation(&self) -> Option<Generation>;
+
+    /// That generation's rollback, or else one that an earlier release has installed.
+    fn rollback(&self) -> Option<Rollback> {
+        self.generation().map(|it| it.rollback().clone())
+    }
+
+    /// Whether the operator has installed that generation, and the node has yet to take part in it.
+    fn awaits_entry(&self) -> bool;
+
+    /// Makes that false, durably.
+    async fn note_entry(&self) -> io::Result<()>;
 
     /// The workers that may have blobs of this node's, each with the address that it last advertised.
     fn workers(&self) -> BTreeMap<MachineName, String>;
@@ -63,27 +73,28 @@ pub trait AnchorStore: Send + Sync {
 /// A store for simulated machines.
 pub struct MemoryAnchors {
     anchor: Mutex<Anchor>,
-    overruled: Mutex<BTreeSet<Digest>>,
     is_sealed: AtomicBool,
     is_copy: AtomicBool,
     promotions: Mutex<Vec<Promotion>>,
     forewarning: Mutex<Option<Proposal>>,
-    rollback: Option<Rollback>,
+    generation: Option<Generation>,
+    awaits_entry: AtomicBool,
     workers: Mutex<BTreeMap<MachineName, String>>,
 }
 
 impl MemoryAnchors {
     /// A store that holds only `anchor`.
     pub fn new(anchor: Anchor) -> Self {
-        let (overruled, is_sealed, is_copy, promotions, rollback, workers) = Default::default();
+        let (is_sealed, is_copy, promotions, generation, awaits_entry, workers) =
+            Default::default();
         Self {
             anchor: Mutex::new(anchor),
-            overruled,
             is_sealed,
             is_copy,
             promotions,
             forewarning: Mutex::default(),
-            rollback,
+            generation,
+            awaits_entry,
             workers,
         }
     }
@@ -98,10 +109,16 @@ impl MemoryAnchors {
         Self { is_sealed: true.into(), ..Self::new(Anchor::of_founders(genesis)) }
     }
 
-    /// The same store, with `rollback` installed.
-    pub fn with_rollback(self, rollback: Rollback) -> Self {
-        assert!(rollback.fits(&self.saved()) && rollback.is_agreed());
-        Self { rollback: Some(rollback), ..self }
+    /// The same store, once the node has been shown `generation`.
+    pub fn in_generation(self, generation: Generation) -> Self {
+        assert!(generation.is_agreed());
+        let anchor = generation.anchor_after(&self.saved()).into();
+        Self { anchor, generation: Some(generation), ..self }
+    }
+
+    /// The same store, once the node's operator has installed `generation`.
+    pub fn rolled_back(self, generation: Generation) -> Self {
+        Self { is_sealed: true.into(), awaits_entry: true.into(), ..self.in_generation(generation) }
     }
 }
 
@@ -136,15 +153,6 @@ impl AnchorStore for MemoryAnchors {
         Ok(())
     }
 
-    fn overruled(&self) -> BTreeSet<Digest> {
-        self.overruled.lock().clone()
-    }
-
-    async fn save_overruled(&self, changes: &BTreeSet<Digest>) -> io::Result<()> {
-        self.overruled.lock().clone_from(changes);
-        Ok(())
-    }
-
     fn promotions(&self) -> Vec<Promotion> {
         self.promotions.lock().clone()
     }
@@ -163,8 +171,17 @@ impl AnchorStore for MemoryAnchors {
         Ok(())
     }
 
-    fn rollback(&self) -> Option<Rollback> {
-        self.rollback.clone()
+    fn generation(&self) -> Option<Generation> {
+        self.generation.clone()
+    }
+
+    fn awaits_entry(&self) -> bool {
+        self.awaits_entry.load(Ordering::Relaxed)
+    }
+
+    async fn note_entry(&self) -> io::Result<()> {
+        self.awaits_entry.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     fn workers(&self) -> BTreeMap<MachineName, String> {

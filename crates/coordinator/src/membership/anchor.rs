@@ -17,6 +17,7 @@
 //! of them may be the leader, and only the leader can bring this node up to date.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,7 +85,8 @@ impl Reconfigurer {
         }
         // Every membership has the founders' era, and its methods rely on that.
         let has_eras = !standing.anchored.eras.is_empty() && !standing.latest.eras.is_empty();
-        let standing = (has_eras && !self.is_lost(&standing.anchored)).then_some(standing);
+        let is_lost = || !self.peers.is_fenced() && self.is_lost(&standing.anchored);
+        let standing = (has_eras && !is_lost()).then_some(standing);
         standing.iter().for_each(|it| self.hear_chain(&it.anchored));
         let anchored_at = standing.as_ref().map_or(0, |it| it.anchored.latest().serial);
         self.peers.note_standing(peer, anchored_at, forewarning);
@@ -111,9 +113,6 @@ impl Reconfigurer {
                 && renewed != saved
                 && (saved.covers(&membership) || is_dropped(&renewed))
             {
-                if !renewed.covers(&saved.membership()) {
-                    tracing::warn!("the members have overruled a change that this log has lost");
-                }
                 self.peers.trust(&renewed);
                 match self.save_anchor(&renewed).await {
                     Ok(()) => tracing::info!(
@@ -127,6 +126,14 @@ impl Reconfigurer {
                     }
                 }
             }
+        }
+    }
+
+    async fn save_anchor(&self, renewed: &Anchor) -> io::Result<()> {
+        let _saving = self.saving_anchor.lock().await;
+        match self.may_seal(renewed) {
+            true => self.anchor.save_sealed(renewed).await,
+            false => self.anchor.save(renewed).await,
         }
     }
 

@@ -8,7 +8,7 @@
 //! A node that holds only the proof of a change *relays* that proof to every voter of its saved anchor.
 //! Those may be restored too, and they take this node's answers for a sign that nothing has changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,14 +35,23 @@ impl Reconfigurer {
         silent.for_each_concurrent(None, |member| self.introduce_to(member)).await;
     }
 
-    /// Those with no reading since `readings` were counted, if this node has a change to show. The
-    /// market's clocks cannot tell that, since they stand still while a majority is silent.
+    /// The silent voters, if this node has a change to show.
     fn silent_members(&self, readings: &mut BTreeMap<Address, u64>) -> Vec<Address> {
-        let (own, anchor) = (self.replica.own, self.peers.trusted());
-        if anchor.latest().serial == 0 || !anchor.has_vote(own) {
+        let anchor = self.peers.trusted();
+        if anchor.latest().serial == 0 || !anchor.has_vote(self.replica.own) {
             return Vec::new();
         }
-        let others = anchor.voters().map(|member| member.address).filter(|it| *it != own);
+        self.silent_among(anchor.voters().map(|member| member.address).collect(), readings)
+    }
+
+    /// The other `members` with no reading since `readings` were counted. The market's clocks cannot
+    /// tell that, since they stand still while a majority is silent.
+    pub(super) fn silent_among(
+        &self,
+        members: BTreeSet<Address>,
+        readings: &mut BTreeMap<Address, u64>,
+    ) -> Vec<Address> {
+        let others = members.into_iter().filter(|it| *it != self.replica.own);
         let (is_behind, market) = (!self.replica.is_in_service(), self.replica.market());
         let is_silent = |member: &Address| {
             let count = market.coordinator(*member).unwrap_or_default().next_serial;
@@ -85,6 +94,7 @@ impl Reconfigurer {
             Topic::Introduction => {
                 codec::decode(body).map(|it| self.hear_introduction(sender, &it))
             }
+            Topic::Generation => codec::decode(body).map(|it| self.hear_generation(sender, it)),
             Topic::Promotion => codec::decode(body).map(|it| self.hear_promotion(it)),
             Topic::Moved => codec::decode(body).map(|it| self.hear_mover(sender, it)),
             _ => None,

@@ -11,6 +11,8 @@
 //! A promotion counts only while it outdates the *saved* anchor, and is judged again whenever that
 //! is renewed. So removed keys cannot stop a node unless they are a majority of that anchor.
 //! Its serial does not matter, since the restored members may have made a rival change meanwhile.
+//!
+//! The saved anchor is such a proof too, so a node never serves from a market that lacks its era.
 
 use std::io;
 use std::sync::Arc;
@@ -38,8 +40,7 @@ pub(crate) fn explain_lack(serial: u64) -> String {
     format!(
         "waiting for change {serial} of the members, which this coordinator has missed or forgotten. \
          It catches up once it reaches them. If a restore from backups is meant to undo that \
-         change, use `coppice coordinator rollback`; see \"A restore loses a change of members\" in \
-         the runbook"
+         change, use `coppice coordinator rollback`; see \"Restore\" in the runbook"
     )
 }
 
@@ -54,9 +55,8 @@ impl Reconfigurer {
     /// Takes from anybody's `chain` the first change that the saved anchor lacks, and the last few. If
     /// the first is a rival to one of the anchor's, it also takes the first with a higher serial.
     pub(super) fn hear_chain(&self, chain: &Membership) {
-        // The anchor is read first: it may be renewed meanwhile, and its overruled changes are saved before it.
         let saved = self.anchor.saved();
-        if self.is_overruled_chain(chain) {
+        if self.is_overruled_chain(chain, &saved) {
             return;
         }
         let first = Promotion::all_in(chain).find(|it| saved.lacks(&it.proposal));
@@ -66,6 +66,16 @@ impl Reconfigurer {
         let is_tried = |(place, _): &(usize, _)| *place == 0 || place + LAST_TRIED >= later.len();
         let tried = later.iter().enumerate().filter(is_tried).map(|(_, it)| it.clone());
         first.iter().cloned().chain(tried).for_each(|promotion| self.hear_promotion(promotion));
+    }
+
+    /// Whether `chain` parts from the `saved` anchor, and only by changes that release 0.3.0 overruled.
+    fn is_overruled_chain(&self, chain: &Membership, saved: &Anchor) -> bool {
+        let overruled = self.anchor.overruled();
+        let changes = Promotion::all_in(chain).map(|it| it.proposal);
+        let mut lacked = changes.filter(|it| saved.lacks(it)).peekable();
+        !overruled.is_empty()
+            && lacked.peek().is_some()
+            && lacked.all(|it| overruled.contains(&it.digest()))
     }
 
     /// The proved change that comes after all that `anchor` has.
@@ -106,7 +116,7 @@ impl Reconfigurer {
         (saved.has_vote(own) || promotion.proposal.includes(own))
             && self.anchor.rollback().is_none_or(|it| promotion.proposal.serial >= it.next_serial())
             && promotion.outdates(&saved, own)
-            && !self.is_overruled(&promotion.proposal)
+            && !self.anchor.overruled().contains(&promotion.proposal.digest())
     }
 
     /// Stops the node or lets it go on, by the kept promotions and the `offered` ones.
@@ -120,12 +130,23 @@ impl Reconfigurer {
         let latest = counting.filter(is_later).max_by_key(|it| it.proposal.serial);
         kept.extend(first.into_iter().chain(latest));
         self.peers.admit_successors(self.heeded(&kept, &self.peers.trusted()));
-        let lacked = self.last_lacked(&kept).map(|it| it.proposal.serial);
-        if lacked != self.replica.lacked_change() {
-            self.peers.may_lead.store(lacked.is_none(), Ordering::Relaxed);
-            self.replica.set_lacked_change(lacked);
-            lacked.inspect(|serial| tracing::warn!("{}", explain_lack(*serial)));
+        let proved = self.last_lacked(&kept).map(|it| it.proposal.serial);
+        if proved != std::mem::replace(&mut *self.proved_lack.lock(), proved) {
+            self.peers.may_lead.store(proved.is_none(), Ordering::Relaxed);
+            proved.inspect(|serial| tracing::warn!("{}", explain_lack(*serial)));
         }
+        let lacked = proved.or_else(|| self.lacked_era());
+        if lacked != self.replica.lacked_change() {
+            self.replica.set_lacked_change(lacked);
+        }
+    }
+
+    /// The saved anchor's era, while the market lacks it. After a restart or a lost disk the log brings
+    /// it. If every disk was restored none does, and only a rollback gives that era up.
+    fn lacked_era(&self) -> Option<u64> {
+        let proposal = self.anchor.saved().present().clone();
+        let era = Promotion { proposal, endorsements: Vec::new() };
+        self.lacks(&era).then_some(era.proposal.serial)
     }
 
     fn last_lacked<'a>(&self, kept: &'a [Promotion]) -> Option<&'a Promotion> {
@@ -146,15 +167,19 @@ impl Reconfigurer {
         let mut searched = None;
         loop {
             sleep(POLL_INTERVAL).await;
-            let lacked = self.last_lacked(&self.promotions.lock()).cloned();
-            let Some(promotion) = lacked else { continue };
             let Status { leader, term, .. } = *self.log.status().borrow();
-            let search = (promotion.proposal.serial, term, self.log.consensus.synced_in_this_run());
-            if searched.as_ref() != Some(&search) && !self.peers.may_lead.load(Ordering::Relaxed) {
-                searched = self.search_log(&promotion).await.ok().map(|()| search);
+            let proved = self.last_lacked(&self.promotions.lock()).cloned();
+            if let Some(promotion) = proved {
+                let synced = self.log.consensus.synced_in_this_run();
+                let search = (promotion.proposal.serial, term, synced);
+                if searched.as_ref() != Some(&search)
+                    && !self.peers.may_lead.load(Ordering::Relaxed)
+                {
+                    searched = self.search_log(&promotion).await.ok().map(|()| search);
+                }
             }
-            if leader.is_some() {
-                self.detect_fork(&promotion).await;
+            if let Some(serial) = self.replica.lacked_change().filter(|_| leader.is_some()) {
+                self.detect_fork(serial).await;
             }
         }
     }
@@ -179,17 +204,19 @@ impl Reconfigurer {
 
     /// The change was committed before its proof came. So a log that is current after that, and still
     /// lacks the change, is a fork. Consensus cannot see this while no newcomer is able to campaign.
-    async fn detect_fork(&self, promotion: &Promotion) {
+    async fn detect_fork(&self, serial: u64) {
         // A barrier also passes over the entries that are left to another release.
-        if self.log.barrier().await.is_ok()
-            && self.replica.switch.is_under_own_rules()
-            && self.lacks(promotion)
+        if self.log.barrier().await.is_err() || !self.replica.switch.is_under_own_rules() {
+            return;
+        }
+        self.review_promotions(Vec::new());
+        if self.replica.lacked_change() == Some(serial)
             && !self.replica.has_forked.swap(true, Ordering::Relaxed)
         {
             tracing::error!(
-                change = promotion.proposal.serial,
+                change = serial,
                 "this log is a fork: it has gone on without a change of the members; see \
-                 \"A restore loses a change of members\" in the runbook"
+                 \"A fork is reported\" in the runbook"
             );
         }
     }

@@ -11,19 +11,19 @@
 //!
 //! Every node then renews its trust [`anchor`], by which one that slept through a change also finds
 //! its way back, if need be after an [`introduction`]. One that has forgotten a change is stopped by
-//! proof of the [`later_era`], unless a majority has signed for a [`rollback`], or its own anchor has
-//! [`overruled`] that change. It may have to choose between [`branches`]. Where nobody may be there to
+//! proof of the [`later_era`], unless a majority has signed for a [`rollback`].
+//! It may have to choose between [`branches`]. Where nobody may be there to
 //! show that proof, it waits for a [`seal`] on its anchor. And a network grows only once enough members are [`informed`],
 //! if only by a [`forewarning`]. A mover stops the machine that it has [`left_behind`].
 
 mod anchor;
+mod backup;
 mod branches;
 mod forewarning;
 mod informed;
 mod introduction;
 mod later_era;
 mod left_behind;
-mod overruled;
 mod readiness;
 mod retirement;
 mod rollback;
@@ -35,12 +35,13 @@ use std::time::Duration;
 
 use coppice_consensus::Gate;
 use coppice_market::Membership;
-use coppice_protocol::Promotion;
+use coppice_protocol::{Generation, GenesisFile, Promotion};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::backup::end_of;
+pub use self::backup::{anchor_of_backup, describe_backup};
 pub(crate) use self::later_era::explain_lack;
-pub(crate) use self::overruled::obstacle_to;
 use crate::log::{Identity, Log};
 use crate::machine::{AnchorStore, Tasks};
 use crate::peers::Peers;
@@ -53,6 +54,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Does this node's part in every change of members.
 pub(crate) struct Reconfigurer {
     pub(crate) anchor: Arc<dyn AnchorStore>,
+    pub(crate) genesis: Arc<GenesisFile>,
     pub(crate) identity: Arc<Identity>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) log: Arc<Log>,
@@ -65,8 +67,12 @@ pub(crate) struct Reconfigurer {
     pub(crate) listening_since: Mutex<Option<Instant>>,
     /// Proofs of changes that the saved anchor lacks: the first that was shown, and the latest if that is another.
     pub(crate) promotions: Mutex<Vec<Promotion>>,
+    /// The serial of the last of those that the market lacks.
+    pub(crate) proved_lack: Mutex<Option<u64>>,
     /// The serial of the change for which this node had all the data when it last looked.
     pub(crate) ready_for: Mutex<Option<u64>>,
+    /// Set once this node has been shown a later generation that it must enter.
+    pub(crate) next_generation: tokio::sync::SetOnce<Generation>,
     /// Held while the anchor is saved, so that no older one takes its place.
     pub(crate) saving_anchor: tokio::sync::Mutex<()>,
     /// Set once this node's key has called from the place to which it has moved.
@@ -86,6 +92,10 @@ impl Reconfigurer {
         if let Some(rollback) = self.anchor.rollback() {
             tasks.spawn(self.clone().skip_lost_serials(rollback));
         }
+        if let Some(generation) = self.anchor.generation() {
+            tasks.spawn_urgent(self.clone().note_entry());
+            tasks.spawn(self.clone().announce(generation));
+        }
         tasks.spawn(self.peers.clone().follow_log(self.log.status()));
         // The boot gate waits for this, and the log must never wait behind proofs.
         tasks.spawn_urgent(self.clone().confirm_anchor());
@@ -95,7 +105,6 @@ impl Reconfigurer {
         tasks.spawn_urgent(self.clone().call_stale_mover_back());
         tasks.spawn(self.clone().renew_anchor());
         tasks.spawn(self.clone().report_anchor());
-        tasks.spawn(self.clone().learn_overruled());
         tasks.spawn(self.clone().brief_peers());
         tasks.spawn(self.clone().steer());
         tasks.spawn(self.clone().report_readiness());
@@ -116,9 +125,6 @@ impl Reconfigurer {
             if known.is_some_and(|known| progress(&known) != progress(&membership)) {
                 let (change, members) =
                     (membership.latest().serial, membership.latest().addresses());
-                if let Some(obstacle) = self.obstacle(&membership) {
-                    tracing::warn!(change, "{obstacle}");
-                }
                 match membership.stage() {
                     Some(stage) => tracing::info!(change, ?stage, ?members, "members are changing"),
                     None => tracing::info!(change, ?members, "the members have changed"),

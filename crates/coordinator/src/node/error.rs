@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use coppice_consensus::Fatal;
 use coppice_market::VERSION;
 use coppice_proof::Address;
-use coppice_protocol::GenesisFileError;
+use coppice_protocol::{Generation, GenesisFileError};
 use tokio::sync::mpsc::Receiver;
 
 use crate::chores::Divergence;
@@ -89,6 +89,8 @@ pub enum NodeError {
          version {VERSION}; install the next release, and start the node with it", VERSION + 1
     )]
     Superseded,
+    #[error("the members have rolled the network back; start the node again in their generation")]
+    RolledBack(Box<Generation>),
     #[error("this node has entries to apply under the rules of release {}; run that first", PREVIOUS.name)]
     Premature,
     #[error(

@@ -104,12 +104,7 @@ impl ReceiptJournal {
             (start..end).all(|serial| found.contains(&(BootId(boot), serial)))
         });
         let last_reading = self.replica.market().coordinator(self.replica.own).unwrap_or_default();
-        // If every disk was restored, the log knows of no later run, but an anchor that was kept may.
-        let has_lost_an_era =
-            self.peers.trusted().present().serial > self.replica.membership().latest().serial;
-        if has_lost_an_era
-            || last_reading.workload.synced > self.log.consensus.synced_in_this_run().start
-        {
+        if last_reading.workload.synced > self.log.consensus.synced_in_this_run().start {
             is_whole.get_or_insert(false);
         }
         let mut recalled = Vec::new();

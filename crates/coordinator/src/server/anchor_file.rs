@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use coppice_market::Proposal;
 use coppice_proof::{Digest, MachineName};
 use coppice_protocol::durable::is_machine_fault;
-use coppice_protocol::{Anchor, GenesisFile, Malformed, Promotion, Rollback};
+use coppice_protocol::{Anchor, Generation, GenesisFile, Malformed, Promotion, Rollback};
 use parking_lot::Mutex;
 
 use super::seal_file::SealFile;
@@ -18,19 +19,24 @@ use crate::{Config, NodeError};
 
 /// These take the place of the extension in the name of the anchor's file.
 const FOREWARNING: &str = "forewarning.toml";
+pub(super) const GENERATION: &str = "generation.toml";
+/// An empty file: see [`AnchorStore::awaits_entry`].
+pub(super) const AWAITS_ENTRY: &str = "awaits-entry";
 const OVERRULED: &str = "overruled";
 const PROMOTIONS: [&str; 2] = ["promotion.toml", "last-promotion.toml"];
-const ROLLBACK: &str = "rollback.toml";
+pub(super) const ROLLBACK: &str = "rollback.toml";
 const WORKERS: &str = "workers";
 
 pub(super) struct AnchorFile {
     path: PathBuf,
     seal: SealFile,
     saved: Mutex<Anchor>,
-    overruled: Mutex<BTreeSet<Digest>>,
+    overruled: BTreeSet<Digest>,
     promotions: Mutex<Vec<Promotion>>,
     forewarning: Mutex<Option<Proposal>>,
     rollback: Option<Rollback>,
+    generation: Option<Generation>,
+    awaits_entry: AtomicBool,
     workers: Mutex<BTreeMap<MachineName, String>>,
 }
 
@@ -43,7 +49,7 @@ impl AnchorFile {
             let digests: Result<BTreeSet<Digest>, _> = text.lines().map(str::parse).collect();
             digests.map_err(|_| Malformed::new("a line is not a digest"))
         })?;
-        let overruled = overruled.unwrap_or_default().into();
+        let overruled = overruled.unwrap_or_default();
         let promotions = PROMOTIONS.map(|name| read_beside(&path, name, Promotion::from_toml));
         let promotions = promotions.into_iter().filter_map(Result::transpose);
         let promotions = promotions.collect::<Result<Vec<_>, _>>()?.into();
@@ -55,6 +61,8 @@ impl AnchorFile {
             let rollback = Rollback::from_toml(text)?;
             check_rollback(&rollback, &anchor).map(|()| rollback)
         })?;
+        let generation = read_beside(&path, GENERATION, |it| Generation::from_toml(it, genesis))?;
+        let awaits_entry = path.with_extension(AWAITS_ENTRY).exists().into();
         // A folder that cannot be written is better found now than at the next change of members.
         let draft = draft(&path);
         match File::create(&draft).and_then(|_| fs::remove_file(&draft)) {
@@ -69,6 +77,8 @@ impl AnchorFile {
                     promotions,
                     forewarning: forewarning.into(),
                     rollback,
+                    generation,
+                    awaits_entry,
                     workers,
                 })
             }
@@ -120,15 +130,7 @@ impl AnchorStore for AnchorFile {
     }
 
     fn overruled(&self) -> BTreeSet<Digest> {
-        self.overruled.lock().clone()
-    }
-
-    async fn save_overruled(&self, changes: &BTreeSet<Digest>) -> io::Result<()> {
-        let path = self.path.with_extension(OVERRULED);
-        let text: String = changes.iter().map(|it| it.to_string() + "\n").collect();
-        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
-        self.overruled.lock().clone_from(changes);
-        Ok(())
+        self.overruled.clone()
     }
 
     fn promotions(&self) -> Vec<Promotion> {
@@ -155,6 +157,23 @@ impl AnchorStore for AnchorFile {
         let replace = move || text.map_or_else(|| fs::remove_file(&path), |it| write(&path, &it));
         tokio::task::spawn_blocking(replace).await??;
         *self.forewarning.lock() = growth.cloned();
+        Ok(())
+    }
+
+    fn generation(&self) -> Option<Generation> {
+        self.generation.clone()
+    }
+
+    fn awaits_entry(&self) -> bool {
+        self.awaits_entry.load(Relaxed)
+    }
+
+    async fn note_entry(&self) -> io::Result<()> {
+        let path = self.path.with_extension(AWAITS_ENTRY);
+        if self.awaits_entry() {
+            tokio::task::spawn_blocking(move || remove(&path)).await??;
+        }
+        self.awaits_entry.store(false, Relaxed);
         Ok(())
     }
 
@@ -186,27 +205,13 @@ fn read_workers(anchor: &Path) -> BTreeMap<MachineName, String> {
     String::from_utf8_lossy(&bytes).lines().filter_map(parse).collect()
 }
 
-/// Installs `rollback` for the next start of the node with this `config`, and says where the file is.
-/// A rollback says who the members are, so it takes the lost changes out of the anchor, and seals that.
-pub fn set_rollback(config: &Config, rollback: &Rollback) -> Result<PathBuf, NodeError> {
-    let (path, anchor) = (locate(config)?.with_extension(ROLLBACK), saved_anchor(config)?);
-    let refuse = |reason| NodeError::UnusableProof { path: path.clone(), reason };
-    check_rollback(rollback, &anchor).map_err(|flaw| refuse(flaw.to_string()))?;
-    write(&path, &rollback.to_toml()).map_err(|error| refuse(error.to_string()))?;
-    if let Some(earlier) = rollback.undo_in(&anchor) {
-        let path = locate(config)?;
-        write(&path, &earlier.to_toml()).map_err(|error| failed(&path, error))?;
-    }
-    seal_anchor(config).map(|_| path)
-}
-
 fn check_rollback(rollback: &Rollback, anchor: &Anchor) -> Result<(), Malformed> {
     let is_sound = rollback.fits(anchor) && rollback.is_agreed();
     let flaw = "no majority of an era in the trust anchor has signed it";
     is_sound.then_some(()).ok_or_else(|| Malformed::new(flaw))
 }
 
-fn read_beside<T>(
+pub(super) fn read_beside<T>(
     anchor: &Path,
     extension: &str,
     parse: impl FnOnce(&str) -> Result<T, Malformed>,
@@ -271,7 +276,15 @@ fn read(path: &Path, genesis: &GenesisFile) -> Result<Option<Anchor>, NodeError>
     }
 }
 
-fn write(path: &Path, text: &str) -> io::Result<()> {
+/// Deletes a file durably, if it is there.
+pub(super) fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => File::open(folder(path))?.sync_all(),
+    }
+}
+
+pub(super) fn write(path: &Path, text: &str) -> io::Result<()> {
     write_draft(path, text)?;
     put_draft(path)
 }
@@ -355,13 +368,14 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn overruled_changes_outlast_a_restart() {
+    #[test]
+    fn the_changes_that_the_previous_release_overruled_are_still_read() {
         let folder = tempfile::tempdir().unwrap();
-        let (config, genesis, _) = founder(folder.path());
-        let changes = BTreeSet::from([1_u8, 2].map(|it| Digest::of_value("proposal", &it)));
-        AnchorFile::open(&config, &genesis).unwrap().save_overruled(&changes).await.unwrap();
-        assert_eq!(AnchorFile::open(&config, &genesis).unwrap().overruled(), changes);
+        let (config, genesis, path) = founder(folder.path());
+        let changes = [1_u8, 2].map(|it| Digest::of_value("proposal", &it));
+        fs::write(path.with_extension(OVERRULED), format!("{}\n{}\n", changes[0], changes[1]))
+            .unwrap();
+        assert_eq!(AnchorFile::open(&config, &genesis).unwrap().overruled(), changes.into());
     }
 
     #[tokio::test]

@@ -77,6 +77,9 @@ pub(super) fn hand_down(
         durable::replace(&file, known.as_bytes()).map_err(explain)?;
     }
     previous.args(without_config(env::args_os().skip(1))).arg("--config").arg(file);
+    if config.trust_disk && previous.get_args().all(|it| it != "--trust-disk") {
+        previous.arg("--trust-disk");
+    }
     previous.env(variable(), own.unwrap_or(Path::new("")));
     Ok(())
 }

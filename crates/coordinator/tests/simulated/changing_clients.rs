@@ -60,9 +60,10 @@ async fn a_lease_in_the_backup_is_not_slashed_after_a_restore_that_kept_only_the
         stage.nodes[node].stop().await;
     }
     stage.behave(3, Manner::CutOff);
-    stage.trusts_disks = true;
     backups.into_iter().for_each(|(node, backup)| stage.log_disks[node] = backup);
     stage.cut_power(&[0, 1, 2]).await;
+    sleep(leases[0].time_allowed.into()).await;
+    stage.roll_back().await;
     stage.until_these_serve(&[0, 1, 2]).await;
 
     sleep(leases[0].time_allowed.into()).await;

@@ -201,8 +201,8 @@ async fn the_newcomer_of_a_lost_change_stops_the_members_of_a_rival_until_they_r
     assert!(stage.nodes[..3].iter().all(|founder| founder.status().fork.is_some()));
 
     let skip = stage.roll_back().await;
+    stage.follow_rollback(4).await;
     stage.until_anchored_at(skip, &[0, 1, 2, 4]).await;
-    // Node 4 has no rollback, so only its anchor can void the lost change.
     stage.nodes[4].show_promotion(stage.promotion_after(3, 0)).await;
     stage.assert_paid(&[0, 1, 2, 4], payee).await;
 }

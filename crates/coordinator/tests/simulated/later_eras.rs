@@ -7,7 +7,7 @@ use coppice_consensus::SimulatedDisk;
 use coppice_coordinator::machine::MemoryAnchors;
 use coppice_market::{Instruction, Order};
 use coppice_proof::Address;
-use coppice_protocol::{Anchor, Key, Promotion, Rollback};
+use coppice_protocol::{Anchor, Key, Promotion};
 use coppice_testbed::{FUNDS, eventually};
 use tokio::time::sleep;
 
@@ -64,22 +64,6 @@ impl Stage {
     /// What a client that has asked `node` can show of the change after `serial`.
     pub(crate) fn promotion_after(&self, node: usize, serial: u64) -> Promotion {
         Promotion::after(&self.nodes[node].reads.local_membership(), serial).unwrap()
-    }
-
-    /// A bare majority signs, and the three founders install the rollback and restart. Gives its next serial.
-    pub(crate) async fn roll_back(&mut self) -> u64 {
-        let now = self.clocks[0].true_time().0 / 1_000;
-        let mut rollback = Rollback::new(&self.anchors[0].saved(), now);
-        let majority = rollback.kept().members.len() / 2 + 1;
-        (0..majority).for_each(|signer| rollback.sign(&key(signer)));
-        for store in &mut self.anchors[..3] {
-            let proofs = store.promotions();
-            *store = Arc::new(MemoryAnchors::new(store.saved()).with_rollback(rollback.clone()));
-            store.save_promotions(&proofs).await.unwrap();
-            store.seal().await.unwrap();
-        }
-        self.restart_processes(&[0, 1, 2]).await;
-        rollback.next_serial()
     }
 }
 
@@ -250,7 +234,7 @@ async fn a_rollback_voids_every_lost_change_and_no_later_one() {
     stage.restore_machines(backups).await;
     let skip = stage.roll_back().await;
     let (rollback, backups) =
-        (stage.anchors[0].rollback().unwrap(), stage.back_up_each(&[0, 1, 2]));
+        (stage.anchors[0].generation().unwrap(), stage.back_up_each(&[0, 1, 2]));
     for (node, proof) in (0..3).flat_map(|node| lost.clone().map(|proof| (node, proof))) {
         stage.nodes[node].show_promotion(proof).await;
     }
@@ -264,7 +248,7 @@ async fn a_rollback_voids_every_lost_change_and_no_later_one() {
     stage.all_behave(&[0, 1, 2], CutOff);
     for (founder, backup) in backups {
         let store = MemoryAnchors::new(Anchor::of_founders(stage.nodes[0].genesis()));
-        stage.anchors[founder] = Arc::new(store.with_rollback(rollback.clone()));
+        stage.anchors[founder] = Arc::new(store.in_generation(rollback.clone()));
         stage.swap_disks(founder, Some(backup)).await;
         stage.nodes[founder].show_promotion(later.clone()).await;
     }
@@ -425,11 +409,10 @@ async fn founders_that_have_forked_stop_serving_once_the_newcomers_reach_them() 
     assert!(stage.nodes[..3].iter().all(|founder| founder.status().fork.is_some()));
 
     // As the runbook says, the fork is set aside, and the newcomers' history stands.
-    stage.trusts_disks = true;
     stage.all_behave(&[0, 1, 2], CutOff);
     for founder in 0..3 {
         stage.swap_disks(founder, None).await;
     }
-    stage.restart_processes(&[3, 4]).await;
+    stage.roll_back_on(&[0, 1, 2, 3, 4]).await;
     stage.assert_paid(&[0, 1, 2, 3, 4], payee).await;
 }

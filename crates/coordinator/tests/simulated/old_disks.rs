@@ -68,14 +68,15 @@ async fn after_every_disk_is_restored_from_before_a_change_another_change_renews
         stage.nodes[node].stop().await;
         stage.behave(node, Manner::CutOff);
     }
-    stage.trusts_disks = true;
     for (node, backup) in backups.into_iter().enumerate() {
         stage.swap_disks(node, Some(backup)).await;
     }
-    stage.trusts_disks = false;
+    let serial = stage.roll_back_on(&[0, 1]).await;
+    stage.until_anchored_at(serial, &[0, 1]).await;
     eventually("it to serve", async || stage.nodes[0].reads.market().await.ok()).await;
     stage.start(4).await;
     stage.agree_by(&[0, 1], &[0, 1, 4]).await;
+    stage.follow_rollback(4).await;
     all_anchored_at(&stage, [0, 1, 4]).await;
 
     stage.swap_disks(0, None).await;

@@ -16,7 +16,7 @@ use coppice_proof::{
     Transactions, Work,
 };
 use coppice_protocol::{Action, ApiError, GenesisFile, Key, Member, ProofUpload, SignedRequest};
-use coppice_testbed::{FUNDS, MemoryDisk, eventually};
+use coppice_testbed::{Entrance, FUNDS, MemoryDisk, enter_generation, eventually};
 use futures::future::join_all;
 use futures::stream;
 use tokio::runtime::Handle;
@@ -293,6 +293,13 @@ impl Stage {
 
     async fn boot(&mut self, number: usize) -> Arc<Node> {
         let key = key(number);
+        let (anchors, log) = (&*self.anchors[number], &mut self.log_disks[number]);
+        if let Some(entrance) = enter_generation(&self.genesis, key.address(), anchors, log) {
+            self.memories[number] = SimulatedMemory::default();
+            if entrance == Entrance::SetAside {
+                self.disks[number] = MemoryDisk::default();
+            }
+        }
         let machine = Machine {
             boot: BootId(self.boots),
             network: Arc::new(Plug { links: self.network.clone(), owner: key.address() }),

@@ -11,7 +11,7 @@ use coppice_proof::Digest;
 const EVERY: u64 = 8;
 
 #[derive(Default)]
-pub(super) struct Agreement {
+pub(crate) struct Agreement {
     /// The first node that was seen at each entry, and its market there.
     first: BTreeMap<LogIndex, (usize, Digest)>,
     /// Where each node was last compared.
@@ -19,7 +19,7 @@ pub(super) struct Agreement {
 }
 
 impl Agreement {
-    pub(super) fn inspect(
+    pub(crate) fn inspect(
         &mut self,
         node: usize,
         market: &Market,

@@ -25,7 +25,7 @@ mod verdicts;
 use coppice_lab::history::Observation;
 use coppice_lab::report::Violation;
 
-use self::agreement::Agreement;
+pub(crate) use self::agreement::Agreement;
 use self::amnesties::Amnesties;
 use self::confirmation::Confirmations;
 use self::custody::Custodies;
@@ -36,7 +36,7 @@ use self::last_call::LastCalls;
 use self::liveness::Liveness;
 use self::own_copies::OwnCopies;
 use self::receipts::Receipts;
-pub(crate) use self::recovery::Recovery;
+pub(crate) use self::recovery::{Recovery, complaint};
 use self::redundancy::Redundancy;
 use self::service::Service;
 use self::space::ShortDisks;

@@ -87,7 +87,7 @@ fn waits_for_a_casualty(world: &World, leaver: usize) -> bool {
     })
 }
 
-fn complaint(host: &Host) -> Option<String> {
+pub(crate) fn complaint(host: &Host) -> Option<String> {
     let complaint = match host.node().map(|node| node.status()) {
         None => Some("is not running".into()),
         Some(status) if !status.ready => Some("is out of service".into()),

@@ -5,6 +5,7 @@ pub(crate) mod administrator;
 mod amendments;
 pub(crate) mod monitor;
 pub(crate) mod pauper;
+pub(crate) mod payer;
 pub(crate) mod programs;
 pub(crate) mod transfers;
 
@@ -29,6 +30,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use self::payer::Payer;
 use crate::network::{Dialer, Network, Place, SITES};
 use crate::plot::{Plot, TIMELINE};
 use crate::process::Process;
@@ -150,8 +152,10 @@ impl Play {
 
 /// The same `plot`, with the opening balances of the clients that are not in its cast.
 pub(crate) fn funded(mut plot: Plot) -> Plot {
+    let has_rollbacks = plot.has_rollbacks();
     let (seed, has_programs, genesis) = (plot.seed, plot.has_programs(), &mut plot.genesis);
     genesis.balances.extend(transfers::funds(seed).chain(abandons::funds(seed)));
+    genesis.balances.extend(has_rollbacks.then(|| Payer::funds(seed)).into_iter().flatten());
     genesis.balances.extend([pauper::funds(seed, &genesis.rules)]);
     genesis.balances.extend(has_programs.then(|| programs::funds(seed)));
     plot

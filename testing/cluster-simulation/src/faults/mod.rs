@@ -79,6 +79,10 @@ const HOSTILE_FAULTS: [(&str, Fault); 2] = faults![censor, censor];
 /// Those that a seed with restores adds, beside the one restore that it always has.
 const RESTORE_FAULTS: [(&str, Fault); 2] = faults![machine_restore, machine_restore];
 
+/// All that a seed with rollbacks has. It changes the members itself, and needs every disk to work.
+const ROLLBACK_FAULTS: [(&str, Fault); 10] =
+    faults![crash, crash, loss, one_way, partition, pause, restart, rollback, rollback, wipe];
+
 /// The one that a seed with stranded proofs adds.
 const STRANDING_FAULTS: [(&str, Fault); 1] = faults![stranded_proof];
 
@@ -117,9 +121,13 @@ impl<'a> Faults<'a> {
         if world.plot.strands_proofs() {
             kinds.extend(&STRANDING_FAULTS);
         }
+        if world.plot.has_rollbacks() {
+            kinds = ROLLBACK_FAULTS.iter().collect();
+        }
         let mut edges = [FIRST_STRIKE; 2];
         // Slow hosts need long enough between faults to show that they get anywhere.
-        let counts = if world.plot.has_slow_hosts() { 0..=4 } else { 4..=24 };
+        let has_few = world.plot.has_slow_hosts() || world.plot.has_rollbacks();
+        let counts = if has_few { 0..=4 } else { 4..=24 };
         let faults = (0..draws.random_range(counts)).map(|number| {
             let &&(name, inflict) = kinds.choose(draws).expect("there are kinds");
             let longest = pick(draws, [LONGEST / 40, LONGEST / 10, LONGEST / 4, LONGEST]);
@@ -137,7 +145,10 @@ impl<'a> Faults<'a> {
         });
         let restore = world.plot.has_restores().then(|| restore_across_changes(world, record));
         let slowness = world.plot.has_slow_hosts().then(|| slow_down(world, record));
-        Self(faults.chain(restore).chain(slowness).chain(worker::draw(world, record)).collect())
+        let of_workers = (!world.plot.has_rollbacks()).then(|| worker::draw(world, record));
+        Self(
+            faults.chain(restore).chain(slowness).chain(of_workers.into_iter().flatten()).collect(),
+        )
     }
 
     /// Starts and ends whatever is due, and says whether all is over.

@@ -57,7 +57,7 @@ impl Strike<'_> {
     /// A node that may lose its data now. If the limit has been reached, one that already has.
     pub(super) fn spare_node(&mut self) -> Option<usize> {
         let mut nodes = self.line_up();
-        nodes.retain(|&node| self.world.allows_old_disk(node));
+        nodes.retain(|&node| self.world.allows_old_disk(node) && !self.world.is_rolling_back.get());
         let spare = nodes.iter().find(|&&node| self.world.can_spare(node));
         // A change of members can lower the limit beneath the losses that have already happened.
         // A set of two can spare nobody, so there rot must not become a lost disk.

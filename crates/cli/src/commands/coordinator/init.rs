@@ -15,6 +15,7 @@ use crate::output::Output;
 
 const EXAMPLES: &str = "\
 It prints the coordinator's card: one public line, which is all that the others need of it.
+If the folder has a key already, as after a restore, the settings are written for that key.
 
 Examples:
   coppice coordinator init north --host north.example.org
@@ -46,8 +47,18 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { folder, host, port, peer_port, join, password, network } = arguments;
-    let (key, public, peer) =
-        (Key::random(), format!("{host}:{port}"), format!("{host}:{peer_port}"));
+    let (public, peer) = (format!("{host}:{port}"), format!("{host}:{peer_port}"));
+    let [keystore, config, copy] =
+        ["key.json", "node.toml", "genesis.toml"].map(|it| folder.join(it));
+    if config.exists() {
+        let advice = "edit it, or choose another folder for another coordinator";
+        return Err(Failure::bad_input(
+            "wallet_exists",
+            format!("{} already exists; {advice}", config.display()),
+        ));
+    }
+    let is_new = !keystore.exists();
+    let key = if is_new { Key::random() } else { password.unlock(&keystore)? };
     let address = key.address();
     let member = Member { address, rpc_url: format!("https://{public}"), peer: peer.clone() };
     Member::check_list(&[member]).map_err(|_| {
@@ -61,11 +72,14 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         fetched = Some((client.genesis().await?, anchor::fetch(&client).await?));
     }
     files::create_folder(&folder)?;
-    password.lock(&folder.join("key.json"), &key)?;
-    let (config, copy) = (folder.join("node.toml"), folder.join("genesis.toml"));
+    if is_new {
+        password.lock(&keystore, &key)?;
+    }
     files::create(&config, &Config::template(bind_address(&public), bind_address(&peer)))?;
     if let Some((genesis, anchor)) = fetched {
-        files::create(&copy, &genesis.to_toml())?;
+        if !copy.exists() {
+            files::create(&copy, &genesis.to_toml())?;
+        }
         coppice_coordinator::set_anchor(&Config::load(&config)?, &anchor)?;
         if !output.json {
             output.note(&(), anchor::describe(&anchor));
@@ -74,19 +88,25 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
 
     let (card, config, copy) =
         (format!("{address},{public},{peer}"), config.display(), copy.display());
-    let next = if join {
+    let wrote = format!("Wrote {config}, and a key beside it. Back the key up.\n");
+    let next = if !is_new {
         format!(
-            "Send the card to the present coordinators, for `coppice coordinator add` or `replace`.\n\
+            "Wrote {config}, for the key that is there. If this coordinator has run before, follow \
+             \"A machine is lost\" in the runbook, and do not found it again."
+        )
+    } else if join {
+        format!(
+            "{wrote}Send the card to the present coordinators, for `coppice coordinator add` or `replace`.\n\
              Meanwhile, start the node. It waits to be let in:\n  coppice node --config {config}"
         )
     } else {
         format!(
-            "Send the card to whoever runs `coppice genesis new`, and save their file as {copy}.\n\
+            "{wrote}Send the card to whoever runs `coppice genesis new`, and save their file as {copy}.\n\
              Then:\n  coppice genesis found --config {config} --network ID"
         )
     };
     if !output.json {
-        output.note(&(), format!("Wrote {config}, and a key beside it. Back the key up.\n{next}"));
+        output.note(&(), next);
     }
     output.print(&json!({ "address": address, "card": card, "config": config.to_string() }), &card);
     Ok(())

@@ -65,7 +65,7 @@ impl Command {
             Self::Add(arguments) => add::run(arguments, output).await,
             Self::Remove(arguments) => remove::run(arguments, output).await,
             Self::Replace(arguments) => replace::run(arguments, output).await,
-            Self::Rollback(arguments) => rollback::run(arguments, output),
+            Self::Rollback(arguments) => rollback::run(arguments, output).await,
             Self::Cancel(arguments) => cancel::run(arguments, output).await,
         }
     }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
-use coppice_coordinator::{saved_anchor, set_rollback};
-use coppice_protocol::{Anchor, Rollback, durable};
+use coppice_coordinator::StoppedNode;
+use coppice_protocol::{Backup, Generation, GenesisFile, durable};
 use serde_json::json;
 
 use crate::failure::{Failure, Outcome};
@@ -15,110 +15,166 @@ use crate::options::NodeOptions;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
-Nodes that were restored from before a change of members stop when anybody shows them that change.
-A rollback lets them serve again. It gives up that change, every later one, and ALL THAT WAS
-ACKNOWLEDGED SINCE THE BACKUPS. If any member still has that history, see the runbook first.
+A rollback begins the network again from the newest of its members' backups, and gives up ALL THAT WAS
+ACKNOWLEDGED SINCE. If a majority still has its data, start the other nodes instead: they catch up.
 
-The first coordinator makes the file, and passes it on. Each one adds its signature. Once a majority
-has signed, the command also installs the rollback for the node's next start. So every coordinator
-runs it on the finished file, the first signers for a second time.
-
-If only the data was restored, the trust anchor still has the lost changes. Stop the node, and name
-the last change that the backups have with --to. The anchor then goes back to that change too.
+Stop the nodes, and restore what you have. Then pass one file round, and run this on each machine, until
+it says \"Installed\" on all. The first run makes the file. Each run adds a signature, and one that finds
+newer data begins the file again. Start no node before that, and use a new file for each restore.
 
 Examples:
   coppice coordinator rollback rollback.toml --config north/node.toml
-  coppice coordinator rollback rollback.toml --to 0 --config north/node.toml";
+  coppice coordinator rollback rollback.toml --set-aside --config late/node.toml";
+
+/// For so long the members are taken to be starting a generation. Whoever comes later may have been in it already.
+const STARTING_SECONDS: u64 = 24 * 3_600;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
-    /// The rollback to sign. If the file is missing, one is made that keeps this node's members
+    /// The rollback to sign. If the file is missing, one is made from this node's data
     file: PathBuf,
-    /// The last change of members that the backups have, or 0 for none. By default, the trust anchor's last
+    /// Join a rollback that the others have carried out, and set aside any data that it gave up
+    #[arg(long)]
+    set_aside: bool,
+    /// Fail unless this is the last change of members that the kept backup has
     #[arg(long, value_name = "CHANGE")]
     to: Option<u64>,
     #[command(flatten)]
     node: NodeOptions,
 }
 
-pub(crate) fn run(Arguments { file, to, node }: Arguments, output: Output) -> Outcome {
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let Arguments { file, set_aside, to, node } = arguments;
     let (config, key) = node.load()?;
-    let anchor = saved_anchor(&config)?;
-    let mut rollback = read_or_make(&file, &anchor, to)?;
-    let (kept, own) = (rollback.kept().clone(), key.address());
-    if let Some(flaw) = mismatch(&rollback, &anchor, to) {
-        let advice = format!("{} goes back to change {}, {flaw}", file.display(), kept.serial);
-        return Err(Failure::bad_input("bad_rollback", advice));
+    let (node, own) = (StoppedNode::open(&config, key.address()).await?, key.address());
+    let found = read(&file, &GenesisFile::load(&config.genesis)?)?;
+    let (mut generation, replaced) = choose(found, &node, set_aside)?;
+    let members = generation.members().clone();
+    if let Some(to) = to.filter(|to| *to != members.serial) {
+        return Err(refuse(format!("the backup ends at change {}, not {to}", members.serial)));
     }
-    if !kept.includes(own) {
-        let advice = format!("{own} is no member after change {}; stop this node", kept.serial);
+    if !generation.is_related_to(&node.anchor) && !set_aside {
+        return Err(refuse(format!(
+            "its members are {:?}, of whom this node's trust anchor knows nothing; if they are the \
+             true ones, add --set-aside",
+            members.addresses()
+        )));
+    }
+    if members.includes(own) {
+        generation.sign(&key);
+    } else if !generation.is_agreed() {
+        let advice = format!("{own} is no member after change {}; stop this node", members.serial);
         return Err(Failure::bad_input("not_coordinator", advice));
     }
-    rollback.sign(&key);
-    durable::replace(&file, rollback.to_toml().as_bytes())
-        .with_context(|| format!("cannot write {}", file.display()))?;
 
-    let installed = rollback.is_agreed().then(|| set_rollback(&config, &rollback)).transpose()?;
-    let next = match &installed {
-        Some(path) => format!(
-            "Wrote {}.\nNext: start this node again. Every other member needs the finished file too.",
-            path.display()
-        ),
-        None => {
-            "Next: pass the file on. Once a majority has signed, run this command again.".into()
-        }
-    };
-    let signers = rollback.signers();
-    let text = format!(
-        "{} of {} members have signed for going back to change {}.\n{next}",
+    let mut lines = Vec::new();
+    if let Some(replaced) = replaced {
+        let kept = file.with_added_extension("replaced");
+        write(&kept, &replaced)?;
+        lines.push(format!(
+            "This node's data is newer, so the file begins again from it. If the others have \
+             started already, give that data up instead: run this command on {} with --set-aside.",
+            kept.display()
+        ));
+    }
+    write(&file, &generation)?;
+    let (signers, holder) =
+        (generation.signers_among(members.addresses()), generation.backup().holder);
+    lines.push(format!(
+        "{} of {} members have signed for going back to the data of {holder}, at change {}.",
         signers.len(),
-        kept.members.len(),
-        kept.serial
-    );
-    let installed = installed.map(|path| path.display().to_string());
-    output
-        .print(&json!({ "change": kept.serial, "signers": signers, "installed": installed }), text);
+        members.members.len(),
+        members.serial
+    ));
+    let is_kept = |it: Backup| generation.keeps(&it) || it.generation == generation.serial();
+    let sets_aside = node.backup.is_some_and(|it| !is_kept(it));
+    if sets_aside {
+        lines.push("This node will set its data aside, and catch up from the others.".into());
+    }
+    let is_starting = !set_aside && now() < generation.serial() / 1_000 + STARTING_SECONDS;
+    let installed = generation.is_agreed().then(|| node.install(&generation, is_starting));
+    let installed = installed.transpose()?.map(|path| path.display().to_string());
+    lines.push(match &installed {
+        Some(path) => format!("Installed as {path}.\nNext: pass the file on. Once every member that is at hand has installed it, start the nodes."),
+        None => "Next: pass the file on. Once a majority has signed, run this command again.".into(),
+    });
+    let report = json!({
+        "change": members.serial,
+        "generation": generation.serial(),
+        "holder": holder,
+        "signers": signers,
+        "sets_aside": sets_aside,
+        "installed": installed,
+    });
+    output.print(&report, lines.join("\n"));
     Ok(())
 }
 
-/// Why this node must not take the `rollback`. An anchor goes back only on its own operator's word.
-fn mismatch(rollback: &Rollback, anchor: &Anchor, to: Option<u64>) -> Option<&'static str> {
-    match to {
-        _ if !rollback.fits(anchor) => Some(
-            "which this node's trust anchor lacks; if the file is of this network, make a new one with \
-             --to and a change that every member's anchor has",
-        ),
-        Some(to) if to != rollback.kept().serial => Some("and --to names another; use a new file"),
-        Some(_) if anchor.latest().serial >= rollback.next_serial() => {
-            Some("and has been carried out already; use a new file for each restore")
-        }
-        None if rollback.voids(anchor.present().serial) => Some(
-            "and this node's trust anchor is later; restore this node's data from that era, and name the \
-             change with --to",
-        ),
-        _ => None,
+fn now() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+fn refuse(reason: String) -> Failure {
+    Failure::bad_input("bad_rollback", format!("cannot roll back: {reason}"))
+}
+
+/// Two histories under one generation would pass each other's fence.
+fn check_is_unused(generation: &Generation, node: &StoppedNode) -> Outcome {
+    let is_outdone =
+        |it: &Generation| it.serial() >= generation.serial() && it.id() != generation.id();
+    match node.anchor.latest().serial >= generation.serial()
+        || node.installed.as_ref().is_some_and(is_outdone)
+    {
+        true => Err(refuse(
+            "this node has had that rollback, or a later one; use a new file for each restore"
+                .into(),
+        )),
+        false => Ok(()),
     }
 }
 
-fn make(anchor: &Anchor, to: Option<u64>) -> Outcome<Rollback> {
-    let kept = anchor.back_at(to.unwrap_or(anchor.present().serial)).ok_or_else(|| {
-        let eras = anchor.membership().eras;
-        let serials = Vec::from_iter(eras.iter().map(|era| era.agreement.proposal.serial));
-        Failure::bad_input("bad_rollback", format!("--to takes one of the changes {serials:?}"))
-    })?;
-    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    Ok(Rollback::keeping(kept.present().clone(), anchor, now))
+/// The generation to sign: the one that was `found`, or one from this node's data if that is newer. In
+/// that case it also gives the one that is replaced.
+fn choose(
+    found: Option<Generation>,
+    node: &StoppedNode,
+    set_aside: bool,
+) -> Outcome<(Generation, Option<Generation>)> {
+    found.iter().try_for_each(|it| check_is_unused(it, node))?;
+    let is_better = |(own, _): &(Backup, _)| {
+        let is_outdone =
+            |it: &Generation| own.is_newer_than(it.backup()) && own.generation != it.serial();
+        !set_aside && found.as_ref().is_none_or(is_outdone)
+    };
+    match (node.as_origin()?.filter(is_better), found) {
+        (Some((backup, anchor)), found) => {
+            let serials = found.iter().chain(&node.installed).map(Generation::serial);
+            let used = serials.fold(node.anchor.latest().serial, u64::max);
+            Ok((Generation::new(backup, anchor, used, now()), found))
+        }
+        (None, Some(found)) => Ok((found, None)),
+        (None, None) if set_aside => {
+            Err(refuse("--set-aside needs the file that the others have signed".into()))
+        }
+        (None, None) => {
+            Err(refuse("this node has no member's data; begin on one that has a backup".into()))
+        }
+    }
 }
 
-fn read_or_make(file: &Path, anchor: &Anchor, to: Option<u64>) -> Outcome<Rollback> {
+fn read(file: &Path, genesis: &GenesisFile) -> Outcome<Option<Generation>> {
     let read = match fs::read_to_string(file) {
-        Ok(text) => Rollback::from_toml(&text).map_err(|flaw| flaw.to_string()),
-        Err(error) if error.kind() == ErrorKind::NotFound => return make(anchor, to),
+        Ok(text) => Generation::from_toml(&text, genesis).map_err(|flaw| flaw.to_string()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         Err(error) => Err(error.to_string()),
     };
-    read.map_err(|reason| {
-        let advice = format!("cannot read {}: {reason}; ask for another copy", file.display());
-        Failure::bad_input("bad_rollback", advice)
+    read.map(Some).map_err(|reason| {
+        refuse(format!("cannot read {}: {reason}; ask for another copy", file.display()))
     })
+}
+
+fn write(file: &Path, generation: &Generation) -> Outcome {
+    let written = durable::replace(file, generation.to_toml().as_bytes());
+    Ok(written.with_context(|| format!("cannot write {}", file.display()))?)
 }

@@ -253,7 +253,8 @@ impl World {
                 roster.excused = roster.split().1.into_keys().collect();
             }
         }
-        let floor = conclude(&earlier, &latest, false).ok()?;
+        let config = crate::Config::new(crate::NodeId(0), Default::default(), 0);
+        let floor = conclude(&earlier, &latest, &config).ok()?;
         self.nodes[by].adopt(floor, design);
         Some(())
     }

@@ -1,5 +1,7 @@
 //! The machine of one coordinator: its disks, its clock, and a supervisor that restarts it.
 
+mod generation;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
@@ -10,7 +12,7 @@ use coppice_coordinator::machine::{AnchorStore, MemoryAnchors, ThreadPool, WallC
 use coppice_coordinator::{Limits, Machine, Node, NodeError, serve_connections};
 use coppice_lab::cast::Draws;
 use coppice_market::{BootId, Span, Timestamp};
-use coppice_protocol::{Anchor, NodeStatus, Rollback};
+use coppice_protocol::{Anchor, Generation, NodeStatus};
 use coppice_testbed::{EIO, MemoryDisk, THIEF_TERM};
 use futures::FutureExt;
 use rand::Rng;
@@ -46,7 +48,7 @@ pub(crate) struct Hardware {
 pub(crate) struct Backup {
     hardware: Hardware,
     pub(crate) anchor: Anchor,
-    rollback: Option<Rollback>,
+    generation: Option<Generation>,
 }
 
 /// How much a node has made up for the loss of its disks.
@@ -137,7 +139,7 @@ pub(crate) struct Host {
     pub(crate) has_lost_tmpfs: bool,
     /// Its memory is from a backup or another machine, so its watermark may be as old as its disk.
     pub(crate) has_old_tmpfs: bool,
-    restarts_at: Duration,
+    pub(crate) restarts_at: Duration,
     /// The longest ledger with which its node has failed. Such a node is gone before the next inspection.
     pub(crate) last_ledger: Arc<AtomicU64>,
 }
@@ -244,6 +246,10 @@ impl Host {
         self.note_recovery();
         let Some(exit) = exit else { return Ok(()) };
         self.kill();
+        if let Err(NodeError::RolledBack(generation)) = exit {
+            self.follow(*generation);
+            return Ok(());
+        }
         self.restarts_at = now + RESTART_PAUSE;
         let is_excused = |error: &_| {
             self.has_had_full_disk
@@ -331,29 +337,22 @@ impl Host {
     pub(crate) fn back_up(&self) -> Backup {
         let disks = Disks { log: self.disks.log.backup(), storage: self.disks.storage.backup() };
         let hardware = Hardware { disks, tmpfs: self.tmpfs.backup() };
-        Backup { hardware, anchor: self.anchor.saved(), rollback: self.anchor.rollback() }
+        Backup { hardware, anchor: self.anchor.saved(), generation: self.anchor.generation() }
     }
 
     /// Puts the machine back as it was. Its process starts anew, even if it `has_memory`.
     pub(crate) fn restore(
         &mut self,
-        Backup { hardware, anchor, rollback }: Backup,
+        Backup { hardware, anchor, generation }: Backup,
         has_memory: bool,
     ) {
         self.move_to(hardware);
         self.anchor = Arc::new(
-            rollback.into_iter().fold(MemoryAnchors::new(anchor), MemoryAnchors::with_rollback),
+            generation.into_iter().fold(MemoryAnchors::new(anchor), MemoryAnchors::in_generation),
         );
         if !has_memory {
             self.cut_power();
         }
-    }
-
-    /// Installs a rollback, and starts the process again.
-    pub(crate) fn install(&mut self, rollback: Rollback) {
-        self.kill();
-        self.anchor = Arc::new(MemoryAnchors::new(self.anchor.saved()).with_rollback(rollback));
-        self.anchor.seal().now_or_never();
     }
 
     /// Whether the last entry that it has applied is on its disk, and not in `backup`.
@@ -390,6 +389,7 @@ impl Host {
     }
 
     fn boot(&mut self, now: Duration) -> Process<Result<(), NodeError>> {
+        self.enter_generation();
         self.network.switch_on(self.place());
         (self.stop, self.starts) = (CancellationToken::new(), self.starts + 1);
         self.has_had_full_disk = self.ailments.full_disks > 0;

@@ -1,0 +1,88 @@
+//! What a disk holds, for whoever begins a cluster again from a backup.
+
+use std::io;
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+
+use super::{Disk, Entries};
+use crate::NodeId;
+use crate::member::Boot;
+use crate::raft::{Entry, LeaderId, LogId};
+
+/// Names an entry. Of two logs of one cluster, that with the greater end has all that the other
+/// knows to be committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    /// The term of the leader that made the entry.
+    pub term: u64,
+    /// That leader.
+    pub leader: NodeId,
+    /// The entry's place in the log.
+    pub index: u64,
+}
+
+impl Position {
+    pub(crate) fn log_id(self) -> LogId {
+        LogId::new(LeaderId { term: self.term, node_id: self.leader }, self.index)
+    }
+}
+
+impl Disk {
+    /// The last entry of the log or its snapshot, unless the disk is empty.
+    pub fn end(&self) -> Option<Position> {
+        let snapshot = self.snapshot.as_ref().and_then(|it| it.meta.last_log_id);
+        let LogId { leader_id, index } = self.log.summary().last.max(snapshot)?;
+        Some(Position { term: leader_id.term, leader: leader_id.node_id, index })
+    }
+
+    /// Whether the log has dropped its first entries, so that an empty peer would be sent a snapshot.
+    pub fn is_compacted(&self) -> bool {
+        self.log.summary().purged.is_some()
+    }
+
+    /// The application's state in the latest snapshot.
+    pub fn snapshot_state(&self) -> Option<&Bytes> {
+        self.snapshot.as_ref().map(|snapshot| &snapshot.state)
+    }
+
+    /// Every command in the log.
+    pub fn commands(&self) -> io::Result<Vec<Bytes>> {
+        let mut commands = Vec::new();
+        for entry in self.entries() {
+            if let EntryPayload::Normal(bundle) = entry?.payload {
+                commands.extend(bundle.commands);
+            }
+        }
+        Ok(commands)
+    }
+
+    /// Whether `node` could be elected with this log: its last membership gives it a vote.
+    pub fn has_voter(&self, node: NodeId) -> io::Result<bool> {
+        let saved = self.snapshot.as_ref().map(|it| &it.meta.last_membership);
+        let mut last = saved.map(|it| (*it.log_id(), it.membership().clone()));
+        for entry in self.entries() {
+            let Entry { log_id, payload } = entry?;
+            if let EntryPayload::Membership(members) = payload
+                && last.as_ref().is_none_or(|(made_by, _)| *made_by < Some(log_id))
+            {
+                last = Some((Some(log_id), members));
+            }
+        }
+        Ok(last.is_some_and(|(_, members)| members.voter_ids().any(|it| it == node)))
+    }
+
+    fn entries(&self) -> Entries<'_> {
+        let summary = self.log.summary();
+        let [start, end] = [summary.purged, summary.last].map(|it| it.map_or(0, |it| it.index + 1));
+        self.log.read(start..end)
+    }
+
+    /// Makes the next start learn a floor, as after a reboot. The `seed` must be a new one.
+    pub async fn erase_watermark(&mut self, seed: u64) -> io::Result<()> {
+        match &mut self.watermark {
+            Some(watermark) => watermark.erase(Boot(seed)).await,
+            None => Ok(()),
+        }
+    }
+}
