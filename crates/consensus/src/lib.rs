@@ -57,11 +57,11 @@ pub use disk::{
 };
 pub use error::{BoxError, Fatal, Unavailable};
 pub use fork::Fork;
-pub use gate::Footnote;
+pub use gate::{Footnote, Freshness};
 pub use member::{Eras, Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
 pub use replica::Replica;
 pub use state_machine::{
     Committed, LogIndex, Lookout, MembershipCheck, SnapshotCheck, StateMachine,
 };
-pub use status::{Gate, Status};
+pub use status::{Doubt, Gate, Status};

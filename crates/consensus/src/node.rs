@@ -10,7 +10,7 @@ use crate::bundle::{BundleId, Numbering};
 use crate::error::Alarm;
 use crate::fork::{Forks, Lineage};
 use crate::gate::floor_eras::FloorEras;
-use crate::gate::{Freshness, Report, Roster};
+use crate::gate::{Freshness, Report, Roster, forgotten};
 use crate::member::Boot;
 use crate::peers::complaint_ledger::Complaints;
 use crate::peers::refusal::{Answer, Refusal};
@@ -104,7 +104,8 @@ impl Node {
         let incarnations = self.log.incarnations();
         let Some(raft) = self.raft.get() else {
             let vote = self.found_on_disk.vote.max(self.saved_vote());
-            let is_attester = self.freshness() == Freshness::Current;
+            let is_attester =
+                self.freshness() == Freshness::Current && forgotten::doubt(self).is_none();
             let found = self.found_on_disk.clone();
             return Ok(Report { vote, has_lost_data, incarnations, is_attester, ..found });
         };

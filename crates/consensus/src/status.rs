@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use derive_more::Display;
+
 use crate::{LogIndex, Member, Members, NodeId};
 
 /// A replica's own view. It needs no quorum, and may be out of date.
@@ -47,12 +49,30 @@ pub enum Gate {
     WaitingFor(BTreeSet<NodeId>),
     /// Everybody answers, but too few have anything on disk to vouch for the log.
     TooManyEmpty(BTreeSet<NodeId>),
-    /// Everybody answers, but nobody can tell that the members have not changed since these disks.
-    WaitingForAssurance,
+    /// Enough members answer, but too few can tell that the network has not gone on since these disks.
+    WaitingForAssurance(Doubt),
     /// The replica is fetching the log up to here.
     CatchingUp(LogIndex),
     /// The replica votes and answers.
     Open,
+}
+
+/// Why a replica's disk may be a backup, which the network has left behind.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Doubt {
+    #[display("it has not served within the last hour")]
+    Expired,
+    #[display("its clock is behind the time at which it last served")]
+    ClockWentBack,
+    #[display("its files are copies")]
+    Copy,
+    #[display("its disk is older than one that it has served on")]
+    Backup,
+    #[display("it has rebooted, and its network of one or two may have grown")]
+    SmallEra,
+    #[display("its network was about to grow, and a newcomer does not answer")]
+    Growth,
 }
 
 impl fmt::Display for Gate {
@@ -70,11 +90,12 @@ impl fmt::Display for Gate {
                               whatever the remaining disks lack";
                 write!(f, "waiting for more members with data (empty: {}); {advice}", list(nodes))
             }
-            Self::WaitingForAssurance => write!(
+            Self::WaitingForAssurance(doubt) => write!(
                 f,
-                "waiting for its operator, since it cannot tell whether the members have changed. If \
-                 this machine was restored from before a change, let the present members reach it. \
-                 Otherwise run `coppice coordinator resume` here"
+                "waiting for its operator, since {doubt}, and no majority is running. If this is a \
+                 backup, let the running members reach it, or give up what came after it with \
+                 `coppice coordinator rollback`. If nothing has been acknowledged since this disk, \
+                 run `coppice coordinator resume` here"
             ),
             Self::CatchingUp(index) => write!(f, "catching up to entry {index}"),
             Self::Open => write!(f, "open"),

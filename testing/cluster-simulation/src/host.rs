@@ -114,6 +114,7 @@ pub(crate) struct Host {
     pub(crate) has_been_led: bool,
     /// It has rebooted, and has neither served nor had its operator's word since.
     pub(crate) may_get_word: bool,
+    pub(crate) has_had_wrong_clock: bool,
     /// A write may have failed with no warning since it last started.
     has_had_full_disk: bool,
     /// A read or a sync may have failed since it last started.
@@ -159,6 +160,7 @@ impl Host {
             has_served_since_reboot: false,
             has_been_led: false,
             may_get_word: false,
+            has_had_wrong_clock: false,
             tmpfs: SimulatedMemory::default(),
             has_had_full_disk: false,
             has_had_failing_disk: false,
@@ -179,6 +181,7 @@ impl Host {
             last_ledger: Arc::default(),
         };
         host.ail(|_| {});
+        host.give_word(Duration::ZERO);
         host
     }
 
@@ -284,8 +287,15 @@ impl Host {
         }
     }
 
-    pub(crate) fn step_clock(&self, milliseconds: i64) {
+    pub(crate) fn give_word(&self, now: Duration) {
+        let skew = self.skew.load(Ordering::Relaxed);
+        let time = Timestamp(TIMELINE.timestamp(now).0.saturating_add_signed(skew));
+        self.anchor.seal(Some(time)).now_or_never();
+    }
+
+    pub(crate) fn step_clock(&mut self, milliseconds: i64) {
         self.skew.fetch_add(milliseconds, Ordering::Relaxed);
+        self.has_had_wrong_clock = true;
     }
 
     pub(crate) fn ask_to_stop(&self) {
@@ -350,10 +360,10 @@ impl Host {
     }
 
     /// Installs a rollback, and starts the process again.
-    pub(crate) fn install(&mut self, rollback: Rollback) {
+    pub(crate) fn install(&mut self, rollback: Rollback, now: Duration) {
         self.kill();
         self.anchor = Arc::new(MemoryAnchors::new(self.anchor.saved()).with_rollback(rollback));
-        self.anchor.seal().now_or_never();
+        self.give_word(now);
     }
 
     /// Whether the last entry that it has applied is on its disk, and not in `backup`.

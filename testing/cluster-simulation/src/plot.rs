@@ -8,7 +8,7 @@ use coppice_lab::cast::{Draws, Seed};
 use coppice_lab::history::Timeline;
 use coppice_lab::live::{Pace, Stage};
 use coppice_lab::scenario::{Leaves, Overrides, Scenario};
-use coppice_market::{Policy, Rules, Span, Timestamp};
+use coppice_market::{Membership, Policy, Rules, Span, Timestamp};
 use coppice_proof::{Address, Depth, JobId, Tree};
 use coppice_protocol::{GenesisFile, Key, Member};
 use coppice_testbed::Lie;
@@ -146,6 +146,10 @@ impl Plot {
         }
         let mut genesis = stage.genesis("simulation", rules);
         genesis.coordinators = (0..size as usize).map(|it| member(it, &keys[it])).collect();
+        if size as usize <= Membership::SMALL_ERA {
+            // Release 0.3 founded it, so it may grow.
+            genesis.version = 3;
+        }
         genesis.old_disks = has_old_disks.then(|| extra.random_range(0..=(size as u8 - 1) / 2));
 
         let settings = Settings {

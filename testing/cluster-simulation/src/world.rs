@@ -8,13 +8,14 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use coppice_consensus::Doubt;
 use coppice_consensus::LogIndex;
 use coppice_coordinator::NodeError;
 use coppice_coordinator::machine::MemoryAnchors;
-use coppice_market::{Membership, Quorum};
+use coppice_market::{Membership, Proposal, Quorum};
 use coppice_proof::Address;
 use coppice_protocol::{Anchor, Key, Rollback};
-use futures::FutureExt;
+use coppice_telemetry::Monitored;
 
 use crate::clients::administrator::{Change, until_complete};
 use crate::clients::connect;
@@ -91,6 +92,7 @@ impl World {
         self.note_membership();
         self.run_administrator()?;
         self.resume_small_eras();
+        self.resume_after_wrong_clocks();
         self.now.set(now + tick);
         Ok(())
     }
@@ -204,7 +206,7 @@ impl World {
     /// see the change through.
     pub(crate) fn change_members(&self, mut change: Change) {
         let with_ghost = change.members.iter().copied().chain([self.hosts.len()]).collect();
-        change.has_false_start &= self.may_grow_to(&with_ghost);
+        change.has_false_start &= self.may_change_to(&with_ghost);
         let anchors = self.hosts().map(|host| host.anchor.saved());
         let anchor = anchors.max_by_key(|it| it.present().serial).expect("there are members");
         for mut host in change.members.iter().map(|member| self.host(*member)) {
@@ -220,8 +222,10 @@ impl World {
     }
 
     /// Whether the gateways would take a consent to `members`.
-    pub(crate) fn may_grow_to(&self, members: &BTreeSet<usize>) -> bool {
-        self.may_grow_before(members, |_| true)
+    pub(crate) fn may_change_to(&self, members: &BTreeSet<usize>) -> bool {
+        let (known, proposal) = (self.membership.borrow(), self.propose(members));
+        self.plot.genesis.shapes().check(&known.1, &proposal).is_ok()
+            && self.may_grow_before(members, |_| true)
     }
 
     /// Whether the change under way is a growth that cannot do without a casualty.
@@ -231,13 +235,16 @@ impl World {
     }
 
     fn may_grow_before(&self, members: &BTreeSet<usize>, is_witness: fn(&Host) -> bool) -> bool {
-        let ghost = Key::from_seed(b"ghost");
-        let card = |it: &usize| member(*it, self.plot.keys.get(*it).unwrap_or(&ghost));
         let savers =
             self.hosts().filter(|it| is_witness(it)).map(|it| self.plot.address(it.number));
-        let known = self.membership.borrow();
-        let proposal = known.1.propose(members.iter().map(card).collect());
+        let (known, proposal) = (self.membership.borrow(), self.propose(members));
         known.1.outgrown(&proposal, self.plot.genesis.old_disks, &savers.collect()).is_none()
+    }
+
+    fn propose(&self, members: &BTreeSet<usize>) -> Proposal {
+        let ghost = Key::from_seed(b"ghost");
+        let card = |it: &usize| member(*it, self.plot.keys.get(*it).unwrap_or(&ghost));
+        self.membership.borrow().1.propose(members.iter().map(card).collect())
     }
 
     fn note_membership(&self) {
@@ -264,7 +271,7 @@ impl World {
         }
         let mut rollback = Rollback::new(&anchors[0], 0);
         members.iter().for_each(|member| rollback.sign(&self.plot.keys[*member]));
-        self.hosts().for_each(|mut host| host.install(rollback.clone()));
+        self.hosts().for_each(|mut host| host.install(rollback.clone(), self.now()));
         self.has_changed_members.set(true);
         self.members.borrow_mut().push(members);
         let (plot, network) = (self.plot.clone(), self.network.clone());
@@ -289,8 +296,23 @@ impl World {
             if latest.members.len() <= Membership::SMALL_ERA
                 && (!host.has_old_disk || host.anchor.saved().latest().serial == latest.serial)
             {
-                host.anchor.seal().now_or_never();
+                host.give_word(self.now());
                 host.may_get_word = false;
+            }
+        }
+    }
+
+    /// A clock that has been stepped far can make a sound disk look expired. Its operator then gives the word.
+    fn resume_after_wrong_clocks(&self) {
+        for host in self.hosts().filter(|it| it.has_had_wrong_clock && !it.has_old_disk) {
+            let node = host.node().filter(|it| !it.is_past_gate());
+            let is_misdated = |why: String| {
+                [Doubt::Expired, Doubt::ClockWentBack]
+                    .iter()
+                    .any(|it| why.contains(&it.to_string()))
+            };
+            if node.is_some_and(|it| it.readiness().is_err_and(is_misdated)) {
+                host.give_word(self.now());
             }
         }
     }

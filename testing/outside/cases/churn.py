@@ -1,6 +1,6 @@
 """churn.py SEED [FOUNDERS] [OLD_DISKS or -] [SECONDS]: the members change again and again, under load, while nodes fail.
 
-The network grows and shrinks between one member and seven. Each change meets a storm of crashes, stops, reboots, pauses and cuts,
+The network grows and shrinks between three members and seven. Release 0.3.0 founds a smaller one, so that it may grow. Each change meets a storm of crashes, stops, reboots, pauses and cuts,
 and as many wiped, old or full disks as the guarantees allow for. Some changes are cancelled.
 
 Must hold: every change completes once the faults end, each leaver exits with 0, every member recovers by itself, and the
@@ -31,7 +31,8 @@ class Churn(Council):
         super().__init__("churn", 12000, int(SIZE), KEYS - int(SIZE), links=True)
         self.rng, self.present, self.spares = random.Random(SEED), list(self.founders), list(self.nodes[int(SIZE) :])
         self.known = list(self.present)  # Those that the clients call: members, newcomers and leavers.
-        self.eras = []
+        self.eras, self.binary = [], STOCK if int(SIZE) > 2 else previous_release()
+        self.doubts = ["may have grown"]  # Those that an operator may have to settle.
 
     def urls(self):
         return ",".join(f"https://{self.addresses[n]}@127.0.0.1:{self.ports[n]}" for n in self.present)
@@ -132,7 +133,7 @@ class Churn(Council):
                 raise Broken(f"a consent failed: {said[:300]}; {self.conditions()}")
 
     def conditions(self):
-        return {n: self.get(n, "/readyz").strip()[:120] + f" {self.status(n).get('repairing') or ''}" for n in self.known}
+        return {n: self.get(n, "/readyz").strip()[:120] + f" {self.status(n).get('repairing') or ''}" for n in list(self.known)}
 
     async def recover(self):
         if await self.healthy(LIMIT, self.present) is None:
@@ -140,12 +141,20 @@ class Churn(Council):
         if forks := [fork for n in self.present if (fork := self.status(n).get("fork"))]:
             raise Broken(f"a fork is reported: {forks}")
 
+    async def give_words(self):
+        """No machine is restored with its anchor, so every operator's word is true."""
+        while True:
+            for n, why in (await asyncio.to_thread(self.conditions)).items():
+                if any(doubt in why for doubt in self.doubts):
+                    await asyncio.to_thread(self.cli, "coordinator", "resume", "--config", f"n{n}/node.toml")
+            await asyncio.sleep(1)
+
     async def change(self):
         rng, old = self.rng, list(self.present)
-        how = rng.choice(["add"] * 2 * (len(old) < self.most) + ["remove"] * 2 * (len(old) > 1) + ["replace", "replace", "cancel", "none"])
+        how = rng.choice(["add"] * 2 * (len(old) < self.most) + ["remove"] * 2 * (len(old) > 3) + ["replace", "replace", "cancel", "none"])
         count = dict(add=rng.randint(1, max(1, min(3, self.most - len(old)))), replace=1, cancel=1).get(how, 0)
         newcomers = [self.spares.pop(0) for _ in range(count)]
-        leavers = rng.sample(old, dict(remove=rng.randint(1, max(1, min(3, len(old) - 1))), replace=1).get(how, 0))
+        leavers = rng.sample(old, dict(remove=rng.randint(1, max(1, min(3, len(old) - 3))), replace=1).get(how, 0))
         new = old if how == "cancel" else [n for n in old + newcomers if n not in leavers]
         self.eras.append(set(old))
         most_old = self.most if OLD_DISKS == "-" else int(OLD_DISKS)
@@ -229,7 +238,10 @@ async def main(L, step):
     onlooker, addresses = clients["onlooker"], {client.address: name for name, client in clients.items()}
     onlooker.note("setup", None, dict(names=addresses, unbonding=0, network=onlooker.network, seconds=0))
     await L.recover()
+    if L.binary != STOCK:
+        await L.upgrade()
     tasks, until, latest = actors.Tasks(onlooker), time.time() + int(SECONDS), {}
+    tasks.create_task(L.give_words())
     payers = [clients[f"payer/{i}"] for i in range(3)]
     load = [actors.operator(clients[name], clients["impostor"], until) for name in ("tern", "lark", "heron")]
     load += [actors.reorganiser(clients["wren"], clients["wren's key"], clients["impostor"], until)]

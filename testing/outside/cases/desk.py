@@ -14,14 +14,6 @@ EXAMPLE = f"{STOCK} backend example"
 EXAMPLE_VM = f"{EXAMPLE} --vm"
 
 
-def needed(program, remedy):
-    """The path of a program. If it is missing, the case ends here with the status for NOT RUN."""
-    if not (found := shutil.which(program)):
-        print(f"it needs {program}: {remedy}", flush=True)
-        os._exit(2)
-    return os.path.abspath(found)
-
-
 def first_release():
     """The program of release 0.1.0. To take over from it, COPPICE needs the programs in between beside it."""
     for between in "coppice-0.1.1", "coppice-0.2.1", "coppice-0.3.0":
@@ -88,20 +80,6 @@ class Desk(Council):
 
     async def up(self, **rules):
         assert await super().up(**rules) is not None, "the network did not become ready"
-
-    async def upgrade(self):
-        """Takes a running network of an earlier release through the runbook's steps."""
-        self.binary = STOCK
-        for n in self.nodes:
-            self.stop(n)
-            self.start(n)
-            assert await self.healthy() is not None
-        newest = self.cli("--version").split()[1]
-        while (release := self.status(0)["version"]) != newest:
-            for n in self.nodes[: len(self.nodes) // 2 + 1]:
-                await self.must("coordinator", "upgrade", "--config", f"n{n}/node.toml")
-            await self.see(90, lambda: all(self.status(n).get("version", release) != release for n in self.nodes), "the switch")
-            assert await self.healthy() is not None
 
     async def attempt(self, *words, program=None, limit=120, machine=()):
         command = list(map(str, [*machine, program or self.binary, *words]))

@@ -1,6 +1,6 @@
 """handover.py [grow|replace|none]: no checker works while a stock daemon's proof waits past its expiry. Meanwhile most members change.
 
-With `grow`, one member becomes three. With `replace`, two of three are replaced, one after the other. Then the checkers are mended.
+With `grow`, the one member of an upgraded network becomes three. With `replace`, two of three are replaced, one after the other. Then the checkers are mended.
 
 Must hold (docs/guarantees.md): the proof came in time, so the daemon is not slashed.
 """
@@ -24,6 +24,7 @@ class Handover(Council):
 
 
 L = Handover("handover", 18600, 1 if CHANGE == "grow" else 3, spare=2)
+L.binary = previous_release() if CHANGE == "grow" else STOCK
 
 
 async def main():
@@ -32,6 +33,8 @@ async def main():
         L.put(name, "")
     L.put("batch", "a\nb\n")
     assert await L.up() is not None
+    if CHANGE == "grow":
+        await L.upgrade()
     for words in ["rollup", "register", "kestrel", "--system", "example", "--depth", 0], ["batch", "submit", "batch"]:
         assert (said := await asyncio.to_thread(L.tool, *words)).startswith("rc=0"), said
     L.put("checkers.flaw", "crashes-checking")

@@ -10,7 +10,7 @@ from desk import *
 
 SIZE, EARLIER = int(sys.argv.pop(1)), "earlier" in sys.argv
 TO = [] if "unnamed" in sys.argv else ["--to", 0]
-L = Desk(SIZE, spare=2, founder=needed(RELEASES / "0.2.0/coppice", "run `cargo xtask upgrade --every-release`") if EARLIER else STOCK)
+L = Desk(SIZE, spare=2, founder=needed(RELEASES / "0.2.0/coppice", "run `cargo xtask upgrade --every-release`") if EARLIER else STOCK if SIZE > 2 else previous_release())
 
 
 async def start(nodes):
@@ -33,6 +33,8 @@ def conditions():
 async def main():
     payer = L.client("payer")
     await L.up()
+    if SIZE <= 2 and not EARLIER:
+        await L.upgrade()
     assert await L.pay(payer, L.founders, 30)
     for n in L.founders:
         await L.back_up(n)

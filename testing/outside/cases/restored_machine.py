@@ -1,7 +1,7 @@
 """restored_machine.py one|three reachable|down|client [keep]: whole machines are restored from a backup made before the network grew.
 
 All settings are defaults, and the backup is of the folder that `coordinator init` made.
-  one    One founder grows to three. Only the founder is restored. Nobody is away.
+  one    One founder of an upgraded network grows to three. Only the founder is restored. Nobody is away.
   three  Three founders grow to five. One is away, but for as long as the change needs it. The other two are restored, and it returns.
   reachable  The newcomers run throughout, and no link is ever cut.      down  They are off, and start 10 s after the founders.
   client     The same as down, but meanwhile the stock wallet, which saw the change, tries to pay.
@@ -15,6 +15,7 @@ from council import *
 SIZE, NEWCOMERS, KEEP = {"one": 1, "three": 3}[sys.argv[1]], sys.argv[2], "keep" in sys.argv
 del sys.argv[1:]
 L = Council("restored_machine", 23100, SIZE, spare=2)
+L.binary = previous_release() if SIZE == 1 else STOCK
 new, restored = [SIZE, SIZE + 1], [0] if SIZE == 1 else [0, 1]
 
 
@@ -25,6 +26,8 @@ async def main():
         return await asyncio.to_thread(L.tool, "wallet", "transfer", "0x" + "07" * 20, 1000, "--json", timeout=40)
 
     assert await L.up() is not None
+    if SIZE == 1:
+        await L.upgrade()
     for n in restored:
         L.stop(n)
         await L.copy(f"n{n}", f"backup{n}")
@@ -39,7 +42,7 @@ async def main():
         assert said.startswith("rc=0"), said
 
     def has_grown():
-        return all(int(L.status(n).get("anchor", 0)) == 1 for n in restored + new)
+        return all(int(L.status(n).get("anchor", 0)) == 1 + (SIZE == 1) for n in restored + new)
 
     if SIZE == 3 and not await L.until(15, has_grown):
         L.start(2)

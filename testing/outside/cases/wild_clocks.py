@@ -1,12 +1,13 @@
 """wild_clocks.py SEED [FOUNDERS] - [SECONDS]: any number of clocks are wrong by up to fifty years, while nodes fail and the members change.
 
 Must hold (docs/guarantees.md): "A majority's clock error ends when its clocks are corrected", no honest prover is slashed, and the
-record passes the judge in all that does not depend on the date.
+record passes the judge in all that does not depend on the date. A node that takes its disk for expired gets its operator's word.
 """
 
 from churn import *
 
 L, YEAR = Churn(), 365 * 86_400_000
+L.doubts += ["within the last hour", "its clock is behind"]
 JUDGED.remove(judge.deadlines), JUDGED.remove(judge.clocks)
 
 

@@ -37,6 +37,7 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
     for node in &mut nodes {
         node.stop().await?;
         node.terminal.shell("rm -r data; tar -xf backup.tar").await?;
+        node.terminal.run(latest, "coordinator resume --config node.toml").await?;
     }
     for node in &mut nodes {
         node.start(latest).await?;

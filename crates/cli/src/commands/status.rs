@@ -47,9 +47,10 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
         let _ = timeout(DISCOVERY_TIMEOUT, client.discover()).await;
         let nodes = each_once(client.node_statuses().await);
         let split = lasting_split(&client, &nodes).await;
-        (nodes, split)
+        let waits = waits(&client, &nodes).await;
+        (nodes, split, waits)
     };
-    let (market, rulebook, (nodes, split)) =
+    let (market, rulebook, (nodes, split, waits)) =
         tokio::join!(client.market(), client.rulebook(), statuses);
     drop(progress);
 
@@ -86,8 +87,10 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
             &spare,
             &repairing.unwrap_or("-"),
         ]);
-        coordinators
-            .push(json!({ "url": url, "condition": condition, "status": status.as_ref().ok() }));
+        let (status, waiting) = (status.as_ref().ok(), waits.get(url));
+        coordinators.push(
+            json!({ "url": url, "condition": condition, "waiting": waiting, "status": status }),
+        );
     }
     let summary = market.as_ref().map(summary).unwrap_or_default();
     let news = rulebook.as_ref().map(super::rules::news).unwrap_or_default();
@@ -95,18 +98,41 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
         json!({ "coordinators": coordinators, "market": market.as_ref().ok(), "rules": news });
     let notes = [workers, history_stores, losses, forks, abstentions, shortages];
     let notes = notes.map(|note| note(&nodes)).concat();
+    let notes = waits.iter().fold(notes, |notes, (url, wait)| format!("{notes}{url} is {wait}\n"));
     output.print(&data, format!("{table}\n{notes}{summary}\n{}", news.join("\n")));
     if let Some(split) = split {
         let advice = "a coordinator may have been restored from a backup. Stop the side that lacks \
                       acknowledged writes, and follow the runbook's part on forks";
         return Err(Failure::new(Exit::Failed, "split", format!("{split}; {advice}")));
     }
-    market?;
+    market.map_err(Failure::from).map_err(|mut failure| {
+        if !waits.is_empty() {
+            failure.message =
+                "no majority serves; see above what each coordinator waits for".into();
+        }
+        failure
+    })?;
     if is_overdue {
         let advice = "not every coordinator is whole yet; see its /readyz, or raise --timeout";
         return Err(Failure::new(Exit::Unreachable, "not_whole", advice));
     }
     Ok(())
+}
+
+/// Why each coordinator that is behind its boot gate waits there, by its URL.
+async fn waits(client: &Client, nodes: &Statuses) -> BTreeMap<String, String> {
+    if nodes.iter().all(|(_, status)| condition(status) != "not ready") {
+        return BTreeMap::new();
+    }
+    let Ok(Ok(cluster)) = timeout(2 * DISCOVERY_TIMEOUT, client.cluster()).await else {
+        return BTreeMap::new();
+    };
+    let wait = |(url, status): &(String, Result<NodeStatus, _>)| {
+        let address = status.as_ref().ok()?.coordinator;
+        let member = cluster.members.iter().find(|it| it.member.address == address)?;
+        Some((url.clone(), member.catching_up.clone()?))
+    };
+    nodes.iter().filter_map(wait).collect()
 }
 
 /// A coordinator that the user knows by another name than the members do answers twice.

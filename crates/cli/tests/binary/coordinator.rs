@@ -71,41 +71,36 @@ fn a_node_whose_key_config_or_genesis_file_is_damaged_names_the_file_and_the_way
 }
 
 #[test]
-fn a_lone_founder_takes_in_two_coordinators_who_then_let_it_go() {
+fn a_lone_founder_neither_grows_nor_moves_but_gives_its_place_to_a_new_key() {
     let mut network = Network::start(1);
     let (_prover, mut operator) = (network.prover(), network.newcomer());
     operator.run("coppice rollup register demo --depth 2; seq 10 > batch.txt");
     operator.run("coppice batch submit --wait batch.txt");
 
-    let (admin, ports) = (&network.founder, PortBlock::reserve(4).unwrap());
+    let (admin, ports) = (&network.founder, PortBlock::reserve(2).unwrap());
     let founder = admin.json("coppice coordinator list")["coordinators"][0].clone();
     let [address, place] = ["address", "peer"].map(|field| founder[field].as_str().unwrap());
-    let mut newcomers = String::new();
-    for number in [1, 2] {
-        let [rpc, peer] =
-            [2, 1].map(|back| format!("127.0.0.1:{}", ports.first() + 2 * number - back));
-        admin.run(&format!("coppice wallet new node-{number}"));
-        let node = format!("coppice node {}", flags(number.into()));
-        admin.fails(&node, BAD_INPUT, "not_coordinator");
-        let places = format!("--listen {rpc} --peer-listen {peer}");
-        let line = format!("{node} {places} --peer {address},{place}");
-        admin.fails(&line, BAD_INPUT, "bad_config");
-        admin.run(&format!("coppice coordinator anchor {} {places}", flags(number.into())));
-        network.nodes.push(admin.start(&line));
-        newcomers += &format!(" $(coppice wallet address node-{number}),{rpc},{peer}");
-    }
-    admin.fails(
-        &format!("coppice coordinator add {newcomers} --account node-1"),
-        REFUSED,
-        "not_coordinator",
-    );
-    admin.run(&format!("coppice coordinator add {newcomers} --account node-0 --wait"));
-    let status = operator.json("coppice status");
-    assert_eq!(status["coordinators"].as_array().unwrap().len(), 3);
+    let [rpc, peer] = [0, 1].map(|offset| format!("127.0.0.1:{}", ports.first() + offset));
+    admin.run("coppice wallet new node-1");
+    let node = format!("coppice node {}", flags(1));
+    admin.fails(&node, BAD_INPUT, "not_coordinator");
+    let places = format!("--listen {rpc} --peer-listen {peer}");
+    let line = format!("{node} {places} --peer {address},{place}");
+    admin.fails(&line, BAD_INPUT, "bad_config");
+    admin.run(&format!("coppice coordinator anchor {} {places}", flags(1)));
+    network.nodes.push(admin.start(&line));
 
-    let remove = format!("coppice coordinator remove {address} --account");
-    assert!(admin.run(&format!("{remove} node-1")).contains("1 of 2 consents"));
-    let listing = admin.json(&format!("{remove} node-2 --wait"));
+    let heir = format!("$(coppice wallet address node-1),{rpc},{peer}");
+    for (change, advice) in [
+        (format!("add {heir}"), "never grows"),
+        (format!("replace {address} {address},{rpc},{peer}"), "only with a new key"),
+    ] {
+        let command = format!("coppice coordinator {change} --account node-0");
+        assert!(admin.fails(&command, REFUSED, "bad_members").contains(advice));
+    }
+    let replace = format!("coppice coordinator replace {address} {heir} --account");
+    admin.fails(&format!("{replace} node-1"), REFUSED, "not_coordinator");
+    let listing = admin.json(&format!("{replace} node-0 --wait"));
     assert_eq!(listing["coordinators"][0]["role"], "removed");
     assert_eq!(network.nodes[0].end(), Some(0));
     assert!(network.nodes[0].log().contains("has been removed"));
@@ -118,14 +113,14 @@ fn a_lone_founder_takes_in_two_coordinators_who_then_let_it_go() {
 
 #[test]
 fn a_consent_can_be_taken_back_and_a_finished_command_cancels_nothing() {
-    let network = Network::start(3);
+    let network = Network::start(4);
     let admin = &network.founder;
     let by =
         |node: u8, command: &str| admin.run(&format!("coppice {command} --account node-{node}"));
-    let remove = "coordinator remove $(coppice wallet address node-2)";
+    let remove = "coordinator remove $(coppice wallet address node-3)";
     let mut waiting = admin.start(&format!("coppice {remove} --account node-0 --wait"));
-    eventually("it is pledged", || admin.run("coppice coordinator list").contains("1 of 2"));
-    let address = admin.run("coppice wallet address node-2");
+    eventually("it is pledged", || admin.run("coppice coordinator list").contains("1 of 3"));
+    let address = admin.run("coppice wallet address node-3");
     let listed = admin.json("coppice coordinator list")["coordinators"].as_array().unwrap().clone();
     let member = listed
         .iter()
@@ -140,8 +135,11 @@ fn a_consent_can_be_taken_back_and_a_finished_command_cancels_nothing() {
     );
     by(0, "coordinator cancel");
     assert_eq!(waiting.end(), Some(REFUSED));
-    assert!(by(1, remove).contains("1 of 2 consents"), "node 0 still backs it");
+    assert!(by(1, remove).contains("1 of 3 consents"), "node 0 still backs it");
+    by(2, remove);
     by(0, &format!("{remove} --wait"));
+    let shrink = "coppice coordinator remove $(coppice wallet address node-2) --account node-0";
+    assert!(admin.fails(shrink, REFUSED, "bad_members").contains("coordinator replace"));
     admin.fails("coppice coordinator cancel --account node-0", REFUSED, "stale_consent");
 
     admin.run("coppice wallet new absent");

@@ -101,7 +101,7 @@ fn a_kept_network_survives_sigkill_and_a_move_and_leaves_no_process() {
 
     user.fails("coppice dev --data-dir kept --port 9", BAD_INPUT, "bad_data_dir");
     user.fails("coppice dev --data-dir .", BAD_INPUT, "bad_data_dir");
-    user.run("mv kept moved");
+    user.run("cp -r kept moved && rm -r kept");
     let dev = user.start("coppice dev --data-dir moved");
     dev.read_until("wren/1 FINAL");
 

@@ -1,4 +1,4 @@
-//! Clients of a founder that has grown to three members, and is then restored from an earlier backup.
+//! Clients of a sole founder that has been replaced, and is then restored from an earlier backup.
 
 use coppice_lab::live::cluster::PortBlock;
 use nix::sys::signal::Signal;
@@ -6,36 +6,32 @@ use nix::sys::signal::Signal;
 use crate::network::{Network, flags};
 use crate::user::{FAILED, UNREACHABLE, eventually};
 
-/// Takes in two members, and gives their URLs.
-pub(crate) fn grow(network: &mut Network, ports: &PortBlock) -> Vec<String> {
-    let (admin, mut newcomers, mut urls) = (&network.founder, String::new(), Vec::new());
-    for number in [1, 2] {
-        let [rpc, peer] =
-            [2, 1].map(|back| format!("127.0.0.1:{}", ports.first() + 2 * number - back));
-        let options = format!("{} --listen {rpc} --peer-listen {peer}", flags(number.into()));
-        admin.run(&format!("coppice wallet new node-{number}"));
-        admin.run(&format!("coppice coordinator anchor {options}"));
-        network.nodes.push(admin.start(&format!("coppice node {options}")));
-        newcomers += &format!(" $(coppice wallet address node-{number}),{rpc},{peer}");
-        urls.push(format!("https://{rpc}"));
-    }
-    admin.run(&format!("coppice coordinator add {newcomers} --account node-0 --wait"));
-    admin.run("coppice status --wait");
-    urls
+/// Has a newcomer take the founder's place, and gives its URL.
+pub(crate) fn replace_founder(network: &mut Network, ports: &PortBlock) -> String {
+    let admin = &network.founder;
+    let [rpc, peer] = [0, 1].map(|offset| format!("127.0.0.1:{}", ports.first() + offset));
+    let options = format!("{} --listen {rpc} --peer-listen {peer}", flags(1));
+    admin.run(&format!("coppice wallet new node-1 && coppice coordinator anchor {options}"));
+    network.nodes.push(admin.start(&format!("coppice node {options}")));
+    let [old, new] = [0, 1].map(|it| admin.run(&format!("coppice wallet address node-{it}")));
+    admin.run(&format!(
+        "coppice coordinator replace {old} {new},{rpc},{peer} --account node-0 --wait"
+    ));
+    format!("https://{rpc}")
 }
 
 #[test]
 fn a_client_that_saw_the_change_stops_the_founder_and_accepts_a_rollback_only_when_told() {
-    let (mut network, ports) = (Network::start(1), PortBlock::reserve(4).unwrap());
+    let (mut network, ports) = (Network::start(1), PortBlock::reserve(2).unwrap());
     let (user, stranger) = (network.newcomer(), network.stranger());
     let balance = format!("coppice wallet balance {}", user.run("coppice wallet address"));
     assert_eq!(network.nodes[0].stop(Signal::SIGTERM), Some(0));
     network.founder.run("mkdir backup && cp -r data-0* backup");
     network.nodes[0] = network.start_node(0);
-    let newcomers = grow(&mut network, &ports).join(",");
-    user.run("coppice coordinator list");
+    let newcomer = replace_founder(&mut network, &ports);
+    user.run(&format!("coppice coordinator list --rpc-url {newcomer}"));
 
-    // The newcomers cannot call the founder, and the stranger never saw the change.
+    // The newcomer cannot call the founder, and the stranger never saw the change.
     network.nodes[0].stop(Signal::SIGKILL);
     network.founder.run("rm -r data-0* && mv backup/* .");
     let out_of_reach = format!("coppice node {} --peer-listen 127.0.0.1:0", flags(0));
@@ -46,7 +42,7 @@ fn a_client_that_saw_the_change_stops_the_founder_and_accepts_a_rollback_only_wh
     // The operator gives it, which is a mistake.
     network.founder.run(&format!("coppice coordinator resume {}", flags(0)));
     stranger.run("coppice status --wait");
-    let status = format!("coppice status --rpc-url {},{newcomers}", network.urls[0]);
+    let status = format!("coppice status --rpc-url {},{newcomer}", network.urls[0]);
     eventually("the split is reported", || {
         let output = stranger.attempt(&status);
         let said = String::from_utf8_lossy(&output.stderr);
@@ -77,13 +73,23 @@ fn a_client_that_saw_the_change_stops_the_founder_and_accepts_a_rollback_only_wh
 }
 
 #[test]
-fn a_sole_member_needs_no_operator_for_a_restart_without_a_watermark_or_on_an_old_data_directory() {
+fn a_sole_member_needs_no_operator_after_a_reboot_but_does_for_a_copy_of_its_data() {
     let mut network = Network::start(1);
-    for steps in ["cp -r data-0 backup", "rm -r data-0 && mv backup data-0"] {
-        network.nodes[0].stop(Signal::SIGKILL);
-        network.founder.run(steps);
-        let node = format!("coppice node {} --watermark false", flags(0));
-        network.nodes[0] = network.founder.start(&node);
-        network.founder.run("coppice status --wait");
-    }
+    let node = format!("coppice node {} --watermark false", flags(0));
+    network.nodes[0].stop(Signal::SIGKILL);
+    network.founder.run("cp -r data-0 backup && rm data-0.anchor.seal");
+    network.nodes[0] = network.founder.start(&node);
+    network
+        .founder
+        .run("coppice status --wait && until test -s data-0.anchor.seal; do sleep 0.1; done");
+
+    network.nodes[0].stop(Signal::SIGTERM);
+    network.founder.run("rm -r data-0 && mv backup data-0");
+    network.nodes[0] = network.founder.start(&node);
+    eventually("the status says why it waits", || {
+        let said = network.founder.attempt("coppice status --timeout 2s").stdout;
+        String::from_utf8_lossy(&said).contains("its files are copies")
+    });
+    network.founder.run(&format!("coppice coordinator resume {}", flags(0)));
+    network.founder.run("coppice status --wait");
 }

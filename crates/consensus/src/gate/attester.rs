@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use tokio::time::sleep;
 
 use super::attestation::{dismiss_superseded, is_announced, is_vouched_for};
-use super::forgotten::{has_a_peer_listened, is_floor_outdated};
+use super::forgotten::{has_a_peer_listened, is_floor_outdated, unassured_doubt};
 use super::incarnation::{Incarnations, Run};
 use super::survey::{Report, Round, newest_roster, steady};
 use super::{
@@ -42,13 +42,20 @@ pub(super) async fn is_latest(node: &Node) -> Result<bool, Fatal> {
                 *node.freshness.lock() = Freshness::Old;
                 return node.log.watermark().give_up(node.boot()).await.map(|()| Ok(false))?;
             }
-            if is_vouched_for(&round)
+            let doubt = unassured_doubt(node, &round);
+            // With an assurance, its watermark is as good as anybody's.
+            round.entry(node.config.id).and_modify(|own| own.is_attester |= doubt.is_none());
+            if doubt.is_none()
+                && is_vouched_for(&round)
                 && (has_listened || has_a_peer_listened(node, &round, &contacts).await)
                 && eras == node.peers.transport.eras()
             {
                 return Ok(true);
             }
-            node.set_gate(Gate::WaitingFor(voters_without(&round, |it| it.is_attester)));
+            node.set_gate(match doubt.filter(|_| has_listened) {
+                Some(doubt) => Gate::WaitingForAssurance(doubt),
+                None => Gate::WaitingFor(voters_without(&round, |it| it.is_attester)),
+            });
         }
         sleep(ROUND_PAUSE).await;
     }

@@ -5,8 +5,8 @@
 //! - **Every start listens** for such a proof, unless a leader has a majority without this node. That
 //!   majority has listened for longer. A watermark can be restored too, so a node that has one also
 //!   listens, unless any other member has been running meanwhile.
-//! - **Silence proves nothing.** Where the members are so few that they may all be a restored minority, or
-//!   a peer has proved that the disk is a backup, a start with no leader needs an *assurance* that no backup holds.
+//! - **Silence proves nothing.** Where there is a [`Doubt`] about its disk, a start with no leader needs an
+//!   *assurance* that no backup holds, even if it has a watermark.
 //! - **A floor holds only for the [`Eras`] under which it was learnt.** If those change before the gate
 //!   is open, the node takes no part in Raft until it has learnt a floor again. And the gate stays
 //!   closed while the log lacks a proved change, since that change may not be the last.
@@ -26,28 +26,34 @@ use crate::node::Node;
 use crate::peers::refusal::{Answer, Refusal};
 use crate::peers::wire::Request;
 use crate::raft::LogId;
-use crate::{Eras, Member, Members};
+use crate::{Doubt, Eras, Member, Members};
 
 /// How long a leader's request waits for the members to be confirmed. On a thin line the request itself
 /// has held their answers up, and this is time for the round that it spoilt and for another.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Whether this node needs no assurance, or enough members give one. An attester has its watermark, or has
-/// needed no assurance itself. Half of the members include one of every majority that could make a change.
-pub(super) fn has_assurance(node: &Node, round: &Round) -> bool {
+/// The doubt about this start, unless enough members give an assurance. An attester runs Raft, or has its watermark
+/// and no doubt of its own. Half of the members include one of every majority that could have gone on without this node.
+pub(super) fn unassured_doubt(node: &Node, round: &Round) -> Option<Doubt> {
     let members = node.peers.transport.eras().present;
     let attesters = members.keys().filter(|id| round.get(id).is_some_and(|it| it.is_attester));
-    !needs_assurance(node) || 2 * attesters.count() >= members.len()
+    doubt(node).filter(|_| 2 * attesters.count() < members.len())
 }
 
-/// Whether this start needs an assurance, and has neither a watermark nor a floor to show for one.
+/// Whether this start needs an assurance, and has had none yet.
 pub(crate) fn awaits_assurance(node: &Node) -> bool {
-    needs_assurance(node) && node.freshness() != Freshness::Current && node.raft.get().is_none()
+    doubt(node).is_some() && node.raft.get().is_none()
 }
 
-fn needs_assurance(node: &Node) -> bool {
-    let is_backup = node.found_on_disk.roster.is_some() && node.log.watermark().is_proven_old();
-    !node.config.trust_disk && node.peers.transport.needs_assurance(is_backup)
+/// Why this start needs an assurance, if it does.
+pub(crate) fn doubt(node: &Node) -> Option<Doubt> {
+    let freshness = match node.freshness() {
+        Freshness::Current => Freshness::Current,
+        _ if node.found_on_disk.roster.is_none() => Freshness::Unknown,
+        _ if node.log.watermark().is_proven_old() => Freshness::Old,
+        other => other,
+    };
+    node.peers.transport.doubt(freshness).filter(|_| !node.config.trust_disk)
 }
 
 /// Whether the other attesters in `round` are a majority of the members that the transport knows.

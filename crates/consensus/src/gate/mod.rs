@@ -53,7 +53,7 @@ use self::barrier::Barriers;
 use self::fence::PartialSurvey;
 use self::floor_eras::FloorEras;
 use self::forgotten::{
-    has_assurance, is_floor_outdated, others_are_a_majority, under_steady_eras, until,
+    is_floor_outdated, others_are_a_majority, unassured_doubt, under_steady_eras, until,
 };
 pub(crate) use self::incarnation::{Incarnation, Incarnations, Run, Stamp};
 pub use self::mark::Footnote;
@@ -61,7 +61,8 @@ pub(crate) use self::mark::Mark;
 pub(crate) use self::roster::Roster;
 pub(crate) use self::survey::{Floor, Report};
 use self::survey::{Round, conclude};
-pub(crate) use self::watermark::{Freshness, Watermark};
+pub use self::watermark::Freshness;
+pub(crate) use self::watermark::Watermark;
 use crate::node::Node;
 use crate::peers::wire::Request;
 use crate::raft::{LogId, Raft};
@@ -127,11 +128,14 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         let ((latest, contacts), ()) = join(probe(node, &earlier), comparing).await;
         let answered = latest.keys().copied().collect();
         let has_listened = has_listened && node.peers.transport.has_asked(&answered);
-        let knows_members = has_listened && has_assurance(node, &latest);
+        let doubt = unassured_doubt(node, &latest);
+        let knows_members = has_listened && doubt.is_none();
         let waiting = match conclude(&earlier, &latest, config.trust_disk) {
             Ok(floor) if knows_members => return (floor, latest),
-            Ok(_) if has_listened => Gate::WaitingForAssurance,
-            Ok(_) => Gate::WaitingFor(BTreeSet::new()),
+            Ok(_) => match doubt.filter(|_| has_listened) {
+                Some(doubt) => Gate::WaitingForAssurance(doubt),
+                None => Gate::WaitingFor(BTreeSet::new()),
+            },
             Err(waiting) => waiting,
         };
         if most_others(&latest, (config.id, counts_itself(node)), |report| report.is_attester)

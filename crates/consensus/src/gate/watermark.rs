@@ -37,7 +37,7 @@ const BEYOND_EVERY_DISK: Floor =
 
 /// What the watermark said of the disk when the node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Freshness {
+pub enum Freshness {
     /// The disk reaches the watermark.
     Current,
     /// The disk is behind the watermark, or its key has run elsewhere since.

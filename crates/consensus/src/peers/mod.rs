@@ -21,7 +21,7 @@ use std::io;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{Eras, Member, Members, NodeId};
+use crate::{Doubt, Eras, Freshness, Member, Members, NodeId};
 
 /// No request or response is larger than this. One that is, is refused unread.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -81,15 +81,15 @@ pub trait Transport: Send + Sync + 'static {
     }
 
     /// Whether the transport has had its own answers from these `nodes`, which have answered the boot gate.
-    /// Any of them may know why this start [needs an assurance](Self::needs_assurance).
+    /// Any of them may know why this start [needs an assurance](Self::doubt).
     fn has_asked(&self, _nodes: &BTreeSet<NodeId>) -> bool {
         true
     }
 
-    /// Whether the members may have changed since the disks in reach, for all that the transport knows.
-    /// A peer may have proved that this node's disk `is_backup`. The boot gate then wants an assurance.
-    fn needs_assurance(&self, _is_backup: bool) -> bool {
-        false
+    /// Why the network may have gone on since a disk of this `freshness`, for all that the transport knows.
+    /// The boot gate then wants an assurance.
+    fn doubt(&self, _freshness: Freshness) -> Option<Doubt> {
+        None
     }
 
     /// False while the transport has proof of a change of members that this node's log lacks.

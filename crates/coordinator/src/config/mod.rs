@@ -49,6 +49,10 @@ pub struct Config {
     /// file, where it would be forgotten.
     #[serde(skip)]
     pub trust_disk: bool,
+    /// Runs the whole log under this release's rules, whichever release wrote the genesis file. It is
+    /// how a test has a network of an earlier release without that release's program.
+    #[serde(skip)]
+    pub has_no_predecessor: bool,
     /// Whether to keep a watermark: the latest vote and log position, in the machine's memory. With
     /// it, a restarted process knows that its disk is current, and need not hear from every member.
     /// Turn it off if the machine may be restored from a snapshot that includes its memory.
@@ -144,6 +148,7 @@ impl Config {
             snapshot_after_bytes: default_snapshot_after_bytes(),
             ballast: default_ballast(),
             trust_disk: false,
+            has_no_predecessor: false,
             watermark: default_watermark(),
             watermark_dir: default_watermark_dir(),
             clock_offset_file: None,

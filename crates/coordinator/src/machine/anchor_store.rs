@@ -2,13 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
-use coppice_market::Proposal;
+use coppice_market::{Proposal, Timestamp};
 use coppice_proof::{Digest, MachineName};
 use coppice_protocol::{Anchor, GenesisFile, Promotion, Rollback};
 use parking_lot::Mutex;
+
+/// What the seal on a trust anchor says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Seal {
+    /// The saved anchor has been sealed since the machine booted. No copy of it ever is.
+    pub is_intact: bool,
+    /// The volume could have been rolled back without breaking the seal.
+    pub is_on_unknown_volume: bool,
+    /// The anchor or the log has been copied since the seal was made. A restored image of a disk shows no sign of that.
+    pub is_copy: bool,
+    /// When the operator made it, unless the node did.
+    pub word: Option<Timestamp>,
+}
 
 /// Holds one [`Anchor`], and beside it its seal, the changes that it has given up, at most two
 /// [`Promotion`]s, at most one forewarning, at most one [`Rollback`] and the names of the node's workers.
@@ -23,14 +35,11 @@ pub trait AnchorStore: Send + Sync {
     /// Replaces it and seals it, with no moment between at which a crash would lose the seal.
     async fn save_sealed(&self, anchor: &Anchor) -> io::Result<()>;
 
-    /// Whether the saved anchor has been sealed since the machine booted. No copy of it ever is.
-    async fn is_sealed(&self) -> bool;
+    /// What its seal says.
+    async fn read_seal(&self) -> Seal;
 
-    /// Whether its files have been copied since the last seal. A restored image of a disk shows no sign of that.
-    async fn is_copy(&self) -> io::Result<bool>;
-
-    /// Notes that the saved anchor names the present members.
-    async fn seal(&self) -> io::Result<()>;
+    /// Notes that the saved anchor names the present members, on the operator's `word` of that time or else on the node's own.
+    async fn seal(&self, word: Option<Timestamp>) -> io::Result<()>;
 
     /// The digests of the changes that the anchor once proved, and has given up for rivals.
     fn overruled(&self) -> BTreeSet<Digest>;
@@ -64,8 +73,7 @@ pub trait AnchorStore: Send + Sync {
 pub struct MemoryAnchors {
     anchor: Mutex<Anchor>,
     overruled: Mutex<BTreeSet<Digest>>,
-    is_sealed: AtomicBool,
-    is_copy: AtomicBool,
+    seal: Mutex<Seal>,
     promotions: Mutex<Vec<Promotion>>,
     forewarning: Mutex<Option<Proposal>>,
     rollback: Option<Rollback>,
@@ -75,12 +83,11 @@ pub struct MemoryAnchors {
 impl MemoryAnchors {
     /// A store that holds only `anchor`.
     pub fn new(anchor: Anchor) -> Self {
-        let (overruled, is_sealed, is_copy, promotions, rollback, workers) = Default::default();
+        let (overruled, seal, promotions, rollback, workers) = Default::default();
         Self {
             anchor: Mutex::new(anchor),
             overruled,
-            is_sealed,
-            is_copy,
+            seal,
             promotions,
             forewarning: Mutex::default(),
             rollback,
@@ -90,12 +97,18 @@ impl MemoryAnchors {
 
     /// The same, restored file by file.
     pub fn copied(anchor: Anchor) -> Self {
-        Self { is_copy: true.into(), ..Self::new(anchor) }
+        Self::new(anchor).with_seal(Seal { is_copy: true, ..Seal::default() })
     }
 
     /// The store of a founder that has yet to start.
     pub fn founded(genesis: &GenesisFile) -> Self {
-        Self { is_sealed: true.into(), ..Self::new(Anchor::of_founders(genesis)) }
+        let seal = Seal { is_intact: true, word: Some(Timestamp::default()), ..Seal::default() };
+        Self::new(Anchor::of_founders(genesis)).with_seal(seal)
+    }
+
+    /// The same store, with this `seal`.
+    pub fn with_seal(self, seal: Seal) -> Self {
+        Self { seal: seal.into(), ..self }
     }
 
     /// The same store, with `rollback` installed.
@@ -113,26 +126,21 @@ impl AnchorStore for MemoryAnchors {
 
     async fn save(&self, anchor: &Anchor) -> io::Result<()> {
         self.anchor.lock().clone_from(anchor);
-        self.is_sealed.store(false, Ordering::Relaxed);
+        self.seal.lock().is_intact = false;
         Ok(())
     }
 
     async fn save_sealed(&self, anchor: &Anchor) -> io::Result<()> {
         self.save(anchor).await?;
-        self.seal().await
+        self.seal(None).await
     }
 
-    async fn is_sealed(&self) -> bool {
-        self.is_sealed.load(Ordering::Relaxed)
+    async fn read_seal(&self) -> Seal {
+        *self.seal.lock()
     }
 
-    async fn is_copy(&self) -> io::Result<bool> {
-        Ok(self.is_copy.load(Ordering::Relaxed))
-    }
-
-    async fn seal(&self) -> io::Result<()> {
-        self.is_copy.store(false, Ordering::Relaxed);
-        self.is_sealed.store(true, Ordering::Relaxed);
+    async fn seal(&self, word: Option<Timestamp>) -> io::Result<()> {
+        *self.seal.lock() = Seal { is_intact: true, word, ..Seal::default() };
         Ok(())
     }
 

@@ -39,9 +39,6 @@ pub trait Network: Send + Sync {
         let _ = self.call(peer, Lane::Control, message).await;
     }
 
-    /// The same, but only at this `place`, wherever else the peer answers.
-    async fn introduce_at(&self, _peer: Address, _place: &str, _message: Bytes) {}
-
     /// Whether a call fails by itself soon after its line falls silent, and so is never just lost.
     fn notices_silence(&self) -> bool {
         false

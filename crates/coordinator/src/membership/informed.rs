@@ -66,7 +66,7 @@ impl Reconfigurer {
         let is_ready = async |newcomer| {
             self.testimony_of(newcomer).await.is_some_and(|it| it.ready_for == Some(growth.serial))
         };
-        known.outgrown(growth, self.old_disks, &BTreeSet::new()).is_some()
+        known.outgrown(growth, self.shapes.old_disks, &BTreeSet::new()).is_some()
             && self.are_enough_in_service(known).await
             && !join_all(newcomers.into_iter().map(is_ready)).await.contains(&false)
     }
@@ -95,7 +95,7 @@ impl Reconfigurer {
         let ask = async |member| (member, self.testimony_of(member).await);
         let mut answers: FuturesUnordered<_> =
             known.present().addresses().into_iter().map(ask).collect();
-        while known.outgrown(known.latest(), self.old_disks, &savers).is_some() {
+        while known.outgrown(known.latest(), self.shapes.old_disks, &savers).is_some() {
             let Some((member, testimony)) = answers.next().await else { return false };
             savers.extend(testimony.is_some_and(&says).then_some(member));
         }

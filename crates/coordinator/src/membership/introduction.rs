@@ -24,7 +24,7 @@ use crate::peers::Topic;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// For a new connection, and the message.
-pub(super) const TIMEOUT: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Reconfigurer {
     /// No attempt waits for an earlier one, since a node that boots listens only for a short time.
@@ -79,14 +79,13 @@ impl Reconfigurer {
         join_all(others.flat_map(relay).collect::<Vec<_>>()).await;
     }
 
-    /// Takes an introduction, a relayed proof or a mover's call from `sender`, who may be anybody.
+    /// Takes an introduction or a relayed proof from `sender`, who may be anybody.
     pub(crate) fn hear_stranger(&self, sender: Address, topic: Topic, body: &[u8]) {
         _ = match topic {
             Topic::Introduction => {
                 codec::decode(body).map(|it| self.hear_introduction(sender, &it))
             }
             Topic::Promotion => codec::decode(body).map(|it| self.hear_promotion(it)),
-            Topic::Moved => codec::decode(body).map(|it| self.hear_mover(sender, it)),
             _ => None,
         };
     }

@@ -34,7 +34,7 @@ pub(super) const LISTENING: Duration = Duration::from_secs(3);
 const LAST_TRIED: usize = 4;
 
 /// Why a node that lacks the change `serial` does not serve, and how to go on.
-pub(crate) fn explain_lack(serial: u64) -> String {
+pub(super) fn explain_lack(serial: u64) -> String {
     format!(
         "waiting for change {serial} of the members, which this coordinator has missed or forgotten. \
          It catches up once it reaches them. If a restore from backups is meant to undo that \

@@ -13,34 +13,35 @@
 //! its way back, if need be after an [`introduction`]. One that has forgotten a change is stopped by
 //! proof of the [`later_era`], unless a majority has signed for a [`rollback`], or its own anchor has
 //! [`overruled`] that change. It may have to choose between [`branches`]. Where nobody may be there to
-//! show that proof, it waits for a [`seal`] on its anchor. And a network grows only once enough members are [`informed`],
-//! if only by a [`forewarning`]. A mover stops the machine that it has [`left_behind`].
+//! show that proof, its disk's [`expiry`] stops it, or the lack of a [`seal`]. And a network grows only once enough members are [`informed`],
+//! if only by a [`forewarning`].
 
 mod anchor;
 mod branches;
+mod expiry;
 mod forewarning;
 mod informed;
 mod introduction;
 mod later_era;
-mod left_behind;
 mod overruled;
 mod readiness;
 mod retirement;
 mod rollback;
 mod seal;
 mod steer;
+mod waiting;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_consensus::Gate;
-use coppice_market::Membership;
+use coppice_market::{Membership, Shapes};
 use coppice_protocol::Promotion;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-pub(crate) use self::later_era::explain_lack;
 pub(crate) use self::overruled::obstacle_to;
+pub(crate) use self::waiting::explain_wait;
 use crate::log::{Identity, Log};
 use crate::machine::{AnchorStore, Tasks};
 use crate::peers::Peers;
@@ -58,8 +59,7 @@ pub(crate) struct Reconfigurer {
     pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
     pub(crate) storage: Arc<Storage>,
-    /// The genesis file's.
-    pub(crate) old_disks: Option<u8>,
+    pub(crate) shapes: Shapes,
     /// While it is not ready: when it had first asked the members that it knows for their anchors, or
     /// was last shown a branch that it could not rank.
     pub(crate) listening_since: Mutex<Option<Instant>>,
@@ -69,17 +69,16 @@ pub(crate) struct Reconfigurer {
     pub(crate) ready_for: Mutex<Option<u64>>,
     /// Held while the anchor is saved, so that no older one takes its place.
     pub(crate) saving_anchor: tokio::sync::Mutex<()>,
-    /// Set once this node's key has called from the place to which it has moved.
-    pub(crate) is_left_behind: tokio::sync::SetOnce<()>,
-    /// Rung when that call comes from a machine whose files this node has carried on from.
-    pub(crate) stale_mover: tokio::sync::Notify,
+    /// Set once this node has run for so long with no leader that its disk has expired.
+    pub(crate) has_expired: tokio::sync::SetOnce<()>,
 }
 
 impl Reconfigurer {
     pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks) {
         self.review_promotions(self.anchor.promotions());
         self.heed_own_forewarning();
-        tasks.spawn_urgent(self.clone().watch_seal());
+        tasks.spawn_urgent(self.clone().judge_disk());
+        tasks.spawn_urgent(self.clone().expire_without_a_leader());
         tasks.spawn_urgent(self.clone().listen_for_later_era());
         tasks.spawn_urgent(self.clone().mind_promotion());
         tasks.spawn(self.clone().compare_log_with_promotion());
@@ -91,8 +90,6 @@ impl Reconfigurer {
         tasks.spawn_urgent(self.clone().confirm_anchor());
         tasks.spawn_urgent(self.clone().introduce_self());
         tasks.spawn_urgent(self.clone().relay_promotion());
-        tasks.spawn_urgent(self.clone().call_places_left());
-        tasks.spawn_urgent(self.clone().call_stale_mover_back());
         tasks.spawn(self.clone().renew_anchor());
         tasks.spawn(self.clone().report_anchor());
         tasks.spawn(self.clone().learn_overruled());

@@ -27,6 +27,8 @@ pub enum NodeError {
     NotCoordinator(Address),
     #[error("{0} has been removed from the network; its data directory may be deleted")]
     Removed(Address),
+    #[error("it has had no leader for an hour, so it goes through the boot gate again")]
+    Expired,
     #[error("cannot dial {peer} at \"{place}\"; write its address as host:port")]
     BadPeerAddress { peer: Address, place: String },
     #[error("cannot use the history store: {0}; correct [history_store] in the config file")]

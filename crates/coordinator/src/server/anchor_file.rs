@@ -6,14 +6,14 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
-use coppice_market::Proposal;
+use coppice_market::{Proposal, Timestamp};
 use coppice_proof::{Digest, MachineName};
 use coppice_protocol::durable::is_machine_fault;
 use coppice_protocol::{Anchor, GenesisFile, Malformed, Promotion, Rollback};
 use parking_lot::Mutex;
 
 use super::seal_file::SealFile;
-use crate::machine::AnchorStore;
+use crate::machine::{AnchorStore, Seal, SystemClock, WallClock};
 use crate::{Config, NodeError};
 
 /// These take the place of the extension in the name of the anchor's file.
@@ -60,7 +60,7 @@ impl AnchorFile {
         match File::create(&draft).and_then(|_| fs::remove_file(&draft)) {
             Err(error) if error.kind() != ErrorKind::StorageFull => Err(failed(&path, error)),
             _ => {
-                let (seal, saved) = (SealFile::of(&path, &config.watermark_dir), anchor.into());
+                let (seal, saved) = (SealFile::of(&path, &config.data_dir), anchor.into());
                 Ok(AnchorFile {
                     path,
                     seal,
@@ -83,12 +83,8 @@ impl AnchorStore for AnchorFile {
     }
 
     async fn save(&self, anchor: &Anchor) -> io::Result<()> {
-        let (path, seal, text) = (self.path.clone(), self.seal.clone(), anchor.to_toml());
-        let replace = move || {
-            seal.revoke();
-            write(&path, &text)
-        };
-        tokio::task::spawn_blocking(replace).await??;
+        let (path, text) = (self.path.clone(), anchor.to_toml());
+        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
         self.saved.lock().clone_from(anchor);
         Ok(())
     }
@@ -104,19 +100,14 @@ impl AnchorStore for AnchorFile {
         Ok(())
     }
 
-    async fn is_sealed(&self) -> bool {
+    async fn read_seal(&self) -> Seal {
         let seal = self.seal.clone();
-        tokio::task::spawn_blocking(move || seal.holds()).await.unwrap_or(false)
+        tokio::task::spawn_blocking(move || seal.read()).await.unwrap_or(SealFile::UNREADABLE)
     }
 
-    async fn is_copy(&self) -> io::Result<bool> {
+    async fn seal(&self, word: Option<Timestamp>) -> io::Result<()> {
         let seal = self.seal.clone();
-        tokio::task::spawn_blocking(move || seal.is_copy()).await?
-    }
-
-    async fn seal(&self) -> io::Result<()> {
-        let seal = self.seal.clone();
-        tokio::task::spawn_blocking(move || seal.make()).await?
+        tokio::task::spawn_blocking(move || seal.make(word)).await?
     }
 
     fn overruled(&self) -> BTreeSet<Digest> {
@@ -234,11 +225,12 @@ pub fn set_anchor(config: &Config, anchor: &Anchor) -> Result<PathBuf, NodeError
     Ok(path)
 }
 
-/// Gives the operator's word that the trust anchor of the node with this `config` names the present
-/// members, and gives that anchor. The word holds until the machine reboots or is restored.
+/// Gives the operator's word that the network has not gone on since the disk of the node with this `config`,
+/// and gives its trust anchor. The word holds for an hour, or until the node serves or the machine reboots.
 pub fn seal_anchor(config: &Config) -> Result<Anchor, NodeError> {
     let (path, anchor) = (locate(config)?, saved_anchor(config)?);
-    SealFile::of(&path, &config.watermark_dir).make().map_err(|error| failed(&path, error))?;
+    let now = SystemClock { offset_file: config.clock_offset_file.clone() }.now();
+    SealFile::of(&path, &config.data_dir).make(Some(now)).map_err(|error| failed(&path, error))?;
     Ok(anchor)
 }
 

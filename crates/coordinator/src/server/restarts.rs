@@ -1,7 +1,7 @@
 //! When a node [starts again](coppice_worker::disk::outlast_full_disks) within its process.
 //!
-//! Besides after a full disk, it does so if its machine was restored with its memory, to pass the
-//! boot gate.
+//! Besides after a full disk, it does so if its machine was restored with its memory, or its disk has
+//! expired, to pass the boot gate.
 
 use coppice_consensus::Fatal;
 use coppice_worker::disk::RunError;
@@ -26,7 +26,7 @@ impl RunError for NodeError {
     fn calls_for_restart(&self, is_first_run: bool) -> bool {
         match self {
             NodeError::Consensus(Fatal::InUse(_)) => !is_first_run,
-            _ => matches!(self, NodeError::Consensus(Fatal::Restored)),
+            _ => matches!(self, NodeError::Consensus(Fatal::Restored) | NodeError::Expired),
         }
     }
 }

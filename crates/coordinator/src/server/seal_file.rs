@@ -7,20 +7,24 @@
 //! - the inode and the time of birth of the anchor's file, which a restore of files changes, as does
 //!   each save. A restore that writes into the existing file keeps those, and changes the text.
 //!
-//! Some volumes have no such number, or can be rolled back while mounted. So a seal that is broken
-//! is also revoked in the machine's memory, beside the watermark.
+//! Only ext4 and XFS have such a number, and only where sysfs can be read. On any other volume the seal
+//! may survive a rollback, and says so.
 //!
-//! Its second line names the seal's own inode and time of birth. A reboot keeps those, so a seal
-//! whose second line is false has been copied, and with it the anchor.
+//! Its second line names the seal's own inode and time of birth, and the third those of the log's folder. A reboot
+//! keeps them, so a false line shows that files have been copied. A last line dates an operator's word.
+//! Release 0.3 reads and writes only the first two.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use coppice_market::Timestamp;
 use coppice_proof::Digest;
 use coppice_protocol::durable;
 use nix::sys::stat::{major, minor};
+
+use crate::machine::Seal;
 
 /// It takes the place of the extension in the name of the anchor's file.
 const SEAL: &str = "seal";
@@ -31,77 +35,76 @@ const SYSFS: &str = "/sys";
 pub(super) struct SealFile {
     anchor: PathBuf,
     path: PathBuf,
-    /// A folder on tmpfs.
-    memory: PathBuf,
+    log: PathBuf,
 }
 
 impl SealFile {
-    pub(super) fn of(anchor: &Path, memory: &Path) -> Self {
-        Self { anchor: anchor.into(), path: anchor.with_extension(SEAL), memory: memory.into() }
+    /// What a seal counts as while it cannot be read.
+    pub(super) const UNREADABLE: Seal =
+        Seal { is_intact: false, is_on_unknown_volume: true, is_copy: true, word: None };
+
+    pub(super) fn of(anchor: &Path, data_dir: &Path) -> Self {
+        Self { anchor: anchor.into(), path: anchor.with_extension(SEAL), log: data_dir.join("log") }
     }
 
-    pub(super) fn make(&self) -> io::Result<()> {
-        let imprint = imprint(&self.anchor)?;
-        self.write(&[imprint])?;
-        _ = fs::remove_file(self.revocation(imprint));
-        Ok(())
+    pub(super) fn make(&self, word: Option<Timestamp>) -> io::Result<()> {
+        self.write(&[imprint(&self.anchor)?], word)
     }
 
-    /// Seals `draft`, and has it `put` in the anchor's place. A seal that holds does so throughout.
+    /// Seals `draft`, and has it `put` in the anchor's place. A seal that is intact stays so throughout.
     pub(super) fn pass_to(
         &self,
         draft: &Path,
         put: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let held = self.held();
-        self.write(&Vec::from_iter(held.into_iter().chain([imprint(draft)?])))?;
-        put()?;
-        held.inspect(|it| _ = File::create_new(self.revocation(*it)));
-        Ok(())
+        let held = self.read().is_intact.then(|| imprint(&self.anchor)).transpose()?;
+        self.write(&Vec::from_iter(held.into_iter().chain([imprint(draft)?])), None)?;
+        put()
     }
 
-    fn write(&self, imprints: &[Digest]) -> io::Result<()> {
+    fn write(&self, imprints: &[Digest], word: Option<Timestamp>) -> io::Result<()> {
         let line = Vec::from_iter(imprints.iter().map(Digest::to_string)).join(" ") + "\n";
         durable::replace(&self.path, line.as_bytes())?;
+        let word = word.map(|Timestamp(millis)| format!("{millis}\n")).unwrap_or_default();
+        let rest = format!("{}\n{}\n{word}", origin(&self.path)?, origin(&self.log)?);
         let mut file = File::options().append(true).open(&self.path)?;
-        file.write_all(self.origin()?.as_bytes())?;
+        file.write_all(rest.as_bytes())?;
         file.sync_all()?;
         // The operator may be another user than the node.
         fs::set_permissions(&self.path, Permissions::from_mode(0o644))
     }
 
-    /// When in doubt there is no seal, which is always safe.
-    pub(super) fn holds(&self) -> bool {
-        self.held().is_some()
+    pub(super) fn read(&self) -> Seal {
+        match fs::read(&self.path).and_then(|text| self.judge(&String::from_utf8_lossy(&text))) {
+            Ok(seal) => seal,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Seal::default(),
+            Err(_) => Self::UNREADABLE,
+        }
     }
 
-    fn held(&self) -> Option<Digest> {
-        let (found, due) = (fs::read_to_string(&self.path).ok()?, imprint(&self.anchor).ok()?);
-        (found.contains(&due.to_string()) && !self.revocation(due).exists()).then_some(due)
+    /// A crash may cut the lines after the first short, and that is no sign of a copy.
+    fn judge(&self, text: &str) -> io::Result<Seal> {
+        let lines =
+            Vec::from_iter(text.split_inclusive('\n').map_while(|it| it.strip_suffix('\n')));
+        let origins = [origin(&self.path)?, origin(&self.log)?];
+        let device = fs::metadata(&self.anchor)?.dev();
+        Ok(Seal {
+            is_intact: text.contains(&imprint(&self.anchor)?.to_string()),
+            is_on_unknown_volume: mounting(SYSFS.as_ref(), device).is_none(),
+            is_copy: lines.iter().skip(1).zip(origins).any(|(line, due)| *line != due),
+            word: lines.get(3).and_then(|line| line.parse().ok()).map(Timestamp),
+        })
     }
+}
 
-    /// Call it before the anchor is replaced. A machine may have no tmpfs, and goes on without.
-    pub(super) fn revoke(&self) {
-        self.held().inspect(|it| _ = File::create_new(self.revocation(*it)));
-    }
-
-    /// A crash may cut the second line short, and that is no sign of a copy.
-    pub(super) fn is_copy(&self) -> io::Result<bool> {
-        let found = match fs::read(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
-            found => found?,
-        };
-        let (due, named) = (self.origin()?, found.split_inclusive(|byte| *byte == b'\n').nth(1));
-        Ok(named.is_some_and(|line| line.ends_with(b"\n") && line != due.as_bytes()))
-    }
-
-    fn origin(&self) -> io::Result<String> {
-        let facts = fs::metadata(&self.path)?;
-        Ok(format!("{}\n", Digest::of_value("origin", &(facts.ino(), facts.created().ok()))))
-    }
-
-    fn revocation(&self, imprint: Digest) -> PathBuf {
-        self.memory.join(format!("broken-coppice-seal-{imprint}"))
+/// What a file keeps for life, and no copy of it has. It is empty if there is no such file.
+fn origin(path: &Path) -> io::Result<String> {
+    match fs::metadata(path) {
+        Ok(facts) => {
+            Ok(Digest::of_value("origin", &(facts.ino(), facts.created().ok())).to_string())
+        }
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
+        Err(error) => Err(error),
     }
 }
 
@@ -134,18 +137,18 @@ mod tests {
         let [anchor, copy] = ["anchor.toml", "copy"].map(|name| folder.path().join(name));
         let seal = SealFile::of(&anchor, folder.path());
         fs::write(&anchor, "era 0").unwrap();
-        assert!(!seal.holds());
-        seal.make().unwrap();
-        assert!(seal.holds());
+        assert!(!seal.read().is_intact);
+        seal.make(None).unwrap();
+        assert!(seal.read().is_intact);
 
         fs::copy(&anchor, &copy).unwrap();
         fs::rename(&copy, &anchor).unwrap();
-        assert!(!seal.holds(), "the file was restored");
+        assert!(!seal.read().is_intact, "the file was restored");
 
         fs::write(&anchor, "era 1").unwrap();
-        seal.make().unwrap();
+        seal.make(None).unwrap();
         fs::write(&anchor, "era 0").unwrap();
-        assert!(!seal.holds(), "its text was restored");
+        assert!(!seal.read().is_intact, "its text was restored");
     }
 
     #[test]
@@ -155,37 +158,60 @@ mod tests {
             ["anchor.toml", "anchor.seal", "backup"].map(|name| folder.path().join(name));
         let seal = SealFile::of(&anchor, folder.path());
         fs::write(&anchor, "era 0").unwrap();
-        assert!(!seal.is_copy().unwrap());
-        seal.make().unwrap();
+        assert!(!seal.read().is_copy);
+        seal.make(None).unwrap();
         fs::copy(&file, &backup).unwrap();
         durable::replace(&anchor, b"era 1").unwrap();
-        assert!(!seal.is_copy().unwrap(), "the seal is only broken");
+        assert!(!seal.read().is_copy, "the seal is only broken");
 
-        seal.make().unwrap();
+        seal.make(None).unwrap();
         fs::copy(&backup, &file).unwrap();
-        assert!(seal.is_copy().unwrap());
+        assert!(seal.read().is_copy);
         fs::rename(&backup, &file).unwrap();
-        assert!(seal.is_copy().unwrap());
-        seal.make().unwrap();
-        assert!(!seal.is_copy().unwrap());
+        assert!(seal.read().is_copy);
+        seal.make(None).unwrap();
+        assert!(!seal.read().is_copy);
     }
 
-    /// A second name keeps each inode, as a snapshot of the volume would.
     #[test]
-    fn a_seal_that_was_broken_stays_so_when_its_volume_is_rolled_back() {
-        let [volume, memory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let [anchor, snapshot] = ["anchor.toml", "snapshot"].map(|name| volume.path().join(name));
-        let seal = SealFile::of(&anchor, memory.path());
+    fn a_seal_shows_that_the_log_alone_was_restored() {
+        let folder = tempfile::tempdir().unwrap();
+        let [anchor, log, backup] =
+            ["anchor.toml", "log", "backup"].map(|name| folder.path().join(name));
+        let seal = SealFile::of(&anchor, folder.path());
         fs::write(&anchor, "era 0").unwrap();
-        fs::hard_link(&anchor, &snapshot).unwrap();
-        seal.make().unwrap();
+        [&log, &backup].into_iter().for_each(|it| fs::create_dir(it).unwrap());
+        seal.make(None).unwrap();
+        fs::write(log.join("entries"), "").unwrap();
+        assert!(!seal.read().is_copy);
+        fs::remove_dir_all(&log).unwrap();
+        fs::rename(&backup, &log).unwrap();
+        assert!(seal.read().is_copy);
+    }
 
-        seal.revoke();
-        durable::replace(&anchor, b"era 1").unwrap();
-        fs::rename(&snapshot, &anchor).unwrap();
-        assert!(!seal.holds());
-        seal.make().unwrap();
-        assert!(seal.holds(), "the operator's word still counts");
+    #[test]
+    fn a_seal_that_is_cut_short_is_no_copy_and_has_no_other_word() {
+        let folder = tempfile::tempdir().unwrap();
+        let anchor = folder.path().join("anchor.toml");
+        let (seal, word) = (SealFile::of(&anchor, folder.path()), Some(Timestamp(1_234)));
+        fs::write(&anchor, "era 0").unwrap();
+        seal.make(word).unwrap();
+        assert_eq!(seal.read().word, word);
+        let file = File::options().write(true).open(&seal.path).unwrap();
+        for length in (0..file.metadata().unwrap().len()).rev() {
+            file.set_len(length).unwrap();
+            assert!(matches!(seal.read(), Seal { is_copy: false, word: None, .. }), "{length}");
+        }
+    }
+
+    #[test]
+    fn a_seal_on_a_volume_with_no_number_says_so() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let anchor = folder.path().join("anchor.toml");
+        let seal = SealFile::of(&anchor, folder.path());
+        fs::write(&anchor, "era 0").unwrap();
+        seal.make(None).unwrap();
+        assert!(seal.read().is_on_unknown_volume);
     }
 
     #[test]
@@ -195,13 +221,13 @@ mod tests {
         let seal = SealFile::of(&anchor, folder.path());
         fs::write(&anchor, "era 0").unwrap();
         fs::write(&draft, "era 1").unwrap();
-        seal.make().unwrap();
+        seal.make(None).unwrap();
         let put = || {
-            assert!(seal.holds());
+            assert!(seal.read().is_intact);
             fs::rename(&draft, &anchor)
         };
         seal.pass_to(&draft, put).unwrap();
-        assert!(seal.holds());
+        assert!(seal.read().is_intact);
     }
 
     #[test]

@@ -44,7 +44,8 @@ impl Succession {
 
     fn read_blocking(config: &Config, genesis: &GenesisFile) -> Result<Self, NodeError> {
         let version_of = |anchor: Anchor| genesis.rules_version(anchor.latest());
-        let began_earlier = version_of(Anchor::of_founders(genesis)) < VERSION;
+        let began_earlier =
+            version_of(Anchor::of_founders(genesis)) < VERSION && !config.has_no_predecessor;
         let has_own_snapshot = began_earlier && has_own_snapshot(&config.data_dir);
         let (releases, mut handover, mut seems_earlier) = (Releases::find(), None, false);
         if began_earlier && !has_own_snapshot {

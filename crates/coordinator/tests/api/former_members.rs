@@ -24,12 +24,8 @@ struct Stage {
 
 impl Stage {
     async fn set() -> Stage {
-        let (mut cluster, proxies) = Proxies::before(Cluster::builder(1)).await;
-        let nodes = [0, cluster.recruit(), cluster.recruit()];
-        cluster.agree(cluster.propose(&nodes).await).await;
-        nodes[1..].iter().for_each(|node| cluster.restart(*node));
-        cluster.changed().await;
-        cluster.ready().await;
+        let (mut cluster, proxies) = Proxies::before(Cluster::builder(1).released()).await;
+        cluster.grow_to_three().await;
         Stage { cluster, proxies }
     }
 
@@ -135,9 +131,12 @@ async fn nor_to_a_new_process_if_an_earlier_one_has_seen_the_change() -> Result<
 
 #[tokio::test]
 async fn nor_by_passing_for_a_present_member_at_the_url_that_they_had() -> Result<()> {
-    let mut stage = Stage::set().await;
+    let (mut cluster, proxies) = Proxies::before(Cluster::builder(1)).await;
+    let heir = cluster.recruit();
+    cluster.restart(heir);
+    cluster.change_to(&[heir]).await;
+    let mut stage = Stage { cluster, proxies };
     let cluster = &mut stage.cluster;
-    cluster.change_to(&[1]).await;
     let chain = cluster.client().agreed_membership().await?;
     let status = cluster.status(1).await.unwrap();
     let mut account = cluster.client().account(PAYEE).await?;

@@ -82,8 +82,8 @@ async fn a_member_does_not_pass_for_another_by_sitting_at_its_place() {
 /// It may still connect, to ask where it stands. But its key may be the very reason why it went.
 #[tokio::test]
 async fn a_member_that_was_removed_is_refused_a_long_message_before_it_is_read() {
-    let mut cluster = Cluster::start(3).await;
-    cluster.change_to(&[0, 1]).await;
+    let mut cluster = Cluster::start(4).await;
+    cluster.change_to(&[0, 1, 3]).await;
     let stream = connect(&cluster, showing(Some(&Certificate::new(cluster.key(2))))).await.unwrap();
     let handshake = http2::handshake(TokioExecutor::new(), TokioIo::new(stream));
     let (mut calls, connection) = handshake.await.unwrap();

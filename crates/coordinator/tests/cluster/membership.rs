@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use coppice_market::{Proposal, Stage, VERSION};
-use coppice_testbed::{Cluster, eventually};
+use coppice_testbed::{Builder, Cluster, eventually};
 
 use crate::world::World;
 
 /// A cluster that has a past: its first batch is pruned, and the start of its log is gone.
 async fn established(size: usize) -> (Cluster, World) {
-    let builder = Cluster::builder(size).config(|config| {
+    establish(Cluster::builder(size)).await
+}
+
+async fn establish(builder: Builder) -> (Cluster, World) {
+    let builder = builder.config(|config| {
         (config.retention, config.snapshot_after_bytes) = (Duration::ZERO, 50_000);
         // So that every restart needs the members' answers, as after a reboot.
         config.watermark = false;
@@ -92,12 +96,13 @@ async fn newcomers_introduce_themselves_to_a_member_that_missed_a_growth_to_five
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn five_shrink_to_three_and_then_to_one_that_has_everything() {
+async fn five_shrink_to_three_of_which_the_last_to_stay_has_everything() {
     let (mut cluster, mut world) = established(5).await;
     world
         .keeps_proving(async {
             cluster.change_to(&[2, 3, 4]).await;
-            cluster.change_to(&[4]).await;
+            let newcomers = [start_newcomer(&mut cluster), start_newcomer(&mut cluster)];
+            cluster.change_to(&[4, newcomers[0], newcomers[1]]).await;
         })
         .await;
     world.audit(&cluster.client_of(4)).await;
@@ -185,11 +190,12 @@ async fn a_removal_waits_until_those_who_stay_have_what_only_the_leavers_held() 
     cluster.wipe(2);
     world.submit().await;
 
-    cluster.agree(cluster.propose(&[2]).await).await;
+    let stayers = [2, cluster.recruit(), cluster.recruit()];
+    cluster.agree(cluster.propose(&stayers).await).await;
     world.submit().await;
     assert_eq!(cluster.membership().await.stage(), Some(Stage::Learning));
 
-    cluster.restart(2);
+    stayers.iter().for_each(|node| cluster.restart(*node));
     cluster.changed().await;
     world.hire(&cluster, 2).await;
     world.audit(&cluster.client_of(2)).await;
@@ -197,11 +203,13 @@ async fn a_removal_waits_until_those_who_stay_have_what_only_the_leavers_held() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn newcomers_that_never_come_stop_neither_a_lone_node_nor_its_restart() {
-    let (mut cluster, mut world) = established(1).await;
+    let (mut cluster, mut world) = establish(Cluster::builder(1).released()).await;
     let absent = [cluster.recruit(), cluster.recruit()];
     cluster.agree(cluster.propose(&[0, absent[0], absent[1]]).await).await;
     world.prove().await;
     cluster.kill(0);
+    // With no watermark it needs this, unless the test's volume is one that a seal can name.
+    coppice_coordinator::seal_anchor(cluster.config(0)).unwrap();
     cluster.restart(0);
     world.prove().await;
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use coppice_coordinator::seal_anchor;
 use coppice_testbed::{Cluster, eventually};
 
 use crate::world::World;
@@ -59,14 +60,14 @@ async fn the_leader_serves_at_its_old_port_after_the_consent_and_then_at_its_new
 
 #[tokio::test(flavor = "multi_thread")]
 async fn workers_follow_their_coordinator_whether_they_ran_during_its_move_or_not() {
-    let mut cluster = Cluster::start(1).await;
+    let mut cluster = Cluster::start(2).await;
     let [running, down] = [cluster.add_worker(0).await, cluster.add_worker(0).await];
     let roll = cluster.config(0).data_dir.with_added_extension("anchor.workers");
     let has_both = async || fs::read_to_string(&roll).ok().filter(|it| it.lines().count() == 2);
     eventually("the workers to be on the roll", has_both).await;
     cluster.kill_worker(down);
     cluster.give_new_port(0);
-    agree_to_cards(&mut cluster, 1, &[0]).await;
+    agree_to_cards(&mut cluster, 2, &[0, 1]).await;
     cluster.stop(0);
     cluster.restart(0);
     cluster.listed(running).await;
@@ -180,6 +181,7 @@ async fn an_empty_disk_serves_after_a_move_and_so_do_backups_of_all_from_before_
     cluster.restart(1);
     cluster.ready().await;
     (0..3).for_each(|node| restore(&mut cluster, node));
+    (0..3).for_each(|node| _ = seal_anchor(cluster.config(node)).unwrap());
     (0..3).for_each(|node| cluster.restart(node));
     cluster.ready().await;
 }

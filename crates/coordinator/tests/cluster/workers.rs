@@ -224,7 +224,7 @@ async fn a_coordinator_that_has_lost_its_list_of_revoked_workers_gets_it_back_fr
 
 #[tokio::test]
 async fn a_restored_newcomer_with_no_data_waits_for_the_revocations_too() {
-    let mut cluster = Cluster::start(1).await;
+    let mut cluster = Cluster::builder(1).released().start().await;
     let newcomer = cluster.recruit();
     cluster.restart(newcomer);
     cluster.change_to(&[0, newcomer]).await;

@@ -272,6 +272,7 @@ async fn after_an_outage_every_node_tells_prometheus_when_a_batch_was_marked_lat
     (0..3).for_each(|node| stage.behave(node, Manner::CutOff));
     stage.clocks.iter().for_each(|clock| clock.set_skew(DAY_MS));
     stage.cut_power(&[0, 1, 2]).await;
+    stage.give_word(&[0, 1, 2]);
     sleep(10 * SECOND).await;
 
     for node in &stage.nodes {

@@ -80,7 +80,7 @@ impl Stage {
 /// Only node 3 still has the payment. The thief's floor is below every entry of the true history.
 #[tokio::test(start_paused = true)]
 async fn a_floor_from_a_removed_key_is_given_up_when_a_later_era_is_shown() {
-    let mut stage = Stage::new(2, 0, |_| {}).await;
+    let mut stage = Stage::released(2).await;
     let backup = stage.back_up_machine(1);
     stage.change_to(&[0, 1], &[1]).await;
     stage.nodes[0].stop().await;
@@ -110,7 +110,7 @@ async fn a_floor_from_a_removed_key_is_given_up_when_a_later_era_is_shown() {
 /// The first change adds nobody, so its proof leaves the boot gate nobody new to wait for.
 #[tokio::test(start_paused = true)]
 async fn a_node_that_was_shown_one_change_learns_a_new_floor_for_the_next() {
-    let mut stage = Stage::new(2, 0, |_| {}).await;
+    let mut stage = Stage::released(2).await;
     let backups = stage.back_up_each(&[0, 1]);
     stage.change_to(&[0, 1], &[0, 1]).await;
     stage.change_to(&[0, 1], &[1, 2, 3]).await;
@@ -132,7 +132,7 @@ async fn a_node_that_was_shown_one_change_learns_a_new_floor_for_the_next() {
 /// The node has applied nothing yet, so its answers name an earlier era than its anchor's.
 #[tokio::test(start_paused = true)]
 async fn a_client_stops_a_node_whose_market_is_behind_its_restored_anchor() {
-    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let mut stage = Stage::released(1).await;
     stage.change_to(&[0], &[0]).await;
     let backup = stage.back_up_machine(0);
     stage.change_to(&[0], &[0, 1, 2]).await;
@@ -218,13 +218,13 @@ async fn a_client_that_saw_a_lost_change_stops_a_member_of_a_rival() {
 /// To nodes 3 and 4 the proof is one member's word. The founder knows its own signature.
 #[tokio::test(start_paused = true)]
 async fn a_lost_change_that_a_minority_of_a_rival_endorsed_stops_only_its_signers() {
-    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let mut stage = Stage::released(1).await;
     let backup = stage.back_up_machine(0);
     stage.change_to(&[0], &[0, 1, 2]).await;
     stage.all_behave(&[1, 2], CutOff);
     stage.restore_machine(0, backup).await;
     // Its operator wrongly gives its word.
-    stage.anchors[0].seal().await.unwrap();
+    stage.give_word(&[0]);
     stage.until_these_serve(&[0]).await;
     stage.change_to(&[0], &[0, 3, 4]).await;
     for node in [0, 3, 4] {
@@ -237,7 +237,7 @@ async fn a_lost_change_that_a_minority_of_a_rival_endorsed_stops_only_its_signer
 
 #[tokio::test(start_paused = true)]
 async fn a_sole_founder_that_starts_with_a_restored_watermark_listens_for_its_newcomers() {
-    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let mut stage = Stage::released(1).await;
     let (disk, memory) = (stage.back_up(0), stage.memories[0].backup());
     stage.change_to(&[0], &[0, 1, 2]).await;
     let payee = stage.pay_through(0, "payee").await;
@@ -450,7 +450,7 @@ async fn a_proved_backup_with_the_longest_log_does_not_keep_a_running_majority_w
 /// A minority of the present members cannot complete the change again, and so make its proof no news.
 #[tokio::test(start_paused = true)]
 async fn a_founder_from_any_moment_of_a_change_serves_nothing_old_once_it_is_reached() {
-    let (mut stage, mut backups) = (Stage::new(1, 0, |_| {}).await, Vec::new());
+    let (mut stage, mut backups) = (Stage::released(1).await, Vec::new());
     stage.start(1).await;
     stage.start(2).await;
     stage.agree_by(&[0], &[0, 1, 2]).await;

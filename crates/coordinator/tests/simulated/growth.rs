@@ -158,7 +158,7 @@ async fn forewarned_members_start_with_no_operator_once_the_newcomers_answer() {
 async fn a_forewarning_gives_way_to_the_operators_word_and_lapses_with_a_cancellation() {
     let mut stage = cut_power_once_forewarned().await;
     for founder in [0, 1] {
-        stage.anchors[founder].seal().await.unwrap();
+        stage.give_word(&[founder]);
     }
     stage.until_these_serve(&[0, 1, 2]).await;
     stage.change_to(&[0, 1], &[0, 1, 2]).await;

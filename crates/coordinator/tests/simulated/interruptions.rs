@@ -50,7 +50,7 @@ struct Case {
 impl Case {
     /// Strikes as soon as any node has taken this `step`. Says whether the change has so many.
     async fn play(&self, step: u8) -> bool {
-        let mut stage = Stage::allowing_for(self.casualty.map(|_| 0), self.founders).await;
+        let mut stage = Stage::released_allowing_for(self.casualty.map(|_| 0), self.founders).await;
         let (leader, size) = (stage.leader(), self.founders);
         let place = |node: &usize| if *node < size { (node + leader) % size } else { *node };
         let mut members = self.members.iter().map(place).collect_vec();
@@ -93,7 +93,7 @@ impl Case {
         // No machine is restored, so after a reboot the operators of a small era give their word.
         let is_small = self.founders.min(self.members.len()) <= Membership::SMALL_ERA;
         for &victim in victims.iter().filter(|_| self.is_reboot && is_small) {
-            stage.anchors[victim].seal().await.unwrap();
+            stage.give_word(&[victim]);
         }
         match self.is_reboot {
             true => stage.cut_power(&victims).await,

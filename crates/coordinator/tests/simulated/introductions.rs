@@ -74,7 +74,7 @@ async fn keys_that_came_and_went_cannot_capture_a_node_before_it_has_asked_its_m
 /// Removed keys can sign a branch of any length. It is timed against one check of that branch.
 #[tokio::test(start_paused = true)]
 async fn a_node_checks_no_signature_of_a_branch_that_a_removed_key_shows_it() {
-    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let mut stage = Stage::released(1).await;
     let mut forged = stage.anchors[0].saved().membership();
     stage.start(1).await;
     stage.start(2).await;

@@ -76,7 +76,7 @@ impl Stage {
             let proofs = store.promotions();
             *store = Arc::new(MemoryAnchors::new(store.saved()).with_rollback(rollback.clone()));
             store.save_promotions(&proofs).await.unwrap();
-            store.seal().await.unwrap();
+            store.seal(Some(self.clocks[0].true_time())).await.unwrap();
         }
         self.restart_processes(&[0, 1, 2]).await;
         rollback.next_serial()
@@ -85,7 +85,7 @@ impl Stage {
 
 /// One founder grows to three, and takes a payment. Gives the founder's backup, and the payee.
 async fn grow_from_one() -> (Stage, Backups, Address) {
-    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let mut stage = Stage::released(1).await;
     let backups = stage.back_up_each(&[0]);
     stage.start(1).await;
     stage.start(2).await;
@@ -360,7 +360,7 @@ async fn founders_whose_disks_are_proved_old_wait_for_newcomers_that_come_late()
 /// The thief is the only other member that the restored anchor names.
 #[tokio::test(start_paused = true)]
 async fn a_removed_key_that_is_half_of_a_restored_anchor_does_not_hold_the_node() {
-    let mut stage = Stage::new(2, 0, |_| {}).await;
+    let mut stage = Stage::released(2).await;
     let backups = stage.back_up_each(&[1]);
     stage.start(2).await;
     stage.start(3).await;
@@ -378,7 +378,7 @@ async fn a_removed_key_that_is_half_of_a_restored_anchor_does_not_hold_the_node(
 /// The first change keeps the thief's key, so the proof of that change does not shut it out.
 #[tokio::test(start_paused = true)]
 async fn a_key_that_a_second_change_removed_does_not_hold_a_restored_node() {
-    let mut stage = Stage::new(2, 0, |_| {}).await;
+    let mut stage = Stage::released(2).await;
     let backups = stage.back_up_each(&[1]);
     stage.start(2).await;
     stage.start(3).await;

@@ -8,6 +8,7 @@ use coppice_coordinator::Node;
 use coppice_coordinator::machine::Lane;
 use coppice_market::Stage::Learning;
 use coppice_market::{Blob, Consent, Membership};
+use coppice_protocol::log::Record;
 use coppice_protocol::{Key, codec};
 use coppice_testbed::eventually;
 use memchr::memmem;
@@ -37,8 +38,16 @@ impl Stage {
             node.reads.local_membership().propose(members.iter().copied().map(member).collect());
         let market = node.reads.market().await.unwrap();
         let consent = Consent { proposal, signed_at: market.time, lease_time: market.lease_time };
+        let size = node.reads.local_membership().present().members.len();
         for &founder in signers {
-            node.writes.send(self.sign(&key(founder), consent.clone())).await.unwrap();
+            let consent = self.sign(&key(founder), consent.clone());
+            // Only the gateways of earlier releases let a network shrink so far.
+            if members.len() < size.min(Membership::SMALL_ERA + 1) {
+                let outcomes = node.commit(&Record::Request(consent)).await.unwrap();
+                assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+            } else {
+                node.writes.send(consent).await.unwrap();
+            }
         }
     }
 

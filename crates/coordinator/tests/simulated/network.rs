@@ -89,8 +89,6 @@ pub(crate) type Traffic = BTreeMap<Lane, (usize, usize)>;
 pub(crate) struct Links {
     nodes: Mutex<BTreeMap<Address, (Arc<Node>, Manner)>>,
     pub(crate) tampers: Mutex<BTreeMap<Address, Arc<dyn Tamper>>>,
-    /// Nodes that are reached only at their places, since their keys also run elsewhere.
-    pub(crate) placed: Mutex<BTreeMap<String, Arc<Node>>>,
     thieves: Mutex<BTreeMap<Address, Arc<Thief>>>,
     traffic: Mutex<Traffic>,
     pulled_proofs: Mutex<usize>,
@@ -170,11 +168,6 @@ impl Network for Plug {
         let Some(message) = tamper.message(lane, message) else { return pending().await };
         let answer = self.carry(peer, lane, message.clone()).await?;
         Ok(tamper.answer(lane, &message, answer))
-    }
-
-    async fn introduce_at(&self, _: Address, place: &str, message: Bytes) {
-        let Some(node) = self.links.placed.lock().get(place).cloned() else { return };
-        _ = node.answer_peer(self.owner, message).await;
     }
 
     fn unsent_limit(&self) -> Option<u32> {

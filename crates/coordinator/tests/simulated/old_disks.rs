@@ -19,7 +19,7 @@ async fn a_disk_from_the_time_of_one_member_does_not_become_a_network_of_its_own
 }
 
 async fn restore_and_cut_off(moment: Duration) {
-    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let mut stage = Stage::released(1).await;
     let backup = stage.back_up(0);
     for newcomer in 1..4 {
         stage.start(newcomer).await;

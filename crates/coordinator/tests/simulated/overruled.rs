@@ -157,7 +157,7 @@ impl Stage {
         for store in &mut self.anchors[..3] {
             let anchor = rollback.undo_in(kept).unwrap();
             *store = Arc::new(MemoryAnchors::new(anchor).with_rollback(rollback.clone()));
-            store.seal().await.unwrap();
+            store.seal(Some(self.clocks[0].true_time())).await.unwrap();
         }
         self.restart_processes(&FOUNDERS).await;
         self.until_anchored_at(rollback.next_serial(), &FOUNDERS).await;
@@ -223,7 +223,7 @@ async fn a_rollback_goes_by_the_oldest_backup_if_the_others_have_the_next_change
 
 /// A founder grows to three, which take a payment. Out of their reach, it is told to trust a disk from before that.
 async fn trust_a_founder_s_backup() -> (Stage, Address) {
-    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let mut stage = Stage::released(1).await;
     let backup = stage.back_up(0);
     stage.change_to(&[0], &[0, 1, 2]).await;
     let payee = stage.pay_through(0, "payee").await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_consensus::SimulatedDisk;
-use coppice_coordinator::machine::MemoryAnchors;
+use coppice_coordinator::machine::{MemoryAnchors, Seal};
 use coppice_market::{Consent, RefusalCode};
 use coppice_protocol::Anchor;
 use coppice_telemetry::Monitored;
@@ -19,7 +19,7 @@ const LONG_SILENCE: Duration = Duration::from_secs(100);
 
 impl Stage {
     /// A power cut with no operator at hand.
-    async fn reboot_unattended(&mut self, nodes: &[usize]) {
+    pub(crate) async fn reboot_unattended(&mut self, nodes: &[usize]) {
         for &node in nodes {
             self.anchors[node] = Arc::new(MemoryAnchors::new(self.anchors[node].saved()));
         }
@@ -31,7 +31,7 @@ impl Stage {
         self.swap_disks(node, Some(disk)).await;
     }
 
-    fn waits_for(&self, node: usize, what: &str) -> bool {
+    pub(crate) fn waits_for(&self, node: usize, what: &str) -> bool {
         self.nodes[node].readiness().is_err_and(|why| why.contains(what))
     }
 }
@@ -41,7 +41,7 @@ async fn the_members_of_a_small_era_that_are_restored_out_of_reach_serve_nothing
     for size in [1, 2] {
         let all = Vec::from_iter(0..2 * size + 1);
         let (founders, newcomers) = all.split_at(size);
-        let mut stage = Stage::new(size, 0, |_| {}).await;
+        let mut stage = Stage::released(size).await;
         let backups = stage.back_up_each(founders);
         stage.change_to(founders, &all).await;
         let payee = stage.pay_through(0, "payee").await;
@@ -55,17 +55,19 @@ async fn the_members_of_a_small_era_that_are_restored_out_of_reach_serve_nothing
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_small_network_goes_on_after_a_reboot_on_the_word_of_one_operator() {
+async fn a_small_network_that_may_grow_goes_on_after_a_reboot_on_the_word_of_one_operator() {
     for all in [&[0][..], &[0, 1]] {
-        let mut stage = Stage::new(all.len(), 0, |_| {}).await;
+        let mut stage = Stage::released(all.len()).await;
         let payee = stage.pay_through(0, "payee").await;
         stage.reboot_unattended(all).await;
         stage.assert_stopped(all).await;
         assert!(stage.waits_for(0, "coppice coordinator resume"));
-        stage.anchors[0].seal().await.unwrap();
+        stage.give_word(&[0]);
         stage.assert_paid(all, payee).await;
-        eventually("a seal", async || stage.anchors[all.len() - 1].is_sealed().await.then_some(()))
-            .await;
+        eventually("a seal", async || {
+            stage.anchors[all.len() - 1].read_seal().await.is_intact.then_some(())
+        })
+        .await;
     }
 }
 
@@ -74,7 +76,7 @@ async fn no_operator_is_needed_beside_a_running_member_or_where_no_minority_coul
     for (old_disks, size, rebooted) in
         [(None, 2, 1), (None, 3, 3), (Some(0), 1, 1), (Some(1), 2, 2)]
     {
-        let mut stage = Stage::allowing_for(old_disks, size).await;
+        let mut stage = Stage::released_allowing_for(old_disks, size).await;
         let (payee, rebooted) = (stage.pay_through(0, "payee").await, Vec::from_iter(0..rebooted));
         stage.reboot_unattended(&rebooted).await;
         stage.assert_paid(&rebooted, payee).await;
@@ -84,17 +86,17 @@ async fn no_operator_is_needed_beside_a_running_member_or_where_no_minority_coul
 /// The newcomers can go on without the founder from its endorsement on, whether or not its anchor is renewed.
 #[tokio::test(start_paused = true)]
 async fn a_founder_s_anchor_has_no_seal_once_it_has_endorsed_a_change() {
-    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let mut stage = Stage::released(1).await;
     stage.start(1).await;
     stage.start(2).await;
     stage.agree_by(&[0], &[0, 1, 2]).await;
-    assert!(stage.anchors[0].is_sealed().await);
+    assert!(stage.anchors[0].read_seal().await.is_intact);
     let is_promoted = || stage.nodes[0].inspect(|market, _| market.membership().is_promoted());
     while !is_promoted() {
         sleep(Duration::from_millis(1)).await;
     }
     assert_eq!(stage.anchors[0].saved().latest().serial, 0);
-    assert!(!stage.anchors[0].is_sealed().await);
+    assert!(!stage.anchors[0].read_seal().await.is_intact);
 }
 
 /// Only node 2 still has the payment. The founder's operator wrongly gives its word, so only the proof
@@ -102,7 +104,7 @@ async fn a_founder_s_anchor_has_no_seal_once_it_has_endorsed_a_change() {
 #[tokio::test(start_paused = true)]
 async fn a_newcomer_that_is_restored_to_its_time_as_a_learner_heeds_the_proof_of_its_promotion() {
     for shown in [&[0, 1][..], &[0]] {
-        let mut stage = Stage::new(1, 0, |_| {}).await;
+        let mut stage = Stage::released(1).await;
         let founder = stage.back_up_machine(0);
         stage.start(1).await;
         stage.agree_by(&[0], &[0, 1, 2, 3, 4]).await;
@@ -117,7 +119,7 @@ async fn a_newcomer_that_is_restored_to_its_time_as_a_learner_heeds_the_proof_of
         stage.all_behave(&[0, 1, 2], CutOff);
         stage.restore_machine(0, founder).await;
         stage.restore_machine(1, learner).await;
-        stage.anchors[1].seal().await.unwrap();
+        stage.give_word(&[1]);
         for &node in shown {
             stage.nodes[node].show_promotion(stage.promotion_after(2, 0)).await;
         }
@@ -133,7 +135,7 @@ async fn a_newcomer_that_is_restored_to_its_time_as_a_learner_heeds_the_proof_of
 /// Node 1 has the first change, and its operator wrongly gives its word.
 #[tokio::test(start_paused = true)]
 async fn a_restored_node_keeps_and_passes_on_the_latest_change_that_it_was_shown() {
-    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let mut stage = Stage::released(1).await;
     let first = stage.back_up_machine(0);
     stage.change_to(&[0], &[0, 1]).await;
     let second = stage.back_up_machine(1);
@@ -147,7 +149,7 @@ async fn a_restored_node_keeps_and_passes_on_the_latest_change_that_it_was_shown
     sleep(Duration::from_secs(1)).await;
     stage.cut_power(&[0]).await;
     stage.restore_machine(1, second).await;
-    stage.anchors[1].seal().await.unwrap();
+    stage.give_word(&[1]);
     sleep(LONG_SILENCE).await;
     stage.assert_stopped(&[0, 1]).await;
     assert!(stage.waits_for(0, "change 2") && stage.waits_for(1, "change 2"));
@@ -202,9 +204,7 @@ async fn copies_of_two_founders_do_not_start_their_era_with_a_third_that_missed_
     }
 }
 
-// Known issue: all the members of an era start it again when they are restored, though one has been removed and the rest are a minority.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "serves")]
 async fn copies_of_two_founders_do_not_start_their_era_with_a_copy_of_a_removed_one() {
     let mut stage = Stage::new(3, 0, |_| {}).await;
     let backups = [0, 1, 2].map(|node| (node, stage.back_up_machine(node)));
@@ -223,54 +223,60 @@ async fn copies_of_two_founders_do_not_start_their_era_with_a_copy_of_a_removed_
 }
 
 #[tokio::test(start_paused = true)]
-async fn copies_of_a_minority_or_of_every_member_need_no_operator_after_a_power_cut() {
-    for copies in [1, 3] {
-        let mut stage = Stage::new(3, 0, |_| {}).await;
-        let payee = stage.pay_through(0, "payee").await;
-        for node in 0..3 {
-            let store = if node < copies { MemoryAnchors::copied } else { MemoryAnchors::new };
-            stage.anchors[node] = Arc::new(store(stage.anchors[node].saved()));
-        }
-        stage.cut_power(&[0, 1, 2]).await;
-        stage.assert_paid(&[0, 1, 2], payee).await;
+async fn copies_of_a_minority_need_no_operator_after_a_power_cut() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let payee = stage.pay_through(0, "payee").await;
+    for node in 0..3 {
+        let store = if node == 0 { MemoryAnchors::copied } else { MemoryAnchors::new };
+        stage.anchors[node] = Arc::new(store(stage.anchors[node].saved()));
     }
+    stage.cut_power(&[0, 1, 2]).await;
+    stage.assert_paid(&[0, 1, 2], payee).await;
 }
 
 /// A container that is killed then has no watermark, and must not need a person.
 #[tokio::test(start_paused = true)]
 async fn a_founder_s_anchor_has_its_seal_from_the_moment_that_it_has_the_change() {
-    let stage = Stage::new(1, 0, |_| {}).await;
+    let stage = Stage::released(1).await;
     stage.agree_by(&[0], &[0]).await;
     while stage.anchors[0].saved().present().serial == 0 {
         sleep(Duration::from_millis(1)).await;
         let lacks_change = stage.anchors[0].saved().latest().serial == 0;
-        assert!(lacks_change || stage.anchors[0].is_sealed().await);
+        assert!(lacks_change || stage.anchors[0].read_seal().await.is_intact);
     }
 }
 
-/// A sole founder grows to three, and is then as it was before, seal and all, out of the others' reach.
-async fn bring_back_a_seal(has_watermark: bool) {
-    let mut stage = Stage::new(1, 0, |_| {}).await;
+/// A sole founder grows to three, and is then as it was before, `seal` and all, out of the others' reach.
+async fn bring_back(seal: Seal, has_watermark: bool, age: Duration) {
+    let mut stage = Stage::released(1).await;
     let (disk, memory) = (stage.back_up(0), stage.memories[0].backup());
     stage.change_to(&[0], &[0, 1, 2]).await;
     stage.all_behave(&[1, 2], CutOff);
     stage.nodes[0].stop().await;
+    stage.clocks[0].set_skew(age.as_millis() as i64);
     stage.memories[0] = if has_watermark { memory } else { Default::default() };
-    stage.anchors[0] = Arc::new(MemoryAnchors::founded(stage.nodes[0].genesis()));
+    let founders = Anchor::of_founders(stage.nodes[0].genesis());
+    stage.anchors[0] = Arc::new(MemoryAnchors::new(founders).with_seal(seal));
     stage.restart_on(0, Some(disk)).await;
     stage.assert_stopped(&[0]).await;
 }
 
-// Known issue: a limit, since a mover's old machine that nobody can reach is, byte for byte, a network of one that was stopped for a backup.
+const INTACT: Seal =
+    Seal { is_intact: true, is_on_unknown_volume: false, is_copy: false, word: None };
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "serves")]
-async fn the_machine_that_a_sole_founder_has_left_serves_nothing() {
-    bring_back_a_seal(true).await;
+async fn a_sole_founder_that_is_restored_with_its_memory_after_an_hour_serves_nothing() {
+    bring_back(INTACT, true, Duration::from_mins(61)).await;
 }
 
-// Known issue: a volume other than ext4 or XFS that is rolled back with no reboot keeps its seal, if the watermark's folder is lost too.
+// Known issue: a limit, since that machine is, byte for byte, a network of one that was stopped for a moment.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "serves")]
+async fn nor_does_one_that_is_restored_with_its_memory_within_the_hour() {
+    bring_back(INTACT, true, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_sole_founder_whose_volume_is_rolled_back_with_its_seal_serves_nothing() {
-    bring_back_a_seal(false).await;
+    bring_back(Seal { is_on_unknown_volume: true, ..INTACT }, false, Duration::ZERO).await;
 }

@@ -116,6 +116,17 @@ impl Stage {
         Stage::of(genesis, check_time, depth).await
     }
 
+    /// A network that release 0.3 founded, so that it may grow from one or two.
+    pub(crate) async fn released(size: usize) -> Stage {
+        Stage::released_allowing_for(None, size).await
+    }
+
+    pub(crate) async fn released_allowing_for(old_disks: Option<u8>, size: usize) -> Stage {
+        let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
+        (genesis.version, genesis.faucet, genesis.old_disks) = (3, Some(FUNDS), old_disks);
+        Stage::of(genesis, Duration::ZERO, 0).await
+    }
+
     /// Five nodes that allow for one old disk, and so take fences.
     pub(crate) async fn with_partial_surveys() -> Stage {
         Stage::allowing_for(Some(1), 5).await
@@ -214,10 +225,10 @@ impl Stage {
         self.crash(numbers).await;
         for &number in numbers {
             let store = &self.anchors[number];
-            let gets_word = store.is_sealed().await && self.is_in_small_era(number);
+            let gets_word = store.read_seal().await.is_intact && self.is_in_small_era(number);
             store.save(&store.saved()).await.unwrap();
             if gets_word {
-                store.seal().await.unwrap();
+                self.give_word(&[number]);
             }
         }
         self.boot_each(numbers).await;
@@ -276,19 +287,6 @@ impl Stage {
         self.log_disks[number] = backup.unwrap_or_default();
         self.disks[number] = MemoryDisk::default();
         self.nodes[number] = self.boot(number).await;
-    }
-
-    /// Starts the key of a running node on a second machine. Peers still reach the first.
-    pub(crate) async fn boot_twin(
-        &mut self,
-        number: usize,
-        (disk, memory, anchor): (SimulatedDisk, SimulatedMemory, MemoryAnchors),
-    ) -> Arc<Node> {
-        (self.log_disks[number], self.memories[number]) = (disk, memory);
-        (self.anchors[number], self.disks[number]) = (Arc::new(anchor), MemoryDisk::default());
-        let twin = self.boot(number).await;
-        self.behave(number, Manner::Sound);
-        twin
     }
 
     async fn boot(&mut self, number: usize) -> Arc<Node> {

@@ -9,7 +9,7 @@ mod news;
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use coppice_backend::Programs;
@@ -34,6 +34,8 @@ const PROVERS_PER_PROCESS: usize = 150;
 const RESTART_DELAY: Duration = Duration::from_secs(5);
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often each node is given its operator's word, by the wall clock.
+const VOUCHING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Where a dev network that was started without flags serves its clients.
 pub fn default_urls() -> Vec<String> {
@@ -145,6 +147,7 @@ async fn keep_alive(
     program: &Path,
     tell: &impl Fn(News),
 ) -> Result<Infallible> {
+    let mut vouched_at = SystemTime::now();
     loop {
         sleep(CHECK_INTERVAL).await;
         if let Err(end) = node.process.check().await {
@@ -152,6 +155,14 @@ async fn keep_alive(
             node.process.kill().await;
             sleep(RESTART_DELAY).await;
             node.process.revive(program).await?;
+        }
+        // The machine may have slept, or all of dev have been stopped, for longer than a disk lasts.
+        if vouched_at.elapsed().is_ok_and(|since| since < VOUCHING_INTERVAL) {
+            continue;
+        }
+        vouched_at = SystemTime::now();
+        if let Err(error) = node.vouch() {
+            tracing::warn!("{error}");
         }
     }
 }

@@ -15,12 +15,16 @@ use coppice_proof::Address;
 use crate::{Membership, Proposal, Refusal};
 
 impl Membership {
-    /// An era of up to this many members is soon a minority. So it does not start on its disks' word
-    /// alone, and the network may outgrow it.
+    /// An era of up to this many members is a minority after almost any growth. So [few](super::Shapes) may
+    /// grow at all, and those need more than their disks to start.
     pub const SMALL_ERA: usize = 2;
 
     /// Says what to do instead, if `proposal` would outgrow an era though every present member saved it.
-    pub fn check_growth(&self, proposal: &Proposal, old_disks: Option<u8>) -> Result<(), Refusal> {
+    pub(super) fn check_growth(
+        &self,
+        proposal: &Proposal,
+        old_disks: Option<u8>,
+    ) -> Result<(), Refusal> {
         let Some(informed) = self.outgrown(proposal, old_disks, &self.present().addresses()) else {
             return Ok(());
         };

@@ -9,7 +9,7 @@ use std::{
 };
 
 use coppice_backend::Pin;
-use coppice_market::{Amount, FIRST_VERSION, Genesis, Member, Proposal, Rules, VERSION};
+use coppice_market::{Amount, FIRST_VERSION, Genesis, Member, Proposal, Rules, Shapes, VERSION};
 use coppice_proof::{Address, Digest, ProofSystem, StandIn, StandInConfig, SystemName};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,8 @@ use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId, RpcUrl};
 /// The format that this program writes. All formats have the same keys. They differ only in the
 /// rules under which the log begins: version 5 for format 1, version 6 for format 2, and so on.
 const FORMAT: u32 = VERSION - FIRST_VERSION + 1;
+/// That of release 0.3.
+const LAST_FORMAT_THAT_OUTGROWS_SMALL_ERAS: u32 = 3;
 
 /// Room in a message for all that is not a proof or a batch's data.
 const OVERHEAD_BYTES: usize = 64 << 10;
@@ -154,6 +156,12 @@ impl GenesisFile {
     /// since the founders' has [`FIRST_VERSION`] on every network.
     pub fn rules_version(&self, agreed: &Proposal) -> u32 {
         agreed.version.max(self.version.saturating_add(FIRST_VERSION - 1))
+    }
+
+    /// The sets of members that this network may change to.
+    pub fn shapes(&self) -> Shapes {
+        let may_outgrow_small_era = self.version <= LAST_FORMAT_THAT_OUTGROWS_SMALL_ERAS;
+        Shapes { old_disks: self.old_disks, may_outgrow_small_era }
     }
 
     /// The state in which the market starts.

@@ -41,7 +41,7 @@ pub(super) fn choose(strike: &mut Strike<'_>) -> Option<BTreeSet<usize>> {
     (members != present
         && is_safe
         && keeps_a_founder(world, &members)
-        && world.may_grow_to(&members))
+        && world.may_change_to(&members))
     .then_some(members)
 }
 

@@ -38,5 +38,5 @@ fn choose(strike: &mut Strike<'_>) -> Option<BTreeSet<usize>> {
     // Only churn and casualties can take away so many founders.
     let world = strike.world;
     let keeps_a_founder = !world.plot.is_wide() || churn::keeps_a_founder(world, &members);
-    (keeps_a_founder && world.may_grow_to(&members)).then_some(members)
+    (keeps_a_founder && world.may_change_to(&members)).then_some(members)
 }

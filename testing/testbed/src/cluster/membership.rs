@@ -14,6 +14,7 @@ impl Cluster {
         let guide = self.seats.iter().rfind(|seat| seat.host.is_some()).expect("a running node");
         seat.config.snapshot_after_bytes = guide.config.snapshot_after_bytes;
         seat.config.watermark = guide.config.watermark;
+        seat.config.has_no_predecessor = guide.config.has_no_predecessor;
         seat.config.retention = guide.config.retention;
         let anchor = |seat: &Seat| seat.config.data_dir.with_added_extension("anchor.toml");
         std::fs::copy(anchor(guide), anchor(&seat)).expect("a running node has an anchor");
@@ -67,6 +68,18 @@ impl Cluster {
     pub async fn change_to(&mut self, nodes: &[usize]) {
         self.agree(self.propose(nodes).await).await;
         self.changed().await;
+    }
+
+    /// Has the sole founder of a [released](super::Builder::released) network take in two newcomers. It may not move
+    /// while it is alone, so a card that names a proxy gets the node's own URL by a second change.
+    pub async fn grow_to_three(&mut self) {
+        let (known, nodes) = (self.membership().await, [0, self.recruit(), self.recruit()]);
+        let newcomers = nodes[1..].iter().map(|node| self.seats[*node].member());
+        self.agree(known.propose(known.enrolled().cloned().chain(newcomers).collect())).await;
+        nodes[1..].iter().for_each(|node| self.restart(*node));
+        self.changed().await;
+        self.change_to(&nodes).await;
+        self.ready().await;
     }
 
     /// Waits until a node stops by itself, and says why it did.

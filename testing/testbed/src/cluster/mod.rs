@@ -76,6 +76,11 @@ impl Builder {
         self
     }
 
+    /// Makes it a network that release 0.3 founded, so that it may grow from one or two.
+    pub fn released(self) -> Builder {
+        self.genesis(|it| it.version = 3).config(|it| it.has_no_predecessor = true)
+    }
+
     /// Edits every node's config.
     pub fn config(mut self, mut edit: impl FnMut(&mut Config)) -> Builder {
         self.0.seats.iter_mut().for_each(|seat| edit(&mut seat.config));

@@ -8,13 +8,12 @@ use crate::options::NodeOptions;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
-A machine that is restored from a backup looks like one that has rebooted. If it was one of only one
-or two members then, it could start a network of its own beside the present one. So when all the
-machines of such a network have rebooted, it waits until this command is run on one of them. So do
-the nodes of any network when most of its machines are seen to have been restored.
+A machine that is restored from a backup looks like one that has been off. So while no majority is
+running, a node waits for this command if it has not served within the last hour, or its files are
+copies. Run it on one waiting machine after another, until none waits. No restart is needed.
 
-NEVER run it on a machine that was restored from before a change of members. Let the present members
-reach that node, and it catches up by itself. Either way the node need not be restarted.
+It is your word that the network has acknowledged nothing since this disk. NEVER give it for an
+older backup: let the running members reach that node, or use `coppice coordinator rollback`.
 
 Example:
   coppice coordinator resume --config north/node.toml";
@@ -31,7 +30,7 @@ pub(crate) fn run(Arguments { node }: Arguments, output: Output) -> Outcome {
     let anchor = coppice_coordinator::seal_anchor(&config)?;
     let (change, members) = (anchor.present().serial, anchor.present().addresses());
     let text = format!(
-        "Until this machine reboots, its node takes these for the present members.\n{}",
+        "For an hour, this node may start on its disk's word, with these for the present members.\n{}",
         describe(&anchor)
     );
     output.print(&json!({ "change": change, "members": members }), text);

@@ -117,9 +117,12 @@ struct Table {
 impl Table {
     async fn lay(nodes: usize) -> Table {
         let stage = Stage::set(nodes).await;
-        // A sole member's consent is at once an agreement, and leaves no pledge.
-        let numbers =
-            (0..COMMANDS.len()).filter(|&it| nodes > 1 || COMMANDS[it].2 != Effect::Consent);
+        // A sole member's consent is at once an agreement, and leaves no pledge. Only four can lose one.
+        let is_laid = |&it: &usize| match COMMANDS[it].1.contains("coordinator remove") {
+            true => nodes > NODES,
+            false => nodes == NODES || nodes == 1 && COMMANDS[it].2 != Effect::Consent,
+        };
+        let numbers = (0..COMMANDS.len()).filter(is_laid);
         let rows = join_all(numbers.map(|number| Row::prepare(&stage, number))).await;
         Table { stage, rows }
     }
@@ -134,6 +137,7 @@ impl Table {
 
     async fn each(test: impl AsyncFn(Table)) {
         test(Table::lay(NODES).await).await;
+        test(Table::lay(NODES + 1).await).await;
         test(Table::lay_for_cancel().await).await;
     }
 

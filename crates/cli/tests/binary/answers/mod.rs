@@ -29,7 +29,9 @@ struct Stage {
 
 impl Stage {
     async fn set(nodes: usize) -> Stage {
-        let cluster = Cluster::builder(nodes).genesis(|it| it.rules.unbonding_delay = Span(1));
+        // A sole member may then grow.
+        let cluster = Cluster::builder(nodes).released();
+        let cluster = cluster.genesis(|it| it.rules.unbonding_delay = Span(1));
         let (cluster, proxies) = Proxies::before(cluster).await;
         Stage { onlooker: cluster.client(), cluster, proxies }
     }

@@ -272,11 +272,7 @@ async fn one_coordinator_cannot_tell_a_watcher_that_a_batch_is_failing() {
 async fn the_command_line_notes_a_change_of_members_for_its_later_runs() {
     let mut stage = Stage::set(1).await;
     let (person, cluster) = (stage.person(Key::random()).await, &mut stage.cluster);
-    let nodes = [0, cluster.recruit(), cluster.recruit()];
-    cluster.agree(cluster.propose(&nodes).await).await;
-    nodes[1..].iter().for_each(|node| cluster.restart(*node));
-    cluster.changed().await;
-    cluster.ready().await;
+    cluster.grow_to_three().await;
     person.run("coppice coordinator list").await.succeeded();
 
     let founders = Membership::founded_by(cluster.genesis().coordinators.clone());

@@ -5,28 +5,25 @@
 
 mod deadlines;
 
-use coppice_consensus::Gate;
 use coppice_market::{Headroom, Market, Space, Span};
 use coppice_protocol::HistoryStoreStatus;
 use coppice_telemetry::{Monitored, Scrape};
 
 use super::{Core, Node};
 use crate::machine::disk::Capacity;
-use crate::membership::explain_lack;
+use crate::membership::explain_wait;
 use crate::replica::{Fitness, spare_bytes};
 
 impl Monitored for Node {
     fn readiness(&self) -> Result<(), String> {
-        let fitness = self.core.replica.fitness();
+        let Core { replica, log, peers, .. } = &self.core;
+        let fitness = replica.fitness();
         let Some(lack) = fitness.lack() else { return Ok(()) };
-        if let Some(serial) = self.core.replica.lacked_change() {
-            return Err(explain_lack(serial));
+        if fitness > Fitness::OutOfService && replica.lacked_change().is_none() {
+            return Err(lack.into());
         }
-        match &self.core.log.status().borrow().gate {
-            _ if fitness > Fitness::OutOfService => Err(lack.into()),
-            Gate::Open => Err("out of touch with the majority, or stopping".into()),
-            closed => Err(closed.to_string()),
-        }
+        let wait = explain_wait(replica, log, peers);
+        Err(wait.unwrap_or_else(|| "out of touch with the majority, or stopping".into()))
     }
 
     fn measure(&self, scrape: &mut Scrape) {

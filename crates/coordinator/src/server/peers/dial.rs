@@ -113,12 +113,6 @@ impl Dialler {
         lanes.get(&lane).cloned()
     }
 
-    async fn introduce_by(&self, route: Arc<Mutex<Whereabouts>>, peer: Address, message: &Bytes) {
-        if let Ok(stream) = shake_hands(self.tls_to(peer), route, introduction::NAME).await {
-            let _ = introduction::write(stream, message).await;
-        }
-    }
-
     fn tls_to(&self, peer: Address) -> ClientConfig {
         let verifier = Verifier::new(move |holder| holder == peer);
         tls::client(verifier, Some(&self.certificate))
@@ -214,14 +208,11 @@ impl Network for Dialler {
 
     async fn introduce(&self, peer: Address, message: Bytes) {
         let known = self.routes.lock().get(&peer).map(|route| route.whereabouts.clone());
-        if let Some(known) = known {
-            self.introduce_by(known, peer, &message).await;
+        if let Some(known) = known
+            && let Ok(stream) = shake_hands(self.tls_to(peer), known, introduction::NAME).await
+        {
+            let _ = introduction::write(stream, &message).await;
         }
-    }
-
-    async fn introduce_at(&self, peer: Address, place: &str, message: Bytes) {
-        let only = Whereabouts { places: vec![place.into()], answered_at: None };
-        self.introduce_by(Arc::new(only.into()), peer, &message).await;
     }
 
     fn notices_silence(&self) -> bool {

@@ -94,9 +94,8 @@ impl Cluster {
         for (number, member) in genesis.coordinators.iter().enumerate() {
             let home = home(directory, number);
             let config = Config::load(&home.join(Node::CONFIG))?;
-            // Every member is in this one directory, so they are all as old as each other.
-            coppice_coordinator::seal_anchor(&config)?;
             let mut node = Node::new(home.clone(), config);
+            node.vouch()?;
             node.workers = Worker::open_all(&home)?;
             nodes.push(node);
             consoles.push(Client::new([&member.rpc_url])?);

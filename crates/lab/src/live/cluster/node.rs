@@ -35,6 +35,11 @@ impl Node {
         Self { directory, config, process, workers: Vec::new(), clock_offset_ms: Mutex::new(0) }
     }
 
+    /// Gives the operator's word for its disk. Every member is in one directory, so none is older than the rest.
+    pub(crate) fn vouch(&self) -> Result<()> {
+        Ok(coppice_coordinator::seal_anchor(&self.config).map(drop)?)
+    }
+
     /// Paths are written as they were before loading, so that the directory can be moved.
     pub(super) fn save_config(&self) -> Result<()> {
         let mut config = self.config.clone();

@@ -75,7 +75,7 @@ fn choose(strike: &mut Strike<'_>) -> Option<BTreeSet<usize>> {
     let (present, spares) = (strike.world.member_sets().remove(0), strike.world.spares());
     match spares.first_chunk::<2>().filter(|_| strike.draws.random()) {
         Some(newcomers) => Some(present.into_iter().chain(*newcomers).collect())
-            .filter(|it| strike.world.may_grow_to(it)),
+            .filter(|it| strike.world.may_change_to(it)),
         None => churn::choose(strike),
     }
 }

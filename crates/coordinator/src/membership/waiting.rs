@@ -1,0 +1,31 @@
+//! What a node that is behind its boot gate tells its operator.
+
+use coppice_consensus::Gate;
+
+use super::later_era::explain_lack;
+use crate::log::Log;
+use crate::peers::Peers;
+use crate::replica::Replica;
+
+/// Whom or what the node waits for, why, and the ways out. Nothing, if it waits for no change and its gate is open.
+pub(crate) fn explain_wait(replica: &Replica, log: &Log, peers: &Peers) -> Option<String> {
+    if let Some(serial) = replica.lacked_change() {
+        return Some(explain_lack(serial));
+    }
+    let awaited = match log.status().borrow().gate.clone() {
+        Gate::Open => return None,
+        Gate::WaitingFor(awaited) if !awaited.is_empty() => awaited,
+        closed => return Some(closed.to_string()),
+    };
+    let name = |id| peers.known_address(id).map_or(id.to_string(), |it| it.to_string());
+    let awaited = Vec::from_iter(awaited.into_iter().map(name)).join(", ");
+    let advice = match log.consensus.is_disk_current() {
+        true => "Start enough of them to make a majority",
+        false => {
+            "After a reboot its own disk may be old, and an absent member may have the only newer \
+             copy. Start that member: its key on an empty disk will do. If its key is gone too, and \
+             no other disk is old or empty, start the others with --trust-disk and replace it"
+        }
+    };
+    Some(format!("waiting for a leader, or for {awaited}. {advice}"))
+}
