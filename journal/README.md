@@ -73,6 +73,8 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [An entry is only ever applied under its own rules](upgrades.md) · `a65e6da`
 - [The boot gate asks everybody twice](boot-gate.md) · `f20e3ec`
 - [A restart need not wait for everybody](watermark.md)
+- [Old disks expire, and networks have fewer shapes](old-disks-expire.md)
+- [The losses and wrong answers that nothing inside can prevent](what-cannot-be-prevented.md)
 - [Receipts in the log, in place of an inquiry](receipts.md)
 - [A proof that only waits for its check is not raced](check-queue.md)
 - [Batching, pipelining and failover in the replicated log](consensus-speed.md) · `f20e3ec`

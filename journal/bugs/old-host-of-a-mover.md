@@ -1,5 +1,7 @@
 # The old machine of a founder that had moved forked the network
 
+Release 0.4.0 deleted the mover's call and its tests: [a sole member now moves only with a new key](../old-disks-expire.md).
+
 **Who found it.** An independent model, testing moves and restores on real processes.
 
 **How it showed.** A sole founder moved, and grew to three. Its new machine died, and the old one, which had never rebooted, was started again. It acknowledged a payment that the network lacks, with no link cut. 3 runs of 3.
