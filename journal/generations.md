@@ -46,4 +46,6 @@ And a restore that an operator ends with `resume`, or that an earlier release ma
 
 - That the command could mark the disk. A file that is begun again would then find the marked disk to be of a later generation, and so the newest. The node's start marks it.
 - That a node's watermark could stay. Two members that had only lagged would then elect a leader without the newest backup.
+- That a generation with no fence could still be shown to silent members. Those who joined under the earlier release have sound data and no mark, and would all have set it aside at the next switch.
+- That the longest log can always lead. A leaver's may give it no vote, and the rest then waited for ever for an entry that only it had (seed 160000007). Such a disk is no origin.
 - That removing overruling was only a deletion. Nodes with restored data and kept anchors served before any rival change, and with overruling gone would have made one that no anchor can follow. They now stop.

@@ -177,7 +177,7 @@ pub async fn trusts_earlier_release(config: &Config, own: Address) -> Result<boo
             .backup()
             .is_newer_than(&Backup { generation: generation.backup().generation, ..own })
     });
-    let is_sealed = SealFile::of(&anchor, &config.watermark_dir).holds();
+    let is_sealed = SealFile::of(&anchor, &config.data_dir).read().is_intact;
     remove(&word).map_err(|cause| NodeError::Io { path: word, cause })?;
     Ok(is_sealed && !is_older)
 }

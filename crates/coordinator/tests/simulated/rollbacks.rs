@@ -341,3 +341,17 @@ async fn backups_from_any_moment_of_a_change_will_do_if_its_newcomer_takes_part(
         stage.assert_paid(&[0, 1], kept).await;
     }
 }
+
+/// That release passes no generation on, so those who join under it have none on their disks.
+#[tokio::test(start_paused = true)]
+async fn newcomers_keep_their_data_after_a_rollback_to_an_earlier_release_s_log() {
+    let mut stage = Stage::released(1).await;
+    let serial = stage.roll_back_on(&[0]).await;
+    assert!(stage.anchors[0].generation().unwrap().backup().needs_earlier_release);
+    stage.until_anchored_at(serial, &[0]).await;
+    stage.until_these_serve(&[0]).await;
+    stage.change_to(&[0], &FOUNDERS).await;
+    stage.restart_processes(&FOUNDERS).await;
+    let payee = stage.pay_through(1, "payee").await;
+    stage.assert_paid(&FOUNDERS, payee).await;
+}

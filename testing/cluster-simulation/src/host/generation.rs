@@ -1,6 +1,7 @@
 //! A machine's part in a rollback.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use coppice_consensus::SimulatedMemory;
 use coppice_coordinator::machine::MemoryAnchors;
@@ -35,9 +36,10 @@ impl Host {
     }
 
     /// Its operator installs a rollback, and starts the process again.
-    pub(crate) fn install(&mut self, generation: Generation) {
+    pub(crate) fn install(&mut self, generation: Generation, now: Duration) {
         self.kill();
         self.anchor = Arc::new(MemoryAnchors::new(self.anchor.saved()).rolled_back(generation));
+        self.give_word(now);
     }
 
     /// The same with nobody's word, for a rollback that the others have carried out.

@@ -98,7 +98,7 @@ impl Operators<'_> {
         if members.len() > 3 && self.draws.random() {
             members.retain(|it| Some(*it) != leaver);
         }
-        if world.may_grow_to(&members) {
+        if world.may_change_to(&members) {
             tracing::info!("the members change before a rollback");
             world.change_members(Change { members, has_false_start: false });
             world.until(|| !world.is_changing_members() && is_ripe()).await;
@@ -147,7 +147,7 @@ impl Operators<'_> {
         for node in everyone {
             let mut host = world.host(node);
             if members.contains(&node) {
-                host.install(generation.clone());
+                host.install(generation.clone(), world.now());
                 // The nodes start apart, so the newest backup may come last.
                 host.restarts_at = world.now() + self.draws.random_range(Duration::ZERO..PATIENCE);
             } else if absent.contains(&node) {
@@ -189,8 +189,8 @@ impl Operators<'_> {
             let sender = generation.backup().holder;
             for mut host in present().filter(|it| it.node().is_some_and(|it| !it.is_past_gate())) {
                 let (own, anchor) = (world.plot.address(host.number), host.anchor.clone());
-                let has_word =
-                    anchor.awaits_entry() && anchor.is_sealed().now_or_never() == Some(true);
+                let has_word = anchor.awaits_entry()
+                    && anchor.read_seal().now_or_never().is_some_and(|it| it.is_intact);
                 if host.generation() != generation.serial() {
                     if !generation.binds(own, &anchor.saved(), sender) {
                         tracing::info!("an operator brings a member into the generation");
@@ -198,7 +198,7 @@ impl Operators<'_> {
                     }
                 } else if is_starting && !has_word {
                     tracing::info!("an operator installs the rollback again");
-                    host.install(generation.clone());
+                    host.install(generation.clone(), world.now());
                 }
             }
         }

@@ -11,17 +11,19 @@ use coppice_telemetry::{Monitored, Scrape};
 
 use super::{Core, Node};
 use crate::machine::disk::Capacity;
+use crate::membership::explain_wait;
 use crate::replica::{Fitness, spare_bytes};
 
 impl Monitored for Node {
     fn readiness(&self) -> Result<(), String> {
-        let fitness = self.core.replica.fitness();
+        let Core { replica, log, peers, anchor, .. } = &self.core;
+        let fitness = replica.fitness();
         let Some(lack) = fitness.lack() else { return Ok(()) };
-        Err(match self.roll_call.awaited() {
-            _ if fitness > Fitness::OutOfService => lack.into(),
-            Some(awaited) => awaited,
-            None => "out of touch with the majority, or stopping".into(),
-        })
+        if fitness > Fitness::OutOfService && replica.lacked_change().is_none() {
+            return Err(lack.into());
+        }
+        let wait = explain_wait(replica, log, peers, &**anchor);
+        Err(wait.unwrap_or_else(|| "out of touch with the majority, or stopping".into()))
     }
 
     fn measure(&self, scrape: &mut Scrape) {
