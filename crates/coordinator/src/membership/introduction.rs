@@ -24,7 +24,7 @@ use crate::peers::Topic;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// For a new connection, and the message.
-const TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Reconfigurer {
     /// No attempt waits for an earlier one, since a node that boots listens only for a short time.

@@ -6,7 +6,7 @@
 mod checks;
 mod operators;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -23,8 +23,9 @@ use crate::plot::CHAOS;
 use crate::world::World;
 use crate::{Outcome, log_watch, system_clock};
 
-/// After the last fault, for the operators to finish and every member to be whole.
-const TO_MEND: Duration = Duration::from_secs(150);
+/// For every member to be whole, after the last fault and the operators' last step. A node that lacks an
+/// open batch's blob writes it off only after a minute.
+const TO_MEND: Duration = Duration::from_secs(100);
 
 pub(crate) fn run(world: &World, clients: &mut Clients, record: &RefCell<Record>) -> Outcome {
     let played = play(world, clients, record);
@@ -41,9 +42,9 @@ pub(crate) fn run(world: &World, clients: &mut Clients, record: &RefCell<Record>
 }
 
 fn play(world: &World, clients: &mut Clients, record: &RefCell<Record>) -> Result<(), Violation> {
-    let books = RefCell::new(Books::new(world));
+    let (books, last_step) = (RefCell::new(Books::new(world)), Cell::default());
     let mut faults = Faults::draw(world, record);
-    let mut operators = operators::work(world, &books).boxed_local().fuse();
+    let mut operators = operators::work(world, &books, &last_step).boxed_local().fuse();
     let mut have_finished = false;
     while log_watch::panic().is_none() {
         let now = world.now();
@@ -59,7 +60,7 @@ fn play(world: &World, clients: &mut Clients, record: &RefCell<Record>) -> Resul
         let trouble = books.trouble(world).or((!have_finished).then(|| "no rollback ends".into()));
         match trouble {
             None if is_healed && books.close(world)? => break,
-            trouble if now > CHAOS + TO_MEND => {
+            trouble if now > CHAOS.max(last_step.get()) + TO_MEND => {
                 for host in world.hosts() {
                     let status = host.node().map(|it| (it.status(), it.readiness()));
                     tracing::info!(host.number, ?status, "at the end");

@@ -4,7 +4,7 @@
 //! member is then restored whole, or gets only its data, or has nothing left, or stays down with the
 //! history that is lost. Afterwards one of them is restored from that history too.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -30,11 +30,14 @@ type Backups = BTreeMap<usize, (Backup, Holdings)>;
 struct Operators<'a> {
     world: &'a World,
     books: &'a RefCell<Books>,
+    last_step: &'a Cell<Duration>,
     draws: Draws,
 }
 
-pub(super) async fn work(world: &World, books: &RefCell<Books>) {
-    let mut operators = Operators { world, books, draws: world.plot.seed.draws("operators", 0) };
+/// Notes in `last_step` when they last gave the nodes something to recover from.
+pub(super) async fn work(world: &World, books: &RefCell<Books>, last_step: &Cell<Duration>) {
+    let mut operators =
+        Operators { world, books, last_step, draws: world.plot.seed.draws("operators", 0) };
     let mut backups = Backups::new();
     for _ in 0..pick(&mut operators.draws, [1, 1, 2]) {
         if backups.is_empty() || operators.draws.random() {
@@ -100,6 +103,7 @@ impl Operators<'_> {
         }
         if world.may_change_to(&members) {
             tracing::info!("the members change before a rollback");
+            self.last_step.set(world.now());
             world.change_members(Change { members, has_false_start: false });
             world.until(|| !world.is_changing_members() && is_ripe()).await;
         }
@@ -172,6 +176,7 @@ impl Operators<'_> {
     /// the rollback is complete gets the command again, and so does one that cannot trust the file unasked.
     async fn see_through(&self, generation: &Generation, absent: &[usize]) {
         let world = self.world;
+        self.last_step.set(world.now());
         let present = || world.hosts().filter(|it| !absent.contains(&it.number));
         let is_done = || {
             present().all(|it| {
