@@ -32,6 +32,7 @@ pub(crate) async fn expire_holdings(replica: Arc<Replica>, verdict_lifetime: Spa
         sleep(verdict_lifetime.scaled(1, 10).into()).await;
         let market = replica.market();
         let is_awaited = |lease, kind| market.awaits(lease, kind).is_some();
+        replica.holdings.lock().release_witnesses(&market);
         replica.holdings.lock().expire(market.lease_time(), is_awaited);
         replica.reservations.lock().expire(market.lease_time());
         replica.forgeries.lock().expire(market.lease_time());

@@ -5,15 +5,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::storage::Content;
-use coppice_market::{Assignment, Blob, LeaseOutcome, Receipt};
-use coppice_protocol::Key;
+use coppice_market::{
+    Abandon, Assignment, Blob, LeaseOutcome, Receipt, Span, Upload, UploadTarget,
+};
+use coppice_proof::{BatchId, Plan};
+use coppice_protocol::{Key, SignedRequest};
 use coppice_worker::Worker;
-use futures::future::join_all;
+use futures::{future::join_all, stream};
 use tokio::time::{sleep, timeout};
 
 use crate::confirmation::Mute;
 use crate::network::Manner;
-use crate::stage::{PROOF_BYTES, Stage, proof_for};
+use crate::stage::{PROOF_BYTES, Stage, first_batch, proof_for, transactions};
 use crate::vetting::has_won;
 use crate::worker_host::WorkerHost;
 
@@ -294,4 +297,40 @@ async fn a_worker_that_does_not_return_to_its_restarted_coordinator_is_listed_no
     stage.behave(2, Manner::Sound);
     sleep(5 * SECOND).await;
     assert!(!is_listed(&stage, 1) && !is_listed(&stage, 2));
+}
+
+/// Only one node gets the operator's first request. Its second brings the witness, and the others
+/// prune that as soon as the leaf is proved, or the batch abandoned.
+#[tokio::test(start_paused = true)]
+async fn a_lost_copy_of_a_witness_that_no_request_can_use_any_more_is_not_missed() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (stranded, witness) = (stage.follower(), Bytes::from(vec![7; 50_000]));
+    let host = stage.add_worker(stranded, "oak").await;
+    sleep(5 * SECOND).await;
+    let (blob, target) = (Blob::of(&witness), UploadTarget::Witness(first_batch()));
+    let batch = transactions().with_plan(Plan::even(transactions().count(), [Some(blob)])).unwrap();
+    stage.submit(&stage.operator, batch.bytes().clone()).await.unwrap();
+    let (key, network) = (&stage.operator, stage.nodes[0].genesis().id());
+    let upload = |node: usize, expires_at| {
+        let upload = Upload { target, blob };
+        let request = SignedRequest::expiring(key, network, key.address(), upload, expires_at);
+        stage.nodes[node].writes.upload_blob(request, stream::iter([Ok(witness.clone())]))
+    };
+    sleep(SECOND).await;
+    stage.behave(stranded, Manner::CutOff);
+    timeout(SECOND / 10, upload(stranded, None)).await.unwrap_err();
+    assert!(host.holds(blob));
+    sleep(SECOND).await;
+    let now = stage.nodes[0].inspect(|market, _| market.lease_time());
+    upload(stage.leader(), Some(now + Span::seconds(60))).await.unwrap();
+    let BatchId { rollup, sequence: from, epoch } = first_batch();
+    let abandon = stage.sign(&stage.operator, Abandon { rollup, from, epoch, data: None });
+    stage.nodes[stage.leader()].writes.send(abandon).await.unwrap();
+    sleep(10 * SECOND).await;
+    stage.behave(stranded, Manner::Sound);
+    sleep(5 * SECOND).await;
+
+    drop(host);
+    sleep(15 * SECOND).await;
+    assert_eq!(stage.nodes[stranded].status().repairing, None);
 }
