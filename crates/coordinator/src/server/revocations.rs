@@ -1,5 +1,6 @@
 //! The names of the workers whose credentials have been revoked, one on each line of a file.
 //!
+//! A line is taken as it stands, since a name may begin or end with a space.
 //! The file lies beside the trust anchor, because it too must outlive the data directory. A line that
 //! starts with an address is another member's [revocation](crate::chores::RevokedWorkers), which is kept for that member.
 
@@ -40,7 +41,7 @@ impl Revocations {
 
     /// Whether `name` is on it.
     pub fn contains(&self, name: MachineName) -> io::Result<bool> {
-        Ok(self.read()?.lines().any(|line| line.trim() == name.as_str()))
+        Ok(own_names(&self.read()?).contains(&name))
     }
 
     /// Adds `name` for good. A running coordinator drops that worker within about a second.
@@ -62,7 +63,7 @@ impl Revocations {
     async fn share_once(&self, node: &Node, is_current: &CancellationToken) -> io::Result<()> {
         let (reader, writer, members) = (self.clone(), self.clone(), &node.revoked_workers);
         let text = spawn_blocking(move || reader.read()).await??;
-        let own = BTreeSet::from_iter(text.lines().filter_map(|line| line.trim().parse().ok()));
+        let own = own_names(&text);
         for name in &own {
             node.workers().give_up_on(*name).await;
         }
@@ -99,6 +100,10 @@ impl Revocations {
     }
 }
 
+fn own_names(text: &str) -> BTreeSet<MachineName> {
+    text.lines().filter_map(|line| line.parse().ok()).collect()
+}
+
 fn of_another_member(line: &str) -> Option<Revocation> {
     let (member, rest) = line.trim().split_once(' ')?;
     // A name may have spaces.
@@ -109,6 +114,16 @@ fn of_another_member(line: &str) -> Option<Revocation> {
 #[cfg(test)]
 mod tests {
     use coppice_proof::{Address, Digest};
+
+    #[test]
+    fn a_name_with_an_outer_space_is_revoked_and_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let list = super::Revocations { path: folder.path().join("list") };
+        ["oak ", " ash", " "].iter().for_each(|name| list.add(name.parse().unwrap()).unwrap());
+        let is_revoked = |name: &str| list.contains(name.parse().unwrap()).unwrap();
+        assert_eq!(["oak ", " ash", " "].map(is_revoked), [true; 3]);
+        assert_eq!(["oak", "ash"].map(is_revoked), [false; 2]);
+    }
 
     #[test]
     fn the_name_that_another_member_has_revoked_may_have_a_space() {
