@@ -23,3 +23,7 @@ So nothing is set aside while the `owner` note is unreadable too. `a_node_whose_
 **In the middle of a table.** An independent model, testing this fix, put the dead sector where only a compaction reads. The node stopped, found the ends of its tables sound, started, and stopped again.
 Now all of each table is read, once, and only the file that failed is tried again. So a node with long tables takes longer to exit after any failure of its disk.
 `all_of_a_table_is_needed_since_a_compaction_reads_it` tests the choice of bytes, and no test in CI has such a sector.
+
+**In the middle of a file of long values.** We had assumed that no compaction reads one. It does once a quarter of the file is deleted, as eviction does.
+So a node with a history store now reads those files whole too, which `local_bytes` bounds. To do so on every node would keep one with terabytes down for hours after any failure of its disk.
+Without a store such a sector stops nothing: the node shows `repairing`, and its peers answer for it, until it has a new disk.

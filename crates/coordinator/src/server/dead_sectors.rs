@@ -31,7 +31,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const LOOKS: usize = 3;
 /// The history's folder of long values, which may hold terabytes.
 const BULK_FOLDER: &str = "blobs";
-/// Opening the history reads only the end of a file in there, and no compaction reads the rest.
+/// Opening the history reads only the end of a file in there.
 const TAIL_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,10 +59,12 @@ impl Store {
 /// Sets aside the unreadable stores of a node that has stopped, if it may, and says whether there were any.
 pub(super) async fn do_without(config: &Config, key: &Key) -> bool {
     let folders = [Store::Log, Store::History].map(|it| (it, it.folder(&config.data_dir)));
-    let files = unreadable(folders.into()).await;
+    let evicts = config.history_store.is_some();
+    let files = unreadable(folders.into(), evicts).await;
     // Setting a store aside gains nothing on a disk that reads nothing, and such a fault may pass.
     let owner = config.data_dir.join("owner");
-    if files.is_empty() || spawn_blocking(move || dead_file(&owner).is_some()).await.unwrap_or(true)
+    if files.is_empty()
+        || spawn_blocking(move || dead_file(&owner, evicts).is_some()).await.unwrap_or(true)
     {
         return false;
     }
@@ -73,7 +75,7 @@ pub(super) async fn do_without(config: &Config, key: &Key) -> bool {
     for _ in 0..LOOKS {
         sleep(PATIENCE).await;
         let Some(are_enough) = are_others_enough(config, key).await else { break };
-        if unreadable(files.clone()).await != files {
+        if unreadable(files.clone(), evicts).await != files {
             break;
         }
         if are_enough {
@@ -84,29 +86,31 @@ pub(super) async fn do_without(config: &Config, key: &Key) -> bool {
 }
 
 /// For each store, the first file at or under its path that has a dead sector.
-async fn unreadable(paths: Vec<(Store, PathBuf)>) -> Vec<(Store, PathBuf)> {
-    let files = paths.into_iter().filter_map(|(store, path)| Some((store, dead_file(&path)?)));
+async fn unreadable(paths: Vec<(Store, PathBuf)>, evicts: bool) -> Vec<(Store, PathBuf)> {
+    let files =
+        paths.into_iter().filter_map(move |(store, path)| Some((store, dead_file(&path, evicts)?)));
     spawn_blocking(move || Vec::from_iter(files)).await.unwrap_or_default()
 }
 
-fn dead_file(path: &Path) -> Option<PathBuf> {
+fn dead_file(path: &Path, evicts: bool) -> Option<PathBuf> {
     let read = || -> io::Result<Option<PathBuf>> {
         let metadata = fs::metadata(path)?;
         if metadata.is_dir() {
             let entries = fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?;
-            return Ok(entries.iter().find_map(|entry| dead_file(&entry.path())));
+            return Ok(entries.iter().find_map(|entry| dead_file(&entry.path(), evicts)));
         }
         let mut file = File::open(path)?;
-        file.seek(SeekFrom::Start(first_needed_byte(path, metadata.len())))?;
+        file.seek(SeekFrom::Start(first_needed_byte(path, metadata.len(), evicts)))?;
         io::copy(&mut file, &mut io::sink()).map(|_| None)
     };
     let is_dead = |error: io::Error| error.raw_os_error() == Some(Errno::EIO as i32);
     read().unwrap_or_else(|error| is_dead(error).then(|| path.to_owned()))
 }
 
-/// A dead sector before this byte of a file fails some reads, but does not stop the node.
-fn first_needed_byte(file: &Path, bytes: u64) -> u64 {
-    match file.parent().is_some_and(|folder| folder.ends_with(BULK_FOLDER)) {
+/// A dead sector before this byte of a file fails some reads, but does not stop the node. A compaction
+/// reads a whole file of long values once many of them are deleted, which takes a node that `evicts`.
+fn first_needed_byte(file: &Path, bytes: u64, evicts: bool) -> u64 {
+    match !evicts && file.parent().is_some_and(|folder| folder.ends_with(BULK_FOLDER)) {
         true => bytes.saturating_sub(TAIL_BYTES),
         false => 0,
     }
@@ -128,9 +132,17 @@ async fn are_others_enough(config: &Config, key: &Key) -> Option<bool> {
 mod tests {
     use super::*;
 
+    fn first(file: &str, evicts: bool) -> u64 {
+        first_needed_byte(&Path::new("history/keyspaces/1").join(file), 3 << 20, evicts)
+    }
+
     #[test]
     fn all_of_a_table_is_needed_since_a_compaction_reads_it() {
-        let first = |file| first_needed_byte(&Path::new("history/keyspaces/1").join(file), 3 << 20);
-        assert_eq!((first("tables/7"), first("blobs/7")), (0, 2 << 20));
+        assert_eq!((first("tables/7", false), first("blobs/7", false)), (0, 2 << 20));
+    }
+
+    #[test]
+    fn so_are_all_the_long_values_of_a_node_that_evicts() {
+        assert_eq!((first("tables/7", true), first("blobs/7", true)), (0, 0));
     }
 }
