@@ -2,9 +2,11 @@
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig, prefix::PrefixStore};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
+
+use super::s3_folder::S3Folder;
 
 /// The table's journals and one compaction take a few hundred megabytes, whatever it holds.
 const LEAST_LOCAL_BYTES: u64 = 1_000_000_000;
@@ -53,10 +55,15 @@ impl HistoryStoreConfig {
         format!("{} {}", self.endpoint.as_deref().unwrap_or_default(), self.url)
     }
 
+    /// The bucket's name, and the prefix.
+    pub fn bucket_and_prefix(&self) -> (&str, &str) {
+        let place = self.url.strip_prefix("s3://").unwrap_or_default();
+        place.split_once('/').unwrap_or((place, ""))
+    }
+
     /// A client of the store, or what is wrong with these settings. Nothing is sent yet.
     pub fn client(&self) -> Result<Arc<dyn ObjectStore>, String> {
-        let place = self.url.strip_prefix("s3://").unwrap_or_default();
-        let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+        let (bucket, prefix) = self.bucket_and_prefix();
         if !is_name(bucket) {
             return Err(format!("\"{}\" is not of the form s3://BUCKET/PREFIX", self.url));
         }
@@ -68,6 +75,8 @@ impl HistoryStoreConfig {
         };
         let mut builder = self.with_credentials()?.with_bucket_name(bucket).with_retry(retry);
         builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "10m");
+        // A bucket with Object Lock refuses a write that has none.
+        builder = builder.with_checksum_algorithm(Checksum::SHA256);
         if let Some(endpoint) = &self.endpoint {
             builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
         }
@@ -94,7 +103,7 @@ impl HistoryStoreConfig {
         // It fails only if the process has its provider already.
         let _ = Arc::unwrap_or_clone(coppice_protocol::tls::provider()).install_default();
         let store = builder.build().map_err(|error| error.to_string())?;
-        Ok(Arc::new(PrefixStore::new(store, prefix)))
+        Ok(Arc::new(S3Folder::new(store, prefix)))
     }
 
     /// Given no key, the library would ask the machine's metadata service, which nobody has configured.

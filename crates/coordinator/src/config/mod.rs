@@ -1,6 +1,7 @@
 //! One coordinator's settings. What all coordinators must share is in the genesis file instead.
 
 mod history_store;
+mod s3_folder;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -12,6 +12,7 @@ mod membership;
 mod moves;
 mod repair;
 mod restarts;
+mod s3_requests;
 mod sizes;
 mod workers;
 mod world;
