@@ -43,6 +43,8 @@ async function show() {
 }
 
 function navigate() {
+  // An element that is removed loses the focus, and its page must not draw in answer to that.
+  visit.abort();
   showSection(route(location.hash).section);
   patch(main, []);
   patch(main, [loading()]);

@@ -5,14 +5,13 @@ import { checksummed, isAddress } from './address.js';
 /** A batch's number and epoch, as the command line writes them. */
 export const numberOf = ({ sequence, epoch }) => (Number(epoch) ? `${sequence}@${epoch}` : sequence);
 
-const batchPath = batch => `${encodeURIComponent(batch.rollup)}/${numberOf(batch)}`;
 /** A number with no epoch leads to the latest batch that had it, so epoch 0 is spelt out here. */
-const epochZero = ({ epoch }) => (epoch === undefined || Number(epoch) ? '' : '@0');
+const batchPath = ({ rollup, sequence, epoch }) => `${encodeURIComponent(rollup)}/${sequence}${epoch === undefined ? '' : `@${epoch ?? 0}`}`;
 const jobPath = ({ batch, position }) => `${batchPath(batch)}/${position.level}.${position.index}`;
 
 export const to = {
   rollup: name => `#/rollup/${encodeURIComponent(name)}`,
-  batch: batch => `#/batch/${batchPath(batch)}${epochZero(batch)}`,
+  batch: batch => `#/batch/${batchPath(batch)}`,
   job: job => `#/job/${jobPath(job)}`,
   slash: lease => `#/slash/${jobPath(lease.job)}/${lease.attempt}`,
   prover: address => `#/prover/${checksummed(address)}`,
@@ -28,9 +27,11 @@ export const explorerOf = member => new URL(member.rpc_url.replace(/^https?:/, l
 export function searchFor(typed) {
   const text = typed.trim() || typed;
   // An address goes on as it was typed, so that the API can refuse a bad checksum.
-  if (isAddress(text)) return `#/prover/0x${text.slice(2)}`;
+  const digits = text.replace(/^0x/i, '');
+  if (isAddress(`0x${digits}`)) return `#/prover/0x${digits}`;
   if (/^0x[0-9a-f]{1,39}$/i.test(text)) return `#/provers?from=${text.toLowerCase().padEnd(42, '0')}`;
-  const [, rollup, sequence, epoch, level, index] = text.match(/^([^/]+)(?:\/| #)(\d+)(?:@(\d+))?(?:\/(\d+)\.(\d+)(?:\/\d+)?)?$/) ?? [];
-  if (level) return to.job({ batch: { rollup, sequence, epoch }, position: { level, index } });
+  const [, rollup, sequence, epoch, level, index, attempt] = text.match(/^([^/]+)(?:\/| #)(\d+)(?:@(\d+))?(?:\/(\d+)\.(\d+)(\/\d+)?)?$/) ?? [];
+  // A lease belongs to one epoch, and its name leaves out the first.
+  if (level) return to.job({ batch: { rollup, sequence, epoch: epoch ?? (attempt && 0) }, position: { level, index } });
   return rollup ? to.batch({ rollup, sequence, epoch }) : `#/rollups?${new URLSearchParams({ find: text })}`;
 }

@@ -66,6 +66,7 @@ function describe({ status, time, lease_time }, tree, crown, times, search) {
         ['Sealed', moment(record.sealed_at)],
         ['Deadline', moment(record.admission.deadline)],
         fee(record),
+        batch.isAbandoned && record.abandonment.reserved !== '0' && ['In escrow', `up to ${money(record.abandonment.reserved)}, for held leases`],
         ['Handling fee', `${money(record.admission.handling_fee)}, burnt`],
         ['State', [hex(record.admission.start), ' → ', hex(record.admission.end), rewound(id, record.admission.rewind)]]))),
     times && timeSplit(times),

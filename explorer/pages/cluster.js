@@ -10,15 +10,22 @@ import { hex } from '../parts/names.js';
 
 const STAGES = { learning: 'Newcomers are catching up.', joint: 'Old and new members must both agree.' };
 
+const addressesIn = agreement => agreement.proposal.members.map(member => member.address);
+
+/** The coordinators as this one hears from them, with the present `voters` and how many of those are `serving`. */
+export async function readCluster() {
+  const [cluster, membership] = await Promise.all([read('cluster'), read('membership', { local: true })]);
+  const voters = addressesIn(membership.eras.at(-1).agreement);
+  const serving = cluster.members.filter(it => it.status?.ready && voters.includes(it.member.address)).length;
+  return { ...cluster, ...membership, voters, serving };
+}
+
 export async function clusterPage(_, { signal, draw }) {
   await every(1000, signal, async () => {
-    const [{ members, seen_by }, { eras, transition }] = await Promise.all([read('cluster'), read('membership', { local: true })]);
-    const addressesIn = agreement => agreement.proposal.members.map(member => member.address);
-    const voters = addressesIn(eras.at(-1).agreement);
+    const { members, seen_by, eras, transition, voters, serving } = await readCluster();
     const staying = transition ? addressesIn(transition.agreement) : voters;
     const statuses = members.map(it => it.status).filter(Boolean);
     const leader = members.find(it => it.status?.ready && it.status.leader === it.member.address);
-    const serving = members.filter(it => it.status?.ready && voters.includes(it.member.address)).length;
     const majority = (voters.length >> 1) + 1;
     const role = ({ member: { address }, status }) => {
       if (address === leader?.member.address) return h('b', {}, 'Leader');

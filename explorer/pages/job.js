@@ -1,6 +1,6 @@
 // One job: every offer and lease on a timeline.
 
-import { SETTLED, every, read } from '../lib/api.js';
+import { SETTLED, every, exactly, read } from '../lib/api.js';
 import { STATES, attemptsIn, isUnderWay, troubleIn } from '../lib/attempts.js';
 import { h } from '../lib/dom.js';
 import { count, jobName, length, plural } from '../lib/format.js';
@@ -18,10 +18,11 @@ const STORIES = {
   raced: 'It was raced, to keep the batch from waiting on one prover. Only the first valid proof is paid.',
 };
 
-export async function jobPage({ rollup, sequence, epoch = 0, level, index, from }, { signal, draw }) {
-  const job = { batch: { rollup, sequence, epoch }, position: { level: Number(level), index: Number(index) } };
-  const { levels } = await read('batches/{rollup}/{sequence}', job.batch);
+export async function jobPage({ rollup, sequence, epoch, level, index, from }, { signal, draw }) {
+  let { levels, record } = await read('batches/{rollup}/{sequence}', { rollup, sequence, epoch });
+  const job = { batch: exactly(record.admission.batch), position: { level: Number(level), index: Number(index) } };
   await every(500, signal, async () => {
+    if (!record.finality && !record.abandonment) ({ record } = await read('batches/{rollup}/{sequence}', job.batch));
     const page = await read('jobs/{rollup}/{sequence}/{level}/{index}', { ...job.batch, level, index, from });
     const attempts = attemptsIn(page).sort((a, b) => a.lease.attempt - b.lease.attempt);
     const now = Number(page.lease_time);
@@ -29,22 +30,24 @@ export async function jobPage({ rollup, sequence, epoch = 0, level, index, from 
       heading({
         trail: trailTo(job.batch),
         title: jobName(job.position),
-        badge: badge(standing(attempts)),
+        badge: badge(standing(attempts, record)),
         lead: [relatives(job, levels[0].jobs), ' ', STORIES[troubleIn(attempts)]],
       }),
       attempts.length
-        ? [summary(attempts, now), chart(attempts, now), list(attempts, now)]
-        : h('section.card', {}, empty('No offer yet', 'A job is offered once its inputs are proved and a prover is free.')),
+        ? [summary(attempts, now, record), chart(attempts, now), list(attempts, now)]
+        : h('section.card', {}, record.abandonment
+          ? empty('Never offered', 'Its batch was abandoned first.')
+          : empty('No offer yet', 'A job is offered once its inputs are proved and a prover is free.')),
       pager(['First', from && to.job(job)], ['Later', page.next && withQuery({ from: page.next })]));
-    if (winnerOf(attempts) && !page.open.length) return SETTLED;
+    if ((winnerOf(attempts) || record.abandonment) && !page.open.length) return SETTLED;
   });
 }
 
 const winnerOf = attempts => attempts.find(attempt => attempt.state === 'won');
 
-function standing(attempts) {
+function standing(attempts, { abandonment }) {
   if (winnerOf(attempts)) return ['Proved', 'proved'];
-  return attempts.some(isUnderWay) ? ['Proving', 'working'] : ['Waiting', 'idle'];
+  return attempts.some(isUnderWay) ? ['Proving', 'working'] : [abandonment ? 'Abandoned' : 'Waiting', 'idle'];
 }
 
 function relatives({ batch, position: { level, index } }, leaves) {
@@ -57,11 +60,12 @@ function relatives({ batch, position: { level, index } }, leaves) {
   ];
 }
 
-function summary(attempts, now) {
+function summary(attempts, now, { abandonment }) {
   const winner = winnerOf(attempts);
+  const until = winner?.endedAt ?? (abandonment ? Math.max(...attempts.map(it => it.endedAt ?? now)) : now);
   const slashed = attempts.filter(attempt => attempt.slashed);
   return figures(
-    [winner ? 'Proved in' : 'Open for', length((winner?.endedAt ?? now) - attempts[0].offeredAt), 'from the first offer'],
+    [winner ? 'Proved in' : 'Open for', length(until - attempts[0].offeredAt), 'from the first offer'],
     ['Offers', count(attempts.length), `${count(attempts.filter(it => it.claimedAt !== null).length)} claimed`],
     ['Reward', winner ? count(winner.reward) : '–', winner ? ['to ', proverLink(winner.prover)] : 'for the first valid proof'],
     ['Burnt', count(slashed.reduce((total, it) => total + BigInt(it.slashed), 0n)), plural(slashed.length, 'slash', 'slashes')]);

@@ -1,6 +1,6 @@
 // The network at a glance: are batches on time, is there room, and who has been slashed.
 
-import { every, read, untilChanged } from '../lib/api.js';
+import { every, inBackground, read, untilChanged } from '../lib/api.js';
 import { assess, batchesAtRisk, latestBatches } from '../lib/batches.js';
 import { h } from '../lib/dom.js';
 import { count, money, percent, plural } from '../lib/format.js';
@@ -12,17 +12,21 @@ import { badge, mark } from '../parts/marks.js';
 import { batchLink, name, rollupLink } from '../parts/names.js';
 import { slashTable } from '../parts/slashes.js';
 import { empty } from '../parts/states.js';
+import { readCluster } from './cluster.js';
 import { backlogOf, termsOf } from './rollups.js';
 
 const [ROLLUPS, COLUMNS, ROWS, SLASHES] = [6, 24, 4, 6];
 /** How often the rules are read again. */
 const RULES_MS = 10000;
+/** The same for the coordinators. A silent one makes that read slow. */
+const CLUSTER_MS = 3000;
 
 export async function overviewPage(_, { signal, draw }) {
   const latest = latestBatches(COLUMNS);
   const recentSlashes = untilChanged(() => read('slashes', { limit: SLASHES }));
   const rules = untilChanged(() => read('rules'));
-  const network = networkName(await read('network'));
+  const [network, firstCluster] = await Promise.all([read('network').then(networkName), readCluster()]);
+  const laterCluster = inBackground(readCluster);
   await every(1000, signal, async () => {
     const [market, { rollups }, statusesAtRisk] = await Promise.all([read('market'), read('rollups'), batchesAtRisk()]);
     const atRisk = statusesAtRisk.map(status => assess(status, market.time));
@@ -40,9 +44,10 @@ export async function overviewPage(_, { signal, draw }) {
       recentSlashes(market.supply.burnt),
       ...rollups.filter(rollup => shown.includes(rollup)).map(survey),
     ]);
+    const cluster = laterCluster(Math.floor(market.lease_time / CLUSTER_MS)) ?? firstCluster;
     const coming = amendmentsOf(rulebook).filter(amendment => amendment.isOpen);
     draw('Overview',
-      heading({ title: ['Overview of ', name(network)], ...verdict(market.headroom, rulebook, [...atRisk, ...surveys.flatMap(it => it.batches)]) }),
+      heading({ title: ['Overview of ', name(network)], ...verdict(market.headroom, rulebook, cluster, [...atRisk, ...surveys.flatMap(it => it.batches)]) }),
       capacity(market, rulebook),
       coming.length > 0 && card('Coming amendments', link('#/rules', 'All rules'), amendmentTable(coming)),
       surveys.length
@@ -67,7 +72,7 @@ async function withOldestOpen(rollup, statuses) {
   return [...statuses.slice(0, -1), oldest];
 }
 
-function verdict(headroom, { systems }, batches) {
+function verdict(headroom, { systems }, { voters, serving }, batches) {
   const [late, atRisk] = [batches.find(batch => batch.state === 'late'), batches.find(batch => batch.isAtRisk)];
   const say = (text, tone, lead) => ({ badge: badge([text, tone]), lead });
   const suspended = systems.find(system => system.is_suspended && !system.is_retired);
@@ -77,6 +82,7 @@ function verdict(headroom, { systems }, batches) {
   if (failing) return say('Failing', 'forged', ['Some batches have a job that no prover can prove, such as ', batchLink(failing.id), '.']);
   if (late) return say('Late', 'forged', ['Some open batches have missed their deadlines, such as ', batchLink(late.id), '.']);
   if (atRisk) return say('At risk', 'stalled', ['At the present pace, some batches will miss their deadlines, such as ', batchLink(atRisk.id), '.']);
+  if (serving < voters.length) return say('Degraded', 'stalled', ['Only ', link('#/cluster', `${serving} of ${voters.length} coordinators`), ' are serving. No batch is at risk so far.']);
   if (headroom.open_batches === '0') return say('Idle', 'idle', 'Every batch is final.');
   return say('On time', 'proved', 'Every rollup is on course for its deadlines.');
 }
@@ -92,13 +98,13 @@ function capacity({ headroom: { provers, slots, busy_slots, waiting_jobs, open_b
 }
 
 function tile({ rollup, batches }) {
-  const { name, window, backlog_limit } = { ...rollup.registration, ...termsOf(rollup) };
+  const { name, backlog_limit } = { ...rollup.registration, ...termsOf(rollup) };
   const aside = `backlog ${count(backlogOf(rollup))} of ${count(backlog_limit)}`;
   if (!batches.length) return card(rollupLink(name), aside, empty('No batches yet', 'Submit one with `coppice batch submit FILE`.'));
   const open = batches.filter(batch => !batch.isFinal);
   const row = batch => h('a', { href: to.batch(batch.id), title: BATCH_STATES[batch.state][0] },
     mark(BATCH_STATES[batch.state][1]), h('b', {}, `#${batch.id.sequence}`), progress(batch), h('span', {}, timing(batch)));
   return card(rollupLink(name), aside,
-    deadlineChart(batches, Number(window), COLUMNS),
+    deadlineChart(batches, COLUMNS),
     h('div.batch-rows', {}, (open.length > ROWS ? open.slice(-ROWS) : batches.slice(0, ROWS)).map(row)));
 }

@@ -64,7 +64,18 @@ export async function proverPage({ address: given, before }, { signal, draw }) {
 
 function outlook(report) {
   const [title, tone] = OUTLOOKS[variant(report.outlook, 'OUTLOOK')];
-  return h('section.callout', { class: tone }, mark(tone), h('div', {}, h('h2', {}, title), h('p', {}, prose(report.explanation))));
+  return h('section.callout', { class: tone }, mark(tone), h('div', {}, h('h2', {}, title), explanation(report)));
+}
+
+/** A farm's own explanation names each outlook by its code, so its machines are grouped here, the best first. */
+function explanation({ explanation: text, machines: all }) {
+  if (all.length < 2) return h('p', {}, prose(text));
+  const groups = Object.groupBy(all, it => variant(it.outlook, 'OUTLOOK'));
+  return Object.keys(OUTLOOKS).toReversed().filter(key => groups[key]).map(key => {
+    const [first] = groups[key];
+    return h('p', {}, h('b', {}, `${groups[key].length} of ${all.length} machines`), ', such as ',
+      first.name ? name(first.name) : 'the one with no name', '. ', prose(first.explanation));
+  });
 }
 
 function summary({ account, prover }) {
@@ -89,7 +100,7 @@ const rollupCard = rollups => card('Rollups', null, table(rollups, [
 function machines({ machines: all }) {
   const each = cell => ({ performance }) => performance.map(cell).join(', ');
   return card('Machines', `${plural(all.length, 'machine')} under one stake`, table(all, [
-    ['Name', it => (it.name ? name(it.name) : muted('no name'))],
+    ['Name', it => (it.name ? name(it.name) : muted('no name')), 'breaks'],
     ['Outlook', it => state(OUTLOOKS[variant(it.outlook, 'OUTLOOK')]), 'wraps'],
     ['Slots in use', it => slotsInUse(it.busy_slots, it.slots), 'number'],
     ['Speed', each(it => (it.pace === null ? '–' : speed(it.pace))), 'number wide'],

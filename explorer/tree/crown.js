@@ -91,7 +91,7 @@ export class Crown {
     const attempt = ({ prover, state: key }) => h('li', {}, state(STATES[key]), hex(prover));
     return h('div.tip', { class: x > 0 && 'leftwards', '--x': (x - box.x) / box.width, '--y': (y - box.y) / box.height },
       h('strong', {}, jobName(job)),
-      UNOFFERED[job.state] && h('p.muted', {}, UNOFFERED[job.state]),
+      UNOFFERED[job.state] && h('p.muted', {}, this.#tree.isAbandoned ? 'Abandoned with its batch' : UNOFFERED[job.state]),
       h('ul', {}, job.attempts.slice(-ATTEMPTS_IN_A_TIP).map(attempt)));
   }
 }

@@ -8,10 +8,13 @@ export class Tree {
   levels = [];
   /** The jobs that held it up, from the root down. None until one has been offered, or once it is abandoned. */
   criticalPath = [];
+  /** If so, its unproved jobs wait for nothing. */
+  isAbandoned = false;
 
   /** Takes in a `TreeUpdate`. */
   apply(update) {
     if (!this.levels.length) this.#plant(update.status);
+    this.isAbandoned = update.status.record.abandonment !== null;
     for (const attempt of attemptsIn(update)) {
       this.at(attempt.lease.job.position).attempts[attempt.lease.attempt] = attempt;
     }
@@ -21,7 +24,7 @@ export class Tree {
       job.state = this.#stateOf(job);
     }
     const hasBegun = this.levels[0].some(job => job.attempts.length);
-    this.criticalPath = hasBegun && !update.status.record.abandonment ? update.critical_path.map(position => this.at(position)) : [];
+    this.criticalPath = hasBegun && !this.isAbandoned ? update.critical_path.map(position => this.at(position)) : [];
   }
 
   /** Children come before their parent. */
@@ -49,6 +52,6 @@ export class Tree {
   #stateOf({ level, index, attempts, winner }) {
     if (winner) return 'proved';
     if (attempts.some(isUnderWay)) return 'working';
-    return childrenOf(this.leaves, { level, index }).every(child => this.at(child).winner) ? 'queued' : 'waiting';
+    return !this.isAbandoned && childrenOf(this.leaves, { level, index }).every(child => this.at(child).winner) ? 'queued' : 'waiting';
   }
 }

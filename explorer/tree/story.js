@@ -13,7 +13,7 @@ import { timeline } from '../parts/timeline.js';
 const LANES_PER_JOB = 6;
 const MOST_INCIDENTS = 9;
 
-export function legend({ jobs }) {
+export function legend({ jobs, isAbandoned }) {
   const tally = (field, ...values) => jobs.filter(job => values.includes(job[field])).length;
   const item = (sign, text, number) =>
     h('li', { class: number === 0 && 'none' }, sign, text, number !== undefined && h('b', {}, count(number)));
@@ -21,7 +21,7 @@ export function legend({ jobs }) {
   return h('ul.legend', {},
     item(swatch('proved'), 'Proved', tally('state', 'proved')),
     item(swatch('working'), 'Proving', tally('state', 'working')),
-    item(swatch('waiting'), 'Waiting', tally('state', 'waiting', 'queued')),
+    item(swatch('waiting'), isAbandoned ? 'Abandoned' : 'Waiting', tally('state', 'waiting', 'queued')),
     item(mark('raced'), 'Raced', tally('trouble', 'raced')),
     item(mark('stalled'), 'Stalled', tally('trouble', 'stalled')),
     item(mark('forged'), 'Forged', tally('trouble', 'forged')),

@@ -144,7 +144,7 @@ impl Browser {
         let middle =
             |a: &str, b: &str| (place[a].as_f64().unwrap() + place[b].as_f64().unwrap()) / 2.0;
         let (x, y) = (middle("left", "right"), middle("top", "bottom"));
-        for kind in ["mousePressed", "mouseReleased"] {
+        for kind in ["mouseMoved", "mousePressed", "mouseReleased"] {
             let event = json!({ "type": kind, "x": x, "y": y, "button": "left", "clickCount": 1 });
             self.call("Input.dispatchMouseEvent", event).await;
         }
@@ -153,8 +153,13 @@ impl Browser {
     pub(crate) async fn searches(&mut self, text: &str) {
         self.clicks("#search input").await;
         self.call("Input.insertText", json!({ "text": text })).await;
-        let enter = json!({ "type": "keyDown", "key": "Enter", "text": "\r" });
-        self.call("Input.dispatchKeyEvent", enter).await;
+        self.presses("Enter").await;
+    }
+
+    pub(crate) async fn presses(&mut self, key: &str) {
+        let text = if key == "Enter" { "\r" } else { "" };
+        let event = json!({ "type": "keyDown", "key": key, "text": text });
+        self.call("Input.dispatchKeyEvent", event).await;
     }
 
     /// Waits for a download with this name.

@@ -4,6 +4,8 @@
 
 mod browser;
 mod history;
+mod rollup;
+mod ways_in;
 
 use std::sync::Arc;
 
@@ -177,7 +179,7 @@ async fn an_abandoned_batch_keeps_its_pages_and_leads_to_its_successor() {
     browser.follows("td a", "−1,000,000").await;
     browser.sees(".command", "kestrel/0@1/0.0/0").await;
 
-    browser.searches("kestrel/0/0.0").await;
+    browser.searches("kestrel/0@0/0.0").await;
     browser.follows(".trail a", "#0").await;
     browser.sees(".badge", "Abandoned").await;
 
@@ -188,7 +190,8 @@ async fn an_abandoned_batch_keeps_its_pages_and_leads_to_its_successor() {
     browser.searches("kestrel/0").await;
     browser.sees(".badge", "Orphaned").await;
     browser.searches("kestrel").await;
-    browser.sees("tbody tr:last-child", "Orphaned").await;
+    browser.sees("tbody tr:nth-child(2)", "Orphaned").await;
+    browser.sees("tbody tr:last-child", "Abandoned").await;
     browser.until("!document.querySelector('tbody tr').textContent.includes('Orphaned')").await;
     browser.sees(".facts", "for 1 final batch").await;
     browser.searches(&owner.account().to_string()).await;
@@ -257,6 +260,14 @@ async fn a_farm_s_page_lists_its_machines_and_an_opening_balance_has_no_date() {
     browser.go(&format!("{explorer}#/prover/{}", owner.account())).await;
     browser.sees("td", "gpu-7").await;
     browser.sees("td", "0 of 4").await;
+    browser.sees(".callout", "2 of 2 machines").await;
+    browser.until("!document.querySelector('.callout').textContent.includes('_')").await;
+    let machine = owner.clone().on_machine("W".repeat(32).parse().ok());
+    machine.announce(4, vec!["stand-in".parse().unwrap()]).await.unwrap();
+    browser.resize(360).await;
+    browser.sees("td", "WWW").await;
+    let scroller = "document.querySelector('.scroller')";
+    browser.until(&format!("{scroller}.scrollWidth <= {scroller}.clientWidth")).await;
     browser.searches(&heir.to_string()).await;
     browser.sees("td", "at the genesis").await;
     browser.close().await;
@@ -282,6 +293,20 @@ async fn the_overview_judges_every_rollup_and_not_only_the_busiest() {
     browser.sees(".tiles", "willow").await;
     browser.follows(".lead a", "willow #0").await;
     browser.sees(".countdown", "late").await;
+    browser.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_overview_says_when_coordinators_are_down() {
+    let Some(mut browser) = Browser::open().await else { return };
+    let mut cluster = Cluster::builder(3).genesis(unhurried).start().await;
+    idle_prover(&cluster, 1).await;
+    browser.go(&first_coordinator(&cluster).explorer()).await;
+    browser.sees(".badge", "Idle").await;
+    cluster.kill(2);
+    browser.sees(".badge", "Degraded").await;
+    browser.sees(".lead", "2 of 3 coordinators").await;
+    browser.forgive_failed_requests().await;
     browser.close().await;
 }
 
