@@ -200,6 +200,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [One node from an era that was rolled back kept clients waiting](node-from-a-lost-era.md)
 - [A note of the members held up a whole client for 5 s](note-holds-the-client.md)
 - [One signal to a zkVM's runner failed a sound leaf](one-death-of-a-runner.md)
+- [One bucket counted as a copy for each member that used it](shared-bucket.md)
+- [A node repaired a witness that nothing needed, for a minute](witness-held-after-acceptance.md)
 - [One dead sector, or one flipped bit, stopped a node until a person acted](one-sector-stops-a-node.md)
 - [Nodes on one tight file system accepted batches for which they held no space](promised-space-not-held.md)
 - [After a rollback to 0.1, a consent failed falsely, and a wiped node exited](rollback-to-the-first-release.md)

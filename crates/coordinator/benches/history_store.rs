@@ -58,7 +58,8 @@ async fn measure() -> Result<()> {
     let server = S3Server::start(server_folder.as_ref()).await.context("install SeaweedFS")?;
     let objects = server.config(local_bytes).client().map_err(anyhow::Error::msg)?;
     let (key, network) = (Key::random(), NetworkId(Digest::ZERO));
-    let store = HistoryStore { objects, place: String::new(), local_bytes, key, network };
+    let (place, bucket) = Default::default();
+    let store = HistoryStore { objects, place, bucket, local_bytes, key, network };
     let (folder, peer_folder) = (tempfile::tempdir()?, tempfile::tempdir()?);
     let (peaks, link) = (watch_peaks(folder.path()), Arc::new(Peer::default()));
 

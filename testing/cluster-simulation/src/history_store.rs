@@ -43,6 +43,7 @@ impl Store {
         HistoryStore {
             objects: self.bucket.clone(),
             place: self.place.to_string(),
+            bucket: format!("{node}-{}", self.place),
             local_bytes: pick(&mut plot.seed.draws("local bound", 0), [64 << 10, 128 << 10]),
             key: plot.keys[node].clone(),
             network: plot.genesis.id(),

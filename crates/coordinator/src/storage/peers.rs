@@ -20,7 +20,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Storage, archive::Prefix, blobs::clamp, history::Search, keepsake::Keepsake};
+use super::{
+    Storage,
+    archive::Prefix,
+    blobs::clamp,
+    history::{Cold, Search},
+    keepsake::Keepsake,
+};
 
 /// A peer that has not answered a short request by now may be frozen, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
@@ -105,6 +111,8 @@ pub(super) enum Request {
     KeepsakePiece(Keepsake, Range<usize>),
     /// Nothing, if no worker that the peer cannot reach may have a blob that the peer has lost.
     AwaitsNoWorker,
+    /// The name of the peer's bucket, if it has one, and whether it has these pages.
+    Bucket(Range<u64>),
 }
 
 impl Storage {
@@ -125,6 +133,10 @@ impl Storage {
                 encode(&self.kept(keepsake).await.ok()?.map(|it| it.slice(clamp(&range, it.len()))))
             }
             Request::AwaitsNoWorker => encode(&(!self.workers.may_get_blobs_back()).then_some(())),
+            Request::Bucket(pages) => {
+                let has_them = self.reaches(&pages).await.ok()? && !self.history.is_damaged();
+                encode(&Some((self.cold.as_ref().map(Cold::bucket), has_them)))
+            }
             Request::Locate(blobs) => encode(&Some(self.answer_locate(&blobs))),
             Request::Prefixes(prefixes) => encode(&Some(self.own_prefixes(&prefixes).await)),
             Request::Keepsake(keepsake) => encode(&self.kept(keepsake).await.ok()?),
@@ -149,7 +161,7 @@ impl Storage {
                 encode(&self.holdings(&[keepsake]).await.pop()?.ok()?)
             }
             Request::WholeBefore(end) => {
-                let covers = self.reaches_all_before(end).await.ok()?;
+                let covers = self.reaches(&(0..end)).await.ok()?;
                 let holds = self.pins.lock().values().all(|pin| pin.is_held || pin.page >= end);
                 encode(&(covers && holds && self.health().is_whole()).then_some(()))
             }

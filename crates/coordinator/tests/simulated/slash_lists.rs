@@ -33,8 +33,14 @@ async fn restart(stage: &mut Stage) {
 async fn with_an_old_forgery() -> (Stage, Arc<Bucket>, Key) {
     let (mut stage, bucket) = (Stage::new(1, 0, |_| {}).await, Arc::<Bucket>::default());
     let (objects, place, network) = (bucket.clone(), String::new(), stage.nodes[0].genesis().id());
-    stage.history_store =
-        Some(HistoryStore { objects, place, local_bytes: LOCAL_BYTES, key: key(0), network });
+    stage.history_store = Some(HistoryStore {
+        objects,
+        place,
+        bucket: String::new(),
+        local_bytes: LOCAL_BYTES,
+        key: key(0),
+        network,
+    });
     restart(&mut stage).await;
     let (forger, leases) = stage.lease_leaves("forger").await;
     stage.deliver(0, &forger, leases[0].lease, "trust me".into()).await.unwrap();

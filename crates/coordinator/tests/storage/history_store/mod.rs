@@ -5,6 +5,7 @@ mod evidence;
 mod faults;
 mod old_bucket;
 mod scene;
+mod shared_bucket;
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 

@@ -44,9 +44,9 @@ impl Scene {
     pub(super) fn give_store(&mut self, node: usize) {
         let (key, network) = (Key::from_seed(&[node as u8]), NetworkId(Digest::ZERO));
         let (objects, place) = (self.buckets[node].clone(), String::new());
-        self.world
-            .stores
-            .insert(node, HistoryStore { objects, place, local_bytes: LOCAL_BYTES, key, network });
+        let (bucket, local_bytes) = (node.to_string(), LOCAL_BYTES);
+        let store = HistoryStore { objects, place, bucket, local_bytes, key, network };
+        self.world.stores.insert(node, store);
     }
 
     pub(super) fn set_mood(&self, mood: Mood) {

@@ -5,7 +5,7 @@
 //! after any damage, which rarely comes alone. It reads every group, and every volume's last byte.
 //! An altered byte is left to the scrub and to readers, since finding it takes reading everything.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{ops::Range, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use coppice_proof::Digest;
@@ -106,9 +106,9 @@ impl Cold {
 }
 
 impl Storage {
-    /// Whether this node could now read all the pages before `end` from its table, or from a store
+    /// Whether this node could now read these `pages` from its table, or from a store
     /// in which it has seen them. Another copy may go on the strength of that.
-    pub(in crate::storage) async fn reaches_all_before(&self, end: u64) -> Result<bool, Stopped> {
+    pub(in crate::storage) async fn reaches(&self, pages: &Range<u64>) -> Result<bool, Stopped> {
         let is_sound = |cold: &Cold| {
             *cold.inventory.lock() == Inventory::Taken && cold.objects.outage().is_none()
         };
@@ -116,12 +116,12 @@ impl Storage {
             true => self.coverage().await?,
             false => self.history.coverage().await?,
         };
-        Ok(coverage.covers(&(0..end)))
+        Ok(coverage.covers(pages))
     }
 
     /// The same for all of history so far.
     pub(in crate::storage) async fn reaches_all(&self) -> Result<bool, Stopped> {
-        self.reaches_all_before(self.history.coverage().await?.next).await
+        self.reaches(&(0..self.history.coverage().await?.next)).await
     }
 
     /// Brings the table's [`Key::Inventoried`] up to date, if the doubt is not as it was last `saved`.

@@ -8,8 +8,7 @@
 //! | the list of [`former`] parts | the descriptions that have left the catalog | the same |
 //!
 //! Only the last two ever change, and no object is deleted. The table has a copy of the catalog, so a
-//! question about recent history never reaches the store. Each node has objects of its own, and no
-//! peer knows whether a node has a store.
+//! question about recent history never reaches the store. Each node has objects of its own.
 //!
 //! One task does all that changes the store, in turn:
 //!
@@ -18,7 +17,7 @@
 //! 2. [`inventory`], after a start or a doubt: see that the store has all that the catalog names.
 //! 3. [`mend`]: replace an object that has failed its check.
 //! 4. [`seal`]: write a volume, from the table or from peers, and then a catalog that names it.
-//! 5. [`evict`]: read an old volume back, and delete its rows from the table.
+//! 5. [`evict`]: read an old volume back, see that it has a copy outside the bucket, and delete its rows from the table.
 //!
 //! An evicted range is a gap in the table's [coverage](super::Coverage). So whatever goes wrong with the store, a
 //! read asks the peers or fails, and never answers that there is nothing. The log waits for none of this.
@@ -40,6 +39,7 @@ mod volume;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     num::NonZeroUsize,
     sync::Arc,
     time::Duration,
@@ -66,6 +66,8 @@ const ROUND: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// How often the store's catalog is compared with the node's own.
 const ADOPTION_INTERVAL: Duration = Duration::from_secs(60);
+/// How often the members' buckets are compared.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
 /// Enough for a few paths from the catalog to a volume.
 const CACHED_GROUPS: NonZeroUsize = NonZeroUsize::new(16).expect("it is not zero");
 
@@ -90,6 +92,11 @@ pub(in crate::storage) enum Fault {
     UnknownFormat,
     #[error("neither this node nor any peer can supply some of the history")]
     NoSource,
+    #[error(
+        "every member that answers uses this bucket, so no history leaves the disk, and any that \
+         has left would be lost with the bucket; give a member a bucket of another name, or none"
+    )]
+    SharedBucket,
     #[error("the local history cannot be compacted")]
     Compaction(String),
     #[error(transparent)]
@@ -113,6 +120,8 @@ pub(in crate::storage) struct Cold {
     has_looked: AtomicBool,
     /// Whether any has succeeded. From then on this node knows what the store's catalog should be.
     is_adopted: AtomicBool,
+    /// Whether every peer that last answered has this node's bucket.
+    is_bucket_shared: AtomicBool,
     inventory: Mutex<Inventory>,
     /// When each object was first found unreadable, since all was last well.
     unreadable_since: Mutex<BTreeMap<String, Instant>>,
@@ -137,6 +146,7 @@ impl Cold {
             groups: Mutex::new(LruCache::new(CACHED_GROUPS)),
             has_looked: AtomicBool::new(false),
             is_adopted: AtomicBool::new(false),
+            is_bucket_shared: AtomicBool::new(false),
             inventory: Mutex::new(Inventory::Inherited(Instant::now())),
             unreadable_since: Mutex::default(),
             damaged: Mutex::default(),
@@ -150,6 +160,10 @@ impl Cold {
         }
     }
 
+    pub(in crate::storage) fn bucket(&self) -> &str {
+        &self.settings.bucket
+    }
+
     pub(in crate::storage) fn is_damaged(&self) -> bool {
         !self.damaged.lock().is_empty()
     }
@@ -160,6 +174,8 @@ impl Storage {
     pub fn history_store(&self) -> Option<HistoryStoreStatus> {
         let cold = self.cold.as_ref()?;
         let trouble = cold.objects.outage().or_else(|| cold.trouble.lock().clone());
+        let trouble =
+            trouble.or(cold.is_bucket_shared.load(Relaxed).then_some(Fault::SharedBucket));
         Some(HistoryStoreStatus {
             stored_bytes: cold.catalog.borrow().as_ref().map_or(0, Catalog::bytes),
             local_bytes: cold.table_bytes.load(Relaxed),
@@ -177,6 +193,15 @@ impl Storage {
             stopped = self.move_history(cold) => Err(stopped),
             never = cold.objects.probe() => match never {},
             never = cold.scrub() => match never {},
+            never = self.compare_buckets(cold) => match never {},
+        }
+    }
+
+    /// Finds a shared bucket also while no volume is due to be evicted.
+    async fn compare_buckets(&self, cold: &Cold) -> Infallible {
+        loop {
+            sleep(COMPARISON_INTERVAL).await;
+            self.outlive_bucket(cold, 0..0).await;
         }
     }
 

@@ -113,8 +113,9 @@ impl Storage {
                 continue;
             };
             let is_evicted = self.history.coverage().await?.first_in(&volume.pages).is_none();
-            if is_evicted && done.insert(volume.object) {
-                self.evict_volume(cold, volume.pages.start).await?;
+            if is_evicted && !done.contains(&volume.object) {
+                let Some(_) = self.evict_volume(cold, volume.pages.start).await? else { break };
+                done.insert(volume.object);
             }
             cold.latecomers.lock().remove(&keepsake);
         }
