@@ -27,6 +27,8 @@ A job keeps its newest 64 such offers, and 64 older ones for whose proofs a rece
 | Withdraw every overdue offer at a win, with a receipt or without | Built, and the market's stories passed. Not kept: each honest loser would be told of a lapse and not of a cancellation, and its batch would close 10 s later. A forger that can time its rival has it win before the offer is due |
 | Keep every withdrawn offer | Not built. They lock no bond, so the state would have no bound |
 
+Since release 0.4 an early win ends neither an offer with any receipt for a proof, nor a lease with a majority's: see [making good](../making-good.md).
+
 Such a forgery is never accepted. It goes unpunished, and has cost one check.
 
 **Tests.** `no_way_of_ending_an_offer_saves_its_forger` and the three around it, and on whole nodes `so_is_a_forgery_that_was_its_offer_s_only_claim`.

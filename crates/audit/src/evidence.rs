@@ -39,15 +39,18 @@ pub enum Grounds {
 }
 
 /// Checks a slash's evidence, and says what it shows or why it does not hold. The lease was offered
-/// while these `entries` of the ledger were made, so the rules of that time bound the amount.
+/// while these `entries` of the ledger were made, so the rules of that time bound the amount. If its batch
+/// `was_late`, it may have had no time to make good.
 pub fn check_slash(
     report: &SlashReport,
     history: &RuleHistory,
     entries: RangeInclusive<u64>,
+    was_late: bool,
     systems: &Systems,
     membership: &Membership,
 ) -> Result<Grounds> {
-    let (SlashReport { slash, proof, .. }, rules) = (report, history.harshest_during(entries));
+    let (SlashReport { slash, proof, .. }, rules) =
+        (report, history.harshest_during(entries.clone()));
     ensure!(
         slash.made_at() == slash.time
             || slash.made_at() < slash.time
@@ -62,6 +65,9 @@ pub fn check_slash(
             ensure!(claimed == (slash.prover, slash.lease), "the claim is for another lease");
             ensure!(!claim.request.is_renewal, "the claim only renews the offer");
             ensure!(*settled_at >= term.expires_at + rules.slash_delay, "it settled too soon");
+            let make_good = history.least_make_good(entries, slash.time, membership);
+            let has_waited = *settled_at >= term.make_good_until(make_good) + rules.slash_delay;
+            ensure!(has_waited || was_late, "it left no time to make good");
             ensure!(slash.amount <= largest_bond, "it took more than any bond");
             Ok(Grounds::Expiry { signer: claim.signer, allowed: term.expires_at - term.claimed_at })
         }

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use coppice_market::{
-    AgreedAmendment, AmendmentConsent, Change, Membership, NewSystem, Quorum, Rules,
+    AgreedAmendment, AmendmentConsent, Change, Membership, NewSystem, Quorum, Rules, Span,
+    Timestamp,
 };
 use coppice_proof::{Digest, Systems};
 use coppice_protocol::{GenesisFile, NetworkId, SignedRequest};
@@ -15,6 +16,7 @@ pub struct RuleHistory {
     pub(crate) network: NetworkId,
     /// The genesis file's rules and then each amendment's, with the first entry that they govern.
     periods: Vec<(u64, Rules)>,
+    genesis: GenesisFile,
     amendments: Vec<AgreedAmendment>,
     /// Every proof system that the network has had, with no backend's program.
     pub(crate) systems: Systems,
@@ -31,7 +33,8 @@ impl RuleHistory {
             periods.extend(agreed.first_entry().map(|entry| (entry, rules.clone())));
         }
         NewSystem::added_by(&amendments).into_iter().for_each(|system| catalog.add(system));
-        RuleHistory { network: genesis.id(), periods, amendments, systems: catalog.systems() }
+        let (network, systems) = (genesis.id(), catalog.systems());
+        RuleHistory { network, periods, genesis: genesis.clone(), amendments, systems }
     }
 
     /// The rules under which the entry with this `serial` was made.
@@ -40,11 +43,33 @@ impl RuleHistory {
         &period.expect("the first period starts at entry 0").1
     }
 
+    fn during(&self, entries: RangeInclusive<u64>) -> impl Iterator<Item = &Rules> {
+        let first = self.at(*entries.start());
+        let later =
+            self.periods.iter().filter(move |(first_entry, _)| entries.contains(first_entry));
+        later.map(|(_, rules)| rules).chain([first])
+    }
+
     /// Of all the rules that were in force during these `entries`, those that allow the largest slash.
     pub(crate) fn harshest_during(&self, entries: RangeInclusive<u64>) -> &Rules {
-        let later = self.periods.iter().filter(|(first_entry, _)| entries.contains(first_entry));
-        let all = later.map(|(_, rules)| rules).chain([self.at(*entries.start())]);
-        all.max_by_key(|rules| rules.minimum_stake).expect("some rules were in force")
+        self.during(entries)
+            .max_by_key(|rules| rules.minimum_stake)
+            .expect("some rules were in force")
+    }
+
+    /// The least `make_good` that a lease can have had, if it was offered during these `entries` and
+    /// slashed at that `time`. It is zero under the versions that lacked the rule.
+    pub(crate) fn least_make_good(
+        &self,
+        entries: RangeInclusive<u64>,
+        time: Timestamp,
+        membership: &Membership,
+    ) -> Span {
+        // Time moves in steps, so at the moment of a change the earlier era will do.
+        let era = membership.eras.iter().rfind(|era| era.since < time).or(membership.eras.first());
+        let version = era.map(|era| self.genesis.rules_version(&era.agreement.proposal));
+        let least = self.during(entries).map(|rules| rules.make_good).min();
+        least.filter(|_| version >= Some(Rules::FIRST_VERSION_TO_MAKE_GOOD)).unwrap_or_default()
     }
 
     /// How many amendments have come into force.

@@ -74,7 +74,16 @@ impl<S: Source> Judge<'_, S> {
         if (report.slash.lease, Burn::of(&report.slash)) != (lease, burn) {
             return Ok(Ruling::Unfounded("its evidence is for another slash".into()));
         }
-        Ok(match check_slash(&report, self.history, entries, self.systems, self.membership) {
+        let Judge { history, systems, membership, .. } = *self;
+        let check = |was_late| {
+            check_slash(&report, history, entries.clone(), was_late, systems, membership)
+        };
+        // Only a slash that needs its batch to have been late costs a read.
+        let mut grounds = check(false);
+        if grounds.is_err() && check(true).is_ok() {
+            grounds = check(self.source.batch(lease.job.batch).await?.late);
+        }
+        Ok(match grounds {
             Err(flaw) => Ruling::Unfounded(format!("{flaw:#}")),
             // A majority vets a delivery only if its signer may act for the account.
             Ok(Grounds::Forgery { .. }) => Ruling::Deserved,

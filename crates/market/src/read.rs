@@ -101,13 +101,13 @@ impl Market {
     /// A prover, if it has ever announced itself, with the sum of its machines' slots and the best
     /// of their standings.
     pub fn prover(&self, address: Address) -> Option<ProverView> {
-        Some(self.provers.find(address)?.view(&self.rollups))
+        Some(self.provers.find(address)?.view(&self.rollups, self.lease_time()))
     }
 
     /// A prover as one of its machines sees it: only that machine's slots, standing, tally and
     /// assignments. A name that has not announced itself has none of them.
     pub fn machine(&self, address: Address, name: Option<MachineName>) -> Option<ProverView> {
-        Some(self.provers.find(address)?.machine_view(name, &self.rollups))
+        Some(self.provers.find(address)?.machine_view(name, &self.rollups, self.lease_time()))
     }
 
     /// Whether the prover has a machine of this name.
@@ -137,7 +137,7 @@ impl Market {
     /// When a lease expires, or did, if it still takes a proof.
     pub fn expiry(&self, id: LeaseId) -> Option<LeaseTime> {
         let lease = self.rollups.find_lease(id).ok()?.1;
-        lease.term().filter(|_| lease.state.is_binding()).map(|term| term.expires_at)
+        lease.make_good_until().and(lease.term()).map(|term| term.expires_at)
     }
 
     /// One rollup.

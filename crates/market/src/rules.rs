@@ -47,7 +47,10 @@ pub struct Rules {
     pub offer_lifetime: Span,
     /// What every lease is allowed for the network, on top of its time for proving.
     pub lease_allowance: Span,
-    /// How soon after expiry a slash may settle. It waits longer while proofs wait to be checked.
+    /// For how long after its expiry a valid proof still saves a lease's bond. A longer lease has its own
+    /// length again. Zero gives no time at all, as in a late batch, so that a test need not wait for a slash.
+    pub make_good: Span,
+    /// How soon after that a slash may settle. It waits longer while proofs wait to be checked.
     pub slash_delay: Span,
     /// The longest that a verdict may vouch for stored bytes.
     pub verdict_lifetime: Span,
@@ -77,6 +80,7 @@ impl Default for Rules {
             lease_clock_step: Span::seconds(1),
             offer_lifetime: Span::seconds(2),
             lease_allowance: Span::seconds(10),
+            make_good: Span::seconds(300),
             slash_delay: Span::seconds(10),
             verdict_lifetime: Span::seconds(60),
             unbonding_delay: Span::seconds(120),
@@ -124,6 +128,7 @@ impl Rules {
             lease_clock_step: divide(self.lease_clock_step, 20),
             offer_lifetime: divide(self.offer_lifetime, 1),
             lease_allowance: divide(self.lease_allowance, 1),
+            make_good: divide(self.make_good, 1),
             slash_delay: divide(self.slash_delay, 2_000),
             verdict_lifetime: divide(self.verdict_lifetime, 10_000),
             unbonding_delay: divide(self.unbonding_delay, 1),
@@ -146,6 +151,9 @@ impl Rules {
         let &Rules { policy, reading_interval: tick, lease_allowance, .. } = self;
         Network { policy, tick, lease_allowance }
     }
+
+    /// The first version of the rules under which a lease can be made good.
+    pub const FIRST_VERSION_TO_MAKE_GOOD: u32 = 8;
 
     /// For how long after a give-back abstentions on its lease count. It outlasts a check that hangs.
     pub const ABSTENTION_WAIT: Span = Span::seconds(120);

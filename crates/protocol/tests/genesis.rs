@@ -25,6 +25,20 @@ fn the_id_follows_the_values_and_not_the_layout() {
 }
 
 #[test]
+fn make_good_is_a_key_and_a_part_of_the_id_only_if_it_is_not_the_default() {
+    let with =
+        |rules: &str| GenesisFile::from_toml(&format!("{SMALLEST}[rules]\n{rules}")).unwrap();
+    let (usual, short) = (with(""), with("make_good = 7"));
+    assert_eq!((usual.rules.make_good.0, short.rules.make_good.0), (300_000, 7));
+    assert_eq!(with("make_good = 300000").id(), usual.id());
+    assert_ne!(short.id(), usual.id());
+    assert_eq!(GenesisFile::from_toml(&short.to_toml()).unwrap(), short);
+    let sped_up = with("speedup = 10");
+    assert_eq!(sped_up.rules.make_good.0, 30_000);
+    assert!([usual, sped_up].iter().all(|it| !it.to_toml().contains("make_good")));
+}
+
+#[test]
 fn a_written_file_has_checksums() {
     let (mut file, rich) = (GenesisFile::from_toml(SMALLEST).unwrap(), Key::random().address());
     file.balances.insert(rich, Amount(1));

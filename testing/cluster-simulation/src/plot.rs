@@ -268,6 +268,7 @@ fn rules(draws: &mut Draws) -> Rules {
         lease_allowance: Span::seconds(pick(draws, [2, 5])),
         slash_delay: Span::seconds(pick(draws, [3, 5])),
         verdict_lifetime: Span::seconds(pick(draws, [6, 15])),
+        make_good: Span::seconds(10),
         unbonding_delay: Span::seconds(10),
         ..Rules::default()
     }

@@ -55,7 +55,7 @@ async def main():
     daemons, _ = [L.wallet(name) for name in DAEMONS], L.wallet("default")
     for name in *names, "sound":
         L.put(f"{name}.flaw", "")
-    assert await L.up() is not None
+    assert await L.up(make_good=0) is not None
     assert (await L.command("rollup", "register", "kestrel", "--system", "example", "--depth", 2, "--window", "10m")).startswith("rc=0")
     for name in DAEMONS:
         L.daemon(name)

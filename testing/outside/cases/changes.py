@@ -115,7 +115,7 @@ async def main():
     reader, heir = L.client("reader"), L.wallet("heir")
     for name in *ROLLUPS, "farm", "hot", "next":
         L.wallet(name)
-    assert await L.up(unbonding_delay=10_000, hashes_per_second=25_000) is not None
+    assert await L.up(unbonding_delay=10_000, make_good=0, hashes_per_second=25_000) is not None
     await coppice("stake", "deposit", 600_000_000, "--account", "farm")
     await coppice("wallet", "authorize", "hot", "--account", "farm")
     for n in MACHINES:

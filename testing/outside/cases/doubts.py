@@ -1,7 +1,8 @@
-"""doubts.py [none|reboot|wipe|grow|forgotten]: a valid proof is left with one coordinator of three, which is cut off at the time.
+"""doubts.py [none|reboot|wipe|grow|forgotten|forgotten_briefly]: a valid proof is left with one coordinator of three, which is cut off at the time.
 
 With `forgotten`, that coordinator loses its disk and recovers. Then a second gets the proof, and is cut off until after the slash would be due.
 Must hold (promise 7): two of three received the proof in time, so the lease is not slashed.
+With `forgotten_briefly` the second is back before the last moment to make good. In the other cases that moment is the expiry, as in a late batch.
 
 Otherwise the key that signed it is revoked, so that no other coordinator ever takes it. Then nothing happens, or all reboot,
 or another coordinator loses its disk, or two more join. Must hold (promise 13): only a minority had the proof, so the lease is slashed.
@@ -12,11 +13,12 @@ from council import *
 FAULT = [*sys.argv[1:], "none"][0]
 del sys.argv[1:]  # Council would take the first for a port.
 L, SLASH_DELAY_MS = Council("doubts", 18800, 3, spare=2, links=True), 2000
+IS_FORGOTTEN, MAKE_GOOD_MS = FAULT.startswith("forgotten"), 60_000 * (FAULT == "forgotten_briefly")
 
 
 async def main():
     operator, owner = L.client("kestrel"), L.client("owner")
-    assert (leader := await L.up(slash_delay=SLASH_DELAY_MS, lease_allowance=30_000)) is not None
+    assert (leader := await L.up(slash_delay=SLASH_DELAY_MS, lease_allowance=30_000, make_good=MAKE_GOOD_MS)) is not None
     hot, holder, other = owner.with_hot_key(), (leader + 1) % 3, (leader + 2) % 3
     operator.nodes = owner.nodes = hot.nodes = L.founders
     await operator.order(register=actors.registration("kestrel", 0, 0, 600_000, 5, 200))
@@ -44,7 +46,7 @@ async def main():
         L.start(n)
 
     await leave_with(holder)
-    if FAULT == "forgotten":
+    if IS_FORGOTTEN:
         await lose_disk(holder)
         L.cut()
         assert await L.healthy() is not None
@@ -60,15 +62,16 @@ async def main():
             await lose_disk(other)
         if FAULT == "grow":
             await L.renew_members(None, 3, 4)
-    assert (await attempts()).lease_time < expiry, "the faults took longer than the lease"
+    assert (page := await attempts()).lease_time < expiry, "the faults took longer than the lease"
+    last_moment = page.open[0].make_good_until or expiry
     while not (endings := (page := await attempts()).ended) or endings[0].lease != lease:
         if page.lease_time > expiry + 10 * SLASH_DELAY_MS:
             L.cut()
-        if page.lease_time > expiry + 70 * SLASH_DELAY_MS:
-            return ["the lease is still open 70 slash delays after its expiry"]
+        if page.lease_time > last_moment + 70 * SLASH_DELAY_MS:
+            return ["the lease is still open 70 slash delays after its last moment"]
         await asyncio.sleep(1)
     say(ending := f"the lease ended as {(outcome := kind(endings[0].outcome))}, {(endings[0].ended_at - expiry) // 1000} s after its expiry")
-    return [ending] * ((outcome == "expired") == (FAULT == "forgotten"))
+    return [ending] * ((outcome == "expired") == IS_FORGOTTEN)
 
 
 L.run(main)

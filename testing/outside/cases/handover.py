@@ -31,7 +31,7 @@ async def main():
     for name in "sound.flaw", "checkers.flaw":
         L.put(name, "")
     L.put("batch", "a\nb\n")
-    assert await L.up() is not None
+    assert await L.up(make_good=0) is not None
     for words in ["rollup", "register", "kestrel", "--system", "example", "--depth", 0], ["batch", "submit", "batch"]:
         assert (said := await asyncio.to_thread(L.tool, *words)).startswith("rc=0"), said
     L.put("checkers.flaw", "crashes-checking")

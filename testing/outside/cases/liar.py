@@ -65,7 +65,7 @@ def handler(method, stub, lies):
 async def main():
     reader, rival, users, daemons = L.client("reader"), L.client("honest/0"), ["ash", "elm", "oak"], ["d0", "d1", "d2", "d3"]
     addresses, servers, broken, statuses = {name: L.wallet(name) for name in users + daemons}, [], {}, collections.Counter()
-    assert await L.up() is not None
+    assert await L.up(make_good=0) is not None
     for n in NODES:
         servers.append(server := grpc.aio.server())
         stubs = pb.CoordinatorStub(grpc.aio.insecure_channel(f"127.0.0.1:{L.ports[n]}"))

@@ -40,7 +40,7 @@ async def main():
     reader, broken, starts, counts = L.client("reader"), [], [bytes(32)], []
     for name in "default", "daemon0", "daemon1", "stranger":
         L.wallet(name)
-    assert await L.up() is not None
+    assert await L.up(make_good=0) is not None
     programs = [" ".join(rng.choices(["transactions", "witness"], k=n + 2)) + " " * rng.choice([0, 2_000_000]) for n in range(ROUNDS)]
     for n, program in enumerate(programs):
         L.put(f"{n}.elf", program)

@@ -12,7 +12,7 @@ L, PATIENCE_MS = Council("revoked_junk", 18500, 3, links=True), 200_000
 
 async def main():
     operator, owner = L.client("kestrel"), L.client("owner")
-    assert (leader := await L.up()) is not None
+    assert (leader := await L.up(make_good=0)) is not None
     hot, holder = owner.with_hot_key(), (leader + 1) % 3
     operator.nodes = owner.nodes = hot.nodes = L.founders
     await operator.order(register=actors.registration("kestrel", 0, 0, 600_000, 5, 200))

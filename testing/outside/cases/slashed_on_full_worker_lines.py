@@ -27,7 +27,7 @@ def limit_lines():
 
 
 async def main():
-    await L.open(machines=16, slots=16)
+    await L.open(machines=16, slots=16, make_good=0)
     await L.register("kestrel", 8, 1_300_000, prove_ms=1200, check_ms=0, system="stand-in")
     limit_lines()
     await asyncio.sleep(5)

@@ -41,7 +41,7 @@ class Rival(actors.Prover):
 async def main():
     subprocess.run("ip link set lo up mtu 1500".split(), check=True)
     operator, rival, _ = L.client("kestrel"), L.client("rival"), L.wallet("daemon")
-    assert await L.up() is not None
+    assert await L.up(make_good=0) is not None
     await operator.order(register=actors.registration("kestrel", 0, PROOF_BYTES, 600_000, 5, 200))
     assert (await actors.submit(operator, "kestrel", 0, [os.urandom(LEAF_BYTES)])).answer
     slow_down_clients()

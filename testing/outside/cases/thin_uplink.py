@@ -30,7 +30,7 @@ L.machines["m0"] = ["setpriv", f"--reuid={NOBODY}", "--inh-caps=+dac_override", 
 
 
 async def main():
-    await L.open(machines=1, slots=LEAVES, lease_allowance=37_000)
+    await L.open(machines=1, slots=LEAVES, lease_allowance=37_000, make_good=0)
     await L.register("kestrel", 2, PROOF_BYTES, prove_ms=1_000, check_ms=0)
     await L.submit("kestrel")
     await L.see(120, lambda: L.is_final("kestrel/0"), "the first batch, whose leases are very long")

@@ -241,7 +241,7 @@ async def bounds():
 async def main():
     global operator, prover, fleet  # A client belongs to the loop in which it is made.
     operator, fleet = L.client("osprey"), actors.Tasks(prover := L.client("honest"))
-    assert await L.up() is not None
+    assert await L.up(make_good=0) is not None
     assert (await operator.order(register=RULES)).answer is not None
     await prover.order(stake=100 * actors.STAKE)
     stages = dict(in_turn=in_turn, revoked=in_turn, drained=drained, minority=minority, hasty=hasty, grown=resized, shrunk=resized)

@@ -65,6 +65,11 @@ const EVIDENCE: &[(&str, Doctor)] = &[
             *settled_at = term.claimed_at;
         }
     }),
+    ("no time to make good", |it| {
+        if let Evidence::Expiry { term, settled_at, .. } = &mut it.expiry().slash.evidence {
+            *settled_at = term.make_good_until(coppice_market::Span(1));
+        }
+    }),
     ("did not sign this", |it| {
         if let Evidence::Expiry { claim, .. } = &mut it.expiry().slash.evidence {
             let mut signed = SignedRequest::decode(claim.clone()).unwrap();

@@ -53,7 +53,7 @@ impl Network {
         let cluster = Cluster::builder(3).genesis(|genesis| {
             let rules = &mut genesis.rules;
             (rules.policy, rules.offer_lifetime) = (Policy::Timeout, Span::seconds(3_600));
-            rules.slash_delay = Span::seconds(2);
+            (rules.make_good, rules.slash_delay) = (Span(1), Span::seconds(2));
         });
         let cluster = cluster.start().await;
         let mut operator =

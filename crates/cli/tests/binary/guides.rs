@@ -87,8 +87,7 @@ fn the_coordinator_s_guide_and_then_the_worker_s() {
 
 #[test]
 fn a_new_network_and_then_the_guide_to_its_rules() {
-    const SHORT_NOTICE: &str =
-        r"sed -i -E 's/^(unbonding_delay|slash_delay) = [0-9]+/\1 = 300/' genesis.toml";
+    const SHORT_NOTICE: &str = r"sed -i -E 's/^(unbonding_delay|slash_delay) = [0-9]+/\1 = 300/; /^.rules.$/a make_good = 0' genesis.toml";
     const ENDLESS_LEASES: &str =
         r"sed -i -E 's/^(lease_allowance) = [0-9]+/\1 = 3600000/' genesis.toml";
     /// South never had the added system's program, and must learn of the system again.

@@ -48,7 +48,9 @@ impl Network {
         }
         line += &backend("flaw");
         founder.run(&line);
-        founder.write("genesis.toml", edit(&founder.read("genesis.toml"), rules));
+        // No test in real time can wait minutes for a slash. A file has this key only if it is not the default.
+        let genesis = founder.read("genesis.toml").replace("[rules]\n", "[rules]\nmake_good = 0\n");
+        founder.write("genesis.toml", edit(&genesis, rules));
         founder.export("COPPICE_RPC_URL", &urls.join(","));
 
         let mut network = Self { nodes: Vec::new(), urls, founder, backend, _ports: ports };

@@ -249,7 +249,7 @@ impl Writes {
         let docket = self.replica.holdings.lock().take_in(request, blob, market);
         let docket = docket.ok_or_else(at_its_limit)?;
         if let Request::Deliver(signed) = request
-            && market.expiry(signed.request.lease) > Some(market.lease_time())
+            && market.make_good_until(signed.request.lease) > Some(market.lease_time())
         {
             docket.note_queued(market.lease_time(), call);
         }

@@ -119,7 +119,8 @@ impl ReceiptJournal {
                 let sealed = SignedRequest::decode(envelope).ok()?;
                 let request = Request::open(&sealed, &self.opener).ok()?;
                 // A give-back that has been applied matters no more.
-                (request.blob().is_some() || market.expiry(lease).is_some()).then_some(())?;
+                (request.blob().is_some() || market.awaits(lease, RequestKind::GiveBack).is_some())
+                    .then_some(())?;
                 let held = self.replica.holdings.lock().recall(&request, received_at, market);
                 is_whole = is_whole.filter(|was| !was || held.is_some());
                 Some((request, market.lease_time()))

@@ -74,14 +74,14 @@ impl ReceiptLogger {
         let (own, lease, now) = (self.replica.own, it.request.lease, market.lease_time());
         let may_be_decided_soon =
             it.proof.is_some() && !it.docket.lacks_majority.load(Ordering::Relaxed);
-        if may_be_decided_soon && now < it.deadline.min(it.received_at + RECEIPT_DELAY) {
+        if may_be_decided_soon && now < it.expires_at.min(it.received_at + RECEIPT_DELAY) {
             return false;
         }
         if market.received_at(own, lease, it.request.digest).is_none() {
             return market.lacks_receipt(own, &it.request);
         }
         let needs_renewal = market.receipts_renewed_at(lease).is_some_and(|renewed_at| {
-            now >= renewed_at.max(it.deadline) + RENEWAL_INTERVAL
+            now >= renewed_at.max(it.expires_at) + RENEWAL_INTERVAL
                 && (it.seen_at > renewed_at || it.docket.is_being_checked())
         });
         needs_renewal || !it.counts(market)

@@ -32,7 +32,7 @@ impl Resends {
         let timeout = GATHER_TIMEOUT.min(market.rules().longest_slash_delay().scaled(1, 4));
         let is_due = |it: &&Received| {
             let LeaseRequest { lease, digest, account, signer, .. } = it.request;
-            let is_forsaken = it.deadline + timeout <= market.lease_time()
+            let is_forsaken = it.expires_at.max(it.received_at) + timeout <= market.lease_time()
                 || market.may_work(account, signer).is_err();
             let is_wanted =
                 has_member_started || is_forsaken && market.has_majority_of_receipts(lease, digest);

@@ -55,7 +55,7 @@ pub(crate) fn time_to_last_call(request: &Request, market: &Market) -> Duration 
 /// Whether this is a delivery that lacks a majority's receipts, and can still get them.
 fn needs_receipts(request: &Request, market: &Market) -> bool {
     let Request::Deliver(signed) = request else { return false };
-    market.expiry(signed.request.lease) > Some(market.lease_time())
+    market.make_good_until(signed.request.lease) > Some(market.lease_time())
         && !market.has_majority_of_receipts(signed.request.lease, signed.digest)
 }
 

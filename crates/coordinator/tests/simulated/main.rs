@@ -36,6 +36,7 @@ mod left_behind;
 mod line;
 mod lying_gateway;
 mod lying_holder;
+mod making_good;
 mod membership;
 mod network;
 mod new_disk;

@@ -8,7 +8,7 @@ use coppice_client::Signer;
 use coppice_market::{Instruction, Policy, Registration, Span};
 use coppice_proof::*;
 use coppice_protocol::Key;
-use coppice_prover::{Config, Daemon, Executor, HonestExecutor};
+use coppice_prover::{Config, Daemon, HonestExecutor};
 use coppice_testbed::FUNDS;
 use parking_lot::Mutex;
 use tokio::time::{Instant, advance, sleep};

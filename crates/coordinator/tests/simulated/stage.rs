@@ -93,6 +93,14 @@ pub(crate) fn key(node: usize) -> Key {
     Key::from_seed(&[node as u8])
 }
 
+/// The expiry is the last moment for a proof, unless a test sets `make_good`. So one that finds no slash
+/// has waited long enough for it.
+fn founded_by(size: usize) -> GenesisFile {
+    let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
+    genesis.rules.make_good = Span::ZERO;
+    genesis
+}
+
 pub(crate) fn member(node: usize) -> Member {
     let (rpc_url, peer) = (format!("http://node-{node}:1"), format!("node-{node}:2"));
     Member { address: key(node).address(), rpc_url, peer }
@@ -110,7 +118,7 @@ impl Stage {
         depth: u8,
         edit: impl FnOnce(&mut Rules),
     ) -> Stage {
-        let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
+        let mut genesis = founded_by(size);
         genesis.faucet = Some(FUNDS);
         edit(&mut genesis.rules);
         Stage::of(genesis, check_time, depth).await
@@ -127,7 +135,7 @@ impl Stage {
     }
 
     pub(crate) async fn allowing_for(old_disks: Option<u8>, size: usize) -> Stage {
-        let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
+        let mut genesis = founded_by(size);
         (genesis.faucet, genesis.old_disks) = (Some(FUNDS), old_disks);
         Stage::of(genesis, Duration::ZERO, 0).await
     }
@@ -142,7 +150,7 @@ impl Stage {
         depth: u8,
         edit: impl FnOnce(&mut Rules),
     ) -> Stage {
-        let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
+        let mut genesis = founded_by(size);
         genesis.faucet = Some(FUNDS);
         edit(&mut genesis.rules);
         Stage::with_proofs_of(SHORT_PROOF_BYTES, genesis, Duration::ZERO, depth).await

@@ -1,6 +1,7 @@
 //! Only a bad proof or an expired held lease is slashed: never an unclaimed offer, a cancelled
 //! lease, a valid proof delivered before expiry, or time lost to an outage of the market. A lease
 //! that was given back is slashed only if its job was proved, and none for outlasting an abandon.
+//! Only a late batch cuts short the time to make good.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -18,7 +19,8 @@ impl Promise for FairSlashes {
     fn review(&mut self, job: &JobStory, story: &Story, found: &mut Findings) {
         for lease in &job.leases {
             let Some(&slash) = lease.slashes.first() else { continue };
-            let mut grounds = lease.evidence.as_ref().map_or(Ok(()), |it| evidence(lease, it));
+            let mut grounds =
+                lease.evidence.as_ref().map_or(Ok(()), |it| evidence(lease, it, story));
             if story.provers.contains_key(&lease.prover) {
                 grounds = conduct(lease, slashed_by(slash, story), story)
                     .and(give_back(lease, slash, job, story))
@@ -104,12 +106,23 @@ pub(super) fn earliest_expiry(lease: &LeaseStory, story: &Story) -> Option<Durat
     Some(lease.claim_sent? + allowed.saturating_sub(story.faults.tolerance))
 }
 
+/// Whether the lease's batch was not seen to be final by its deadline, and that had passed at the slash.
+fn may_have_been_late(lease: &LeaseStory, slash: &Slash, story: &Story) -> bool {
+    let record = story.batches.get(&lease.id.job.batch).and_then(|batch| batch.record);
+    record.is_none_or(|it| it.late || it.is_open() && it.admission.deadline < slash.time)
+}
+
 /// Holds the published evidence against itself, the ledger and what the prover was told.
-fn evidence(lease: &LeaseStory, slash: &Slash) -> Grounds {
+fn evidence(lease: &LeaseStory, slash: &Slash, story: &Story) -> Grounds {
     require(slash.amount == lease.slashed(), "by another amount than its evidence says")?;
     match &slash.evidence {
         Evidence::Expiry { term, settled_at, .. } => {
             require(*settled_at >= term.expires_at, "before the expiry in its evidence")?;
+            let has_waited = *settled_at >= term.make_good_until(story.run.rules.make_good);
+            require(
+                has_waited || may_have_been_late(lease, slash, story),
+                "with no time to make good",
+            )?;
             let as_told = lease.granted.is_none_or(|(_, told)| told == term.expires_at)
                 && lease.time_allowed.is_none_or(|told| term.claimed_at + told <= term.expires_at);
             require(as_told, "under another expiry than it was told")

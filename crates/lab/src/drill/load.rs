@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use coppice_market::Rules;
+use coppice_market::{Rules, Span};
 use coppice_protocol::GenesisFile;
 use tokio::time::timeout;
 
@@ -24,6 +24,8 @@ pub struct Load {
     directory: PathBuf,
 }
 
+const MAKE_GOOD: Span = Span::seconds(60);
+
 /// What came of a [`Load`].
 pub struct Played {
     /// The report.
@@ -33,9 +35,10 @@ pub struct Played {
 }
 
 impl Load {
-    /// A genesis, still without coordinators, that funds every client.
+    /// A genesis, still without coordinators, that funds every client. A drill waits for its last slash, so it
+    /// gives less time to make good, unless its scenario names one.
     pub fn genesis(stage: &Stage, rules: Rules) -> GenesisFile {
-        let mut genesis = stage.genesis("drill", rules);
+        let mut genesis = stage.genesis("drill", Rules { make_good: MAKE_GOOD, ..rules });
         genesis.balances.extend(Probe::funds(stage.cast.seed));
         genesis
     }
@@ -102,9 +105,13 @@ impl Load {
         };
         let closed = timeout(limit, closing).await.context("the closing audit never finished");
 
+        let mut rules = self.genesis.rules.clone();
+        if !self.genesis.has_always_made_good() {
+            rules.make_good = Span::ZERO;
+        }
         let mut report = history.judge(Run {
             scenario: self.stage.scenario.clone(),
-            rules: self.genesis.rules.clone(),
+            rules,
             timeline: self.recorder.clock.0,
             burn: self.stage.pace.burn,
         });

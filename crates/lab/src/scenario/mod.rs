@@ -69,6 +69,9 @@ pub struct Scenario {
     /// How many worker processes each coordinator has, beside its built-in worker.
     #[serde(default)]
     pub workers: u32,
+    /// Replaces the rule of that name.
+    #[serde(default, with = "humantime_serde")]
+    pub make_good: Option<Duration>,
     /// What proving costs.
     pub work: ProvingCosts,
     /// What lies between any two processes.

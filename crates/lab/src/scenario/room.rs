@@ -16,6 +16,7 @@ impl Scenario {
     /// The same `rules`, with any limit raised that its batches, proofs or backlogs would exceed.
     pub(crate) fn make_room(&self, mut rules: Rules) -> Rules {
         rules.max_proof_bytes = rules.max_proof_bytes.max(self.work.proof_bytes.into());
+        rules.make_good = self.make_good.map_or(rules.make_good, Into::into);
         for group in &self.rollups {
             let batch_bytes = u64::from(group.transactions) * ROOM_PER_TRANSACTION;
             rules.max_batch_bytes = rules.max_batch_bytes.max(batch_bytes);

@@ -64,6 +64,7 @@ impl World<'_> {
             self.spy(&event);
             match event {
                 Event::Offered(assignment) => self.tell_of_offer(assignment),
+                Event::Claimed { lease, .. } => _ = self.unsettled.insert(lease),
                 Event::Ended(record) => self.tell_of_end(*record),
                 Event::Proved(proved) => self.assemble(&proved),
                 Event::Rollup(event) => self.tell_reader(*event),

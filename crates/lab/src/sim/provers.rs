@@ -93,10 +93,14 @@ impl World<'_> {
         self.plan_visit(prover);
     }
 
-    /// A new work stream is open: the daemon finds its leases, and announces its slots.
+    /// A new work stream is open: the daemon finds its leases and those that it can make good, and announces its slots.
     pub(super) fn welcome(&mut self, line: Line) {
         let prover = line.client.number();
-        self.reconcile_leases(prover, self.assignments(prover));
+        let SimulatedProver { account, machine, .. } = self.provers[prover];
+        let open = self.market.machine(account, machine).map(|view| {
+            view.assignments.into_iter().chain(view.owed.into_iter().map(|it| it.assignment))
+        });
+        self.reconcile_leases(prover, open.into_iter().flatten().collect());
         if self.now == Duration::ZERO {
             // The first fleet is in place before the first seal.
             self.announce(prover);

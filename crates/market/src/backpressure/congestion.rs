@@ -2,8 +2,11 @@
 //!
 //! A proof that is stuck in a queue on its way to an overloaded coordinator has been sent in time,
 //! but nobody can vouch for that. So while a majority of the coordinators report long queues, and
-//! for a while afterwards, a valid proof is taken some way past its expiry. The job itself waits for
+//! for a while afterwards, a valid proof counts as punctual some way past its expiry. The job itself waits for
 //! none of this: it is reissued at expiry as usual.
+//!
+//! That keeps the miss off the record. It also saves the bond in a late batch, which has no time to make good, and
+//! which is just what an overload brings.
 //!
 //! Slow claims earn no such grace, since provers choose when they claim. They only lengthen offers.
 

@@ -9,7 +9,7 @@
 //! | who reports it | what follows |
 //! |---|---|
 //! | one member | every member becomes a holder of the inputs, and so tries to get them |
-//! | a majority | the inputs are *missing*: no lease that they may have kept from its proof is slashed for its time |
+//! | a majority | the inputs are *missing*: no lease is slashed that then lacks the time to make good, or is given back |
 //! | a majority, for [`SLASH_DELAYS_TO_LOSE`] slash delays without a break | they are *lost*: the batch is failing |
 //!
 //! Leases stay open, and the job is still offered. A prover may have read the inputs already, and a
@@ -37,7 +37,7 @@ pub(crate) struct MissingInputs {
     reports: BTreeMap<Address, LeaseTime>,
     /// When a majority's latest unbroken run of reports began.
     since: Option<LeaseTime>,
-    /// Leases that were claimed before this time are excused. Each report of a majority moves it on.
+    /// They may have been missing until this time. Each report of a majority moves it on.
     excused_until: LeaseTime,
 }
 

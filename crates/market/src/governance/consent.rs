@@ -3,7 +3,7 @@
 use crate::lease::State;
 use crate::{
     AgreedAmendment, AmendmentConsent, AmendmentPledge, AmendmentStatus, Change, LeaseTime, Market,
-    Preview, Receipt, Refusal, Rules, Signed, Span,
+    Preview, Receipt, Refusal, Rules, Signed, Span, Term,
 };
 
 /// A consent cannot be taken back from whoever has seen it, so it must not last for ever.
@@ -91,7 +91,7 @@ impl Market {
             && self.membership.is_enrolled(pledge.coordinator)
     }
 
-    /// To leave, a prover finishes its leases and waits out the unbonding delay. A second such delay is
+    /// To leave, a prover finishes its leases or makes them good, and waits out the unbonding delay. A second such delay is
     /// its time to hear of the amendment, and to decide.
     fn end_of_notice_period(&self) -> LeaseTime {
         let now = self.lease_time();
@@ -100,12 +100,16 @@ impl Market {
             contests.flat_map(|contest| &contest.leases)
         });
         let expiries = leases.filter_map(|lease| match lease.state {
-            State::Offered { lapses_at, .. } => Some(lapses_at + lease.terms.time_allowed),
-            State::GivenBack { ref claimed, void_at: Some(at), .. }
-            | State::Uncleared { ref claimed, until: at, .. } => {
-                Some(at.max(claimed.term.expires_at))
+            State::Offered { lapses_at, .. } => {
+                let expires_at = lapses_at + lease.terms.time_allowed;
+                let term = Term { claimed_at: lapses_at, expires_at };
+                Some(term.make_good_until(lease.terms.make_good))
             }
-            _ => lease.term().map(|it| it.expires_at),
+            State::GivenBack { ref claimed, void_at: Some(at), .. } => {
+                Some(at.max(claimed.make_good_until))
+            }
+            State::Uncleared { until, .. } => Some(until),
+            _ => lease.make_good_until(),
         });
         let leases_end = expiries.fold(now, LeaseTime::max).min(now + LONGEST_WAIT_FOR_LEASES);
         let unbonding = self.longest_unbonding_before(self.amendments().len() as u64 + 1);

@@ -93,6 +93,7 @@ impl Rules {
             max_slots,
             offer_lifetime,
             lease_allowance,
+            make_good,
             unbonding_delay
         );
         let scheduler = scheduler.into_iter().map(|(name, it)| (format!("{SCHEDULER}{name}"), it));

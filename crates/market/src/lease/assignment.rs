@@ -54,8 +54,16 @@ impl Assignment {
 pub struct Term {
     /// When the claim was applied.
     pub claimed_at: LeaseTime,
-    /// When the bond is forfeit.
+    /// When its job stops waiting for it.
     pub expires_at: LeaseTime,
+}
+
+impl Term {
+    /// Until when a valid proof saves the bond under this `make_good` rule, unless the batch goes late.
+    pub fn make_good_until(self, make_good: Span) -> LeaseTime {
+        let length = self.expires_at - self.claimed_at;
+        self.expires_at + if make_good == Span::ZERO { make_good } else { make_good.max(length) }
+    }
 }
 
 /// How an offer or lease ended.
@@ -67,7 +75,7 @@ pub enum LeaseOutcome {
         /// What it earned.
         reward: Amount,
     },
-    /// It was overdue and another had won, but its proof was valid and came before expiry.
+    /// Another had won, but its proof was valid and came in time to save the bond.
     #[display("discharged")]
     Discharged,
     /// Another prover won before it was due, or its batch was abandoned. Nobody is to blame.
@@ -76,7 +84,7 @@ pub enum LeaseOutcome {
     /// The offer was never claimed.
     #[display("lapsed")]
     Lapsed,
-    /// No valid proof came before expiry.
+    /// No valid proof came in time to save the bond.
     #[display("expired, and lost {slashed}")]
     Expired {
         /// What it cost.

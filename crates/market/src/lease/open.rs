@@ -55,9 +55,9 @@ pub enum OpenPhase {
     Silent,
     /// It is past due.
     Overdue,
-    /// It is past expiry, and its slash has not settled yet.
+    /// It is past expiry, and has been neither made good nor slashed yet.
     Expired,
-    /// Its prover gave it back late. It is slashed if the job is proved.
+    /// Its prover gave it back late. It is slashed if the job is proved, unless it is made good.
     GivenBack,
     /// One from a later version, as a client sees it. The market never makes it.
     Unknown,
@@ -96,6 +96,6 @@ fn view(job: JobId, lease: &Lease, now: LeaseTime) -> OpenLease {
         term,
         reward,
         bond,
-        make_good_until: None,
+        make_good_until: lease.make_good_until(),
     }
 }

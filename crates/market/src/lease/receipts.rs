@@ -6,7 +6,7 @@
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaseTime, RequestKind};
+use crate::{LeaseTime, Quorum, RequestKind};
 
 /// How many receipts one coordinator may give for a lease. An honest prover signs one request, or
 /// another after a restart.
@@ -57,6 +57,12 @@ impl Receipts {
     /// Whether a member has spoken of a proof, if only to withdraw its receipt.
     pub(crate) fn mention_a_delivery(&self) -> bool {
         self.requests.iter().any(|it| it.kind == RequestKind::Delivery)
+    }
+
+    /// Whether a majority has spoken of one delivery. A verdict then follows, or its checkers are down.
+    pub(crate) fn foretell_a_verdict(&self, quorum: &Quorum) -> bool {
+        let mut deliveries = self.requests.iter().filter(|it| it.kind == RequestKind::Delivery);
+        deliveries.any(|it| quorum.is_met(|member| it.mentions(member)))
     }
 
     /// The requests for which some receipt stands.

@@ -6,13 +6,14 @@ use coppice_scheduler::Ending;
 
 use super::{Lease, State};
 use crate::clock::Clock;
-use crate::{Amount, Blob, Evidence, LeaseOutcome, LeaseTime, Rules, Span};
+use crate::{Amount, Blob, Evidence, LeaseOutcome, LeaseTime, Rules};
 
 /// Why a lease ends.
 #[derive(Clone, Debug)]
 pub(crate) enum Cause {
-    /// A majority has found its `proof` valid. It `is_first` if its job had none.
-    Proved { proof: Blob, is_first: bool },
+    /// A majority has found its `proof` valid. It `is_first` if its job had none, and `is_late` if it only
+    /// makes the lease good.
+    Proved { proof: Blob, is_first: bool, is_late: bool },
     /// A majority has found its `proof` bad. That may cost at `most` so much.
     Forged { proof: Blob, delivery: Bytes, task: Box<Task>, most: Option<Amount> },
     /// Its job does not need it.
@@ -68,11 +69,14 @@ impl Settlement {
 impl Lease {
     pub(super) fn settle(&self, cause: Cause, at: &Circumstances) -> Settlement {
         match cause {
-            Cause::Proved { proof, is_first } => {
+            Cause::Proved { proof, is_first, is_late } => {
                 let won = LeaseOutcome::Won { reward: self.terms.reward };
                 let outcome = if is_first { won } else { LeaseOutcome::Discharged };
-                let was_stuck = self.is_stuck_on(proof, at.clock);
-                let ending = if was_stuck { Ending::Delayed } else { Ending::Proved };
+                let ending = match is_late {
+                    true => Ending::Expired,
+                    false if self.is_stuck_on(proof, at.clock) => Ending::Delayed,
+                    false => Ending::Proved,
+                };
                 Settlement { proof: Some(proof), ..Settlement::free(outcome, ending) }
             }
             Cause::Forged { proof, delivery, task, most } => {
@@ -123,7 +127,7 @@ impl Lease {
         Settlement::free(outcome, ending)
     }
 
-    /// It loses its bond, unless it promised nothing, held nothing up, or lacked its inputs.
+    /// It loses its bond, unless it promised nothing, held nothing up, or got its inputs too late.
     fn undelivered(&self, at: &Circumstances) -> Settlement {
         let claimed = self.state.claimed().expect("only a lease can be undelivered");
         let term = claimed.term;
@@ -136,23 +140,26 @@ impl Lease {
         let Some(claim) = claimed.envelope.clone().filter(|_| !is_abandoned) else {
             return self.unfinished(excuse, at);
         };
-        // Nobody knows how much time missing inputs took from a prover that says that it lacked some.
-        // A silent one is excused only if they came back too late for the job.
-        let needed = self.terms.time_to_due() + at.rules.lease_allowance;
-        let (to_spare, has_outstayed) = match self.state {
-            State::GivenBack { report, .. } => {
-                (Span::ZERO, at.inputs_missing_until <= report.at.before(needed))
-            }
-            _ => (self.terms.time_allowed - needed, false),
+        // Whether it lacked its inputs during the `time` before it `stopped`.
+        let lacked_inputs = |time, stopped: LeaseTime| {
+            stopped.before(time).max(term.claimed_at) < at.inputs_missing_until
         };
-        if term.claimed_at + to_spare < at.inputs_missing_until {
-            let ending = if has_outstayed { Ending::Expired } else { Ending::Excused };
+        let needed = self.terms.time_to_due() + at.rules.lease_allowance;
+        let (stopped, is_excused) = match self.state {
+            // Nobody knows how much time they took from a prover that says so.
+            State::GivenBack { report, .. } => {
+                (report.at, lacked_inputs(self.terms.time_allowed, report.at))
+            }
+            _ => (term.expires_at, lacked_inputs(needed, claimed.make_good_until)),
+        };
+        let ending = if lacked_inputs(needed, stopped) { Ending::Excused } else { Ending::Expired };
+        if is_excused {
             return Settlement::free(excuse, ending);
         }
         let settled_at = at.clock.lease_time();
         Settlement {
             evidence: Some(Evidence::Expiry { claim, term, settled_at }),
-            ..Settlement::free(LeaseOutcome::Expired { slashed: self.terms.bond }, Ending::Expired)
+            ..Settlement::free(LeaseOutcome::Expired { slashed: self.terms.bond }, ending)
         }
     }
 

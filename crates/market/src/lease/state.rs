@@ -25,16 +25,11 @@ pub(crate) enum State {
     Withdrawn { since: LeaseTime, outcome: LeaseOutcome },
     /// It is in extra time once `time_awaited` has passed. Its job then treats it as expired.
     Held { claimed: Claimed, is_in_extra_time: bool },
-    /// Past expiry. It is not judged before `reprieved_until`, since coordinators were still vetting.
-    Expired { claimed: Claimed, reprieved_until: LeaseTime },
+    /// Past expiry, and not yet made good.
+    Expired { claimed: Claimed, judging: Judging },
     /// Given back late. It is judged as an expiry is, unless the job is unproved until `void_at`.
     /// That is nothing once the job is proved.
-    GivenBack {
-        claimed: Claimed,
-        report: LateReport,
-        void_at: Option<LeaseTime>,
-        reprieved_until: LeaseTime,
-    },
+    GivenBack { claimed: Claimed, report: LateReport, void_at: Option<LeaseTime>, judging: Judging },
     /// Given back at `since`, and [kept](super::uncleared) `until` then. Only a forgery can cost it anything.
     Uncleared { claimed: Claimed, since: LeaseTime, until: LeaseTime },
 }
@@ -43,9 +38,21 @@ pub(crate) enum State {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Claimed {
     pub term: Term,
+    /// From when no proof saves its bond. It is never before the expiry, and it never rises.
+    pub make_good_until: LeaseTime,
     /// The signed claim, as evidence. Nothing if a delivery was the claim: its prover then promised
     /// nothing, so no expiry is slashed.
     pub envelope: Option<Bytes>,
+}
+
+/// A lease without a proof is judged twice: for its machine's record by its expiry, and for its bond by
+/// the end of its time to make good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Judging {
+    /// Whether the first is over. The scheduler has then forgotten the lease.
+    pub is_recorded: bool,
+    /// The next waits at least until this, because coordinators were still vetting.
+    pub reprieved_until: LeaseTime,
 }
 
 /// A give-back that was not free.
@@ -73,6 +80,14 @@ impl State {
             | State::GivenBack { claimed, .. }
             | State::Uncleared { claimed, .. } => Some(claimed),
             State::Offered { .. } | State::Lapsed { .. } | State::Withdrawn { .. } => None,
+        }
+    }
+
+    /// How far it has been judged, if it is in a state that is.
+    pub(crate) fn judging(&self) -> Option<Judging> {
+        match *self {
+            State::Expired { judging, .. } | State::GivenBack { judging, .. } => Some(judging),
+            _ => None,
         }
     }
 

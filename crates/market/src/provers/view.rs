@@ -35,15 +35,20 @@ impl Prover {
             .fold(Amount::ZERO, Amount::saturating_add)
     }
 
-    pub(crate) fn view(&self, rollups: &Rollups) -> ProverView {
-        self.view_of(&Vec::from_iter(self.indexes()), rollups)
+    pub(crate) fn view(&self, rollups: &Rollups, now: LeaseTime) -> ProverView {
+        self.view_of(&Vec::from_iter(self.indexes()), rollups, now)
     }
 
-    pub(crate) fn machine_view(&self, name: Option<MachineName>, rollups: &Rollups) -> ProverView {
+    pub(crate) fn machine_view(
+        &self,
+        name: Option<MachineName>,
+        rollups: &Rollups,
+        now: LeaseTime,
+    ) -> ProverView {
         let index = self.index_of(name);
         let machine = index.map(|index| self.machine(index));
         let (tally, instance) = machine.map(|it| (it.tally, it.instance)).unwrap_or_default();
-        ProverView { tally, instance, ..self.view_of(index.as_slice(), rollups) }
+        ProverView { tally, instance, ..self.view_of(index.as_slice(), rollups, now) }
     }
 
     /// Its size, if it has so many minimum `stakes`.
@@ -54,12 +59,14 @@ impl Prover {
         }
     }
 
-    fn view_of(&self, indexes: &[u16], rollups: &Rollups) -> ProverView {
+    fn view_of(&self, indexes: &[u16], rollups: &Rollups, now: LeaseTime) -> ProverView {
         let machines = || indexes.iter().map(|&index| self.machine(index));
         let leases = self.bonds.iter().filter_map(|&id| Some((id, rollups.find_lease(id).ok()?)));
         let own = leases.filter(|(_, (_, lease))| indexes.binary_search(&lease.machine).is_ok());
         let (mut assignments, mut waiting_bonds, mut expired_bonds) = (vec![], vec![], vec![]);
+        let mut owed = Vec::new();
         for (id, (batch, lease)) in own {
+            owed.extend(lease.owed(id, batch, now));
             if lease.takes_a_slot() {
                 assignments.push(lease.assignment(id, batch));
             } else if lease.state.is_given_back() {
@@ -83,7 +90,7 @@ impl Prover {
             assignments,
             waiting_bonds,
             expired_bonds,
-            owed: Vec::new(),
+            owed,
             lapsed_offers: lapsed.collect(),
             instance: 0,
             unannounced_capabilities: machines()

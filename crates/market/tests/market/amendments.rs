@@ -98,7 +98,10 @@ fn it_takes_a_majority_of_matching_consents_and_then_the_notice_period() {
     world.wait(Span(1));
     assert_eq!(world.market.rules().price, Amount(2_000));
     assert_eq!(world.last_amendment().first_entry(), Some(world.market.supply().next_serial));
-    assert_eq!(Rules::default().amended_by(world.market.amendments()), *world.market.rules());
+    assert_eq!(
+        genesis(Policy::Race).rules.amended_by(world.market.amendments()),
+        *world.market.rules()
+    );
 }
 
 #[test]
@@ -206,7 +209,10 @@ fn amendments_queue_up_in_order_and_are_cancelled_together() {
 
     world.agree_to(&[set("order_fee", 7)]);
     world.amend(&[set("order_fee", 8)]);
-    assert_eq!(*world.market.rules(), Rules { order_fee: Amount(8), ..Rules::default() });
+    assert_eq!(
+        *world.market.rules(),
+        Rules { order_fee: Amount(8), ..genesis(Policy::Race).rules }
+    );
     assert_eq!(refused(world.register_tern(new_system())), RefusalCode::UnknownSystem);
 }
 

@@ -311,6 +311,25 @@ fn a_crowd_of_withdrawn_offers_pushes_out_none_whose_proof_has_a_receipt() {
     assert!(is_slashed_after_a_crowd(1));
 }
 
+/// With one receipt it is still an offer, and with three a lease.
+#[test]
+fn a_rival_s_quick_win_lets_no_forger_off_whose_proof_has_a_receipt() {
+    for (holders, withdrawn) in [(1, 0), (3, 0), (3, 2)] {
+        let mut world = World::new(Policy::Duplicate, 0);
+        [ADA, BEN].into_iter().for_each(|prover| world.join(prover, 1));
+        world.submit(kestrel(0)).unwrap();
+        let offer = world.offer_to(ADA);
+        receive(&mut world, &offer, holders, true);
+        receive(&mut world, &offer, withdrawn, false);
+        world.prove_everything(BEN);
+        let answer = send(&mut world, &offer, false);
+        assert!(
+            matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Forged { .. }))),
+            "{answer:?}"
+        );
+    }
+}
+
 // Known issue: a limit, since until a receipt is logged the market cannot tell this offer from an idle one.
 #[test]
 #[should_panic(expected = "the forger has escaped")]

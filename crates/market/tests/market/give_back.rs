@@ -58,11 +58,9 @@ fn a_job_given_back_late_costs_the_bond_once_if_anybody_proves_it() {
     world.wait(Span::seconds(5));
     assert_eq!(give_back(&mut world, &lease), Ok(Receipt::Applied));
     assert_eq!(give_back(&mut world, &lease), Ok(Receipt::Applied));
-    assert_eq!(refused(world.deliver(&lease)), RefusalCode::GivenBack);
     assert_eq!(world.market.account(ADA).bonded, lease.bond);
 
     world.prove_everything(BEN);
-    assert_eq!(refused(world.deliver(&lease)), RefusalCode::GivenBack);
     assert!(world.slashes().is_empty(), "only an expired lease is slashed");
     world.wait(lease.time_allowed + world.market.rules().slash_delay);
     assert_eq!(world.outcome(&lease), Some(LeaseOutcome::Expired { slashed: lease.bond }));

@@ -23,6 +23,7 @@ mod give_back;
 mod leases;
 mod ledger;
 mod long_proofs;
+mod make_good;
 mod membership;
 mod missing_inputs;
 mod money;

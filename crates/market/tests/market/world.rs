@@ -70,9 +70,11 @@ pub(crate) fn registration(name: RollupName, levels: u8) -> Registration {
     }
 }
 
+/// The expiry is the last moment for a proof, as it is in a late batch. So a story that finds no slash has
+/// waited long enough for one. Those of `make_good.rs` have the usual rule.
 pub(crate) fn genesis(policy: Policy) -> Genesis {
     Genesis {
-        rules: Rules { policy, ..Rules::default() },
+        rules: Rules { policy, make_good: Span::ZERO, ..Rules::default() },
         coordinators: COORDINATORS.map(member).into(),
         systems: [system(), other_system()].into(),
         balances: (1..=90).map(|number| (address(number), FUNDS)).collect(),

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use self::v1::GenesisV1;
 use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId, RpcUrl};
 
-/// The format that this program writes. All formats have the same keys. They differ only in the
+/// The format that this program writes. The formats differ in the
 /// rules under which the log begins: version 5 for format 1, version 6 for format 2, and so on.
 const FORMAT: u32 = VERSION - FIRST_VERSION + 1;
 
@@ -138,6 +138,11 @@ impl GenesisFile {
         }
         self.rules.check_message_sizes().map_err(invalid)?;
         self.market().validate().map_err(invalid)
+    }
+
+    /// Whether the log began under rules by which a lease can be made good.
+    pub fn has_always_made_good(&self) -> bool {
+        self.version.saturating_add(FIRST_VERSION - 1) >= Rules::FIRST_VERSION_TO_MAKE_GOOD
     }
 
     /// Whether the network began with this coordinator, which may since have left.

@@ -1,8 +1,8 @@
 //! The keys of a genesis file, with their order and defaults, as release 0.1.0 fixed them.
 //!
 //! A network's id is the hash of these values, every signature is bound to the id, and released
-//! clients refuse an unknown key. So nothing here may change. A rule that is added later is no key of
-//! the file: it starts at its default. In `Rules`, but not in `Params`, `speedup` scales that default.
+//! clients refuse an unknown key. So nothing here may change. A rule that is added later starts at its
+//! default. If it has a key, that is written and hashed only when it has another value. In `Rules`, but not in `Params`, `speedup` scales that default.
 
 use std::collections::BTreeMap;
 
@@ -45,19 +45,18 @@ fn default_stand_in() -> StandInConfig {
     StandInConfig { hashes_per_second: 100, max_padding_bytes: 1 << 20, max_check_hashes: 500_000 }
 }
 
-/// Converts both ways, field by field. `$rest` supplies the fields that only `$live` has.
+/// Converts both ways, field by field.
 macro_rules! mirror {
-    ($frozen:ident, $live:ident { $($name:ident),* } $(, $rest:expr)?) => {
+    ($frozen:ident, $live:ident { $($name:ident),* }) => {
         impl From<$live> for $frozen {
             fn from(live: $live) -> Self {
                 Self { $($name: live.$name.into(),)* }
             }
         }
 
-        #[allow(clippy::needless_update, reason = "the live type may gain fields")]
         impl From<$frozen> for $live {
             fn from(frozen: $frozen) -> Self {
-                Self { $($name: frozen.$name.into(),)* $(..$rest(&frozen))? }
+                Self { $($name: frozen.$name.into(),)* }
             }
         }
     };
@@ -78,22 +77,40 @@ mirror!(
     }
 );
 
-/// A table of the file, whose keys all have defaults.
+/// A table of the file, whose keys all have defaults. `$rest` supplies the `later` ones, and the fields that only `$live` has.
 macro_rules! table {
-    ($frozen:ident for $live:ident { $($name:ident: $type:ty = $default:expr,)* } else $rest:expr) => {
+    ($frozen:ident for $live:ident { $($name:ident: $type:ty = $default:expr,)* }
+     later { $($later:ident: $later_type:ty,)* } else $rest:expr) => {
         #[derive(Clone, Copy, Serialize, Deserialize)]
         #[serde(default, deny_unknown_fields)]
         struct $frozen {
             $($name: $type,)*
+            $(#[serde(skip_serializing_if = "Option::is_none")] $later: Option<$later_type>,)*
         }
 
         impl Default for $frozen {
             fn default() -> Self {
-                Self { $($name: $default,)* }
+                Self { $($name: $default,)* $($later: None,)* }
             }
         }
 
-        mirror!($frozen, $live { $($name),* }, $rest);
+        impl From<$live> for $frozen {
+            fn from(live: $live) -> Self {
+                let first = Self { $($name: live.$name.into(),)* $($later: None,)* };
+                Self { $($later: Some(live.$later).filter(|it| *it != $rest(&first).$later),)* ..first }
+            }
+        }
+
+        #[allow(clippy::needless_update, reason = "the live type may gain fields")]
+        impl From<$frozen> for $live {
+            fn from(frozen: $frozen) -> Self {
+                Self {
+                    $($name: frozen.$name.into(),)*
+                    $($later: frozen.$later.unwrap_or($rest(&frozen).$later),)*
+                    ..$rest(&frozen)
+                }
+            }
+        }
     };
 }
 
@@ -124,6 +141,8 @@ table! {
         verdict_lifetime: Span = Span::seconds(60),
         unbonding_delay: Span = Span::seconds(120),
         scheduler: ParamsV1 = ParamsV1::default(),
+    } later {
+        make_good: Span,
     } else |rules: &RulesV1| Rules::default().sped_up(rules.speedup.max(1))
 }
 
@@ -202,5 +221,5 @@ table! {
         first_trial_interval: Span = Span::seconds(30),
         most_trial_backoff: Ratio = percent(3_000),
         search_limit: usize = 32,
-    } else |_| Params::DEFAULT
+    } later {} else |_| Params::DEFAULT
 }

@@ -63,7 +63,7 @@ struct Lease {
     /// The market says that its job's inputs were missing while it was open. That excuses its expiry
     /// only if there was trouble to account for it.
     lacked_inputs: bool,
-    /// How far past its expiry it was still open, by the lease clock.
+    /// How far past its time to make good it was still open, by the lease clock.
     outlived: Duration,
 }
 
@@ -134,7 +134,10 @@ impl Stakes {
             }
             for last in market.tree(batch).into_iter().flatten().flat_map(|job| job.open) {
                 let Some(term) = last.term else { continue };
-                let outlived = (market.lease_time() - term.expires_at).into();
+                // The market may shorten this time, and no word of its own lengthens it.
+                let longest = term.make_good_until(market.rules().make_good);
+                let cut_off = last.make_good_until.map_or(term.expires_at, |it| it.min(longest));
+                let outlived = (market.lease_time() - cut_off).into();
                 let lease = self.leases.entry(last.lease).or_insert(Lease {
                     last,
                     open: now..now,
@@ -220,7 +223,7 @@ impl Stakes {
             }
             ensure!(
                 lease.outlived <= limit || !self.was_calm(*start..*end),
-                "{id}, which was claimed at {start:?}, was still open {:?} after its expiry",
+                "{id}, which was claimed at {start:?}, was still open {:?} after its time to make good",
                 lease.outlived
             );
             if let Some(sent) = done.forgery.filter(|sent| *sent + TO_JUDGE < lease.held_until) {

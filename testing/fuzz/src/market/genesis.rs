@@ -62,6 +62,7 @@ fn bend(rules: &mut Rules, dice: &mut Dice) {
         &mut rules.lease_clock_step.0,
         &mut rules.offer_lifetime.0,
         &mut rules.lease_allowance.0,
+        &mut rules.make_good.0,
         &mut rules.slash_delay.0,
         &mut rules.verdict_lifetime.0,
         &mut rules.unbonding_delay.0,

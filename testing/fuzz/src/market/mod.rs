@@ -12,6 +12,7 @@ mod custody;
 mod fleet;
 mod genesis;
 mod idleness;
+mod make_good;
 mod membership;
 mod mischief;
 mod moves;

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use coppice_market::*;
 use coppice_proof::{Address, BatchId, Epoch, JobId, RollupName, Sequence, SystemName};
 
+use super::make_good::{Boots, TimesToMakeGood, has_waited_in_vain, is_cleared_by};
+
 const KINDS: [RequestKind; 3] =
     [RequestKind::Delivery, RequestKind::GiveBack, RequestKind::OutOfTime];
 
@@ -21,6 +23,7 @@ pub(super) struct Stories {
     abstained_on: BTreeSet<LeaseId>,
     receipts: BTreeMap<LeaseId, Receipts>,
     claimed_at: BTreeMap<LeaseId, LeaseTime>,
+    times: TimesToMakeGood,
     /// The leases whose delivery was their claim. No expiry of these is slashed.
     claimed_by_delivery: BTreeSet<LeaseId>,
     boots: BTreeMap<Address, Boots>,
@@ -42,27 +45,6 @@ pub(super) struct Stories {
     abandoned: BTreeMap<BatchId, LeaseTime>,
     /// What abandoned batches kept in escrow, until they are closed.
     reserved: BTreeMap<BatchId, Amount>,
-}
-
-/// What a coordinator's readings have said of its restarts.
-#[derive(Default)]
-struct Boots {
-    latest: Option<BootId>,
-    /// The lease clock at the first reading after its latest restart.
-    restarted_at: Option<LeaseTime>,
-    /// The end of its latest gap: a restart after which it reported a loss of its journal.
-    gap_end: Option<LeaseTime>,
-}
-
-impl Boots {
-    fn note(&mut self, reading: &Reading, now: LeaseTime) {
-        if self.latest.replace(reading.boot).is_some_and(|last| last != reading.boot) {
-            self.restarted_at = Some(now);
-        }
-        if reading.workload.journal_loss.is_some() {
-            self.gap_end = self.restarted_at;
-        }
-    }
 }
 
 #[derive(Default)]
@@ -99,6 +81,7 @@ impl Stories {
             }
         }
         for event in events {
+            self.times.follow(event, &self.paid, market);
             match event {
                 Event::Offered(offer) => self.offered(offer, market),
                 Event::Claimed { lease, prover, machine, expires_at } => {
@@ -181,11 +164,12 @@ impl Stories {
         let id = report.request.lease;
         let open = before.attempts(id.job).unwrap_or_default().open;
         let lease = open.iter().find(|open| open.lease == id).expect("the lease was open");
-        let settles_at = lease.term.map(|term| term.expires_at + before.rules().slash_delay);
-        let is_in_grace = report.request.cause == FailureCause::OutOfTime
-            && Some(before.lease_time()) < settles_at;
+        let grace = report.request.cause == FailureCause::OutOfTime;
+        let grace = if grace { before.rules().slash_delay } else { Span::ZERO };
+        let is_in_time =
+            self.times.last_moment(id).is_none_or(|at| before.lease_time() < at + grace);
         assert!(
-            lease.prover == report.account && (lease.phase != OpenPhase::Expired || is_in_grace)
+            lease.prover == report.account && (lease.phase != OpenPhase::Expired || is_in_time)
         );
         let start = lease.term.map_or(lease.offered_at, |term| term.claimed_at);
         let (elapsed, to_due) = (before.lease_time() - start, lease.due_at - start);
@@ -225,6 +209,7 @@ impl Stories {
         }
         assert!(self.deadlines.keys().all(|batch| market.batch(*batch).is_some()));
         market.open_blobs().for_each(drop);
+        self.times.check_shown(market);
     }
 
     fn offered(&mut self, offer: &Assignment, market: &Market) {
@@ -267,11 +252,18 @@ impl Stories {
         self.claimed_at.get(&lease).is_some_and(|&claimed_at| Some(claimed_at) <= gap_end)
     }
 
+    /// Whether a majority of some set of members may have lost its requests, so that none could speak for one.
+    fn may_be_forgotten(&self, lease: LeaseId, market: &Market) -> bool {
+        let mut sets = market.membership().agreements().map(|it| it.proposal.addresses());
+        sets.any(|members| Quorum::of([members]).is_met(|it| self.may_have_lost(it, lease)))
+    }
+
     /// Whether some request of this `kind` has a receipt, and no majority denies it.
     fn is_in_doubt(&self, lease: &Assignment, kind: RequestKind, market: &Market) -> bool {
         self.holders(lease.lease, kind).any(|holders| {
             let denies = |it| !holders.contains(&it) && !self.may_have_lost(it, lease.lease);
-            !holders.is_empty() && !is_cleared_by(denies, lease, kind, market)
+            !holders.is_empty()
+                && !is_cleared_by(denies, self.times.last_moment(lease.lease), kind, market)
         })
     }
 
@@ -320,9 +312,6 @@ impl Stories {
         let found_valid = found_valid(&lease, command);
         let abandoned_at = self.abandoned.get(&lease.lease.job.batch).copied();
         let is_proved = self.paid.contains(&lease.lease.job);
-        let is_unchecked = self.abstained_on.contains(&lease.lease);
-        let is_in_doubt = |kind| self.is_in_doubt(&lease, kind, market);
-        let has_waited_in_vain = has_waited_in_vain(&lease, market);
         let is_unpromised = self.claimed_by_delivery.contains(&lease.lease);
         let is_uncleared = self.uncleared.contains(&lease.lease);
         let is_deserved = match record.outcome {
@@ -332,47 +321,27 @@ impl Stories {
                 true
             }
             LeaseOutcome::Forged { slashed } => {
-                let takes_verdicts = is_uncleared || !self.given_back.contains_key(&lease.lease);
+                let takes_verdicts =
+                    is_uncleared || self.given_back.get(&lease.lease) != Some(&true);
                 takes_verdicts && found_valid == Some(false) && slashed >= lease.bond
             }
-            outcome if self.given_back.contains_key(&lease.lease) => {
-                let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
-                let is_free = self.given_back[&lease.lease] || !is_proved || is_waived;
-                let has_expired = lease.expires_at.is_some_and(|at| at <= market.lease_time());
-                // The winner's time, unless it was given back for another cause or nobody has won.
-                let won_after = self.won_after.get(&lease.lease.job);
-                let won_after = won_after.filter(|_| self.out_of_time.contains(&lease.lease));
-                match outcome {
-                    LeaseOutcome::Expired { slashed } => {
-                        let was_too_short = won_after.is_some_and(|&it| it > lease.time_allowed);
-                        !is_free && !was_too_short && has_expired && slashed == lease.bond
-                    }
-                    // A winner in the very millisecond of its offer was not slow.
-                    LeaseOutcome::GivenBack => {
-                        let may_have_come = is_unchecked
-                            || is_unpromised
-                            || has_waited_in_vain
-                            || is_in_doubt(RequestKind::Delivery);
-                        is_free || won_after > Some(&Span::ZERO) || has_expired && may_have_come
-                    }
-                    _ => false,
-                }
+            LeaseOutcome::Won { .. } | LeaseOutcome::Discharged
+                if self.given_back.get(&lease.lease) == Some(&true) =>
+            {
+                false
             }
-            LeaseOutcome::GivenBack | LeaseOutcome::Unknown => false,
             LeaseOutcome::Won { reward } => found_valid == Some(true) && reward == lease.reward,
             LeaseOutcome::Discharged => found_valid == Some(true),
+            outcome if self.given_back.contains_key(&lease.lease) => {
+                self.may_follow_a_give_back(outcome, &lease, market)
+            }
+            LeaseOutcome::GivenBack | LeaseOutcome::Unknown => false,
             LeaseOutcome::Expired { slashed } => {
-                let settles_at = lease.expires_at.map(|at| at + market.rules().slash_delay);
                 let was_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
-                !was_waived
-                    && slashed == lease.bond
-                    && settles_at.is_some_and(|at| at <= market.lease_time())
+                !was_waived && slashed == lease.bond && self.times.is_due(lease.lease, market)
             }
             LeaseOutcome::Excused => {
-                (is_unchecked
-                    || is_unpromised
-                    || has_waited_in_vain
-                    || KINDS.into_iter().any(is_in_doubt))
+                self.may_have_come(&lease, &KINDS, market)
                     && lease.expires_at < Some(market.lease_time())
             }
             LeaseOutcome::Cancelled => {
@@ -389,6 +358,46 @@ impl Stories {
             LeaseOutcome::Lapsed => lease.expires_at.is_none(),
         };
         assert!(is_deserved, "{lease:?} should not have {}", record.outcome);
+    }
+
+    /// Whether a request of one of these `kinds` may have come in time, or none was promised.
+    fn may_have_come(&self, lease: &Assignment, kinds: &[RequestKind], market: &Market) -> bool {
+        self.abstained_on.contains(&lease.lease)
+            || self.claimed_by_delivery.contains(&lease.lease)
+            || has_waited_in_vain(lease, self.times.last_moment(lease.lease), market)
+            || self.may_be_forgotten(lease.lease, market)
+            || kinds.iter().any(|&kind| self.is_in_doubt(lease, kind, market))
+    }
+
+    fn may_follow_a_give_back(
+        &self,
+        outcome: LeaseOutcome,
+        lease: &Assignment,
+        market: &Market,
+    ) -> bool {
+        let abandoned_at = self.abandoned.get(&lease.lease.job.batch).copied();
+        let is_proved = self.paid.contains(&lease.lease.job);
+        let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
+        let is_free = self.given_back[&lease.lease] || !is_proved || is_waived;
+        let has_expired = lease.expires_at.is_some_and(|at| at <= market.lease_time());
+        // The winner's time, unless it was given back for another cause or nobody has won.
+        let won_after = self.won_after.get(&lease.lease.job);
+        let won_after = won_after.filter(|_| self.out_of_time.contains(&lease.lease));
+        match outcome {
+            LeaseOutcome::Expired { slashed } => {
+                let was_too_short = won_after.is_some_and(|&it| it > lease.time_allowed);
+                !is_free
+                    && !was_too_short
+                    && self.times.is_due(lease.lease, market)
+                    && slashed == lease.bond
+            }
+            // A winner in the very millisecond of its offer was not slow.
+            LeaseOutcome::GivenBack => {
+                let may_have_come = self.may_have_come(lease, &[RequestKind::Delivery], market);
+                is_free || won_after > Some(&Span::ZERO) || has_expired && may_have_come
+            }
+            _ => false,
+        }
     }
 
     fn moved(&mut self, entry: &Entry) {
@@ -465,32 +474,6 @@ fn found_valid(lease: &Assignment, command: &Command) -> Option<bool> {
 /// Whether the `delivery` says that it is the claim of this `offer` too.
 fn is_claim_of(offer: &Assignment, delivery: &Delivery) -> bool {
     delivery.lease == offer.lease && delivery.terms == Some(offer.task.digest())
-}
-
-/// Whether the lease has waited as long as any does, and no majority has spoken.
-fn has_waited_in_vain(lease: &Assignment, market: &Market) -> bool {
-    let bound = lease.expires_at.map(|at| at + market.rules().longest_slash_delay());
-    let is_sound = |it| !market.has_uncovered_gap(it);
-    bound.is_some_and(|at| at <= market.lease_time())
-        && !is_cleared_by(is_sound, lease, RequestKind::OutOfTime, market)
-}
-
-/// Whether a majority of every set of members there has been `counts`, and has passed the deadline for this `kind` of request.
-fn is_cleared_by(
-    counts: impl Fn(Address) -> bool,
-    lease: &Assignment,
-    kind: RequestKind,
-    market: &Market,
-) -> bool {
-    let grace =
-        if kind == RequestKind::OutOfTime { market.rules().slash_delay } else { Span::ZERO };
-    let has_cleared = |member| {
-        let cleared_until = market.coordinator(member).unwrap_or_default().workload.cleared_until;
-        Some(cleared_until) > lease.expires_at.map(|at| at + grace)
-    };
-    let membership = market.membership();
-    let former = Quorum::of(membership.eras.iter().map(|era| era.agreement.proposal.addresses()));
-    [former, membership.quorum()].iter().all(|all| all.is_met(|it| counts(it) && has_cleared(it)))
 }
 
 pub(super) fn is_suspended(market: &Market, system: SystemName) -> bool {

@@ -110,6 +110,8 @@ impl Cluster {
         let folder = tempfile::tempdir().expect("a temporary folder");
         let seats: Vec<_> = (0..size).map(|node| Seat::new(folder.path(), node)).collect();
         let mut genesis = GenesisFile::new("testbed", seats.iter().map(Seat::member).collect());
+        // No test in real time can wait minutes for a slash.
+        genesis.rules.make_good = coppice_market::Span::ZERO;
         genesis.faucet = Some(FUNDS);
         Builder(Cluster { genesis, seats, workers: Vec::new(), folder, dialer: Arc::new(Tcp) })
     }

@@ -3,7 +3,7 @@
 use coppice_market::Params;
 use coppice_protocol::GenesisFile;
 
-const MEANINGS: [(&str, &str); 25] = [
+const MEANINGS: [(&str, &str); 26] = [
     ("old_disks", "with more old disks than this at once, acknowledged writes may be lost"),
     ("faucet", "anybody's balance is topped up to this, so the money is worthless"),
     ("policy", "when a job goes to more than one prover: race, timeout or duplicate"),
@@ -23,7 +23,8 @@ const MEANINGS: [(&str, &str); 25] = [
     ("lease_clock_step", "ms that the lease clock moves in one step, at most"),
     ("offer_lifetime", "ms that an offer waits for its claim, at least"),
     ("lease_allowance", "ms that a lease is allowed for the network, besides proving"),
-    ("slash_delay", "ms from a lease's expiry to its slash, at least"),
+    ("make_good", "ms after a lease's expiry for which a valid proof saves its bond, at least"),
+    ("slash_delay", "ms from the last moment for a lease's proof to its slash, at least"),
     ("verdict_lifetime", "ms for which a verdict may vouch for stored bytes"),
     ("unbonding_delay", "ms for which unbonded stake can still be slashed"),
     ("hashes_per_second", "the hashes in a second of work; `genesis new --burn` measures it"),

@@ -34,7 +34,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let (membership, systems) =
         (client.membership().await?, backends.checkers(&client, &[]).await?);
     let history = RuleHistory::new(&genesis, client.rulebook().await?.amendments);
-    let grounds = check_slash(&report, &history, 0..=u64::MAX, &systems, &membership)
+    let was_late = client.agreed_batch(lease.job.batch).await?.late;
+    let grounds = check_slash(&report, &history, 0..=u64::MAX, was_late, &systems, &membership)
         .map(describe)
         .map_err(|error| {
             let message = format!("the evidence does not hold: {error:#}; tell the coordinators");

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::{
     Abstention, Blob, GiveBack, LeaseId, LeaseOutcome, LeaseRecord, LeaseRequest, LeaseTime,
-    Market, Rules, Signed, is_long,
+    Market, RequestKind, Rules, Signed, is_long,
 };
 use coppice_proof::{Address, Digest};
 use coppice_protocol::log::Request;
@@ -21,8 +21,10 @@ pub(crate) struct Received {
     pub(crate) envelope: Bytes,
     /// Nothing for a give-back.
     pub(crate) proof: Option<Blob>,
-    /// The lease's expiry, or the end of the grace for a report of running out of time.
+    /// The end of the lease's time to make good, or of the grace for a report of running out of time.
     pub(crate) deadline: LeaseTime,
+    /// The lease's expiry, from which the market asks what has become of the request.
+    pub(crate) expires_at: LeaseTime,
     pub(crate) received_at: LeaseTime,
     /// When it last came, from its prover or from a coordinator that relays it.
     pub(crate) seen_at: LeaseTime,
@@ -83,6 +85,7 @@ impl Holding {
             envelope: envelope.clone(),
             proof,
             deadline,
+            expires_at: market.expiry(request.lease).unwrap_or(deadline),
             received_at,
             seen_at,
             docket: self.docket.clone(),
@@ -113,8 +116,8 @@ impl Holdings {
     /// Holds a give-back of a claimed lease, and says whether it did.
     pub(crate) fn admit_give_back(&mut self, signed: &Signed<GiveBack>, market: &Market) -> bool {
         let (request, own) = (Request::GiveBack(signed.clone()), self.own);
-        let expiry = market.expiry(signed.request.lease);
-        let taken = expiry.and_then(|_| self.take_in(&request, Blob::of(&[]), market));
+        let awaited = market.awaits(signed.request.lease, RequestKind::GiveBack);
+        let taken = awaited.and_then(|_| self.take_in(&request, Blob::of(&[]), market));
         let held = taken.and_then(|_| self.find_mut(&request));
         held.map(|it| it.note_received(own, (signed.into(), &signed.envelope), None, market))
             .is_some()
@@ -171,7 +174,8 @@ impl Holdings {
         let held = self.all().filter_map(move |held| {
             let it = held.saves()?;
             let abstention = Abstention { lease: it.request.lease, proof: it.proof?.digest };
-            held.docket.is_unchecked(it.deadline <= now).then_some(abstention)
+            let due_at = if it.received_at < it.expires_at { it.expires_at } else { it.deadline };
+            held.docket.is_unchecked(due_at <= now).then_some(abstention)
         });
         let failed = self.orphans.iter().filter(|it| it.docket.is_unchecked(false));
         held.chain(failed.map(|it| it.abstention))

@@ -29,6 +29,7 @@ mod slow_claims;
 mod slow_proofs;
 mod throwaways;
 mod understating;
+mod withholding;
 
 use serde::Serialize;
 use strum::{Display, EnumString, VariantArray, VariantNames};
@@ -145,6 +146,8 @@ pub enum Attack {
     DroppingNotices,
     /// In tight batches, answering each notice with a forgery that is its own claim.
     ForgingOnNotice,
+    /// Withholding a finished root past its expiry, and then making good.
+    WithheldRoot,
 }
 
 impl Attack {
@@ -205,6 +208,7 @@ impl Attack {
             Self::CarefulFreeRiding => &free_riding::FreeRiding::LostRaces,
             Self::DroppingNotices => &notices::Notices::Vanishing,
             Self::ForgingOnNotice => &notices::Notices::Forging,
+            Self::WithheldRoot => &withholding::WithheldRoot,
         }
     }
 }

@@ -248,3 +248,16 @@ fn evidence_of_an_expiry_that_the_prover_was_never_told() {
     term.expires_at.0 -= 1;
     history.breaks("fair_slashes", "another expiry than it was told");
 }
+
+#[test]
+fn a_slash_that_leaves_no_time_to_make_good_in_a_batch_that_was_on_time() {
+    let mut history = truth();
+    for observation in &mut history.observations {
+        if let Fact::Slash(slash) = &mut observation.fact
+            && let Evidence::Expiry { term, settled_at, .. } = &mut slash.evidence
+        {
+            *settled_at = term.expires_at;
+        }
+    }
+    history.breaks("fair_slashes", "no time to make good");
+}

@@ -1,0 +1,116 @@
+//! The last moment for each lease's proof, worked out from the events alone, and what the coordinators have said of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coppice_market::*;
+use coppice_proof::{Address, BatchId, JobId};
+
+#[derive(Default)]
+pub(super) struct TimesToMakeGood {
+    /// The rule at each offer.
+    rules: BTreeMap<LeaseId, Span>,
+    /// Each claimed lease's expiry, and its last moment.
+    leases: BTreeMap<LeaseId, (LeaseTime, LeaseTime)>,
+    late: BTreeSet<BatchId>,
+}
+
+impl TimesToMakeGood {
+    /// Takes in an `event`, before which these jobs had been `proved`.
+    pub(super) fn follow(&mut self, event: &Event, proved: &BTreeSet<JobId>, market: &Market) {
+        let now = market.lease_time();
+        match *event {
+            Event::Offered(ref offer) => {
+                _ = self.rules.insert(offer.lease, market.rules().make_good)
+            }
+            Event::Claimed { lease, expires_at, .. } => {
+                let has_time =
+                    self.rules[&lease] > Span::ZERO && !self.late.contains(&lease.job.batch);
+                let time =
+                    if has_time { self.rules[&lease].max(expires_at - now) } else { Span::ZERO };
+                self.leases.insert(lease, (expires_at, expires_at + time));
+            }
+            Event::Rollup(ref event) if event.change == BatchChange::Late => {
+                let batch = event.batch.admission.batch;
+                self.late.insert(batch);
+                for (id, (expiry, last)) in &mut self.leases {
+                    if id.job.batch == batch && !proved.contains(&id.job) {
+                        *last = now.max(*expiry).min(*last);
+                    }
+                }
+            }
+            Event::Ended(ref record) => _ = self.rules.remove(&record.lease),
+            _ => {}
+        }
+    }
+
+    /// Nothing for an offer that was never claimed.
+    pub(super) fn last_moment(&self, lease: LeaseId) -> Option<LeaseTime> {
+        self.leases.get(&lease).map(|&(_, last)| last)
+    }
+
+    /// Whether a slash of the lease may settle now.
+    pub(super) fn is_due(&self, lease: LeaseId, market: &Market) -> bool {
+        self.last_moment(lease)
+            .is_some_and(|at| at + market.rules().slash_delay <= market.lease_time())
+    }
+
+    /// The market shows each open lease's prover the true time.
+    pub(super) fn check_shown(&self, market: &Market) {
+        for &lease in self.rules.keys() {
+            let shown = market.make_good_until(lease);
+            assert!(shown.is_none() || shown == self.last_moment(lease), "{lease} has {shown:?}");
+        }
+    }
+}
+
+/// Whether the lease has waited as long as any does, and no majority has spoken.
+pub(super) fn has_waited_in_vain(
+    lease: &Assignment,
+    last_moment: Option<LeaseTime>,
+    market: &Market,
+) -> bool {
+    let is_sound = |it| !market.has_uncovered_gap(it);
+    [lease.expires_at, last_moment].into_iter().any(|end| {
+        end.is_some_and(|at| at + market.rules().longest_slash_delay() <= market.lease_time())
+            && !is_cleared_by(is_sound, end, RequestKind::OutOfTime, market)
+    })
+}
+
+/// Whether a majority of every set of members there has been `counts`, and has passed the deadline for this `kind` of request.
+pub(super) fn is_cleared_by(
+    counts: impl Fn(Address) -> bool,
+    last_moment: Option<LeaseTime>,
+    kind: RequestKind,
+    market: &Market,
+) -> bool {
+    let grace =
+        if kind == RequestKind::OutOfTime { market.rules().slash_delay } else { Span::ZERO };
+    let has_cleared = |member| {
+        let cleared_until = market.coordinator(member).unwrap_or_default().workload.cleared_until;
+        Some(cleared_until) > last_moment.map(|at| at + grace)
+    };
+    let membership = market.membership();
+    let former = Quorum::of(membership.eras.iter().map(|era| era.agreement.proposal.addresses()));
+    [former, membership.quorum()].iter().all(|all| all.is_met(|it| counts(it) && has_cleared(it)))
+}
+
+/// What a coordinator's readings have said of its restarts.
+#[derive(Default)]
+pub(super) struct Boots {
+    latest: Option<BootId>,
+    /// The lease clock at the first reading after its latest restart.
+    restarted_at: Option<LeaseTime>,
+    /// The end of its latest gap: a restart after which it reported a loss of its journal.
+    pub(super) gap_end: Option<LeaseTime>,
+}
+
+impl Boots {
+    pub(super) fn note(&mut self, reading: &Reading, now: LeaseTime) {
+        if self.latest.replace(reading.boot).is_some_and(|last| last != reading.boot) {
+            self.restarted_at = Some(now);
+        }
+        if reading.workload.journal_loss.is_some() {
+            self.gap_end = self.restarted_at;
+        }
+    }
+}
