@@ -32,7 +32,7 @@ async def main():
     for name in "sound.flaw", "checkers.flaw":
         L.put(name, "")
     L.put("batch", "a\nb\n")
-    assert await L.up(make_good=0) is not None
+    assert await L.up(**{} if CHANGE == "grow" else {"make_good": 0}) is not None
     if CHANGE == "grow":
         await L.upgrade()
     for words in ["rollup", "register", "kestrel", "--system", "example", "--depth", 0], ["batch", "submit", "batch"]:

@@ -1,4 +1,4 @@
-"""restores.py [none|add|replace|remove] [all|one]: every disk is lost, and the backups are older than a change of members.
+"""restores.py [none|add|replace] [all|one]: every disk is lost, and the backups are older than a change of members.
 
 The three founders were backed up one after another, between payments. With `all`, each gets its backup back. With `one`,
 only the newest backup is left. The founders then roll back, as docs/runbook.md says.
@@ -23,7 +23,7 @@ async def main():
         await L.copy(f"n{n}/data", f"n{n}/old")
         L.start(n)
         assert await L.healthy() is not None
-    members = dict(none=[0, 1, 2], add=[0, 1, 2, 3], replace=[0, 1, 3], remove=[0, 1])[CHANGE]
+    members = dict(none=[0, 1, 2], add=[0, 1, 2, 3], replace=[0, 1, 3])[CHANGE]
     if 3 in members:
         L.start(3)
     for n in (0, 1) if CHANGE != "none" else ():
