@@ -24,6 +24,7 @@ pub(crate) const OTHER_SEEDS: &[(u32, u32)] = &[
     (100_000_000, 20),
     (130_000_000, 30),
     (150_000_000, 20),
+    (170_000_000, 20),
 ];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.

@@ -27,7 +27,7 @@ struct Arguments {
     /// on. From 70000000 rollups have programs and witnesses. From
     /// 80000000 each batch draws its number of leaves. From 90000000 every batch is tight. From
     /// 100000000 the rules are amended. From 130000000 old history moves to stores, which fail too.
-    /// From 150000000 hosts take up to 1.5 s for each sync
+    /// From 150000000 hosts take up to 1.5 s for each sync. From 170000000 paths drop long packets
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// Start no more seeds once one has failed

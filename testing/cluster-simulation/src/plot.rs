@@ -54,6 +54,8 @@ const TIGHT_SEEDS: Range<u64> = 90_000_000..100_000_000;
 const STORE_SEEDS: Range<u64> = 130_000_000..140_000_000;
 /// In these any or all hosts take up to 1.5 s for each sync, and must still replace a lost leader.
 const SLOW_HOST_SEEDS: Range<u64> = 150_000_000..160_000_000;
+/// These add paths that drop long packets.
+const LONG_PACKET_SEEDS: Range<u64> = 170_000_000..180_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -181,6 +183,10 @@ impl Plot {
 
     pub(crate) fn checks_stakes(&self) -> bool {
         checks_stakes(self.seed)
+    }
+
+    pub(crate) fn drops_long_packets(&self) -> bool {
+        LONG_PACKET_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn strands_proofs(&self) -> bool {

@@ -39,6 +39,10 @@ impl Complaints {
             || is_recent(ledger.censors.get(&leader.node_id))
     }
 
+    pub(crate) fn is_unanswered_in(&self, lane: Lane) -> bool {
+        self.0.lock().deaf.contains_key(&lane)
+    }
+
     pub(crate) fn accuse_of_censoring(&self, leader: NodeId) {
         self.0.lock().censors.insert(leader, Instant::now());
     }

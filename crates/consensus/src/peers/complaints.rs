@@ -4,12 +4,13 @@
 //! proposal, and Raft would keep it for ever. So:
 //!
 //! 1. A follower pings its leader, and *complains* while the pings go unanswered. A ping waits for
-//!    neither Raft nor the disk, so a leader that is only slow gives no ground. It also complains of a
-//!    leader that it has found to [censor](crate::censorship).
+//!    neither Raft nor the disk, so a leader that is only slow gives no ground. Some pings are long, since a
+//!    path may pass only short packets. It also complains of a leader that it has found to
+//!    [censor](crate::censorship).
 //! 2. While it complains, it asks the other voters whether they do. A minority can do nothing,
 //!    unless so many are down that the leader has no majority without it.
 //! 3. While a majority complains, each of them refuses that leader's appends, and an election follows.
-//!    For a minute they also vote for it only if it answers a ping, and has not censored.
+//!    For a minute they also vote for it only if it answers a long ping, and has not censored.
 //! 4. A censor is forgiven if nobody else is elected. The others may need its vote, which it gives
 //!    to no shorter log than its own, and then it is the only leader that they can have.
 //!
@@ -21,7 +22,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join3, try_join};
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -39,6 +40,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// up by then.
 const PING_TIMEOUT: [(Lane, Duration); 2] =
     [(Lane::Control, Duration::from_millis(1_250)), (Lane::Log, Duration::from_secs(5))];
+/// In the log's lane a ping is long unless a long one was answered this lately. That costs 2 kB a second.
+const LONG_PING_INTERVAL: Duration = Duration::from_secs(5);
 /// How many pings in a row must fail. One may only show that this node was paused.
 const MISSED_PINGS: u32 = 2;
 /// How long a voter may take to say whether it complains, and a barred candidate to answer a ping.
@@ -61,8 +64,13 @@ pub(crate) async fn check_candidate(node: &Node, id: NodeId) -> Answer<()> {
     }
     let candidate = node.status.borrow().member(id).filter(|_| !has_censored);
     let candidate = candidate.ok_or(Refusal::Shunned)?;
-    let pings = PING_TIMEOUT.map(|(lane, _)| ping(node, &candidate, lane, ANSWER_TIMEOUT));
-    join_all(pings).await.into_iter().collect::<Answer<()>>().or(Err(Refusal::Shunned))
+    let short = ping(node, &candidate, Lane::Control, ANSWER_TIMEOUT);
+    let long = long_ping(node, &candidate, ANSWER_TIMEOUT);
+    try_join(short, long).await.map(drop).or(Err(Refusal::Shunned))
+}
+
+async fn long_ping(node: &Node, to: &Member, patience: Duration) -> Answer<()> {
+    node.peers.ask(to, &Request::long_ping(), patience).await
 }
 
 /// Watches each leader in turn, until the next is heard from.
@@ -107,16 +115,24 @@ async fn keep_pinging(
     contact: &Member,
     (lane, patience): (Lane, Duration),
 ) -> Infallible {
-    let mut missed = 0;
+    let (mut missed, mut next_long) = (0, Instant::now());
     loop {
+        let is_long = lane == Lane::Log && next_long <= Instant::now();
+        let call = async || match is_long {
+            true => long_ping(node, contact, patience).await,
+            false => ping(node, contact, lane, patience).await,
+        };
         // A call that is refused at once is tried again, so that it takes as long to count.
         let answered = timeout(patience, async {
-            while ping(node, contact, lane, patience).await.is_err() {
+            while call().await.is_err() {
                 sleep(PING_INTERVAL).await;
             }
         });
         if answered.await.is_ok() {
             missed = 0;
+            if is_long {
+                next_long = Instant::now() + LONG_PING_INTERVAL;
+            }
             node.complaints.0.lock().deaf.remove(&lane);
             sleep(PING_INTERVAL).await;
         } else if missed + 1 < MISSED_PINGS {

@@ -1,6 +1,6 @@
 //! Raft's messages, sent over the transport.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -27,8 +27,8 @@ use crate::gate::Report;
 use crate::member::Seat;
 use crate::peers::refusal::{Answer, Refusal};
 use crate::peers::terms::Terms;
-use crate::peers::wire::{Appended, Peers, Request};
-use crate::{Member, NodeId, Status};
+use crate::peers::wire::{Appended, LONG_PING_BYTES, Peers, Request};
+use crate::{Lane, Member, NodeId, Status};
 
 /// Appends in flight to one follower. When all are taken, the next carries everything that has
 /// piled up meanwhile, so a slow link or disk costs latency but never builds a backlog.
@@ -40,6 +40,8 @@ const APPEND_SPACING: Duration = Duration::from_millis(5);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
 /// What an append may take beyond that for each byte, while its line is not silent: 4 kB a second.
 const TIME_PER_BYTE: Duration = Duration::from_micros(250);
+/// Appends that have failed this far apart, with none between that passed, did not fail by one accident.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A voter answers once its disk has synced. Nothing waits for this call, and Raft counts a late vote
 /// until its next election, so this only bounds the calls that are open.
@@ -68,6 +70,8 @@ pub(super) struct Network {
     pub(super) snapshots: Snapshots,
     /// Those who left the last append to them unanswered.
     pub(super) silent: Arc<Mutex<BTreeSet<NodeId>>>,
+    /// For each follower, the first and the last failure of the log's lane since the follower last took entries.
+    pub(super) failures: Arc<Mutex<BTreeMap<NodeId, (Instant, Instant)>>>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -103,8 +107,16 @@ impl Link {
         patience: Duration,
     ) -> Sent<T> {
         let answer = self.network.peers.ask(&self.to, &request, patience).await;
+        let (id, now, is_log) = (self.to.id, Instant::now(), request.lane() == Lane::Log);
+        let has_entries =
+            matches!(&request, Request::Append { append, .. } if !append.entries.is_empty());
         if matches!(answer, Err(Refusal::Unreachable)) {
-            self.network.silent.lock().insert(self.to.id);
+            self.network.silent.lock().insert(id);
+            if is_log {
+                self.network.failures.lock().entry(id).or_insert((now, now)).1 = now;
+            }
+        } else if has_entries && answer.is_ok() {
+            self.network.failures.lock().remove(&id);
         }
         sent(answer)
     }
@@ -120,12 +132,30 @@ impl Link {
     async fn check_in_earshot(&self) -> Sent<()> {
         if self.network.silent.lock().contains(&self.to.id) {
             self.ask::<Report>(Request::Probe, CONTROL_TIMEOUT).await?;
+            self.check_long_packets_pass().await?;
             self.network.silent.lock().remove(&self.to.id);
         }
         let (status, silent) = (self.network.status.borrow(), self.network.silent.lock());
         let in_earshot = status.voters.keys().filter(|voter| !silent.contains(voter)).count();
         let is_outnumbered = status.is_settled && 2 * in_earshot <= status.voters.len();
         sent(if is_outnumbered { Err(Refusal::NotLeader) } else { Ok(()) })
+    }
+
+    /// Heartbeats and probes are short, and may pass where no entry does. So a follower whose entries are
+    /// stuck is in earshot only once it has answered a long ping. That queues behind no entries, and has
+    /// the time that it takes on the thinnest line, so a line that is only slow passes.
+    async fn check_long_packets_pass(&self) -> Sent<()> {
+        let (Network { peers, failures, .. }, id) = (&self.network, self.to.id);
+        if failures.lock().get(&id).is_none_or(|&(first, last)| last - first < STUCK_AFTER) {
+            return Ok(());
+        }
+        let patience = CONTROL_TIMEOUT + TIME_PER_BYTE * LONG_PING_BYTES as u32;
+        let answer = peers.ask_in(Lane::Control, &self.to, &Request::long_ping(), patience).await;
+        if matches!(answer, Err(Refusal::Unreachable)) {
+            return sent(answer);
+        }
+        failures.lock().remove(&id);
+        Ok(())
     }
 
     /// A learner gets a leader's own entries only once the first of them is committed.

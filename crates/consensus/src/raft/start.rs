@@ -21,6 +21,7 @@ pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> 
         status: node.status.subscribe(),
         snapshots: node.snapshots.clone(),
         silent: Arc::default(),
+        failures: Arc::default(),
     };
     let raft = Raft::new(node.config.id, Arc::new(settings), network, node.log.clone(), machine);
     raft.await.map_err(|error| Fatal::Raft(error.to_string()))

@@ -8,6 +8,7 @@ mod churn;
 mod failover;
 mod files;
 mod harness;
+mod long_packets;
 mod membership;
 mod moves;
 mod old_disks;

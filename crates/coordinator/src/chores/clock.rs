@@ -80,7 +80,8 @@ impl Timekeeper {
             self.strain.note_commit(started.elapsed());
             let has_time = self.replica.market().now() > Timestamp::default();
             if has_time {
-                self.replica.set_in_service(true);
+                // A reading is short, and may pass where no batch or proof would.
+                self.replica.set_in_service(self.log.reaches_leader());
             }
             let (round, own) = (started.elapsed().into(), self.replica.own);
             let pause = stagger.pause(round, own, &self.replica.market());

@@ -20,6 +20,7 @@ mod failed_sync;
 mod full_disk;
 mod half_disk;
 mod history_store;
+mod long_packets;
 mod loss;
 mod machine_restore;
 mod membership;
@@ -85,6 +86,9 @@ const STRANDING_FAULTS: [(&str, Fault); 1] = faults![stranded_proof];
 /// Those that a seed with history stores adds.
 const STORE_FAULTS: [(&str, Fault); 4] = faults![history_store, history_store, history_store, wipe];
 
+/// Those that a seed with narrow paths adds.
+const PATH_FAULTS: [(&str, Fault); 3] = faults![long_packets, long_packets, long_packets];
+
 /// The faults of one run that have yet to end.
 pub(crate) struct Faults<'a>(Vec<LocalBoxFuture<'a, ()>>);
 
@@ -116,6 +120,9 @@ impl<'a> Faults<'a> {
         }
         if world.plot.strands_proofs() {
             kinds.extend(&STRANDING_FAULTS);
+        }
+        if world.plot.drops_long_packets() {
+            kinds.extend(&PATH_FAULTS);
         }
         let mut edges = [FIRST_STRIKE; 2];
         // Slow hosts need long enough between faults to show that they get anywhere.

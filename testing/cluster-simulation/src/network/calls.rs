@@ -17,6 +17,8 @@ use tokio_util::sync::CancellationToken;
 use super::{Kind, Link, Network, Place};
 
 const STUBBORN_SHARE: f64 = 0.25;
+/// What a narrow link still carries, as a tunnel on an ordinary network does.
+const SHORT_BYTES: usize = 1_400;
 
 /// One node's end of the network.
 pub(crate) struct Caller {
@@ -109,6 +111,9 @@ impl Network {
         let mut wires = self.0.lock();
         let mark = [wires.horizon.as_millis() as u64, length as u64].map(u64::to_le_bytes);
         wires.trace.update(mark.as_flattened());
+        if length > SHORT_BYTES && wires.narrow_links.values().any(|it| it.contains(&link)) {
+            return;
+        }
         let is_stubborn = wires.draws.random_bool(STUBBORN_SHARE);
         drop(wires);
         self.send(link, if is_stubborn { Kind::Stubborn } else { Kind::Fleeting }, arrive);

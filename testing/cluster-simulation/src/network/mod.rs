@@ -98,6 +98,8 @@ struct Wires {
     in_flight: BTreeMap<(Duration, u64), Packet>,
     sent: u64,
     impairments: BTreeMap<usize, Impairment>,
+    /// For each fault, the links on which coordinators' messages are lost if they are long.
+    narrow_links: BTreeMap<usize, BTreeSet<Link>>,
     listeners: BTreeMap<Place, Listener>,
     /// Where the connections to and from workers are accepted.
     worker_ports: BTreeMap<Place, mpsc::UnboundedSender<(Visitor, Stream)>>,
@@ -118,6 +120,7 @@ impl Network {
             in_flight: BTreeMap::new(),
             sent: 0,
             impairments: BTreeMap::new(),
+            narrow_links: BTreeMap::new(),
             listeners: BTreeMap::new(),
             worker_ports: BTreeMap::new(),
             thieves: BTreeMap::new(),
@@ -166,7 +169,12 @@ impl Network {
         self.0.lock().impairments.insert(fault, impairment);
     }
 
+    pub(crate) fn drop_long_packets(&self, fault: usize, links: BTreeSet<Link>) {
+        self.0.lock().narrow_links.insert(fault, links);
+    }
+
     pub(crate) fn mend(&self, fault: usize) {
+        self.0.lock().narrow_links.remove(&fault);
         self.0.lock().impairments.remove(&fault);
     }
 

@@ -21,6 +21,8 @@ pub(crate) struct Network {
     pub(crate) cut: BTreeSet<(NodeId, NodeId)>,
     /// Calls from the one to the other are lost in this lane. The other's calls are still answered.
     pub(crate) firewalled: BTreeSet<(NodeId, NodeId, Lane)>,
+    /// From the one to the other, every message is lost that does not fit into one packet of so many bytes.
+    pub(crate) longest_packet: BTreeMap<(NodeId, NodeId), usize>,
     /// How long each call in the log's lane waits behind others.
     pub(crate) log_queue: Duration,
     /// What each node can take in through the log's lane in a second. Calls share that equally.
@@ -48,6 +50,7 @@ impl Network {
             listening: BTreeMap::new(),
             cut: BTreeSet::new(),
             firewalled: BTreeSet::new(),
+            longest_packet: BTreeMap::new(),
             log_queue: Duration::ZERO,
             bytes_per_second: None,
             snapshot_bytes_per_second: None,
@@ -85,7 +88,9 @@ impl Socket {
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
-        (!self.network.lock().cut.contains(&(from, to))).then_some(())
+        let network = self.network.lock();
+        let fits = network.longest_packet.get(&(from, to)).is_none_or(|it| message.len() <= *it);
+        (fits && !network.cut.contains(&(from, to))).then_some(())
     }
 
     /// Takes turns with the other calls to that node, a packet at a time.
