@@ -39,6 +39,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 ## Proofs, clients and the command line
 
 - [Proof systems declare their costs, and a majority signs them](declarations.md)
+- [A panel waits until the deadline for every member that has not had the job](panel-waits-for-its-members.md)
 - [A prover runs a leaf first, and an objection costs only that rollup's offers](objections.md)
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
@@ -114,6 +115,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Can the tests fail? Fifteen planted bugs](planted-bugs.md) · `2756fbe`
 - [Real power cuts, partitions and full disks](power-cuts.md)
 - [Failover under load, and two things that made it slow](failover.md) · `977a0f6`
+- [A leader is alive only if long packets pass](long-pings.md)
 - [A failover that follows the round trip](election-timeout.md)
 - [One block over real TCP](real-tcp.md)
 - [`gigagas.toml` on separate machines](gigagas.md)

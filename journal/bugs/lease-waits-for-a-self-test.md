@@ -47,5 +47,5 @@ Only a job that the backend was given counts now. The test is `jobs_that_a_start
 On a line with a round trip of 0.85 s, the same model saw the give-back of the last free moment come too late. The daemon took the coordinator's time for the present.
 It now times its question, and allows for that. The test is `a_give_back_at_the_last_free_moment_is_in_time_on_a_long_line_too`.
 
-**Open.** The market counts the give-back of an untried job as a failure. An independent model restarted both daemons of a fleet just after their claims, and a sound batch was shown as failing.
+**Since [closed](../panel-waits-for-its-members.md).** The market counted the give-back of an untried job as a failure. An independent model restarted both daemons of a fleet just after their claims, and a sound batch was shown as failing.
 The give-back stays, since a slash is worse than a mark that a proof clears. The cause `out_of_time` would not count, but it also feeds the daemon's estimates, and is untried.

@@ -13,7 +13,7 @@ Each overruled objection also draws a new panel, which hears the standing object
 
 **Cost.** A leaf that is too large for all is shown as failing later: at the end of the patience if a member is silent. Its operator still hears of the first objection at once. Up to 272 provers run it, not 32.
 
-**Left.** The batch is still shown as failing if the large machines are all busy or away for the whole patience, and may be if they are under about 2% of a fleet of many hundreds. A give-back of a job that has no program counts as before.
+**Left.** The batch was still shown as failing if the large machines were busy or away for the whole patience, or very few, or if the job had no program. [A later rule](../panel-waits-for-its-members.md) closed those.
 
 **Tests.** `a_leaf_is_not_failing_because_most_machines_are_too_small_for_it`, and `no_sound_batch_is_abandoned_because_most_machines_are_too_small_for_it`, whose four batches were all abandoned.
-`a_leaf_that_is_too_large_for_all_is_failing_within_the_patience_though_some_are_silent` holds the other side.
+`a_leaf_that_is_too_large_for_all_is_failing_at_once_or_at_its_deadline_if_some_never_take_it` holds the other side.

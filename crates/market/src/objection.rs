@@ -148,6 +148,7 @@ impl Market {
             self.panels.count_objection(id.job, prover, cause, &self.rollups);
         }
         self.convene_for_objections(id.job.batch);
+        self.panels.note_machine(id.job.batch, prover, machine.index);
         self.job_changed(id.job);
     }
 

@@ -195,12 +195,13 @@ impl Market {
     }
 
     /// A batch's view without the levels. The scheduler's `time_left` is no estimate for a batch that
-    /// waits for a person: for a witness, a resumption or an abandon.
+    /// waits for a person (for a witness, a resumption or an abandon), or for a prover that can prove it.
     pub(crate) fn outline(&self, batch: &Batch, time_left: Option<Span>) -> BatchView {
         let awaiting = batch.plan.awaiting().iter().copied().filter(|_| batch.record.is_open());
         let awaiting_witness = Vec::from_iter(awaiting);
         let is_held_up = !awaiting_witness.is_empty()
             || batch.record.failing.is_some()
+            || self.panels.has_doubts(batch.id())
             || self.governance.is_suspended(batch.profile.system);
         BatchView {
             record: batch.record,

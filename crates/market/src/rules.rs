@@ -189,8 +189,8 @@ impl Rules {
         self.time_for(Work(600_000))
     }
 
-    /// How long a panel waits for silent members, on a job of a rollup with this `window`. It leaves
-    /// the operator half of the window in which to hear of the verdict.
+    /// The last stretch of a batch's `window`, in which its panel outvotes members that have stalled on
+    /// the job. A panel that is drawn for a late batch waits this long for any member.
     pub fn panel_patience(&self, window: Span) -> Span {
         window.scaled(1, 2).clamp(self.longest_absence().scaled(1, 10), self.longest_absence())
     }

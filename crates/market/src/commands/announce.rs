@@ -71,9 +71,9 @@ impl Market {
         }
         let voice =
             if signed.signer == prover { Voice::Owner } else { Voice::HotKey(signed.signer) };
-        let highest_price = self.highest_price;
+        let (highest_price, now) = (self.highest_price, self.clock.lease_time());
         self.update_prover(signed.account, |prover, scheduler| {
-            let machine = prover.announce(signed.request, signed.digest, voice, scheduler);
+            let machine = prover.announce(signed.request, signed.digest, voice, now, scheduler);
             prover.apply_conditions(machine, highest_price, scheduler);
             Some(machine)
         });

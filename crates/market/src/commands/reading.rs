@@ -24,8 +24,8 @@ impl Market {
         self.ring_alarms();
         self.end_rests();
         self.enact_due_amendments();
-        let Market { panels, rollups, provers, rules, .. } = self;
-        for (id, failing) in panels.advance(&reading, lease, rollups, provers, rules) {
+        let Market { panels, rollups, provers, rules, clock, .. } = self;
+        for (id, failing) in panels.advance(&reading, clock, rollups, provers, rules) {
             self.rollups.batch_mut(id).record.failing = Some(failing);
             self.tell_readers(id, BatchChange::Failing);
         }

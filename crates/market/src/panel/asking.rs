@@ -11,7 +11,8 @@ use coppice_scheduler::{Offer, Scheduler};
 use serde::{Deserialize, Serialize};
 
 use super::Panels;
-use super::seats::{Panel, Turn};
+use super::member::Turn;
+use super::seats::Panel;
 use crate::provers::Provers;
 use crate::rollup::Rollups;
 use crate::{Policy, Span};
@@ -82,9 +83,11 @@ impl Panels {
                 let panel = self.open.get_mut(&id).expect("a member has a panel");
                 let seat = panel.seats.iter_mut().find(|seat| seat.prover == prover);
                 let seat = seat.expect("a member has a seat");
-                if matches!(seat.turn, Turn::Asked | Turn::Unwilling)
-                    || panel.reports.contains_key(&prover)
-                {
+                let has_reported = panel.reports.contains_key(&prover);
+                if has_reported && !seat.is_reminded {
+                    seat.turn = Turn::Asked;
+                }
+                if matches!(seat.turn, Turn::Asked | Turn::Unwilling) {
                     continue;
                 }
                 let (batch, position, overtime) =
@@ -92,6 +95,7 @@ impl Panels {
                 // A second search is made only in a farm whose machines differ.
                 let may_take = |&it: &u16| {
                     holder.is_idle(it, system)
+                        && !(has_reported && panel.tried_on.contains(&(prover, it)))
                         && scheduler.may_take(id.job(position), holder.id(it))
                 };
                 let Some(machine) = (machine..holder.indexes().end).find(may_take) else {
@@ -169,7 +173,13 @@ mod tests {
             let (systems, machine) = (vec![system], format!("m{serial}").parse().ok());
             let said = Announcement { machine, ..Announcement::new(serial, 0, systems) };
             let announce = |prover: &mut Prover, scheduler: &mut Scheduler| {
-                Some(prover.announce(said, Digest::ZERO, Voice::Owner, scheduler))
+                Some(prover.announce(
+                    said,
+                    Digest::ZERO,
+                    Voice::Owner,
+                    Default::default(),
+                    scheduler,
+                ))
             };
             let prover =
                 provers.update(ada, Default::default(), |_| true, &mut scheduler, announce);

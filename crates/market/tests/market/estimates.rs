@@ -260,14 +260,21 @@ fn pass_on_short_leases(needed: impl Fn(Span) -> Span) -> Vec<(BatchChange, u64)
     let offers = |world: &World| provers.map(|prover| world.assignments(prover)).concat();
     let needed = needed(offers(&world)[0].time_allowed);
     for _ in 0..60 {
-        let offers = offers(&world);
-        if let Some(offer) = offers.iter().find(|offer| offer.time_allowed >= needed) {
+        if let Some(offer) = offers(&world).iter().find(|offer| offer.time_allowed >= needed) {
             world.claim(offer).unwrap();
             world.deliver(offer).unwrap();
             break;
         }
         world.wait(world.market.rules().offer_lifetime);
-        for offer in offers {
+        let all = world.events.iter().filter_map(|event| match event {
+            Event::Offered(offer) => Some((**offer).clone()),
+            _ => None,
+        });
+        let standing = offers(&world);
+        let has_lapsed = |it: &Assignment| {
+            world.outcome(it).is_none() && standing.iter().all(|other| other.lease != it.lease)
+        };
+        for offer in Vec::from_iter(all.filter(has_lapsed)) {
             let report = GiveBack {
                 lease: offer.lease,
                 terms: None,

@@ -49,6 +49,7 @@ mod succession;
 mod systems;
 mod terms;
 mod uneven;
+mod untried;
 mod verdicts;
 mod witnesses;
 mod workload;

@@ -391,13 +391,12 @@ fn a_leaf_is_not_failing_because_most_machines_are_too_small_for_it() {
 }
 
 #[test]
-fn a_leaf_that_is_too_large_for_all_is_failing_within_the_patience_though_some_are_silent() {
+fn a_leaf_that_is_too_large_for_all_is_failing_at_once_or_at_its_deadline_if_some_never_take_it() {
     for silent in [0, 10] {
         let (mut world, fleet) = (with_a_program(0), Vec::from_iter((2..82).map(address)));
         fleet.iter().for_each(|&prover| join(&mut world, prover));
         world.submit(kestrel(0)).unwrap();
-        let patience = world.market.rules().panel_patience(WINDOW).0 / 1_000;
-        let seconds = if silent == 0 { 20 } else { 20 + patience };
+        let seconds = if silent == 0 { 20 } else { WINDOW.0 / 1_000 + 1 };
         play_with(&mut world, OutOfMemory, &fleet[silent..], &[], seconds);
         let failing = world.market.batch(kestrel(0)).unwrap().record.failing;
         assert_eq!(failing.map(|it| it.cause), Some(OutOfMemory), "with {silent} silent");
