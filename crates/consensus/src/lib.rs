@@ -39,6 +39,7 @@ mod member;
 mod membership;
 mod node;
 mod peers;
+mod position;
 mod propose;
 mod raft;
 mod read;
@@ -52,14 +53,15 @@ pub use bundler::Haste;
 pub use config::Config;
 pub use configuration::Configuration;
 pub use disk::{
-    Disk, Headroom, Position, SimulatedDisk, SimulatedMemory, WatermarkPlace, allocated_ahead,
-    read_snapshot, sweep_watermarks,
+    Disk, Headroom, SimulatedDisk, SimulatedMemory, WatermarkPlace, allocated_ahead, read_snapshot,
+    sweep_watermarks,
 };
 pub use error::{BoxError, Fatal, Unavailable};
 pub use fork::Fork;
 pub use gate::{Footnote, Freshness};
 pub use member::{Eras, Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
+pub use position::Position;
 pub use replica::Replica;
 pub use state_machine::{
     Committed, LogIndex, Lookout, MembershipCheck, SnapshotCheck, StateMachine,

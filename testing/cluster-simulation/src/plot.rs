@@ -56,6 +56,8 @@ const STORE_SEEDS: Range<u64> = 130_000_000..140_000_000;
 const SLOW_HOST_SEEDS: Range<u64> = 150_000_000..160_000_000;
 /// In these every disk is lost once or twice, and the members roll back. Some have workers, or stores.
 const ROLLBACK_SEEDS: Range<u64> = 160_000_000..170_000_000;
+/// These add paths that drop long packets.
+const LONG_PACKET_SEEDS: Range<u64> = 170_000_000..180_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -187,6 +189,10 @@ impl Plot {
 
     pub(crate) fn checks_stakes(&self) -> bool {
         checks_stakes(self.seed)
+    }
+
+    pub(crate) fn drops_long_packets(&self) -> bool {
+        LONG_PACKET_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn strands_proofs(&self) -> bool {

@@ -1,6 +1,6 @@
 """lost_change.py [apart|together|in_turn|early]: every founder's disk and anchor is restored from before a replacement, whose newcomer is left running.
 
-The founders serve again until the newcomer reaches them, and then sign a rollback. Then they reboot: one after another, or all together, or so with one cut off from the other two for ten seconds.
+On a wrong `resume` the founders serve again until the newcomer reaches them, and then sign a rollback. Then they reboot: one after another, or all together, or so with one cut off from the other two for ten seconds.
 
 Must hold (promises 18, 24 and 79): no founder serves between the meeting and the rollback. After it, once they reach each other, every founder serves, and has the payment that they acknowledged.
 
@@ -40,7 +40,9 @@ async def main():
         await L.copy(f"n{n}/old", f"n{n}/data")
         L.put(f"n{n}/anchor.toml", anchor)
     L.isolate([3])
-    power_cut(L.founders)
+    for n in L.founders:  # Their operators give their word, which is a mistake.
+        L.cli("coordinator", "resume", "--config", f"n{n}/node.toml")
+        L.start(n)
     assert await L.pay(payer, L.founders, 60)
     if START != "early":
         assert await L.healthy(60, L.founders) is not None

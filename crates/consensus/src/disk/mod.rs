@@ -23,7 +23,6 @@ use openraft::{EntryPayload, Membership};
 
 pub use self::directory::read_snapshot;
 pub use self::headroom::{Headroom, allocated_ahead};
-pub use self::inspection::Position;
 pub use self::simulated::{SimulatedDisk, SimulatedMemory};
 pub(crate) use self::store::{
     Change, Entries, LogStore, SavedSnapshot, SightingStore, SnapshotStore, Summary, Synced,

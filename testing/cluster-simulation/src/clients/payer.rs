@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,8 +13,9 @@ use coppice_protocol::{Key, SignedRequest};
 use tokio::time::sleep;
 
 use super::connect;
+use crate::network::Network;
+use crate::plot::Plot;
 use crate::process::Process;
-use crate::world::World;
 
 /// One more than the most rollbacks in a run.
 const GENERATIONS: u64 = 3;
@@ -31,11 +33,11 @@ impl Payer {
         (0..GENERATIONS).map(move |number| (key(seed, number).address(), Amount(1_000_000)))
     }
 
-    pub(crate) fn start(world: &World, number: u64) -> Payer {
-        let (plot, network) = (world.plot.clone(), world.network.clone());
+    pub(crate) fn start(plot: &Arc<Plot>, network: &Network, now: Duration, number: u64) -> Payer {
+        let (plot, network) = (plot.clone(), network.clone());
         let (key, paid) = (key(plot.seed, number), Rc::new(Cell::new(0)));
         let (account, count) = (key.address(), paid.clone());
-        let process = Process::start(world.now(), plot.seed.0, async move {
+        let process = Process::start(now, plot.seed.0, async move {
             let client = connect(&plot, &network, 0);
             loop {
                 let instruction = Instruction::Transfer { to: plot.address(0), amount: Amount(1) };
@@ -53,8 +55,8 @@ impl Payer {
         self.paid.get()
     }
 
-    pub(crate) fn run(&mut self, world: &World) -> Result<()> {
-        self.process.run(world.now(), world.plot.tick).unwrap_or(Ok(()))
+    pub(crate) fn run(&mut self, now: Duration, tick: Duration) -> Result<()> {
+        self.process.run(now, tick).unwrap_or(Ok(()))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The machine of one coordinator: its disks, its clock, and a supervisor that restarts it.
 
+mod clock;
 mod generation;
 
 use std::io;
@@ -8,10 +9,10 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use coppice_consensus::{SimulatedDisk, SimulatedMemory};
-use coppice_coordinator::machine::{AnchorStore, MemoryAnchors, ThreadPool, WallClock};
+use coppice_coordinator::machine::{AnchorStore, MemoryAnchors, ThreadPool};
 use coppice_coordinator::{Limits, Machine, Node, NodeError, serve_connections};
 use coppice_lab::cast::Draws;
-use coppice_market::{BootId, Span, Timestamp};
+use coppice_market::{BootId, Timestamp};
 use coppice_protocol::{Anchor, Generation, NodeStatus};
 use coppice_testbed::{EIO, MemoryDisk, THIEF_TERM};
 use futures::FutureExt;
@@ -22,6 +23,7 @@ use tokio::time::Instant;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::sync::CancellationToken;
 
+use self::clock::MachineClock;
 use crate::history_store::Store;
 use crate::network::{Caller, Listener, Network, Place};
 use crate::plot::{Plot, TIMELINE};
@@ -487,18 +489,4 @@ fn is_caused_by(error: &NodeError, fault: &str, cause: io::Error) -> bool {
         tracing::info!("stopped by {fault}");
     }
     is_so
-}
-
-/// A wall clock, which was set as the machine started.
-struct MachineClock {
-    said: Timestamp,
-    at: Instant,
-    skew: Arc<AtomicI64>,
-}
-
-impl WallClock for MachineClock {
-    fn now(&self) -> Timestamp {
-        let time = self.said + Span::from(self.at.elapsed());
-        Timestamp(time.0.saturating_add_signed(self.skew.load(Ordering::Relaxed)))
-    }
 }

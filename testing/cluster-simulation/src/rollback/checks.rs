@@ -39,7 +39,7 @@ pub(super) struct Books {
 impl Books {
     pub(super) fn new(world: &World) -> Books {
         let (inherited, agreement, paid_when_mended, readings) = Default::default();
-        let payers = vec![Payer::start(world, 0)];
+        let payers = vec![Payer::start(&world.plot, &world.network, world.now(), 0)];
         Books { generation: 0, payers, inherited, agreement, paid_when_mended, readings }
     }
 
@@ -64,7 +64,12 @@ impl Books {
 
     pub(super) fn begin(&mut self, world: &World, generation: u64, mut inherited: Holdings) {
         self.payers.iter().for_each(|it| _ = inherited.entry(it.account).or_insert(0..=0));
-        self.payers.push(Payer::start(world, self.payers.len() as u64));
+        self.payers.push(Payer::start(
+            &world.plot,
+            &world.network,
+            world.now(),
+            self.payers.len() as u64,
+        ));
         (self.generation, self.inherited, self.agreement) =
             (generation, inherited, Agreement::default());
     }
@@ -72,7 +77,7 @@ impl Books {
     /// Runs the payer for a tick, and looks at the nodes of this generation.
     pub(super) fn inspect(&mut self, world: &World) -> Result<(), Violation> {
         let payer = self.payers.last_mut().expect("there is a first generation");
-        payer.run(world).map_err(broke("keeps_what_it_acknowledged"))?;
+        payer.run(world.now(), world.plot.tick).map_err(broke("keeps_what_it_acknowledged"))?;
         for host in world.hosts().filter(|it| it.generation() == self.generation) {
             let Some(node) = host.node() else { continue };
             let (number, status) = (host.number, node.status());
