@@ -21,8 +21,8 @@ program still forked it in seven ways (`testing/outside/cases/old_eras.py`, `mas
 
 A new network of one or two gains something: it needs no person after a quick reboot, since no later era can outnumber it.
 
-**Deleted:** the mover's call to its old place and its guess at which side was later, the question whether all members are copies, the revocations of seals on tmpfs,
-and a mover's delay at its stop. Seals, growth limits and forewarnings stay: they are all that guards images of disks within the hour.
+**Deleted:** the mover's call to its old place and its guess at which side was later, the question whether all members are copies, and the revocations of seals on tmpfs.
+Seals, growth limits and forewarnings stay: they are all that guards images of disks within the hour.
 
 ## What dates a disk
 
@@ -42,6 +42,7 @@ An hour is longer than a reboot, and shorter than most backups' age. Consul's `s
   A founder's has no limit until it first serves, since a ceremony can take longer.
 - We removed the exemption for a node that has been shown a later change. Three founders of five that were restored from images then waited for a person, although they had found the two others.
   It is back for a disk that a peer has proved old, and not for copies or expired disks: two such nodes would assure a third.
+- We deleted a mover's delay at its stop, which was written for sole members. A test showed that it is promised to the clients of any mover, so it is back.
 - We planned a token on tmpfs for seals on unknown volumes. It would be lost exactly when the watermark is, so it says nothing more.
 
 Tests: `simulated/expiry_of_disks.rs`, `simulated/seals.rs`, `market/membership/shapes.rs`, and the guards `old_eras` and `masked_sysfs`, which have release 0.3.0 found the small networks.

@@ -130,7 +130,7 @@ impl Stage {
     }
 
     pub(crate) async fn released_allowing_for(old_disks: Option<u8>, size: usize) -> Stage {
-        let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
+        let mut genesis = founded_by(size);
         (genesis.version, genesis.faucet, genesis.old_disks) = (3, Some(FUNDS), old_disks);
         Stage::of(genesis, Duration::ZERO, 0).await
     }
