@@ -21,8 +21,8 @@ use std::path::{Path, PathBuf};
 
 use coppice_market::Timestamp;
 use coppice_proof::Digest;
-use coppice_protocol::durable;
 use nix::sys::stat::{major, minor};
+use tempfile::NamedTempFile;
 
 use crate::machine::Seal;
 
@@ -62,16 +62,19 @@ impl SealFile {
         put()
     }
 
+    /// A draft keeps its inode and its time of birth when it is renamed, so it can name them.
     fn write(&self, imprints: &[Digest], word: Option<Timestamp>) -> io::Result<()> {
-        let line = Vec::from_iter(imprints.iter().map(Digest::to_string)).join(" ") + "\n";
-        durable::replace(&self.path, line.as_bytes())?;
+        let folder = self.path.parent().expect("an absolute path to a file has a folder");
+        let mut draft = NamedTempFile::new_in(folder)?;
+        let imprints = Vec::from_iter(imprints.iter().map(Digest::to_string)).join(" ");
+        let (own, log) = (origin(draft.path())?, origin(&self.log)?);
         let word = word.map(|Timestamp(millis)| format!("{millis}\n")).unwrap_or_default();
-        let rest = format!("{}\n{}\n{word}", origin(&self.path)?, origin(&self.log)?);
-        let mut file = File::options().append(true).open(&self.path)?;
-        file.write_all(rest.as_bytes())?;
-        file.sync_all()?;
+        draft.write_all(format!("{imprints}\n{own}\n{log}\n{word}").as_bytes())?;
         // The operator may be another user than the node.
-        fs::set_permissions(&self.path, Permissions::from_mode(0o644))
+        draft.as_file().set_permissions(Permissions::from_mode(0o644))?;
+        draft.as_file().sync_all()?;
+        draft.persist(&self.path)?;
+        File::open(folder)?.sync_all()
     }
 
     pub(super) fn read(&self) -> Seal {
@@ -82,7 +85,7 @@ impl SealFile {
         }
     }
 
-    /// A crash may cut the lines after the first short, and that is no sign of a copy.
+    /// A crash of release 0.3 may cut the second line short, and that is no sign of a copy.
     fn judge(&self, text: &str) -> io::Result<Seal> {
         let lines =
             Vec::from_iter(text.split_inclusive('\n').map_while(|it| it.strip_suffix('\n')));
@@ -129,6 +132,8 @@ fn mounting(sysfs: &Path, device: u64) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use coppice_protocol::durable;
+
     use super::*;
 
     #[test]
