@@ -10,7 +10,7 @@ use crate::bundle::{BundleId, Numbering};
 use crate::error::Alarm;
 use crate::fork::{Forks, Lineage};
 use crate::gate::floor_eras::FloorEras;
-use crate::gate::{Freshness, Report, Roster, forgotten};
+use crate::gate::{Freshness, Report, Roster};
 use crate::member::Boot;
 use crate::peers::complaint_ledger::Complaints;
 use crate::peers::refusal::{Answer, Refusal};
@@ -21,7 +21,7 @@ use crate::raft::election::{SeenVotes, Truce};
 use crate::raft::transfer::Incoming;
 use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots, read_state};
 use crate::suspects::Suspects;
-use crate::{Config, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
+use crate::{Config, Doubt, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
 
 pub(crate) struct Node {
     pub(crate) config: Config,
@@ -97,6 +97,17 @@ impl Node {
         Some(self.log.summary().ok()?.vote?.leader_id)
     }
 
+    /// Why this start needs an assurance, if it does.
+    pub(crate) fn doubt(&self) -> Option<Doubt> {
+        let freshness = match self.freshness() {
+            Freshness::Current => Freshness::Current,
+            _ if self.found_on_disk.roster.is_none() => Freshness::Unknown,
+            _ if self.log.watermark().is_proven_old() => Freshness::Old,
+            other => other,
+        };
+        self.peers.transport.doubt(freshness).filter(|_| !self.config.takes_bare_majority())
+    }
+
     /// Raft's own view includes entries that it has sent to others but not yet synced.
     pub(crate) async fn report(&self) -> Answer<Report> {
         let began_old = self.freshness() == Freshness::Old || self.found_on_disk.roster.is_none();
@@ -104,8 +115,7 @@ impl Node {
         let incarnations = self.log.incarnations();
         let Some(raft) = self.raft.get() else {
             let vote = self.found_on_disk.vote.max(self.saved_vote());
-            let is_attester =
-                self.freshness() == Freshness::Current && forgotten::doubt(self).is_none();
+            let is_attester = self.freshness() == Freshness::Current && self.doubt().is_none();
             let found = self.found_on_disk.clone();
             return Ok(Report { vote, has_lost_data, incarnations, is_attester, ..found });
         };

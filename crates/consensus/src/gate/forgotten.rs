@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::floor_eras::FloorEras;
 use super::survey::Round;
-use super::{Freshness, PROBE_TIMEOUT, ROUND_PAUSE};
+use super::{PROBE_TIMEOUT, ROUND_PAUSE};
 use crate::node::Node;
 use crate::peers::refusal::{Answer, Refusal};
 use crate::peers::wire::Request;
@@ -37,23 +37,12 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) fn unassured_doubt(node: &Node, round: &Round) -> Option<Doubt> {
     let members = node.peers.transport.eras().present;
     let attesters = members.keys().filter(|id| round.get(id).is_some_and(|it| it.is_attester));
-    doubt(node).filter(|_| 2 * attesters.count() < members.len())
+    node.doubt().filter(|_| 2 * attesters.count() < members.len())
 }
 
 /// Whether this start needs an assurance, and has had none yet.
 pub(crate) fn awaits_assurance(node: &Node) -> bool {
-    doubt(node).is_some() && node.raft.get().is_none()
-}
-
-/// Why this start needs an assurance, if it does.
-pub(crate) fn doubt(node: &Node) -> Option<Doubt> {
-    let freshness = match node.freshness() {
-        Freshness::Current => Freshness::Current,
-        _ if node.found_on_disk.roster.is_none() => Freshness::Unknown,
-        _ if node.log.watermark().is_proven_old() => Freshness::Old,
-        other => other,
-    };
-    node.peers.transport.doubt(freshness).filter(|_| !node.config.takes_bare_majority())
+    node.doubt().is_some() && node.raft.get().is_none()
 }
 
 /// Whether the other attesters in `round` are a majority of the members that the transport knows.

@@ -168,7 +168,7 @@ impl Watermark {
     }
 
     /// Whether a sighting has shown that the disk is old, with or without the machine's memory.
-    pub(super) fn is_proven_old(&self) -> bool {
+    pub(crate) fn is_proven_old(&self) -> bool {
         self.0.lock().is_proven_old
     }
 
