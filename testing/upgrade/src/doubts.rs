@@ -20,7 +20,7 @@ use crate::case::LATEST;
 use crate::network::{Node, route_through_a_mesh};
 use crate::steps::UPGRADE;
 use crate::terminal::{Terminal, wait_for};
-use crate::trio::{Setup, agree, hold_a_lease, signer, wait_until_serving};
+use crate::trio::{SPEEDUP, Setup, agree, hold_a_lease, signer, wait_until_serving};
 
 const NODES: u16 = 5;
 const WIPED: usize = 2;
@@ -80,16 +80,15 @@ impl Scene {
         let Setup { founder, latest, .. } = setup;
         // In milliseconds. On a starved machine too, a lease outlasts a node's repair, and the doubt,
         // which lasts 60 slash delays, outlasts the switch.
-        let rules =
-            toml::toml! { lease_allowance = 90_000 slash_delay = 2_000 offer_lifetime = 60_000 };
+        let rules = toml::toml! { speedup = SPEEDUP lease_allowance = 90_000 slash_delay = 2_000 offer_lifetime = 60_000 };
         let (mut nodes, user) = setup.launch(NODES, rules).await?;
         fs::write(user.home.join("batch.txt"), "a\n")?;
         for line in [
             "wallet new",
             "wallet faucet",
             "stake deposit 50000000",
-            "rollup register long --depth 0 --window 23h --leaf-work 5m",
-            "rollup register short --depth 0 --window 23h --leaf-work 1s",
+            "rollup register long --depth 0 --window 23h --leaf-work 50m",
+            "rollup register short --depth 0 --window 23h --leaf-work 10s",
         ] {
             user.run(founder, line).await?;
         }

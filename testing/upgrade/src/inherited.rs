@@ -30,7 +30,7 @@ wallet authorize --revoke";
 
 /// How that user submits with the previous release, and the refusal that is due.
 const AFTER: [(&str, Option<&str>); 6] = [
-    ("--rollup heron", Some("an abandon has undone a rewind")),
+    ("--rollup heron", Some("start_needed")),
     ("--rollup heron --rewind-to start", None),
     ("--rollup heron", None),
     ("--rollup wren", None),

@@ -19,7 +19,7 @@ use crate::network::{self, MEMBERS, Network};
 use crate::old_users::OldUsers;
 use crate::terminal::wait_for;
 use crate::trial::{Narrator, Trial};
-use crate::trio::Setup;
+use crate::trio::{SPEEDUP, Setup};
 use crate::verdict::{self, Past};
 use crate::{Options, doubts, inherited, lone, moved, older};
 
@@ -64,7 +64,8 @@ async fn play_under_load(setup: &Setup<'_>) -> Result<bool> {
     let &Setup { options, directory, first_port, narrator, case, .. } = setup;
     let (founder, previous, latest) = (&setup.founder, options.program(PREVIOUS), &setup.latest);
     let (scenario, rules) = setting(case);
-    let stage = Stage::new(Scenario::parse(&scenario, Overrides::default())?, Pace::REAL);
+    let pace = Pace { speedup: if options.benchmark { 1 } else { SPEEDUP }, ..Pace::REAL };
+    let stage = Stage::new(Scenario::parse(&scenario, Overrides::default())?, pace);
     let (funds, mut cheats) = (Load::genesis(&stage, Rules::default()), verdict::cheats(&stage));
 
     let release = (founder.as_path(), case.founder());
@@ -142,6 +143,7 @@ async fn judge(
     verdict::check_slashes(&ledger, cheats)?;
     let carried = verdict::leases_won_across(&switch, &ledger, &network).await?;
     let pause = verdict::longest_pause(&played.observations, &switch.during);
+    let pause = pause / network.genesis.rules.speedup;
     narrator.say(&format!("{carried} leases won across the switch; writes paused {pause:.2?}"));
     network.check_processes()?;
 
@@ -154,7 +156,8 @@ async fn judge(
 fn setting(case: Case) -> (String, toml::Table) {
     let load = include_str!("../load.toml");
     // In milliseconds. An honest prover on a starved machine must not run out of time.
-    let mut rules = toml::toml! { lease_allowance = 60_000 offer_lifetime = 10_000 };
+    let mut rules =
+        toml::toml! { speedup = SPEEDUP lease_allowance = 60_000 offer_lifetime = 10_000 };
     match case {
         Case::Benchmark => (include_str!("../benchmark.toml").into(), toml::Table::new()),
         Case::Rolling | Case::FromSecond => {

@@ -20,6 +20,10 @@ use crate::trial::Narrator;
 /// What the faucet gives an account.
 pub(crate) const FAUCET: Amount = Amount(100_000_000);
 
+/// A rule that is new in this release starts at its default, which only the network's speedup shortens.
+/// So networks that wait for a slash run this many times as fast as real ones.
+pub(crate) const SPEEDUP: u32 = 10;
+
 /// Where such a case is played, and with which programs.
 pub(crate) struct Setup<'a> {
     pub(crate) options: &'a Options,
