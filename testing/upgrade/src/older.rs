@@ -31,16 +31,17 @@ pub(crate) async fn forge(setup: &Setup<'_>, network: &Network) -> Result<Addres
     Ok(machine.account())
 }
 
-/// Backs up each node as it gets the latest programs, and has a majority consent to each switch but the last.
+/// Kills every node, so that no peer makes up for a disk that opens in part. Backs each up as it gets the
+/// latest programs, and has a majority consent to each switch but the last.
 pub(crate) async fn reach_the_previous(setup: &Setup<'_>, network: &mut Network) -> Result<()> {
     let releases = setup.case.earlier_releases();
+    network.nodes.iter_mut().for_each(|node| node.kill());
     for member in MEMBERS {
         let node = &mut network.nodes[member];
-        node.stop().await?;
         node.terminal.shell("tar -cSf founded.tar data anchor.toml").await?;
         node.start(&setup.latest).await?;
-        network.wait_until_whole(&[member], releases[0]).await?;
     }
+    network.wait_until_whole(&MEMBERS, releases[0]).await?;
     for next in &releases[1..] {
         for &member in &MEMBERS[..=MEMBERS.len() / 2] {
             network.nodes[member].terminal.run(&setup.latest, UPGRADE).await?;
