@@ -54,44 +54,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
         tokio::join!(client.market(), client.rulebook(), statuses);
     drop(progress);
 
-    let mut table = Table::with_header(&[
-        "coordinator",
-        "release",
-        "term",
-        "applied",
-        "anchor",
-        "clock skew",
-        "condition",
-        "spare disk",
-        "repairing",
-    ]);
-    let mut coordinators = Vec::new();
-    for (url, status) in &nodes {
-        let (term, applied, anchor) =
-            status.as_ref().map_or((0, 0, 0), |node| (node.term, node.applied, node.anchor));
-        let condition = condition(status);
-        let repairing = status.as_ref().ok().and_then(|node| node.repairing.as_deref());
-        let skew = status
-            .as_ref()
-            .map_or("-".into(), |node| format!("{:+.1}s", node.clock_skew_ms as f64 / 1000.0));
-        let spare =
-            status.as_ref().map_or("-".into(), |it| format!("{} MiB", it.spare_bytes >> 20));
-        table.row(&[
-            url,
-            &status.as_ref().map_or("-", |node| &node.version),
-            &term,
-            &applied,
-            &anchor,
-            &skew,
-            &condition,
-            &spare,
-            &repairing.unwrap_or("-"),
-        ]);
-        let (status, waiting) = (status.as_ref().ok(), waits.get(url));
-        coordinators.push(
-            json!({ "url": url, "condition": condition, "waiting": waiting, "status": status }),
-        );
-    }
+    let (table, coordinators) = list(&nodes, &waits);
     let summary = market.as_ref().map(summary).unwrap_or_default();
     let news = rulebook.as_ref().map(super::rules::news).unwrap_or_default();
     let data =
@@ -118,6 +81,49 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
         return Err(Failure::new(Exit::Unreachable, "not_whole", advice));
     }
     Ok(())
+}
+
+/// The coordinators, as a table and as JSON.
+fn list(nodes: &Statuses, waits: &BTreeMap<String, String>) -> (Table, Vec<serde_json::Value>) {
+    let mut table = Table::with_header(&[
+        "coordinator",
+        "release",
+        "term",
+        "applied",
+        "anchor",
+        "clock skew",
+        "condition",
+        "spare disk",
+        "repairing",
+    ]);
+    let mut coordinators = Vec::new();
+    for (url, status) in nodes {
+        let (term, applied, anchor) =
+            status.as_ref().map_or((0, 0, 0), |node| (node.term, node.applied, node.anchor));
+        let condition = condition(status);
+        let repairing = status.as_ref().ok().and_then(|node| node.repairing.as_deref());
+        let skew = status
+            .as_ref()
+            .map_or("-".into(), |node| format!("{:+.1}s", node.clock_skew_ms as f64 / 1000.0));
+        let spare =
+            status.as_ref().map_or("-".into(), |it| format!("{} MiB", it.spare_bytes >> 20));
+        table.row(&[
+            url,
+            &status.as_ref().map_or("-", |node| &node.version),
+            &term,
+            &applied,
+            &anchor,
+            &skew,
+            &condition,
+            &spare,
+            &repairing.unwrap_or("-"),
+        ]);
+        let (status, waiting) = (status.as_ref().ok(), waits.get(url));
+        coordinators.push(
+            json!({ "url": url, "condition": condition, "waiting": waiting, "status": status }),
+        );
+    }
+    (table, coordinators)
 }
 
 /// Why each coordinator that is behind its boot gate waits there, by its URL.
