@@ -6,7 +6,9 @@ back, and the founder starts with nobody in reach. With `control`, /sys/dev/bloc
 Must hold: the founder does not serve, though its seal has come back.
 """
 
-from desk import *
+import subprocess
+
+from desk import CONTROL, Desk, needed, previous_release
 
 L = Desk(1, spare=2, founder=previous_release())
 

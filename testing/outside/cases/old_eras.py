@@ -16,7 +16,11 @@ In the other ways release 0.3.0 founds a network of one, which is upgraded and g
 The other members are off meanwhile, which stands for a cut. Must hold: no node acknowledges a payment while it lacks an earlier one.
 """
 
-from desk import *
+import asyncio
+import shutil
+import sys
+
+from desk import STOCK, Desk, previous_release, say
 
 WAY, HOURS = sys.argv[1], int(sys.argv[2])
 del sys.argv[1:]
@@ -36,8 +40,8 @@ async def back_up():
 
 async def move():
     """From machine 0 to machine 1, as the guide of release 0.3.0 says."""
-    own = L.cards[0].split(",")[0]
-    await L.must("coordinator", "replace", own, own + L.cards[1][len(own) :], "--keystore", "n0/key.json", "--wait")
+    own, url = L.cards[0].split(",")[0], L.urls().split(",")[0]
+    await L.must("coordinator", "replace", own, own + L.cards[1][len(own) :], "--keystore", "n0/key.json", "--rpc-url", url, "--wait")
     L.stop(0)
     settings = (L.folder / "n1/node.toml").read_text()
     await L.copy("n0", "n1")

@@ -8,7 +8,7 @@ from churn import *
 
 L, YEAR = Churn(), 365 * 86_400_000
 L.doubts += ["within the last hour", "its clock is behind"]
-JUDGED.remove(judge.deadlines), JUDGED.remove(judge.clocks)
+JUDGED.remove(judge.times.deadlines), JUDGED.remove(judge.times.clocks)
 
 
 async def step():
