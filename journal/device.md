@@ -55,3 +55,22 @@ The market counts no slot for an owed lease, so the daemon announces fewer meanw
 - A lease waits for a self-test, and may lose its reward by that.
 - A card that breaks for good now loses the bonds of jobs that it could have given back for free in their first moments.
 - Calls to a worker fail after 5 s of silence, long uploads too. On a line so full that no pulse passes, such an upload starts again at the coordinator.
+
+## A device that queues
+
+The outside case for a queue showed no failure to learn from: eight jobs took 24 s in all, in leases of 18 s, and most were proved. The daemon then took 15 s for their usual time,
+and passed on every offer, until its reliability was 3%. So a proved job that took twice its usual time beside others, and over half of its lease, halves the slots. Its time is not taken for a guide.
+
+The case for a stuck backend found a race. Where a lease has no time to make good, its last moment and the cut at its expiry coincide, and only the cut told the device. Now both do.
+
+## Results
+
+Each is one run of a case in `testing/outside/cases`, with a debug build on four cores of a busy machine.
+
+| `bad_device` | jobs won in the second minute | failed tries in all | bonds lost |
+|---|--:|--:|--:|
+| `leaks` | 19 | 12 | 0 |
+| `sticks` | 18 | 0 | 0 |
+| `lingers` | 27 | 0 | 0 |
+| `crowded` | 28 | 3 | 0 |
+| `queued` | 21 | 0 | 0 |

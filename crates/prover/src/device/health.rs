@@ -30,6 +30,8 @@ const MOST_BATCHES: usize = 256;
 pub(crate) struct Request {
     pub(crate) job: JobId,
     pub(crate) work: Work,
+    /// The length of its lease.
+    pub(crate) time_allowed: Duration,
     /// Whether it only runs an operator's program, which says nothing of the backend's proofs.
     pub(crate) is_execution: bool,
     /// Whether another machine has proved the job.
@@ -46,6 +48,7 @@ pub(crate) struct Try {
     pub(super) is_first: bool,
     /// The most jobs that ran at once meanwhile, with itself.
     pub(super) at_once: usize,
+    pub(super) began_at: Instant,
 }
 
 /// What is done to a backend as soon as it is idle.
@@ -73,6 +76,8 @@ pub(super) struct Health {
     maybe_crowded: Option<u64>,
     /// The most work in a proved merge and in a proved leaf.
     proved: [Option<Work>; 2],
+    /// For each of those two, the least time for a unit of work since a job last ran alone.
+    best_pace: [Option<f64>; 2],
     /// For each of those two, the batches that have failed before any was proved.
     failed_unproved: [VecDeque<BatchId>; 2],
     rests_until: Option<Instant>,
@@ -117,6 +122,16 @@ impl Health {
         is_first
     }
 
+    /// Learns from the time of a try that has given a `proof`, and says whether other jobs held it up so
+    /// much that its lease was in danger. A device that queues its jobs shows no other sign.
+    pub(super) fn was_held_up(&mut self, proof: &Try, now: Instant) -> bool {
+        let (took, request) = (now - proof.began_at, &proof.request);
+        let pace = took.as_secs_f64() / request.work.0.max(1) as f64;
+        let best = self.best_pace[place(request)].get_or_insert(pace);
+        *best = if proof.at_once == 1 { pace } else { best.min(pace) };
+        pace > 2.0 * *best && took > request.time_allowed / 2
+    }
+
     /// Gives the number of jobs at once with which the same process has failed the job, if that was more.
     pub(super) fn proved(&mut self, proof: Try) -> Option<usize> {
         let Try { request, process, at_once, .. } = proof;
@@ -132,7 +147,7 @@ impl Health {
     }
 
     pub(super) fn failed(&mut self, failure: Try, now: Instant) -> Diagnosis {
-        let Try { request, process, is_first, at_once } = failure;
+        let Try { request, process, is_first, at_once, .. } = failure;
         if self.failures.len() == MOST_FAILED_JOBS {
             self.failures.pop_first();
         }

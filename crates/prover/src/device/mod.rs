@@ -115,10 +115,18 @@ impl Device {
         }
     }
 
+    /// Learns that the job's time is over. If it is at work, its backend may be stuck.
+    /// Says whether it had to share the device.
+    pub(crate) fn ran_out_of_time(&self, ticket: &Ticket) -> bool {
+        let running = self.state.lock().running.get(&ticket.number).map(|it| it.so_far);
+        running
+            .inspect(|&failure| _ = self.failed(ticket, failure))
+            .is_some_and(|it| it.at_once > 1)
+    }
+
     /// Learns of a `failure`, and says whether another try could end otherwise.
     pub(crate) fn failed(&self, ticket: &Ticket, failure: Try) -> bool {
-        // A proof system in this process has no state that could be mended.
-        if ticket.system.starts() == 0 {
+        if !ticket.has_backend() {
             return false;
         }
         let (state, now) = (&mut *self.state.lock(), Instant::now());
@@ -133,19 +141,31 @@ impl Device {
     }
 }
 
+impl Ticket {
+    /// A proof system in this process has nothing that could be mended.
+    fn has_backend(&self) -> bool {
+        self.system.starts() > 0
+    }
+}
+
 impl Turn {
     /// How the try has gone so far.
     pub(crate) fn so_far(&self) -> Try {
         self.device.state.lock().running[&self.ticket.number].so_far
     }
 
-    pub(crate) fn proved(&self) {
+    /// Says whether other jobs have held this one up.
+    pub(crate) fn proved(&self) -> bool {
         let (proof, now) = (self.so_far(), Instant::now());
         let state = &mut *self.device.state.lock();
-        match state.health_of(&self.ticket).proved(proof) {
+        let health = state.health_of(&self.ticket);
+        let was_held_up = self.ticket.has_backend() && health.was_held_up(&proof, now);
+        match health.proved(proof) {
             Some(at_once) => state.slots.crowded(at_once, now),
+            None if was_held_up => state.slots.slowed(proof.at_once, now),
             None => state.slots.proved(proof.at_once, now),
         }
+        was_held_up
     }
 
     /// See [`Device::failed`].
@@ -193,7 +213,8 @@ impl State {
         }
         let (system, process) = (ticket.system.name(), ticket.system.starts());
         let is_first = self.health_of(ticket).begin(process);
-        let so_far = Try { request: ticket.request, process, is_first, at_once };
+        let so_far =
+            Try { request: ticket.request, process, is_first, at_once, began_at: Instant::now() };
         self.running.insert(ticket.number, Running { system, so_far, most_at_once });
         true
     }

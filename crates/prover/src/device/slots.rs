@@ -1,6 +1,6 @@
 //! How many jobs a device has room for. There is no I/O here.
 //!
-//! As in congestion control, the limit falls by a quarter when jobs fail for each other's sake, and is
+//! As in congestion control, the limit falls when jobs fail or are late for each other's sake, and is
 //! raised again to see whether it still must be so low. A raise that fails is undone, and doubles the wait
 //! for the next.
 
@@ -43,6 +43,15 @@ impl Slots {
 
     /// A job has failed since so many ran `at_once`.
     pub(super) fn crowded(&mut self, at_once: usize, now: Instant) {
+        self.lower(at_once, at_once - at_once.div_ceil(4), "fail", now);
+    }
+
+    /// A job has taken twice its time, and most of its lease, since so many ran `at_once`.
+    pub(super) fn slowed(&mut self, at_once: usize, now: Instant) {
+        self.lower(at_once, at_once / 2, "hold each other up", now);
+    }
+
+    fn lower(&mut self, at_once: usize, limit: usize, symptom: &str, now: Instant) {
         // Jobs that failed together count once.
         if at_once <= 1 || at_once > self.limit {
             return;
@@ -52,9 +61,9 @@ impl Slots {
             self.wait = if has_held { SHORTEST_WAIT } else { LONGEST_WAIT.min(2 * self.wait) };
         }
         let undone = self.raised_from.filter(|&before| before < at_once);
-        self.change(undone.unwrap_or(at_once - at_once.div_ceil(4)), now);
+        self.change(undone.unwrap_or(limit), now);
         tracing::warn!(
-            "jobs fail when {at_once} run at once, so only {} of {} slots are used for now",
+            "jobs {symptom} when {at_once} run at once, so only {} of {} slots are used for now",
             self.limit,
             self.configured
         );

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use coppice_market::LeaseId;
 use coppice_proof::*;
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use super::*;
 
@@ -18,6 +18,8 @@ struct Card {
     leak: Option<usize>,
     /// A job fails if it finds so many at work.
     room: Option<usize>,
+    /// It works on one job at a time, and this is when it is next free.
+    queue: Option<Instant>,
     broken_until: Option<Instant>,
     out_until: Option<Instant>,
     restarts: u64,
@@ -108,7 +110,13 @@ impl Rig {
 
     fn ticket(&self, job: &str) -> Ticket {
         let job = format!("{job}/0").parse::<LeaseId>().unwrap().job;
-        let request = Request { job, work: Work(1), is_execution: false, is_sound: false };
+        let request = Request {
+            job,
+            work: Work(1),
+            time_allowed: 5 * JOB_TIME,
+            is_execution: false,
+            is_sound: false,
+        };
         self.device.ticket(self.backend.clone(), request)
     }
 
@@ -125,6 +133,12 @@ impl Rig {
                     || card.room.is_some_and(|room| card.at_work > room)
                     || card.broken_until > Some(Instant::now())
             };
+            let start = self.card().queue.as_mut().map(|free_at| {
+                let start = Instant::now().max(*free_at);
+                *free_at = start + JOB_TIME;
+                start
+            });
+            sleep_until(start.unwrap_or_else(Instant::now)).await;
             sleep(if fails { JOB_TIME / 2 } else { JOB_TIME }).await;
             self.card().at_work -= 1;
             if !fails {
@@ -197,6 +211,26 @@ async fn a_card_with_less_room_than_slots_proves_every_job_and_wastes_few_tries(
         rig.prove_batch("heron/3", 1_000).await;
         assert_eq!(rig.device.capacity(), slots);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_card_that_queues_its_jobs_is_given_no_more_than_fit_in_half_a_lease() {
+    let rig = Rig::new(8, Card { queue: Some(Instant::now()), ..Card::default() });
+    let began = Instant::now();
+    assert_eq!(rig.prove_batch("heron/0", 100).await, 0);
+    assert_eq!((rig.device.capacity(), began.elapsed()), (2, 100 * JOB_TIME));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_is_replaced_when_it_has_let_go_of_a_job_that_ran_out_of_time() {
+    let rig = Rig::new(1, Card::default());
+    rig.prove_batch("heron/0", 1).await;
+    let ticket = rig.ticket("heron/0/0.1");
+    let stuck = rig.device.turn(&ticket).await;
+    rig.device.ran_out_of_time(&ticket);
+    assert_eq!(rig.card().restarts, 0);
+    drop(stuck);
+    assert_eq!(rig.card().restarts, 1);
 }
 
 #[tokio::test(start_paused = true)]

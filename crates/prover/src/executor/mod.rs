@@ -1,5 +1,8 @@
 //! The seam between the daemon and whatever does its jobs.
 
+mod gave_up;
+mod lease_times;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,12 +11,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Client;
-use coppice_market::{Assignment, FailureCause, FailureReason, LeaseId, LeaseTime, Objection};
+use coppice_market::{Assignment, FailureCause, FailureReason, Objection};
 use coppice_proof::{Blob, Capabilities, Digest, GuestProgram, SystemName};
-use coppice_protocol::{AttemptsQuery, JobInputs};
+use coppice_protocol::JobInputs;
 use tokio::sync::{Mutex, OnceCell, SetOnce, watch};
 use tokio::time::Instant;
 
+pub use self::gave_up::GaveUp;
+pub use self::lease_times::LeaseTimes;
 use crate::input_cache::InputCache;
 use crate::programs::Programs;
 use crate::pushed::Expected;
@@ -57,65 +62,6 @@ pub trait Executor: Send + Sync {
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp>;
 }
 
-/// No proof will come.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{reason}")]
-pub struct GaveUp {
-    reason: String,
-    pub(crate) cause: Option<FailureCause>,
-    may_be_the_jobs_fault: bool,
-}
-
-impl GaveUp {
-    /// The job cannot be proved here. The daemon gives it back, and tells the market the `cause`.
-    /// The `reason` goes to the log and, for a leaf of a rollup's own program, to the public.
-    pub fn failed(cause: FailureCause, reason: impl ToString) -> Self {
-        Self { reason: reason.to_string(), cause: Some(cause), may_be_the_jobs_fault: true }
-    }
-
-    /// The job is given back with no objection, since this machine does not run its proof system.
-    pub(crate) fn unsupported(reason: impl ToString) -> Self {
-        Self { cause: Some(FailureCause::Other), ..Self::because(reason) }
-    }
-
-    /// Gives up for a `reason` that says nothing about the job. The daemon only leaves the lease
-    /// out of its heartbeats, so that the market races it.
-    pub fn because(reason: impl ToString) -> Self {
-        Self { reason: reason.to_string(), cause: None, may_be_the_jobs_fault: false }
-    }
-}
-
-/// An open lease's times, on the lease clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LeaseTimes {
-    /// The present lease time.
-    pub now: LeaseTime,
-    /// When it was offered.
-    pub offered_at: LeaseTime,
-    /// From when the job may be raced.
-    pub due_at: LeaseTime,
-    /// When it expires, once it has been claimed.
-    pub expires_at: Option<LeaseTime>,
-    /// Until when a proof saves the bond, if the network lets the lease be made good. It may fall.
-    pub make_good_until: Option<LeaseTime>,
-}
-
-impl LeaseTimes {
-    /// See [`Job::times`].
-    pub(crate) async fn of(lease: LeaseId, client: &Client) -> Option<LeaseTimes> {
-        let query = AttemptsQuery { job: lease.job, from: lease.attempt };
-        let page = until_answered(|| client.attempts(query)).await.ok()?;
-        let open = page.open.iter().find(|open| open.lease == lease)?;
-        Some(LeaseTimes {
-            now: page.lease_time,
-            offered_at: open.offered_at,
-            due_at: open.due_at,
-            expires_at: open.term.map(|term| term.expires_at),
-            make_good_until: open.make_good_until,
-        })
-    }
-}
-
 /// One offer or lease, and the way to its inputs.
 #[derive(Debug)]
 pub struct Job {
@@ -141,6 +87,8 @@ pub struct Job {
     /// Whether the claim still waits for [`Executor::execute`].
     must_execute: watch::Sender<bool>,
     taken_at: Instant,
+    /// Whether its time is its own, and not that of the jobs beside it.
+    is_timed: AtomicBool,
     /// Set if its lease has been given back, and is now to be made good.
     pub(crate) retry: Option<Retry>,
 }
@@ -191,6 +139,7 @@ impl Job {
             arrival: watch::Sender::new(arrival),
             ahead: parking_lot::Mutex::default(),
             taken_at: Instant::now(),
+            is_timed: AtomicBool::new(true),
             retry: None,
         }
     }
@@ -429,9 +378,15 @@ impl Job {
         self.arrival.send_modify(|it| it.iter_mut().for_each(|it| it.at = Instant::now()));
     }
 
-    /// How long the executor has worked on the inputs, if they have come.
+    /// Says that other jobs have held it up, so that its time is no guide to the next.
+    pub(crate) fn discount_time(&self) {
+        self.is_timed.store(false, Ordering::Relaxed);
+    }
+
+    /// How long the executor has worked on the inputs, if they have come and that says anything.
     pub(crate) fn proving_time(&self) -> Option<Duration> {
-        self.arrival.borrow().as_ref().map(|arrival| arrival.at.elapsed())
+        let took = self.arrival.borrow().as_ref().map(|arrival| arrival.at.elapsed());
+        took.filter(|_| self.is_timed.load(Ordering::Relaxed))
     }
 
     /// When its inputs were downloaded, for this offer or an earlier one.

@@ -85,7 +85,13 @@ async fn dropping_a_job_stops_its_thread_which_keeps_the_slot_until_it_has_retur
     let executor = HonestExecutor::new(Systems::default());
     executor.set_slots(1);
     let job = merge().0.statement.job;
-    let request = Request { job, work: Work(1), is_execution: false, is_sound: false };
+    let request = Request {
+        job,
+        work: Work(1),
+        time_allowed: Duration::MAX,
+        is_execution: false,
+        is_sound: false,
+    };
     let ticket = || executor.device.ticket(Arc::new(StandIn::default()), request);
     let (stopping, is_stopping) = tokio::sync::oneshot::channel();
     let (let_go, may_let_go) = std::sync::mpsc::channel::<()>();
