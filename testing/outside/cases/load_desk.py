@@ -4,6 +4,21 @@ from desk import *
 from storage_lab import whole_ledger
 
 
+NOBODY = 65534
+# The words before the command of a process whose packets `drop_packets` drops.
+MARKED = f"setpriv --regid {NOBODY} --clear-groups".split()
+
+
+@contextlib.contextmanager
+def drop_packets(ports):
+    """Meanwhile nothing that a MARKED process sends reaches these ports."""
+    nft, listed = needed("nft", "install nftables"), ", ".join(map(str, ports))
+    rule = f"type filter hook output priority 0; meta skgid {NOBODY} tcp dport {{ {listed} }} drop"
+    subprocess.run([nft, "-f", "-"], input=f"table inet cut {{\nchain out {{\n{rule}\n}}\n}}\n", text=True, check=True)
+    yield
+    subprocess.run([nft, "delete", "table", "inet", "cut"], check=True)
+
+
 class LoadDesk(Desk):
     def __init__(self, workers=0):
         super().__init__(workers=workers)
@@ -40,6 +55,26 @@ class LoadDesk(Desk):
         """A network's first leases are very long, so it first proves a small batch."""
         await self.submit(name, leaves=16)
         await self.see(120, lambda: self.is_final(f"{name}/0"), "the first batch")
+
+    def unsettled(self, *accounts):
+        """The leases of these accounts that have expired or were given back late, and have not ended."""
+        views = [self.read(f"provers/{self.address[it]}") for it in accounts]
+        return [bond for view in views for bond in view.get("expired_bonds", []) + view.get("waiting_bonds", [])]
+
+    async def keep_busy(self, rollups, leaves, seconds):
+        """Keeps two batches of each rollup open for so long."""
+        end = time.time() + seconds
+        while time.time() < end:
+            for name in rollups:
+                if self.submitted[name] < 2 or await asyncio.to_thread(self.is_final, f"{name}/{self.submitted[name] - 2}"):
+                    await self.submit(name, leaves)
+            await asyncio.sleep(1)
+
+    async def settle(self, *accounts):
+        """Waits until every batch is final, and every bond of these accounts is safe or slashed."""
+        await self.see(200, lambda: all(self.is_final(f"{name}/{count - 1}") for name, count in self.submitted.items()), "the last batches")
+        await self.see(400, lambda: not self.unsettled(*accounts), "the bonds being settled")
+        await asyncio.sleep(1)
 
     async def slashed(self, when):
         """The verdict, from the ledger."""

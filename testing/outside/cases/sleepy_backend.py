@@ -1,13 +1,18 @@
-"""sleepy_backend.py SCHEMA [FLAW_FILE]: a backend whose costs are waits. A rollup's settings are "proof_bytes,prove_ms,check_ms".
+"""sleepy_backend.py SCHEMA [FLAW_FILE [DEVICE_FILE]]: a backend whose costs are waits. A rollup's settings are "proof_bytes,prove_ms,check_ms".
 
 SCHEMA is a folder with backend_pb2.py. While FLAW_FILE says `fails`, checks answer `failed`. A number there multiplies their time.
+DEVICE_FILE names a fault in proving:
+
+  broken   every job fails at its end          crowded  a job that finds another at work fails half way
+  leaks    so does each after three proofs     lingers  the same, and a cancelled job takes a second to stop
+  sticks   each after ten proofs never ends    queued   jobs wait for each other
 """
 
 import hashlib, importlib, os, pathlib, random, sys, threading, time
 
 sys.path.insert(0, sys.argv[1])
 pb, lock, cancels = importlib.import_module("backend_pb2"), threading.Lock(), {}
-SEAL = 96
+SEAL, at_work, proved = 96, [], []
 
 
 def digest(*parts):
@@ -46,6 +51,25 @@ def check(proof):
     return dict(proof_id=digest(seal(proof.task))) if proof.bytes[:SEAL] == seal(proof.task) else dict(rejected="another seal")
 
 
+def fault():
+    return pathlib.Path(sys.argv[3]).read_text() if sys.argv[3:] else ""
+
+
+def prove(seconds, cancel):
+    """Takes a job's time. Gives its reply, unless that is a proof."""
+    if fault() in ("crowded", "lingers") and len(at_work) > 1:
+        cancel.wait(seconds / 2)
+        return dict(failed="out of memory")
+    while fault() == "queued" and at_work[0] is not cancel and not cancel.wait(0.02):
+        pass
+    if cancel.wait(None if fault() == "sticks" and len(proved) >= 10 else seconds):
+        time.sleep(fault() == "lingers")
+        return dict(cancelled={})
+    if fault() == "broken" or fault() == "leaks" and len(proved) >= 3:
+        return dict(failed="out of memory")
+    proved.append(seconds)
+
+
 def handle(kind, call, cancel):
     match kind:
         case "hello":
@@ -60,8 +84,10 @@ def handle(kind, call, cancel):
         case "prove_leaf" | "merge":
             size, work, _ = costs(call.task.profile)
             work = 20000 if b"HEAVYHEAVY" in call.SerializeToString() else work
-            is_cancelled = cancel.wait(work / (1000 if kind == "prove_leaf" else 2000) * random.uniform(0.85, 1))
-            return dict(cancelled={}) if is_cancelled else dict(proof=seal(call.task).ljust(size, b"\1"))
+            at_work.append(cancel)
+            failure = prove(work / (1000 if kind == "prove_leaf" else 2000) * random.uniform(0.85, 1), cancel)
+            at_work.remove(cancel)
+            return failure or dict(proof=seal(call.task).ljust(size, b"\1"))
         case "check":
             return check(call)
         case "check_final":

@@ -4,7 +4,7 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use crate::network::{Network, backend_flag};
-use crate::prover::{HOPELESS, ONE_LONG_JOB};
+use crate::prover::{HOPELESS, ONE_LONG_JOB, SHORT_LEASES, freeze_once_it_holds};
 use crate::user::{BAD_INPUT, Terminal, User, eventually};
 
 const RUN: &str = "coppice prover run --json --account hot --owner default";
@@ -63,6 +63,26 @@ fn a_crashed_daemon_gets_its_name_and_lease_back_though_an_earlier_name_is_free(
     eventually("the second holds a lease", || lease()["expires_at"].is_u64());
 
     second.stop(Signal::SIGKILL);
+    let (restarted, same_name) = start(&owner, "");
+    assert_eq!(same_name, name);
+    eventually("it resumes", || restarted.log().contains("took up a lease from an earlier run"));
+}
+
+#[test]
+fn a_daemon_that_has_lost_its_home_finds_the_name_whose_lease_has_expired() {
+    let rules = [&SHORT_LEASES[..], &[("make_good", 3_600_000)]].concat();
+    let network = Network::with_rules(1, &rules);
+    let owner = owner(&network);
+    let [(mut first, _), (mut second, name)] = [(); 2].map(|()| start(&owner, ""));
+    let prover = || owner.json("coppice prover status")["prover"].take();
+    eventually("both are in", || prover()["slots"] == 2);
+    assert_eq!(first.stop(Signal::SIGTERM), Some(0));
+    network.newcomer().run(ONE_LONG_JOB);
+    freeze_once_it_holds(1, &second, &owner);
+    second.stop(Signal::SIGKILL);
+    eventually("the lease has expired", || prover()["owed"][0].is_object());
+
+    owner.run("rm -r ${COPPICE_HOME:-~/.coppice}/names");
     let (restarted, same_name) = start(&owner, "");
     assert_eq!(same_name, name);
     eventually("it resumes", || restarted.log().contains("took up a lease from an earlier run"));

@@ -80,6 +80,12 @@ impl Line {
         Line { upward_queue: Some(Arc::new(queue)), ..self }
     }
 
+    /// Nothing passes either way while its result is held.
+    pub(crate) fn cutter(&self) -> impl Future<Output = impl Sized + use<>> + use<> {
+        let (down, up) = (self.byte_time.clone(), self.upward_byte_time.clone());
+        async { (down.lock_owned().await, up.lock_owned().await) }
+    }
+
     /// These `nodes` refuse every connection.
     pub(crate) fn without(mut self, nodes: &[usize]) -> Line {
         nodes.iter().for_each(|node| self.doors[*node] = Door(mpsc::unbounded().0));

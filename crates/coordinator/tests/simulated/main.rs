@@ -37,6 +37,7 @@ mod line;
 mod lying_gateway;
 mod lying_holder;
 mod membership;
+mod mishaps;
 mod network;
 mod new_disk;
 mod no_room;

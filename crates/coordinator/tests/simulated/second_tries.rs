@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_client::Signer;
-use coppice_market::{Instruction, Policy, Registration, Span};
+use coppice_market::{Instruction, Policy, Registration, Rules, Span};
 use coppice_proof::*;
 use coppice_protocol::Key;
 use coppice_prover::{Config, Daemon, Executor, HonestExecutor};
-use coppice_testbed::FUNDS;
+use coppice_testbed::{FUNDS, eventually};
 use parking_lot::Mutex;
 use tokio::time::{Instant, advance, sleep};
 use tokio_util::sync::CancellationToken;
@@ -209,4 +209,27 @@ async fn no_second_try_waits_for_its_turn_until_it_is_too_late() {
 #[tokio::test(start_paused = true)]
 async fn a_lone_job_that_fails_once_is_proved_by_a_new_process() {
     assert_eq!(wins_despite(&["heron"], |it| it.unlucky = "heron".parse().ok()).await, 1);
+}
+
+/// Its leases expire meanwhile.
+#[tokio::test(start_paused = true)]
+async fn a_daemon_whose_backend_is_slow_to_start_reports_no_job_and_loses_no_bond() {
+    let stage = Stage::new(3, 0, |rules| rules.make_good = Rules::default().make_good).await;
+    let key = stage.hire("prover", 2).await;
+    submit(&stage, "heron").await;
+    submit(&stage, "egret").await;
+    assert_eq!(stage.lease_offers(&key).await.len(), 2);
+    let (backend, executor) =
+        start_daemon(&stage, &key, Health { is_starting: true, ..Health::default() });
+    let view = async || stage.nodes[0].reads.prover(key.address()).await.unwrap();
+    for _ in 0..120 {
+        sleep(SECOND).await;
+        let prover = view().await;
+        assert_eq!(prover.assignments.len() + prover.expired_bonds.len(), 2, "{prover:?}");
+    }
+    backend.1.lock().is_starting = false;
+    assert_eq!(executor.systems(), [backend.name()]);
+    eventually("both jobs to be won", async || (view().await.tally.won == 2).then_some(())).await;
+    let prover = view().await;
+    assert_eq!((prover.tally.slashed.0, prover.owed), (0, vec![]));
 }
