@@ -74,3 +74,8 @@ Each is one run of a case in `testing/outside/cases`, with a debug build on four
 | `lingers` | 27 | 0 | 0 |
 | `crowded` | 28 | 3 | 0 |
 | `queued` | 21 | 0 | 0 |
+
+Release 0.3.0 lost 10, 2, 3, 7 and 11 bonds in those five cases, and one in each of `mishaps pause`, `restart`, `new_disk`, `cut` and `backend`. This release loses none.
+`mishaps workers` held on 0.3.0 too, since its lease was long enough.
+
+In `fleet_cut`, a third of 120 daemons are cut off for 45 s. 26 leases expired with either release. Release 0.3.0 lost all 26 bonds, and this one none.

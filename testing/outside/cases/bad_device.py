@@ -3,11 +3,15 @@
 Must hold (promise 74): it loses no bond, no batch is shown as failing, and it goes on proving, with few tries wasted.
 """
 
-from load_desk import *
+import asyncio
+import sys
+
+from lab import say
+from load_desk import LoadDesk
 
 FAULT = sys.argv[1]
 del sys.argv[1:]
-L, SLOTS = LoadDesk(), dict(leaks=1, sticks=1, lingers=1, crowded=2, queued=8)[FAULT]
+L, SLOTS = LoadDesk(), {"leaks": 1, "sticks": 1, "lingers": 1, "crowded": 2, "queued": 8}[FAULT]
 
 
 def tally():
@@ -40,7 +44,7 @@ async def main():
     won, failed = int(tally()["won"]) - before, L.text("faulty").count("a try at a job failed")
     await L.settle("faulty")
     say(f"it won {won} jobs in the second minute, and {failed} tries failed in all")
-    most_failed = dict(leaks=20, crowded=8).get(FAULT, 0)
+    most_failed = {"leaks": 20, "crowded": 8}.get(FAULT, 0)
     return (
         [f"it won only {won} jobs in a minute"] * (won < 4)
         + [f"{failed} tries failed"] * (failed > most_failed)

@@ -3,7 +3,8 @@
 Must hold (promise 43): their leases expire and others prove the jobs, but no daemon loses a bond.
 """
 
-from load_desk import *
+from lab import say
+from load_desk import MARKED, LoadDesk, drop_packets
 
 L, DAEMONS, CUT_S, ROLLUPS = LoadDesk(), 120, 45, ["heron", "egret", "ibis", "crane"]
 CUT_OFF = range(0, DAEMONS, 3)

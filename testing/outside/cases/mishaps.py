@@ -11,7 +11,16 @@
 Must hold (promise 43): the daemon loses no stake.
 """
 
-from load_desk import *
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import sys
+
+from desk import children
+from lab import say
+from load_desk import MARKED, LoadDesk, drop_packets
 
 MISHAP, LASTS_S = sys.argv[1], 120
 del sys.argv[1:]
