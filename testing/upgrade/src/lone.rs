@@ -71,6 +71,9 @@ impl Lone<'_> {
     async fn run_until_the_switch(&mut self) -> Result<()> {
         self.setup.found(slice::from_ref(&self.node), Table::new()).await?;
         self.node.terminal.shell("tar -cSf founding.tar data anchor.toml").await?;
+        self.node.start(&self.setup.founder).await?;
+        wait_until_serving(slice::from_ref(&self.node), PREVIOUS).await?;
+        self.node.stop().await?;
 
         let copy = self.node.terminal.copy(&self.setup.latest).await?;
         symlink(&self.setup.founder, copy.with_file_name(format!("coppice-{PREVIOUS}")))?;
