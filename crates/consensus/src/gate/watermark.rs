@@ -37,7 +37,7 @@ const BEYOND_EVERY_DISK: Floor =
 
 /// What the watermark said of the disk when the node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Freshness {
+pub enum Freshness {
     /// The disk reaches the watermark.
     Current,
     /// The disk is behind the watermark, or its key has run elsewhere since.
@@ -168,7 +168,7 @@ impl Watermark {
     }
 
     /// Whether a sighting has shown that the disk is old, with or without the machine's memory.
-    pub(super) fn is_proven_old(&self) -> bool {
+    pub(crate) fn is_proven_old(&self) -> bool {
         self.0.lock().is_proven_old
     }
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use coppice_consensus::Fatal;
 use coppice_market::VERSION;
 use coppice_proof::Address;
-use coppice_protocol::GenesisFileError;
+use coppice_protocol::{Generation, GenesisFileError};
 use tokio::sync::mpsc::Receiver;
 
 use crate::chores::Divergence;
@@ -27,6 +27,8 @@ pub enum NodeError {
     NotCoordinator(Address),
     #[error("{0} has been removed from the network; its data directory may be deleted")]
     Removed(Address),
+    #[error("it has had no leader for an hour, so it goes through the boot gate again")]
+    Expired,
     #[error("cannot dial {peer} at \"{place}\"; write its address as host:port")]
     BadPeerAddress { peer: Address, place: String },
     #[error("cannot use the history store: {0}; correct [history_store] in the config file")]
@@ -89,6 +91,8 @@ pub enum NodeError {
          version {VERSION}; install the next release, and start the node with it", VERSION + 1
     )]
     Superseded,
+    #[error("the members have rolled the network back; start the node again in their generation")]
+    RolledBack(Box<Generation>),
     #[error("this node has entries to apply under the rules of release {}; run that first", PREVIOUS.name)]
     Premature,
     #[error(

@@ -4,33 +4,39 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
-use coppice_market::Proposal;
+use coppice_market::{Proposal, Timestamp};
 use coppice_proof::{Digest, MachineName};
 use coppice_protocol::durable::is_machine_fault;
-use coppice_protocol::{Anchor, GenesisFile, Malformed, Promotion, Rollback};
+use coppice_protocol::{Anchor, Generation, GenesisFile, Malformed, Promotion, Rollback};
 use parking_lot::Mutex;
 
 use super::seal_file::SealFile;
-use crate::machine::AnchorStore;
+use crate::machine::{AnchorStore, Seal, SystemClock, WallClock};
 use crate::{Config, NodeError};
 
 /// These take the place of the extension in the name of the anchor's file.
 const FOREWARNING: &str = "forewarning.toml";
+pub(super) const GENERATION: &str = "generation.toml";
+/// An empty file: see [`AnchorStore::awaits_entry`].
+pub(super) const AWAITS_ENTRY: &str = "awaits-entry";
 const OVERRULED: &str = "overruled";
 const PROMOTIONS: [&str; 2] = ["promotion.toml", "last-promotion.toml"];
-const ROLLBACK: &str = "rollback.toml";
+pub(super) const ROLLBACK: &str = "rollback.toml";
 const WORKERS: &str = "workers";
 
 pub(super) struct AnchorFile {
     path: PathBuf,
     seal: SealFile,
     saved: Mutex<Anchor>,
-    overruled: Mutex<BTreeSet<Digest>>,
+    overruled: BTreeSet<Digest>,
     promotions: Mutex<Vec<Promotion>>,
     forewarning: Mutex<Option<Proposal>>,
     rollback: Option<Rollback>,
+    generation: Option<Generation>,
+    awaits_entry: AtomicBool,
     workers: Mutex<BTreeMap<MachineName, String>>,
 }
 
@@ -43,7 +49,7 @@ impl AnchorFile {
             let digests: Result<BTreeSet<Digest>, _> = text.lines().map(str::parse).collect();
             digests.map_err(|_| Malformed::new("a line is not a digest"))
         })?;
-        let overruled = overruled.unwrap_or_default().into();
+        let overruled = overruled.unwrap_or_default();
         let promotions = PROMOTIONS.map(|name| read_beside(&path, name, Promotion::from_toml));
         let promotions = promotions.into_iter().filter_map(Result::transpose);
         let promotions = promotions.collect::<Result<Vec<_>, _>>()?.into();
@@ -55,12 +61,14 @@ impl AnchorFile {
             let rollback = Rollback::from_toml(text)?;
             check_rollback(&rollback, &anchor).map(|()| rollback)
         })?;
+        let generation = read_beside(&path, GENERATION, |it| Generation::from_toml(it, genesis))?;
+        let awaits_entry = path.with_extension(AWAITS_ENTRY).exists().into();
         // A folder that cannot be written is better found now than at the next change of members.
         let draft = draft(&path);
         match File::create(&draft).and_then(|_| fs::remove_file(&draft)) {
             Err(error) if error.kind() != ErrorKind::StorageFull => Err(failed(&path, error)),
             _ => {
-                let (seal, saved) = (SealFile::of(&path, &config.watermark_dir), anchor.into());
+                let (seal, saved) = (SealFile::of(&path, &config.data_dir), anchor.into());
                 Ok(AnchorFile {
                     path,
                     seal,
@@ -69,6 +77,8 @@ impl AnchorFile {
                     promotions,
                     forewarning: forewarning.into(),
                     rollback,
+                    generation,
+                    awaits_entry,
                     workers,
                 })
             }
@@ -83,12 +93,8 @@ impl AnchorStore for AnchorFile {
     }
 
     async fn save(&self, anchor: &Anchor) -> io::Result<()> {
-        let (path, seal, text) = (self.path.clone(), self.seal.clone(), anchor.to_toml());
-        let replace = move || {
-            seal.revoke();
-            write(&path, &text)
-        };
-        tokio::task::spawn_blocking(replace).await??;
+        let (path, text) = (self.path.clone(), anchor.to_toml());
+        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
         self.saved.lock().clone_from(anchor);
         Ok(())
     }
@@ -104,31 +110,18 @@ impl AnchorStore for AnchorFile {
         Ok(())
     }
 
-    async fn is_sealed(&self) -> bool {
+    async fn read_seal(&self) -> Seal {
         let seal = self.seal.clone();
-        tokio::task::spawn_blocking(move || seal.holds()).await.unwrap_or(false)
+        tokio::task::spawn_blocking(move || seal.read()).await.unwrap_or(SealFile::UNREADABLE)
     }
 
-    async fn is_copy(&self) -> io::Result<bool> {
+    async fn seal(&self, word: Option<Timestamp>) -> io::Result<()> {
         let seal = self.seal.clone();
-        tokio::task::spawn_blocking(move || seal.is_copy()).await?
-    }
-
-    async fn seal(&self) -> io::Result<()> {
-        let seal = self.seal.clone();
-        tokio::task::spawn_blocking(move || seal.make()).await?
+        tokio::task::spawn_blocking(move || seal.make(word)).await?
     }
 
     fn overruled(&self) -> BTreeSet<Digest> {
-        self.overruled.lock().clone()
-    }
-
-    async fn save_overruled(&self, changes: &BTreeSet<Digest>) -> io::Result<()> {
-        let path = self.path.with_extension(OVERRULED);
-        let text: String = changes.iter().map(|it| it.to_string() + "\n").collect();
-        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
-        self.overruled.lock().clone_from(changes);
-        Ok(())
+        self.overruled.clone()
     }
 
     fn promotions(&self) -> Vec<Promotion> {
@@ -155,6 +148,23 @@ impl AnchorStore for AnchorFile {
         let replace = move || text.map_or_else(|| fs::remove_file(&path), |it| write(&path, &it));
         tokio::task::spawn_blocking(replace).await??;
         *self.forewarning.lock() = growth.cloned();
+        Ok(())
+    }
+
+    fn generation(&self) -> Option<Generation> {
+        self.generation.clone()
+    }
+
+    fn awaits_entry(&self) -> bool {
+        self.awaits_entry.load(Relaxed)
+    }
+
+    async fn note_entry(&self) -> io::Result<()> {
+        let path = self.path.with_extension(AWAITS_ENTRY);
+        if self.awaits_entry() {
+            tokio::task::spawn_blocking(move || remove(&path)).await??;
+        }
+        self.awaits_entry.store(false, Relaxed);
         Ok(())
     }
 
@@ -186,27 +196,13 @@ fn read_workers(anchor: &Path) -> BTreeMap<MachineName, String> {
     String::from_utf8_lossy(&bytes).lines().filter_map(parse).collect()
 }
 
-/// Installs `rollback` for the next start of the node with this `config`, and says where the file is.
-/// A rollback says who the members are, so it takes the lost changes out of the anchor, and seals that.
-pub fn set_rollback(config: &Config, rollback: &Rollback) -> Result<PathBuf, NodeError> {
-    let (path, anchor) = (locate(config)?.with_extension(ROLLBACK), saved_anchor(config)?);
-    let refuse = |reason| NodeError::UnusableProof { path: path.clone(), reason };
-    check_rollback(rollback, &anchor).map_err(|flaw| refuse(flaw.to_string()))?;
-    write(&path, &rollback.to_toml()).map_err(|error| refuse(error.to_string()))?;
-    if let Some(earlier) = rollback.undo_in(&anchor) {
-        let path = locate(config)?;
-        write(&path, &earlier.to_toml()).map_err(|error| failed(&path, error))?;
-    }
-    seal_anchor(config).map(|_| path)
-}
-
 fn check_rollback(rollback: &Rollback, anchor: &Anchor) -> Result<(), Malformed> {
     let is_sound = rollback.fits(anchor) && rollback.is_agreed();
     let flaw = "no majority of an era in the trust anchor has signed it";
     is_sound.then_some(()).ok_or_else(|| Malformed::new(flaw))
 }
 
-fn read_beside<T>(
+pub(super) fn read_beside<T>(
     anchor: &Path,
     extension: &str,
     parse: impl FnOnce(&str) -> Result<T, Malformed>,
@@ -234,11 +230,12 @@ pub fn set_anchor(config: &Config, anchor: &Anchor) -> Result<PathBuf, NodeError
     Ok(path)
 }
 
-/// Gives the operator's word that the trust anchor of the node with this `config` names the present
-/// members, and gives that anchor. The word holds until the machine reboots or is restored.
+/// Gives the operator's word that the network has not gone on since the disk of the node with this `config`,
+/// and gives its trust anchor. The word holds for an hour, or until the node serves or the machine reboots.
 pub fn seal_anchor(config: &Config) -> Result<Anchor, NodeError> {
     let (path, anchor) = (locate(config)?, saved_anchor(config)?);
-    SealFile::of(&path, &config.watermark_dir).make().map_err(|error| failed(&path, error))?;
+    let now = SystemClock { offset_file: config.clock_offset_file.clone() }.now();
+    SealFile::of(&path, &config.data_dir).make(Some(now)).map_err(|error| failed(&path, error))?;
     Ok(anchor)
 }
 
@@ -271,7 +268,15 @@ fn read(path: &Path, genesis: &GenesisFile) -> Result<Option<Anchor>, NodeError>
     }
 }
 
-fn write(path: &Path, text: &str) -> io::Result<()> {
+/// Deletes a file durably, if it is there.
+pub(super) fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => File::open(folder(path))?.sync_all(),
+    }
+}
+
+pub(super) fn write(path: &Path, text: &str) -> io::Result<()> {
     write_draft(path, text)?;
     put_draft(path)
 }
@@ -355,13 +360,14 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn overruled_changes_outlast_a_restart() {
+    #[test]
+    fn the_changes_that_the_previous_release_overruled_are_still_read() {
         let folder = tempfile::tempdir().unwrap();
-        let (config, genesis, _) = founder(folder.path());
-        let changes = BTreeSet::from([1_u8, 2].map(|it| Digest::of_value("proposal", &it)));
-        AnchorFile::open(&config, &genesis).unwrap().save_overruled(&changes).await.unwrap();
-        assert_eq!(AnchorFile::open(&config, &genesis).unwrap().overruled(), changes);
+        let (config, genesis, path) = founder(folder.path());
+        let changes = [1_u8, 2].map(|it| Digest::of_value("proposal", &it));
+        fs::write(path.with_extension(OVERRULED), format!("{}\n{}\n", changes[0], changes[1]))
+            .unwrap();
+        assert_eq!(AnchorFile::open(&config, &genesis).unwrap().overruled(), changes.into());
     }
 
     #[tokio::test]
