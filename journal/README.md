@@ -42,6 +42,8 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Proof systems declare their costs, and a majority signs them](declarations.md)
 - [A panel waits until the deadline for every member that has not had the job](panel-waits-for-its-members.md)
 - [A prover runs a leaf first, and an objection costs only that rollup's offers](objections.md)
+- [A client's URLs and its note say which network it believes](client-fence.md)
+- [Every amount is a majority's, also a busy account's](agreed-amounts.md)
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
 - [When a checker gives no answer](backend-failures.md) · `95fa13f`

@@ -6,4 +6,6 @@
 
 **Cause.** `cli/commands/batch/submit.rs` looks the profile up by number alone, and `GetBatchProfile` gives none for an abandoned batch.
 
-**Open.** No fix was tried. `batch watch ROLLUP/NUMBER@EPOCH` says what became of the batch.
+**Fix.** A repeat that names an earlier epoch first asks a majority for that very batch, and exits with 6 if it was abandoned. Without `--wait` such a repeat used to print "Accepted", and exit with 0.
+
+**Test.** `the_repeat_of_an_abandoned_batch_says_so_before_it_is_drawn_up`.

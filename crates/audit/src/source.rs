@@ -65,7 +65,7 @@ impl Source for Client {
     }
 
     async fn supply(&self) -> Answer<Supply> {
-        Ok(self.market().await?.supply)
+        Ok(self.trusting_one().market().await?.supply)
     }
 
     async fn ledger(&self, serials: Range<u64>) -> Answer<Option<Vec<Entry>>> {
@@ -77,7 +77,7 @@ impl Source for Client {
     }
 
     async fn account(&self, address: Address) -> Answer<AccountView> {
-        self.account(address).await
+        self.trusting_one().account(address).await
     }
 
     async fn hot_keys(&self, address: Address) -> Answer<Vec<Address>> {
@@ -93,6 +93,6 @@ impl Source for Client {
     }
 
     async fn slash(&self, lease: LeaseId) -> Answer<SlashReport> {
-        self.slash(lease).await
+        self.trusting_one().slash(lease).await
     }
 }

@@ -19,6 +19,18 @@ impl Client {
         self.agreed(0, |stub, _| entries(stub, query, end)).await
     }
 
+    /// A page of the ledger as long as it was at some moment of the call.
+    pub(crate) async fn agreed_page(&self, query: LedgerQuery) -> Result<LedgerPage, Error> {
+        let length = |mut stub: Stub| async move {
+            let answer = stub.get_market(()).await.map_err(no_answer)?;
+            Ok(decode::<MarketStatus, _>(answer.into_inner())?.supply.next_serial)
+        };
+        let end = self.agreed_count(length).await?;
+        let entries = self.agreed_entries(query, end).await?;
+        let next = entries.last().map_or(end.max(query.from), |last| last.serial + 1);
+        Ok(LedgerPage { entries, next })
+    }
+
     /// The entries with these `serials`, a page at most. Nothing if the coordinator that answers this
     /// client's plain reads differs from a majority. Its vote serves as its answer, so it is asked once.
     pub async fn entries_if_agreed(

@@ -10,9 +10,7 @@ use tokio::{sync::OnceCell, time::Instant};
 
 use crate::upload_line::UploadLine;
 use crate::{
-    Dial, Error, Roots,
-    electorate::Chains,
-    notes,
+    Dial, Error, Roots, notes,
     transport::{Connector, Stub, Transport, decode, insist, no_answer, parse_url},
 };
 
@@ -23,6 +21,8 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
     known: Arc<Known>,
+    /// See [`Client::trusting_one`].
+    pub(crate) trusts_one: bool,
     /// The last lease time on which a majority agreed, and when that was.
     pub(crate) lease_clock: Arc<Mutex<Option<(LeaseTime, Instant)>>>,
     /// The same for the time by which deadlines are judged.
@@ -44,6 +44,9 @@ impl Client {
     }
 
     /// Starts to set up a client of the coordinators at `urls`, each a [`coppice_protocol::RpcUrl`].
+    ///
+    /// Give every member's URL, with its address. The client believes no network in which half or more of
+    /// those addresses were never members, such as one that was restored from before they joined.
     pub fn builder(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Builder {
         Builder {
             urls: urls.into_iter().map(|url| url.as_ref().into()).collect(),
@@ -51,9 +54,16 @@ impl Client {
             connector: Connector::default(),
             patience: DEFAULT_PATIENCE,
             anchors: None,
+            trusts_one: false,
             seed: None,
             order_id_seed: None,
         }
+    }
+
+    /// A clone whose reads take one coordinator's word, but for those named `agreed_`. They then cost one
+    /// call on one connection, and need no other member in reach. That coordinator can falsify them.
+    pub fn trusting_one(&self) -> Self {
+        Self { trusts_one: true, ..self.clone() }
     }
 
     /// A client with the same settings, which has heard of no change of members and keeps no notes.
@@ -142,6 +152,7 @@ pub struct Builder {
     connector: Connector,
     patience: Duration,
     anchors: Option<PathBuf>,
+    trusts_one: bool,
     seed: Option<u64>,
     order_id_seed: Option<u64>,
 }
@@ -153,8 +164,8 @@ impl Builder {
         Self { network: Some(network), ..self }
     }
 
-    /// Notes each change of members in `folder`, and heeds what earlier processes have noted there.
-    /// Without it, a new process can be told by former members that they never left.
+    /// Notes each change of members and the head of history in `folder`, and heeds what earlier processes
+    /// have noted there. Without it, a new process believes a network that was restored from backups.
     pub fn anchors(self, folder: PathBuf) -> Self {
         Self { anchors: Some(folder), ..self }
     }
@@ -164,6 +175,11 @@ impl Builder {
     pub fn noted_networks(&self) -> Vec<NetworkId> {
         let urls = Vec::from_iter(self.urls.iter().flat_map(|url| parse_url(url)));
         self.anchors.as_ref().map(|folder| notes::networks_at(folder, &urls)).unwrap_or_default()
+    }
+
+    /// Builds a client that is [trusting one](Client::trusting_one).
+    pub fn trusting_one(self) -> Self {
+        Self { trusts_one: true, ..self }
     }
 
     /// Connects through `dialer` instead of plain TCP.
@@ -202,18 +218,21 @@ impl Builder {
         let seed = self.seed.unwrap_or_else(rand::random);
         let order_ids = SmallRng::seed_from_u64(self.order_id_seed.unwrap_or_else(rand::random));
         let transport = Arc::new(Transport::new(urls, self.connector, self.patience, seed));
-        let mut chains = Chains::kept_in(self.anchors);
+        let mut chains = transport.chains.lock();
+        chains.keep_in(self.anchors);
         if let Some(network) = self.network {
             chains.recall_once(network);
-            transport.enlist(&chains.noted_urls());
         }
-        *transport.chains.lock() = chains;
+        let noted = chains.noted_urls();
+        drop(chains);
+        transport.enlist(&noted);
         Ok(Client {
             lease_clock: Arc::default(),
             market_time: Arc::default(),
             upload_line: Arc::default(),
             order_ids: Arc::new(Mutex::new(order_ids)),
             transport,
+            trusts_one: self.trusts_one,
             known: Arc::new(Known {
                 id: OnceCell::new_with(self.network),
                 genesis: OnceCell::new(),

@@ -4,6 +4,7 @@
 //! founder, can say that they still are, or sign for successors of their own. So the client asks
 //! every coordinator that it knows of for its chain of eras, and counts none out:
 //!
+//! - A chain outside the [`Fence`] counts for nothing.
 //! - A chain that another continues is out of date, however many show it.
 //! - If two chains part, nothing says which is true. An answer then needs half the members of each.
 //! - A chain that a majority has confirmed is remembered, and counts as one more that is shown.
@@ -24,7 +25,9 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::fence::Fence;
 use crate::membership::checked_membership;
+use crate::seen_history::SeenHistory;
 use crate::transport::{Electorate, Haste, Index, Progress, urls_of};
 use crate::{Client, Error, notes};
 
@@ -39,9 +42,11 @@ const WAIT_FOR_A_MEMBER: Duration = Duration::from_secs(2);
 /// The same for a URL of the user's that the chains do not explain. It may know of a later era.
 const WAIT_FOR_A_STRANGER: Duration = Duration::from_secs(30);
 
-/// What a client has heard of the members.
+/// What a client has heard of the members, and of history.
 #[derive(Default)]
 pub(crate) struct Chains {
+    pub(crate) fence: Fence,
+    pub(crate) history: SeenHistory,
     /// Each coordinator's latest word.
     shown: BTreeMap<Index, Membership>,
     /// Those that a majority has confirmed, in this process or an earlier one.
@@ -57,8 +62,12 @@ pub(crate) struct Chains {
 }
 
 impl Chains {
-    pub(crate) fn kept_in(folder: Option<PathBuf>) -> Self {
-        Self { folder, ..Self::default() }
+    pub(crate) fn within(fence: Fence) -> Self {
+        Self { fence, ..Self::default() }
+    }
+
+    pub(crate) fn keep_in(&mut self, folder: Option<PathBuf>) {
+        self.folder = folder;
     }
 
     fn all(&self) -> impl Iterator<Item = &Membership> {
@@ -76,8 +85,8 @@ impl Chains {
     }
 
     fn give_up_confirmed(&mut self) {
-        let Self { confirmed, voided, folder, .. } = std::mem::take(self);
-        *self = Self { voided, ..Self::kept_in(folder) };
+        let Self { fence, confirmed, voided, folder, .. } = std::mem::take(self);
+        *self = Self { voided, folder, ..Self::within(fence) };
         self.void(&confirmed);
     }
 
@@ -89,7 +98,7 @@ impl Chains {
     /// An earlier chain counts too, because those who were a majority can sign for an era that never began.
     fn electorates(&self) -> Vec<Electorate> {
         let mut electorates = Vec::new();
-        for chain in self.all() {
+        for chain in self.all().filter(|it| self.fence.check(it).is_ok()) {
             let is_latest = !self.all().any(|other| continues(other, chain));
             let (members, former) = (chain.present().clone(), former_urls(chain));
             let electorate = Electorate { members, former, is_latest };
@@ -110,6 +119,7 @@ impl Chains {
     /// Whether `chain` adds an era to what is confirmed, and takes none back.
     fn is_news(&self, chain: &Membership) -> bool {
         !self.covers(chain)
+            && self.fence.check(chain).is_ok()
             && (self.confirmed.is_empty() || self.confirmed.iter().any(|it| continues(chain, it)))
     }
 
@@ -132,10 +142,16 @@ impl Chains {
 
     /// The same, as soon as the `network` is known. A plain read never fetches the genesis file.
     pub(crate) fn recall_once(&mut self, network: NetworkId) {
-        if !std::mem::replace(&mut self.has_recalled, true) {
-            let noted = self.folder.as_ref().map(|folder| notes::read_by_name(folder, network));
-            noted.into_iter().flatten().for_each(|chain| self.confirm(chain));
+        if !std::mem::replace(&mut self.has_recalled, true)
+            && let Some(folder) = self.folder.clone()
+        {
+            self.history.recall(&folder, network);
+            notes::read_by_name(&folder, network).into_iter().for_each(|chain| self.confirm(chain));
         }
+    }
+
+    pub(crate) fn has_recalled(&self) -> bool {
+        self.has_recalled
     }
 
     /// Whether [`Self::recall_once`] could still add a chain.
@@ -255,6 +271,10 @@ impl Client {
         if let Error::Unreachable { last_failure, .. } = &mut error {
             match &chains.electorates()[..] {
                 [only] if shown(&only.members) => {}
+                [] => {
+                    let objection = chains.all().find_map(|it| chains.fence.check(it).err());
+                    *last_failure = objection.map_or(last_failure.clone(), |it| it.reason().into());
+                }
                 _ => {
                     last_failure
                         .push_str("; the members are in dispute, so give only present ones");
@@ -349,14 +369,15 @@ impl Client {
     fn hear(&self, index: Index, chain: Membership) {
         self.transport.note_moves(&chain);
         let chains = &mut *self.transport.chains.lock();
+        _ = chains.fence.admit(&chain);
         chains.shown.insert(index, chain);
         for latest in chains.electorates().iter().filter(|it| it.is_latest) {
             self.transport.enlist(&urls_of(&latest.members));
         }
     }
 
-    /// Gives up the changes of members that this client has seen and a majority no longer has. Call it
-    /// only if the coordinators have announced a rollback: the client then believes whichever members
+    /// Gives up the writes and changes of members that this client has seen and a majority no longer has.
+    /// Call it only if the coordinators have announced a rollback: the client then believes whichever members
     /// its URLs lead to, as on its first use. Nothing is given up unless a majority answers.
     pub async fn accept_rollback(&self) -> Result<(), Error> {
         let genesis = self.genesis().await?;

@@ -15,7 +15,7 @@ use futures::future::{RemoteHandle, try_join};
 use tokio::time::{sleep, timeout};
 
 use crate::transport::{Haste, Stub, decode};
-use crate::{Client, Error};
+use crate::{Client, Error, seen_history};
 
 /// A stream that is silent for so long is opened again. The other members are heard meanwhile.
 const LONGEST_SILENCE: Duration = Duration::from_secs(15);
@@ -105,7 +105,7 @@ impl ExpectedProof {
         let epoch = async {
             match batch.epoch {
                 Some(epoch) => Ok(epoch),
-                None => Ok(client.batch(batch).await?.record.admission.batch.epoch),
+                None => Ok(client.trusting_one().batch(batch).await?.record.admission.batch.epoch),
             }
         };
         let (epoch, proof) = match timeout(head_start, &mut push).await {
@@ -146,7 +146,10 @@ async fn hear_end(
     loop {
         let update = unless_silent(updates.message()).await??;
         match decode(update.ok_or_else(|| ApiError::unavailable("the stream ended"))?)? {
-            FinalityUpdate { record: Some(record), proof } => return Ok((record, proof)),
+            FinalityUpdate { record: Some(record), proof, history } => {
+                history.into_iter().for_each(seen_history::hear_head);
+                return Ok((record, proof));
+            }
             FinalityUpdate { record: None, .. } => pulse(),
         }
     }

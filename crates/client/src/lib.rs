@@ -11,6 +11,8 @@
 //! signed bytes to one coordinator after another until it has an answer, and streams resume from
 //! their cursors with no gap and no repeat.
 //!
+//! Every amount that a read gives is a majority's word, unless the client is [trusting one](Client::trusting_one).
+//!
 //! An order, a batch, an abandon or a consent ends in one of three ways. No one coordinator decides
 //! which.
 //!
@@ -25,7 +27,11 @@
 //! # use coppice_client::market::Registration;
 //! # use coppice_client::proof::Transactions;
 //! # async fn example(key: coppice_client::protocol::Key, terms: Registration) -> anyhow::Result<()> {
-//! let client = Client::new(["https://oak.example:7400", "https://ash.example:7400"])?;
+//! let client = Client::new([
+//!     "https://0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed@oak.example:7400",
+//!     "https://0xfB6916095ca1df60bB79Ce92cE3Ea74c37c5d359@ash.example:7400",
+//!     "https://0xdbF03B407c01E7cD3CBea99509d93f8DDDC8C6FB@elm.example:7400",
+//! ])?;
 //! let start = terms.start;
 //! let mut operator = Operator::register(Signer::new(client, key), terms).await?;
 //!
@@ -45,6 +51,7 @@ mod electorate;
 mod errands;
 mod error;
 mod expiry;
+mod fence;
 mod finality;
 mod lists;
 mod lookahead;
@@ -53,6 +60,7 @@ mod membership;
 mod notes;
 mod operator;
 mod orders;
+mod orphans;
 mod own_batches;
 mod programs;
 mod pushes;
@@ -60,6 +68,7 @@ mod quote;
 mod read;
 mod rules;
 mod seal_time;
+mod seen_history;
 mod settle;
 mod signer;
 mod start;

@@ -1,9 +1,11 @@
 //! Reads that no one coordinator can falsify, since a majority of the members must agree on them.
 //!
-//! Use these for whatever ends a task or leads to a signature. Each costs a call to a majority, and
-//! holds only what changes seldom, so that honest coordinators soon agree.
+//! They ask a majority even if the client is trusting one. Use them for whatever ends a task or leads to a
+//! signature. Each holds only what changes seldom, so that honest coordinators soon agree.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use coppice_market::{
@@ -11,8 +13,12 @@ use coppice_market::{
     RollupView, TermsVersion,
 };
 use coppice_proof::{Address, BatchId, BatchQuery, RollupName};
-use coppice_protocol::{ApiError, AttemptPage, AttemptsQuery, MachineQuery, WatchQuery, Wire};
+use coppice_protocol::{
+    ApiError, AttemptPage, AttemptsQuery, MachineQuery, WatchQuery, Wire, tick_header,
+};
+use futures::TryFutureExt;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::membership::checked_membership;
 use crate::read::final_proof;
@@ -33,13 +39,13 @@ pub struct AgreedRollup {
 }
 
 impl Client {
-    /// Some `part` of an account. Take no more than you need: a working prover's figures change fast.
+    /// Some `part` of an account. Take no more than you need: figures that change fast cost a tick.
     pub async fn agreed_account<T: PartialEq>(
         &self,
         address: Address,
         part: fn(AccountView) -> T,
     ) -> Result<T, Error> {
-        self.agreed(0, |mut stub, _| async move {
+        self.agreed_at_one_moment(|mut stub| async move {
             let answer = stub.get_account(tonic::Request::new(address.to_wire())).await?;
             decode(answer.into_inner()).map(part)
         })
@@ -207,6 +213,25 @@ impl Client {
         self.poll((Haste::Usual, 0), vote).await
     }
 
+    /// What a majority answers to a read, however fast that changes. Once two answers have not settled
+    /// it, the coordinators are asked as of a [tick](tick_header).
+    pub(crate) async fn agreed_at_one_moment<T: PartialEq, Attempt>(
+        &self,
+        read: impl Fn(Stub) -> Attempt,
+    ) -> Result<T, Error>
+    where
+        Attempt: Future<Output = Result<T, ApiError>>,
+    {
+        let (started, answers) = (&OnceLock::new(), &AtomicUsize::new(0));
+        let vote = |index, _| {
+            let period = tick_header::period_after(started.get_or_init(Instant::now).elapsed());
+            let period = (answers.load(Ordering::Relaxed) >= 2).then_some(period);
+            let answer = read(self.transport.stub_at_tick(index, period));
+            answer.inspect_ok(|_| _ = answers.fetch_add(1, Ordering::Relaxed))
+        };
+        self.poll((Haste::Usual, 0), vote).await
+    }
+
     /// What a majority answers to `attempt`, which moves at most `size` bytes.
     pub(crate) async fn agreed<T: PartialEq, Attempt>(
         &self,
@@ -222,7 +247,7 @@ impl Client {
 }
 
 /// Equal to another if their records are.
-struct ByRecord(BatchView);
+pub(crate) struct ByRecord(pub(crate) BatchView);
 
 impl PartialEq for ByRecord {
     fn eq(&self, other: &Self) -> bool {

@@ -155,7 +155,8 @@ impl Signer {
     async fn give_consent(&self, era: Option<u64>, proposal: Proposal) -> Result<(), Error> {
         let mut others = self.client().transport.round_size() - 1;
         loop {
-            let MarketStatus { time: signed_at, lease_time, .. } = self.client().market().await?;
+            let MarketStatus { time: signed_at, lease_time, .. } =
+                self.client().trusting_one().market().await?;
             // The market refuses that date in any era that begins after this look.
             if let Some(era) = era
                 && let membership = self.client().agreed_membership().await?

@@ -1,23 +1,29 @@
-//! The chains of eras that earlier processes have confirmed: a folder for each network, and in it an
-//! anchor's file for each chain. Every release reads and writes the same format.
+//! What earlier processes have confirmed. Each network has a folder, with an anchor's file for each chain
+//! of eras, and an empty file for each set of heads of history. Every release keeps these formats.
 
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Once, mpsc};
 use std::time::Duration;
 use std::{fs, io, thread};
 
 use coppice_market::Membership;
 use coppice_proof::Digest;
+use coppice_protocol::history_header::Heads;
 use coppice_protocol::{Anchor, GenesisFile, NetworkId, RpcUrl, durable};
 
 use crate::electorate::proposals;
+use crate::seen_history::Advance;
 use crate::transport::urls_of;
 
 const IN_USE: &str = "toml";
 /// A note that an accepted rollback has voided keeps its contents, under this extension.
 const VOIDED: &str = "rolled-back";
+/// A set of heads is in its file's name, so that it takes no sync and is never half written.
+const HEADS: &str = "history";
 /// How long one call waits for its note. A daemon's leases must outlast a disk that has stalled.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// The same for heads, which most polls note.
+const PATIENCE_FOR_HEADS: Duration = Duration::from_secs(1);
 
 fn paths(
     folder: &Path,
@@ -85,18 +91,51 @@ pub(crate) async fn write(
 ) -> io::Result<()> {
     let anchor = Anchor::of_founders(genesis).advanced_to(chain).expect("it has been checked");
     let folder = folder.join(genesis.id().to_string());
-    let (path, (sender, outcome)) = (folder.join(name_of(chain)), mpsc::channel());
-    thread::Builder::new().spawn(move || {
-        let write = |()| durable::replace(&path, anchor.to_toml().as_bytes());
-        _ = sender.send(durable::create_folder(&folder).and_then(write));
-    })?;
+    let path = folder.join(name_of(chain));
+    within(PATIENCE, move || {
+        durable::create_folder(&folder)?;
+        durable::replace(&path, anchor.to_toml().as_bytes())
+    })
+    .await
+}
+
+/// The noted sets of heads.
+pub(crate) fn read_heads(folder: &Path, network: NetworkId) -> impl Iterator<Item = Heads> {
+    paths(folder, network, HEADS).filter_map(|path| path.file_stem()?.to_str()?.parse().ok())
+}
+
+/// Notes the latest heads, and only then removes those that they cover.
+pub(crate) async fn advance(Advance { folder, latest, covered, permit }: Advance) {
+    static WARNING: Once = Once::new();
+    let shown = folder.display().to_string();
+    let write = move || {
+        let _permit = permit;
+        let path = |heads: &Heads| folder.join(format!("{heads}.{HEADS}"));
+        fs::create_dir_all(&folder)?;
+        fs::File::create(path(&latest))?;
+        // Another process may have removed one already.
+        covered.iter().for_each(|heads| _ = fs::remove_file(path(heads)));
+        Ok(())
+    };
+    if let Err(error) = within(PATIENCE_FOR_HEADS, write).await {
+        WARNING.call_once(|| tracing::warn!("cannot note the head of history in {shown}: {error}"));
+    }
+}
+
+async fn within(
+    patience: Duration,
+    write: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let (sender, outcome) = mpsc::channel();
+    thread::Builder::new().spawn(move || _ = sender.send(write()))?;
     // The runtime's own thread only waits, so a stalled disk does not keep the runtime from ending.
-    let outcome = tokio::task::spawn_blocking(move || outcome.recv_timeout(PATIENCE)).await?;
+    let outcome = tokio::task::spawn_blocking(move || outcome.recv_timeout(patience)).await?;
     outcome.map_err(|_| io::Error::other("its disk does not answer"))?
 }
 
 /// Puts every note of `network` out of use.
 pub(crate) fn void(folder: &Path, network: NetworkId) -> io::Result<()> {
+    paths(folder, network, HEADS).for_each(|path| _ = fs::remove_file(path));
     paths(folder, network, IN_USE)
         .try_for_each(|path| fs::rename(&path, path.with_extension(VOIDED)))
 }

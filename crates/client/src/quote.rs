@@ -5,12 +5,12 @@ use coppice_proof::{BatchId, CheckError, State, Systems, Transactions};
 use coppice_protocol::ApiError;
 
 use crate::signer::sealed;
-use crate::{BatchOptions, Client, Error, Signer, transport::call};
+use crate::{BatchOptions, Client, Error, Signer, read::read};
 
 impl Client {
     /// The terms that a rollup's next batch would get, with any refusal. Nothing is reserved or paid.
     pub async fn quote(&self, query: QuoteQuery) -> Result<Quote, Error> {
-        call!(self, get_quote, query).await
+        read!(self, get_quote, query.clone()).await
     }
 
     /// The same, with each job's work found on this machine by running `transactions` from `start`,

@@ -1,6 +1,6 @@
 //! Reads. Each reflects every write that was acknowledged before it began.
 //!
-//! Each is one coordinator's word. Those in `majority` are not.
+//! Each that has an amount in it is a majority's word, unless the client is [trusting one](Client::trusting_one).
 
 use bytes::Bytes;
 use coppice_market::{AccountView, BatchView, LeaseId, ProverReport, ProverView, RollupView};
@@ -10,13 +10,45 @@ use coppice_protocol::{
     NodeStatus, SlashReport, TimeSplit, Wire,
 };
 
+use crate::majority::batch_view;
 use crate::transport::Channel;
 use crate::{
     Client, Error,
-    transport::{Haste, Stub, call, decode, download::Meter, insist},
+    transport::{Haste, Stub, call, decode, download::Meter, no_answer},
 };
 
+/// Makes the unary call `$method` by [`Client::read`]. `$refusal` says what to make of one.
+macro_rules! read {
+    ($client:expr, $method:ident, $query:expr) => {
+        read!($client, $method, $query, std::convert::identity)
+    };
+    ($client:expr, $method:ident, $query:expr, $refusal:expr) => {
+        $client.read(|mut stub| {
+            let query = tonic::Request::new(coppice_protocol::Wire::to_wire($query));
+            async move {
+                crate::transport::decode(stub.$method(query).await.map_err($refusal)?.into_inner())
+            }
+        })
+    };
+}
+pub(crate) use read;
+
 impl Client {
+    /// What the coordinators that this client trusts answer to `ask`.
+    pub(crate) async fn read<T: PartialEq, Attempt>(
+        &self,
+        ask: impl Fn(Stub) -> Attempt,
+    ) -> Result<T, Error>
+    where
+        Attempt: Future<Output = Result<T, ApiError>>,
+    {
+        if !self.trusts_one {
+            return Box::pin(self.agreed_at_one_moment(ask)).await;
+        }
+        let answer = self.transport.hedge_with(self.transport.haste(), 0, |_, stub, _| ask(stub));
+        answer.await.map(|(_, answer)| answer)
+    }
+
     /// Asks each coordinator about itself, once, and lists the answers by URL in the order given.
     pub async fn node_statuses(&self) -> Vec<(String, Result<NodeStatus, ApiError>)> {
         self.transport.statuses().await
@@ -24,17 +56,17 @@ impl Client {
 
     /// The market's clocks, spare capacity and money supply.
     pub async fn market(&self) -> Result<MarketStatus, Error> {
-        insist!(self, get_market, ()).await
+        read!(self, get_market, (), no_answer).await
     }
 
     /// An account's money and next nonce.
     pub async fn account(&self, address: Address) -> Result<AccountView, Error> {
-        insist!(self, get_account, address).await
+        read!(self, get_account, address, no_answer).await
     }
 
     /// A prover, if it has ever announced itself.
     pub async fn prover(&self, address: Address) -> Result<Option<ProverView>, Error> {
-        match call!(self, get_prover, address).await {
+        match read!(self, get_prover, address).await {
             Err(error) if error.is(ErrorCode::NotFound) => Ok(None),
             answer => answer.map(Some),
         }
@@ -42,7 +74,7 @@ impl Client {
 
     /// One machine of a prover, if the prover has ever announced itself.
     pub async fn machine(&self, query: MachineQuery) -> Result<Option<ProverView>, Error> {
-        match call!(self, get_machine, query).await {
+        match read!(self, get_machine, query).await {
             Err(error) if error.is(ErrorCode::NotFound) => Ok(None),
             answer => answer.map(Some),
         }
@@ -50,7 +82,7 @@ impl Client {
 
     /// One machine's record, and why it is or is not getting work.
     pub async fn machine_report(&self, query: MachineQuery) -> Result<ProverReport, Error> {
-        call!(self, get_machine_report, query).await
+        read!(self, get_machine_report, query).await
     }
 
     /// A machine as each of `count` different coordinators sees it, or all of them if there are
@@ -68,12 +100,12 @@ impl Client {
 
     /// An account's stake and record as a prover, and why it is or is not getting work.
     pub async fn prover_report(&self, address: Address) -> Result<ProverReport, Error> {
-        call!(self, get_prover_report, address).await
+        read!(self, get_prover_report, address).await
     }
 
     /// A registered rollup.
     pub async fn rollup(&self, name: RollupName) -> Result<RollupView, Error> {
-        call!(self, get_rollup, name).await
+        read!(self, get_rollup, name).await
     }
 
     /// Every rollup, in order of name.
@@ -81,7 +113,7 @@ impl Client {
         let mut rollups = Vec::<RollupView>::new();
         loop {
             let after = rollups.last().map(|rollup| rollup.registration.name);
-            let page: Vec<RollupView> = insist!(self, list_rollups, after).await?;
+            let page: Vec<RollupView> = read!(self, list_rollups, after, no_answer).await?;
             if page.is_empty() {
                 return Ok(rollups);
             }
@@ -92,9 +124,10 @@ impl Client {
     /// An accepted batch's progress. A [`coppice_proof::BatchId`] asks for exactly that batch.
     pub async fn batch(&self, batch: impl Into<BatchQuery>) -> Result<BatchView, Error> {
         let batch: BatchQuery = batch.into();
-        let ask = |_, mut stub: Stub, _| async move {
-            decode(stub.get_batch(tonic::Request::new(batch.to_wire())).await?.into_inner())
-        };
+        if !self.trusts_one {
+            return Box::pin(self.agreed_progress(batch)).await;
+        }
+        let ask = |_, stub, _| batch_view(stub, batch);
         self.transport.hedge_with(Haste::Eager, 0, ask).await.map(|(_, view)| view)
     }
 
@@ -113,7 +146,10 @@ impl Client {
 
     /// A page of the ledger, which is empty only at its end.
     pub async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage, Error> {
-        call!(self, get_ledger, query).await
+        match self.trusts_one {
+            true => call!(self, get_ledger, query).await,
+            false => Box::pin(self.agreed_page(query)).await,
+        }
     }
 
     /// Why a lease was slashed.
@@ -122,7 +158,11 @@ impl Client {
             let query = tonic::Request::new(lease.to_wire());
             decode(meter.stub(channel).get_slash(query).await?.into_inner())
         };
-        self.transport.download(ask).await
+        if self.trusts_one {
+            return self.transport.download(ask).await;
+        }
+        let download = |index, progress| self.transport.download_from(index, progress, ask);
+        Box::pin(self.poll((Haste::Download, 0), download)).await
     }
 
     /// What a job is proved from.

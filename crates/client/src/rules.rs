@@ -16,10 +16,9 @@ const MOST_REDATINGS: usize = 3;
 const REDATING_PAUSE: Duration = Duration::from_millis(500);
 
 impl Client {
-    /// The rules in force and every amendment, on one coordinator's word.
+    /// The rules in force and every amendment.
     pub async fn rulebook(&self) -> Result<Rulebook, Error> {
-        let ask = |_, stub, _| rulebook(stub);
-        self.transport.hedge_with(self.transport.haste(), 0, ask).await.map(|(_, it)| it)
+        self.read(rulebook).await
     }
 
     /// The same from a coordinator that has the amendments of a majority.
@@ -28,7 +27,7 @@ impl Client {
         self.agreed(0, ask).await.map(|ByAmendments(rulebook)| rulebook)
     }
 
-    /// The rules in force, on one coordinator's word. Those in the genesis file are only the first.
+    /// The rules in force. Those in the genesis file are only the first.
     pub async fn rules(&self) -> Result<Rules, Error> {
         let (genesis, rulebook) = futures::try_join!(self.genesis(), self.rulebook())?;
         Ok(genesis.rules.clone().amended_by(&rulebook.amendments))
@@ -71,7 +70,7 @@ impl Signer {
     pub async fn amend(&self, amendment: Amendment) -> Result<(), Error> {
         let mut redatings = MOST_REDATINGS;
         loop {
-            let signed_at = self.client().market().await?.lease_time;
+            let signed_at = self.client().trusting_one().market().await?.lease_time;
             let consent = AmendmentConsent { amendment: amendment.clone(), signed_at };
             let stale = match self.settle(consent.into(), None).await {
                 Err(error) if error.is(RefusalCode::StaleConsent) => error,

@@ -21,20 +21,51 @@ impl Client {
         rollup: RollupName,
         cursor: u64,
     ) -> BoxStream<'static, Result<RollupEvent, Error>> {
-        self.transport.follow(WatchQuery { rollup, cursor })
+        match self.trusts_one {
+            true => self.transport.follow(WatchQuery { rollup, cursor }),
+            false => self.clone().watch_agreed(WatchQuery { rollup, cursor }),
+        }
+    }
+
+    /// One coordinator's stream only says how far to read, and the events come from a majority.
+    fn watch_agreed(self, mut query: WatchQuery) -> BoxStream<'static, Result<RollupEvent, Error>> {
+        Box::pin(async_stream::stream! {
+            let mut news = self.transport.follow(query).ready_chunks(MAX_PAGE);
+            while let Some(told) = news.next().await {
+                if let Some(last) = told.iter().flatten().last() {
+                    let end = last.cursor.saturating_add(1);
+                    match self.agreed(0, |stub, _| events(stub, query, end)).await {
+                        Ok(events) => for event in events {
+                            query.cursor = event.cursor + 1;
+                            yield Ok(event);
+                        },
+                        Err(error @ Error::Unreachable { .. }) => yield Err(error),
+                        Err(refusal) => return yield Err(refusal),
+                    }
+                    if query.cursor < end {
+                        self.move_on();
+                        news = self.transport.follow(query).ready_chunks(MAX_PAGE);
+                        continue;
+                    }
+                }
+                if let Some(error) = told.into_iter().find_map(Result::err) {
+                    yield Err(error);
+                }
+            }
+        })
     }
 
     /// The ledger's entries, from the query's serial on.
     pub fn follow_ledger(&self, query: LedgerQuery) -> BoxStream<'static, Result<Entry, Error>> {
         match query.account {
-            None => self.transport.follow(query),
-            Some(_) => self.clone().follow_account(query),
+            None if self.trusts_one => self.transport.follow(query),
+            _ => self.clone().follow_agreed(query),
         }
     }
 
-    /// One account's serials have gaps, so nothing would show that a coordinator has left an entry
-    /// out. Its stream therefore only says how far to read, and the entries come from a majority.
-    fn follow_account(self, mut query: LedgerQuery) -> BoxStream<'static, Result<Entry, Error>> {
+    /// One coordinator's stream only says how far to read, and the entries come from a majority. One account's
+    /// always do: its serials have gaps, so nothing would show that an entry was left out.
+    fn follow_agreed(self, mut query: LedgerQuery) -> BoxStream<'static, Result<Entry, Error>> {
         Box::pin(async_stream::stream! {
             let mut news = self.transport.follow(query).ready_chunks(MAX_PAGE);
             while let Some(told) = news.next().await {
@@ -59,6 +90,21 @@ impl Client {
             }
         })
     }
+}
+
+/// One coordinator's events before the cursor `end`, as far as they have happened.
+async fn events(stub: Stub, mut query: WatchQuery, end: u64) -> Result<Vec<RollupEvent>, ApiError> {
+    let (mut pages, mut events) = (query.open(0, stub).await?, Vec::new());
+    while query.cursor < end {
+        let page =
+            pages.next().await.ok_or_else(|| ApiError::unavailable("the stream ended"))??;
+        if page.events.is_empty() {
+            break;
+        }
+        events.extend(query.read(page)?);
+    }
+    events.retain(|event| event.cursor < end);
+    Ok(events)
 }
 
 impl Feed for WatchQuery {

@@ -53,6 +53,12 @@ impl Call {
         pass_on(self.coordinator, self.head, Body::new(Full::new(self.body))).await
     }
 
+    /// The same, and changes each piece of the answer with `alter`, which must keep its length.
+    pub async fn forward_altering(self, alter: fn(Bytes) -> Bytes) -> Reply {
+        let alter = move |body: Body| Body::new(body.map_frame(move |it| it.map_data(alter)));
+        self.forward().await.map(alter)
+    }
+
     /// Answers with one message, which travels as a `W`.
     pub fn answer<W: Message>(self, value: impl Wire<W>) -> Reply {
         self.answer_raw(&value.to_wire())

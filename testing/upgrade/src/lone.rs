@@ -194,6 +194,6 @@ impl Lone<'_> {
 
     /// A client that remembers nothing of what came after the backup.
     fn client(&self) -> Result<Client> {
-        Ok(Client::builder([&self.node.terminal.urls]).patience(PATIENCE).build()?)
+        Ok(Client::builder([&self.node.terminal.urls]).trusting_one().patience(PATIENCE).build()?)
     }
 }

@@ -82,7 +82,8 @@ impl Network {
         let found = format!("genesis found --config node.toml --network {}", genesis.id());
         try_join_all(FOUNDERS.map(|founder| nodes[founder].terminal.run(first, &found))).await?;
 
-        let client = Client::builder(urls(&nodes, MEMBERS).split(',')).network(genesis.id());
+        let client =
+            Client::builder(urls(&nodes, MEMBERS).split(',')).trusting_one().network(genesis.id());
         let mut network = Self { nodes, genesis, mesh, client: client.patience(PATIENCE).build()? };
         for founder in FOUNDERS {
             network.nodes[founder].start(first).await?;
@@ -152,7 +153,7 @@ impl Node {
         let card = terminal.run(first, &format!("coordinator init . {place}")).await?;
         let address = card.split_once(',').context("a card has commas")?.0.to_owned();
         terminal.urls = format!("https://{address}@127.0.0.1:{port}");
-        let client = Client::builder([&terminal.urls]).patience(PATIENCE).build()?;
+        let client = Client::builder([&terminal.urls]).trusting_one().patience(PATIENCE).build()?;
         Ok(Self { terminal, client, address, card, process: None })
     }
 
@@ -169,7 +170,8 @@ impl Node {
         };
         fs::write(&config, change(&fs::read_to_string(&config)?))?;
         (self.card, self.terminal.urls) = (change(&self.card), change(&self.terminal.urls));
-        self.client = Client::builder([&self.terminal.urls]).patience(PATIENCE).build()?;
+        self.client =
+            Client::builder([&self.terminal.urls]).trusting_one().patience(PATIENCE).build()?;
         Ok(())
     }
 

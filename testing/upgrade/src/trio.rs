@@ -107,7 +107,10 @@ impl Setup<'_> {
 /// The default wallet of a `user`, who knows the URL of one `node`.
 pub(crate) fn signer(user: &Terminal, node: &Node) -> Result<Signer> {
     let key = keystore::load(&user.home.join(".coppice/keystores/default"), PASSWORD)?;
-    Ok(Signer::new(Client::builder([&node.terminal.urls]).patience(PATIENCE).build()?, key))
+    Ok(Signer::new(
+        Client::builder([&node.terminal.urls]).trusting_one().patience(PATIENCE).build()?,
+        key,
+    ))
 }
 
 /// Announces one slot, and claims the first offer. Gives that, and its expiry.

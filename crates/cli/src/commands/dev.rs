@@ -96,9 +96,9 @@ fn welcome(
     output: Output,
 ) {
     let (genesis, directory) = (network.genesis(), network.directory().display().to_string());
-    let urls: Vec<_> = genesis.coordinators.iter().map(|member| member.rpc_url.clone()).collect();
+    let (urls, members) = (genesis.urls(), genesis.coordinators.iter());
     let explorer = RpcUrl::of(&genesis.coordinators[0]).explorer();
-    let export = if urls == dev::default_urls() {
+    let export = if members.map(|it| &it.rpc_url).eq(&dev::default_urls()) {
         String::new()
     } else {
         format!("  export COPPICE_RPC_URL={}\n", urls.join(","))

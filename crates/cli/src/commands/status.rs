@@ -6,6 +6,7 @@ use std::time::Duration;
 use coppice_client::Client;
 use coppice_market::{Headroom, Membership, Supply};
 use coppice_protocol::{ApiError, BackendStatus, LinkedWorker, MarketStatus, NodeStatus};
+use futures::future::{OptionFuture, try_join};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -43,22 +44,25 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let client = network.client_that_stays()?;
     let progress = output.spinner("asking the coordinators");
     let is_overdue = wait && timeout(network.patience(), until_whole(&client)).await.is_err();
-    let statuses = async {
+    let discovered = async {
         let _ = timeout(DISCOVERY_TIMEOUT, client.discover()).await;
-        let nodes = each_once(client.node_statuses().await);
-        let split = lasting_split(&client, &nodes).await;
-        let waits = waits(&client, &nodes).await;
-        (nodes, split, waits)
+        survey(&client).await
     };
-    let (market, rulebook, (nodes, split, waits)) =
-        tokio::join!(client.market(), client.rulebook(), statuses);
+    // Discovery forgets the URL of a member that has left, which may be the one that was restored.
+    let as_given = network.client_that_stays()?;
+    let ((nodes, split), (_, split_as_given)) = tokio::join!(discovered, survey(&as_given));
+    let split = split.or(split_as_given);
+    let waits = waits(&client, &nodes).await;
+    // A network that is split has no one market, and to ask for it would be to take a side.
+    let read = split.is_none().then(|| try_join(client.market(), client.rulebook()));
+    let read = OptionFuture::from(read).await.transpose();
+    let (market, rulebook) = read.as_ref().ok().cloned().flatten().unzip();
     drop(progress);
 
     let (table, coordinators) = list(&nodes, &waits);
     let summary = market.as_ref().map(summary).unwrap_or_default();
     let news = rulebook.as_ref().map(super::rules::news).unwrap_or_default();
-    let data =
-        json!({ "coordinators": coordinators, "market": market.as_ref().ok(), "rules": news });
+    let data = json!({ "coordinators": coordinators, "market": market, "rules": news });
     let notes = [workers, history_stores, losses, forks, abstentions, shortages];
     let notes = notes.map(|note| note(&nodes)).concat();
     let notes = waits.iter().fold(notes, |notes, (url, wait)| format!("{notes}{url} is {wait}\n"));
@@ -68,7 +72,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
                       acknowledged writes, and follow the runbook's part on forks";
         return Err(Failure::new(Exit::Failed, "split", format!("{split}; {advice}")));
     }
-    market.map_err(Failure::from).map_err(|mut failure| {
+    read.map_err(Failure::from).map_err(|mut failure| {
         if !waits.is_empty() {
             failure.message =
                 "no majority serves; see above what each coordinator waits for".into();
@@ -140,6 +144,13 @@ async fn waits(client: &Client, nodes: &Statuses) -> BTreeMap<String, String> {
         Some((url.clone(), member.catching_up.clone()?))
     };
     nodes.iter().filter_map(wait).collect()
+}
+
+/// What each of the client's coordinators says of itself, and how they are split, if they are.
+async fn survey(client: &Client) -> (Statuses, Option<String>) {
+    let nodes = each_once(client.node_statuses().await);
+    let split = lasting_split(client, &nodes).await;
+    (nodes, split)
 }
 
 /// A coordinator that the user knows by another name than the members do answers twice.

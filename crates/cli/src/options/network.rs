@@ -19,9 +19,9 @@ const BRIEF_COMMAND: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct NetworkOptions {
-    /// Coordinators to use, with commas between; one is enough to find the others, but signing
-    /// needs a majority in reach. Write each as https://ADDRESS@host:port, or without the address
-    /// if it has an authority's certificate. Behind proxies that end TLS, give every member
+    /// The coordinators, each as https://ADDRESS@host:port, with commas between. Give all: no network
+    /// is believed in which half of these addresses were never members. Leave the addresses out
+    /// only behind proxies that end TLS
     /// [default: those of `coppice dev`]
     #[arg(long, env = "COPPICE_RPC_URL", value_name = "URLS", help_heading = "Network")]
     #[arg(value_delimiter = ',')]
@@ -37,6 +37,10 @@ pub(crate) struct NetworkOptions {
     #[arg(long, env = "COPPICE_TIMEOUT", value_name = "TIME", help_heading = "Network")]
     #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// Show amounts on one coordinator's word, and not a majority's. No other then has to be in reach,
+    /// and that one can falsify them
+    #[arg(long, help_heading = "Network")]
+    trust_one: bool,
 }
 
 impl NetworkOptions {
@@ -63,6 +67,11 @@ impl NetworkOptions {
             self.rpc_url = urls.to_vec();
         }
         self.network = self.network.or(network);
+    }
+
+    /// For a daemon, which keeps to one connection, and asks a majority before it acts on an answer.
+    pub(crate) fn trust_one(&mut self) {
+        self.trust_one = true;
     }
 
     pub(crate) fn urls(&self) -> Vec<String> {
@@ -93,6 +102,9 @@ impl NetworkOptions {
         builder = builder.anchors(self.notes_home().join("anchors"));
         if let Some(network) = self.network {
             builder = builder.network(network);
+        }
+        if self.trust_one {
+            builder = builder.trusting_one();
         }
         if let Some(roots) = &self.tls_roots {
             builder = builder.roots(roots.clone());

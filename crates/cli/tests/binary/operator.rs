@@ -293,3 +293,64 @@ fn the_repeat_of_an_abandoned_batch_with_witnesses_says_that_it_was_abandoned() 
     let message = operator.fails(&format!("{submit} --wait"), ABANDONED, "abandoned");
     assert!(!message.contains("waits for its witnesses"), "{message}");
 }
+
+#[test]
+fn the_repeat_of_an_abandoned_batch_says_so_before_it_is_drawn_up() {
+    let network = Network::start(1);
+    let operator = network.newcomer();
+    operator.run("coppice rollup register demo --depth 1; seq 10 > batch.txt");
+    let submit = "coppice batch submit --sequence 0 --epoch 0 --work-per-leaf 1s,2s batch.txt";
+    operator.run(&format!("{submit}; coppice batch abandon demo/0"));
+    operator.fails(submit, ABANDONED, "abandoned");
+    // As under another proof system, the present terms do not let this batch be drawn up.
+    operator.fails(&submit.replace("1s,2s", "1s"), ABANDONED, "abandoned");
+    operator.fails(&submit.replace("--sequence 0", "--sequence 1"), REFUSED, "wrong_epoch");
+}
+
+#[test]
+fn every_command_that_calls_a_batch_final_says_whether_a_rewind_has_orphaned_it() {
+    let network = Network::start(1);
+    let (operator, _prover) = (network.newcomer(), network.prover());
+    operator.run("coppice rollup register demo --depth 0 --leaf-work 10ms; seq 10 > batch.txt");
+    let submit = |flags| operator.run(&format!("coppice batch submit batch.txt --wait {flags}"));
+    let orphaned_by = |number: u64| {
+        let [status, proof, watch] = ["status", "proof", "watch"].map(|verb| {
+            let command = format!("coppice batch {verb} demo/{number}");
+            let (text, data) = (operator.run(&command), operator.json(&command));
+            assert_eq!(data["orphaned"], text.contains("ORPHANED"), "{text}");
+            assert_eq!(data["orphaned"], !data["orphaned_by"].is_null());
+            data["orphaned_by"]["sequence"].as_u64()
+        });
+        assert_eq!([proof, watch], [status; 2]);
+        status
+    };
+    for flags in ["", "", "--rewind-to 0", ""] {
+        submit(flags);
+    }
+    assert_eq!([0, 1, 2, 3].map(orphaned_by), [None, Some(2), None, None]);
+    submit("--rewind-to 1");
+    assert_eq!([0, 1, 2, 3].map(orphaned_by), [None, None, Some(4), Some(4)]);
+}
+
+#[test]
+fn a_long_list_of_the_latest_entries_is_the_end_of_the_list_from_the_start() {
+    let network = Network::start(1);
+    let (operator, _prover) = (network.newcomer(), network.prover());
+    operator.run("coppice rollup register demo --depth 7 --leaf-work 1ms --merge-work 1ms");
+    operator.run("seq 200 > batch.txt; coppice batch submit --wait batch.txt");
+    let list = |flags: &str| {
+        let listed = operator.json(&format!("coppice ledger list {flags}"));
+        listed["entries"].as_array().unwrap().clone()
+    };
+    let all = list("--limit 1000");
+    let reward = all[all.len() / 2]["to"].to_string();
+    let prover = &reward[reward.find("0x").unwrap()..][..42];
+    for who in ["", prover] {
+        let serials = list(&format!("{who} --limit 1000")).into_iter();
+        let serials = Vec::from_iter(serials.map(|entry| entry["serial"].to_string()));
+        let latest = operator.run(&format!("coppice ledger list {who} --limit 200"));
+        let lines = latest.lines().skip(1).take(200);
+        let listed = Vec::from_iter(lines.map(|line| line.split_whitespace().next().unwrap()));
+        assert_eq!(listed, serials[serials.len() - 200..]);
+    }
+}

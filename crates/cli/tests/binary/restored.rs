@@ -93,3 +93,47 @@ fn a_sole_member_needs_no_operator_after_a_reboot_but_does_for_a_copy_of_its_dat
     network.founder.run(&format!("coppice coordinator resume {}", flags(0)));
     network.founder.run("coppice status --wait");
 }
+
+#[test]
+fn a_wallet_pays_on_no_network_that_has_lost_its_payment_until_it_accepts_the_rollback() {
+    let mut network = Network::start(1);
+    let (user, other) = (network.newcomer(), network.newcomer());
+    let pay = format!("coppice wallet transfer {} 1", other.run("coppice wallet address"));
+    for steps in ["mkdir backup && cp -r data-0* backup", "rm -r data-0* && mv backup/* ."] {
+        user.run(&pay);
+        assert_eq!(network.nodes[0].stop(Signal::SIGTERM), Some(0));
+        network.founder.run(&format!("{steps} && coppice coordinator resume {}", flags(0)));
+        network.nodes[0] = network.start_node(0);
+        network.founder.run("coppice status --wait");
+    }
+    for _ in 0..5 {
+        other.run("coppice stake deposit");
+    }
+    for command in [&pay, "coppice wallet balance"] {
+        eventually("the refusal", || {
+            let said = user.fails(&format!("{command} --timeout 2s"), UNREACHABLE, "unreachable");
+            said.contains("accept-rollback")
+        });
+    }
+    user.run("coppice coordinator accept-rollback");
+    user.run(&pay);
+}
+
+#[test]
+fn the_listed_urls_work_and_a_list_with_strangers_is_refused_by_their_addresses() {
+    let network = Network::start(1);
+    let user = network.newcomer();
+    let listed = user.json("coppice coordinator list")["rpc_urls"][0].as_str().unwrap().to_owned();
+    assert!(listed.contains(&network.founder.run("coppice wallet address node-0")));
+    user.run(&format!("coppice wallet balance --rpc-url {listed}"));
+
+    let stranger = user.run("coppice wallet address");
+    let options = format!("--timeout 2s --rpc-url {listed},https://{stranger}@127.0.0.1:1");
+    for command in ["wallet balance", "wallet faucet", "status"] {
+        eventually("the refusal", || {
+            let said = user.attempt(&format!("coppice {command} {options}"));
+            assert_eq!(said.status.code(), Some(UNREACHABLE));
+            String::from_utf8_lossy(&said.stderr).contains(&format!("your URLs: {stranger}."))
+        });
+    }
+}

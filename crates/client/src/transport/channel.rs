@@ -1,6 +1,7 @@
-//! A connection that takes no answer from before the era that its client has confirmed.
+//! A connection that takes no answer from outside its client's [fence](crate::fence), or from before the
+//! era or the history that its client has confirmed.
 //!
-//! Each call names that era, as [`era_header`] describes. A coordinator that answers from an earlier
+//! Each call names those, as [`era_header`] and [`history_header`] describe. A coordinator that answers from an earlier
 //! or a rival one is sent the proofs of the changes. A proof stops a coordinator that was restored from a
 //! backup, for the sake of clients that never saw the change, and does nothing to one that lags.
 
@@ -8,27 +9,33 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use coppice_market::{Membership, Span};
 use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
-use coppice_protocol::{ApiError, ErrorCode, GenesisFile, Promotion, Wire};
+use coppice_protocol::{
+    ApiError, ErrorCode, GenesisFile, Promotion, Wire, history_header, tick_header,
+};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
-use tonic::codegen::http::{HeaderValue, Request, Response, StatusCode, Uri};
+use tonic::codegen::http::{HeaderMap, HeaderValue, Request, Response, StatusCode, Uri};
 use tonic::{Status, body::Body, transport};
 use tower::Service;
 
 use super::worker::{Road, Roads};
-use super::{Index, Transport, decode};
+use super::{Index, Objection, Transport, decode, no_answer};
 use crate::electorate::Chains;
+use crate::seen_history;
 
 /// The least time between two rounds of proofs on one connection.
 const PROOF_INTERVAL: Duration = Duration::from_millis(500);
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 /// These calls ask about the coordinator itself, so its answer counts in any era.
 const CALLS_FOR_ANY_ERA: [&str; 3] = ["/GetNetwork", "/GetNodeStatus", "/GetCluster"];
+/// This call demands no history. A coordinator that is cut off must take a proof, to vouch for its time.
+const DELIVERY: &str = "/Deliver";
 /// This is not `too_large`, which promises that no copy applies. Another coordinator may have no proxy.
 const BODY_LIMIT: &str = "a proxy before the coordinator refuses a request of this size (HTTP 413); \
     lift its limit, as with `client_max_body_size 0` in nginx";
@@ -45,10 +52,20 @@ pub(crate) struct Channel {
     roads: Roads,
     /// Set on a channel that was made for one upload.
     upload_road: Option<Arc<Road>>,
+    tick: Option<Span>,
     chains: Arc<Mutex<Chains>>,
     /// Rung when the coordinator's era changes, so that the client soon confirms the new one.
     new_era: Arc<Notify>,
     heard: Arc<Mutex<Heard>>,
+    objection: Arc<Mutex<Option<Objection>>>,
+}
+
+/// What a request has demanded.
+#[derive(Clone, Copy)]
+struct Demands {
+    era: bool,
+    /// Whether the notes had been read, or did not matter.
+    notes: bool,
 }
 
 #[derive(Default)]
@@ -65,15 +82,22 @@ impl Channel {
             index,
             roads: transport.roads.clone(),
             upload_road: None,
+            tick: None,
             chains,
             new_era,
             heard: Arc::default(),
+            objection: transport.objection.clone(),
         }
     }
 
     /// The same channel, for one `UploadBlob` that takes this `road`.
     pub(super) fn uploading_by(self, road: Arc<Road>) -> Self {
         Self { upload_road: Some(road), ..self }
+    }
+
+    /// The same channel, for reads as of the next tick of this `period`.
+    pub(super) fn at_tick(self, period: Option<Span>) -> Self {
+        Self { tick: period, ..self }
     }
 
     /// Sends `request` to the coordinator, or to its worker if that takes the call.
@@ -90,6 +114,88 @@ impl Channel {
             }
             None => self.inner.call(request).boxed(),
         }
+    }
+
+    /// Adds to `request` what the client has confirmed. Gives nothing if its answer counts in any era.
+    fn demand(&self, request: &mut Request<Body>) -> Option<Demands> {
+        let is_named = |name: &&str| request.uri().path().ends_with(name);
+        if request.extensions().get::<AnyEra>().is_some() || CALLS_FOR_ANY_ERA.iter().any(is_named)
+        {
+            return None;
+        }
+        let (chains, is_delivery) = (self.chains.lock(), is_named(&DELIVERY));
+        let (era, history) = (chains.demand(), chains.history.demand().filter(|_| !is_delivery));
+        let demands = Demands { era: era.is_some(), notes: chains.has_recalled() || is_delivery };
+        let tick = (tick_header::NAME, self.tick.map(|period| period.0.to_string()));
+        for (name, value) in [(era_header::NAME, era), (history_header::NAME, history), tick] {
+            if let Some(value) = value {
+                let value = HeaderValue::try_from(value).expect("digests are fit for a header");
+                request.headers_mut().insert(name, value);
+            }
+        }
+        Some(demands)
+    }
+
+    /// Fails unless an answer with this `status` and these `headers` counts.
+    async fn judge(
+        &self,
+        status: StatusCode,
+        headers: &HeaderMap,
+        demands: Option<Demands>,
+    ) -> Result<(), ApiError> {
+        if status == StatusCode::PAYLOAD_TOO_LARGE {
+            return Err(ApiError::new(ErrorCode::Unsupported, BODY_LIMIT));
+        }
+        let header = |name| headers.get(name)?.to_str().ok();
+        let error = Status::from_header_map(headers);
+        let Some(era) = header(era_header::NAME).and_then(PresentEra::parse) else {
+            if demands.is_some() && status.is_success() {
+                self.check_unnamed_era().await?;
+                if error.is_none() && !self.chains.lock().fence.is_open() {
+                    Box::pin(self.check_fence()).await?;
+                }
+            }
+            return Ok(());
+        };
+        let says = |refusal| {
+            error.as_ref().is_some_and(|it| it.message() == Status::from(refusal).message())
+        };
+        let is_outdated = self.is_outdated(era, says(era_header::refusal()));
+        let Some(demands) = demands else { return Ok(()) };
+        // The answer may have been the first to say which network's notes apply.
+        if is_outdated || !demands.era && !self.chains.lock().ends_at(era.proposal) {
+            return Err(self.object(era_header::refusal()));
+        }
+        if !demands.notes && self.chains.lock().history.demand().is_some() {
+            return Err(ApiError::unavailable("it was asked before the client's notes were read"));
+        }
+        if says(history_header::refusal()) {
+            return Err(self.object(history_header::refusal()));
+        }
+        if !self.chains.lock().fence.has_admitted(era.proposal) {
+            Box::pin(self.check_fence()).await?;
+        }
+        seen_history::hear_report(header(history_header::NAME).and_then(|it| it.parse().ok()));
+        Ok(())
+    }
+
+    /// Fails unless the coordinator's chain is inside the fence. Polls check that chain's signatures,
+    /// which would not keep one coordinator from lying.
+    async fn check_fence(&self) -> Result<(), ApiError> {
+        let mut stub = CoordinatorClient::new(self.inner.clone());
+        let answer = stub.get_membership(tonic::Request::new(true.to_wire())).await;
+        let chain: Membership = decode(answer.map_err(no_answer)?.into_inner())?;
+        if chain.eras.is_empty() {
+            return Err(ApiError::unavailable("a bad answer, with no members"));
+        }
+        let verdict = self.chains.lock().fence.admit(&chain);
+        verdict.map_err(|refusal| self.object(refusal))
+    }
+
+    /// Keeps the `reason` for the message of a call that fails.
+    fn object(&self, reason: ApiError) -> ApiError {
+        *self.objection.lock() = Some((Instant::now(), reason.clone()));
+        reason
     }
 
     /// Takes in the `era` of an answer, and says whether a confirmed chain has left it behind.
@@ -148,42 +254,14 @@ impl Service<Request<Body>> for Channel {
     }
 
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
-        let is_for_any_era = request.extensions().get::<AnyEra>().is_some()
-            || CALLS_FOR_ANY_ERA.iter().any(|name| request.uri().path().ends_with(name));
-        let demand = self.chains.lock().demand().filter(|_| !is_for_any_era);
-        if let Some(demand) = &demand {
-            let value = HeaderValue::from_str(demand).expect("digests are fit for a header");
-            request.headers_mut().insert(era_header::NAME, value);
-        }
+        let demands = self.demand(&mut request);
         let (answer, channel) = (self.send(request), self.clone());
         Box::pin(async move {
             let response = answer.await?;
-            if response.status() == StatusCode::PAYLOAD_TOO_LARGE {
-                return Ok(
-                    Status::from(ApiError::new(ErrorCode::Unsupported, BODY_LIMIT)).into_http()
-                );
-            }
-            let header = response.headers().get(era_header::NAME);
-            let Some(era) = header.and_then(|it| PresentEra::parse(it.to_str().ok()?)) else {
-                if !is_for_any_era
-                    && response.status().is_success()
-                    && let Err(refusal) = channel.check_unnamed_era().await
-                {
-                    return Ok(Status::from(refusal).into_http());
-                }
-                return Ok(response);
-            };
-            let is_refusal = Status::from_header_map(response.headers())
-                .is_some_and(|it| it.message() == Status::from(era_header::refusal()).message());
-            let refusal = if channel.is_outdated(era, is_refusal) {
-                Some(era_header::refusal())
-            } else {
-                // The answer may have been the first to say which network's notes apply.
-                let is_unchecked = demand.is_none() && !channel.chains.lock().ends_at(era.proposal);
-                is_unchecked.then(era_header::refusal)
-            };
-            let refusal = refusal.filter(|_| !is_for_any_era);
-            Ok(refusal.map_or(response, |it| Status::from(it).into_http()))
+            Ok(match channel.judge(response.status(), response.headers(), demands).await {
+                Ok(()) => response,
+                Err(refusal) => Status::from(refusal).into_http(),
+            })
         })
     }
 }

@@ -238,7 +238,7 @@ impl<'a> Hedge<'a> {
         if self.launches > 0 && self.give_up_at().is_some_and(|deadline| deadline <= now) {
             let silent = || format!("{} is silent", self.transport.url(self.first));
             let last_failure = self.last_failure.take().unwrap_or_else(silent);
-            return Err(Error::Unreachable { waited: self.elapsed(), last_failure });
+            return Err(self.transport.unreachable(self.started, last_failure));
         }
         self.grace = waits::grace(self.grace, now.saturating_duration_since(self.timer));
         if now < self.next_attempt_at() {

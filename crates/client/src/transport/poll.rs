@@ -15,13 +15,15 @@ use std::time::Duration;
 
 use coppice_market::Proposal;
 use coppice_proof::Address;
+use coppice_protocol::history_header::Report;
 use coppice_protocol::{ApiError, RpcUrl, Security};
 use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Haste, Index, Progress, Transport, waits};
-use crate::Error;
+use crate::seen_history::with_report;
+use crate::{Error, notes};
 
 /// How many downloads from one coordinator keep a poll from running out of patience. A liar could
 /// otherwise do so for ever, by sending the same false bytes.
@@ -57,6 +59,7 @@ struct Vote<T> {
     /// Who the coordinator at an alias says that it is.
     claim: Option<Address>,
     answer: Result<T, ApiError>,
+    history: Option<Report>,
 }
 
 impl<T: PartialEq> Vote<T> {
@@ -118,7 +121,15 @@ impl Transport {
                 }
                 () = sleep_until(give_up_at.map_or(slow_at, |it| it.min(slow_at))) => asks_all = true,
             }
-            if let Some(index) = self.count(&votes, &electorates.lock()) {
+            let winner = self.count(&votes, &electorates.lock());
+            if let Some(index) = winner {
+                let alike = votes.values().filter(|vote| vote.agrees_with(&votes[&index]));
+                // The voter that names no head may be the only honest one.
+                let reports: Option<_> = alike.map(|vote| vote.history).collect();
+                let advance = reports.and_then(|it| self.chains.lock().history.advance(it));
+                if let Some(advance) = advance {
+                    Box::pin(notes::advance(advance)).await;
+                }
                 return Ok(votes.remove(&index).expect("it has voted").answer?);
             }
             is_split = votes.values().zip(votes.values().skip(1)).any(|(a, b)| !a.agrees_with(b));
@@ -129,7 +140,7 @@ impl Transport {
             if since.elapsed() >= self.patience {
                 let count = || format!("{} answered, and no majority agrees", votes.len());
                 let last_failure = last_failure.unwrap_or_else(count);
-                return Err(Error::Unreachable { waited: started.elapsed(), last_failure });
+                return Err(self.unreachable(started, last_failure));
             }
         }
     }
@@ -156,7 +167,7 @@ impl Transport {
             (!state.last_majority.contains(index), *index >= self.given, *index != state.preferred)
         });
         if !all {
-            voters.truncate(electorates[0].members.len() / 2 + 1);
+            voters.truncate(electorates.first().map_or(0, |it| it.members.len() / 2 + 1));
         }
         voters
     }
@@ -171,9 +182,9 @@ impl Transport {
         OptionFuture::from(rest.map(|rest| sleep(self.jitter(rest)))).await;
         let vote = async {
             let claim = if is_alias { Some(self.address_of(index).await?) } else { None };
-            match attempt().await {
-                Err(error) if error.retryable => Err(error),
-                answer => Ok(Vote { claim, answer }),
+            match with_report(attempt()).await {
+                (Err(error), _) if error.retryable => Err(error),
+                (answer, history) => Ok(Vote { claim, answer, history }),
             }
         };
         (index, self.limit(index, limit, vote).await)

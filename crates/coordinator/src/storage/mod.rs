@@ -38,7 +38,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
-pub(crate) use self::history::{UnindexedSlashes, missing_from_history};
+pub(crate) use self::history::{UnindexedSlashes, entry_of_page, missing_from_history};
 #[cfg(test)]
 pub(crate) use self::peers::Alone;
 pub(crate) use self::workers::Body;

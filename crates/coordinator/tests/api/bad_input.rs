@@ -32,8 +32,10 @@ async fn a_wrong_signature_or_network() -> Result<()> {
     let forged = SignedRequest { signer: owner.account(), ..order };
     scene.refuses(ErrorCode::BadSignature, client.send(&forged)).await;
 
-    let lost =
-        Client::builder(scene.cluster.urls()).network(NetworkId(Digest::of(b"another"))).build()?;
+    let lost = Client::builder(scene.cluster.urls())
+        .trusting_one()
+        .network(NetworkId(Digest::of(b"another")))
+        .build()?;
     scene.refuses(ErrorCode::WrongNetwork, lost.genesis()).await;
     let stranger = Signer::new(lost, Key::random());
     scene.refuses(ErrorCode::WrongNetwork, stranger.order(Instruction::Faucet)).await;

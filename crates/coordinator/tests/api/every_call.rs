@@ -146,7 +146,7 @@ impl Table {
     }
 
     async fn processes(&self, urls: &[String]) -> Vec<Process> {
-        let client = || Client::builder(urls).seed(0).build().unwrap();
+        let client = || Client::builder(urls).trusting_one().seed(0).build().unwrap();
         join_all(self.rows.iter().map(|row| row.process(client()))).await
     }
 

@@ -9,6 +9,7 @@ use coppice_market::{
     Pot, Reason, Receipt, Span, Standing, Timestamp,
 };
 use coppice_proof::{Address, Blob, Digest, GuestProgram, Plan, ProofId, Settings};
+use coppice_protocol::history_header;
 use coppice_protocol::{
     AccountQuery, ErrorCode, GenesisFile, Key, LedgerPage, LedgerQuery, MarketStatus, NodeStatus,
     SignedRequest, Wire, proto,
@@ -52,7 +53,7 @@ impl Stage {
                 }
             }
         });
-        Ok(Client::builder(self.proxies.urls()).seed(0).build()?)
+        Ok(Client::builder(self.proxies.urls()).trusting_one().seed(0).build()?)
     }
 
     async fn ledger(&self, query: LedgerQuery) -> Result<Vec<Entry>> {
@@ -122,13 +123,14 @@ async fn waiting_for_a_batch_ends_as_a_majority_says() -> Result<()> {
     let mut view = stage.abandoned_batch().await?;
     let finality = Finality { at: Timestamp(1), refund: Amount::ZERO, root: ProofId(Digest::ZERO) };
     (view.record.finality, view.record.abandonment) = (Some(finality), None);
-    let client =
-        stage.deceived(move |call| match call.method() {
-            "GetBatch" => Ok(call.answer::<proto::BatchStatus>(view.clone())),
-            "WatchFinality" => Ok(call
-                .answer_raw(&proto::FinalityUpdate { record: view.record.to_wire(), proof: None })),
-            _ => Err(call),
-        })?;
+    let client = stage.deceived(move |call| match call.method() {
+        "GetBatch" => Ok(call.answer::<proto::BatchStatus>(view.clone())),
+        "WatchFinality" => Ok(call.answer_raw(&proto::FinalityUpdate {
+            record: view.record.to_wire(),
+            ..Default::default()
+        })),
+        _ => Err(call),
+    })?;
     assert!(client.wait_final(batch(0)).await.is_err_and(|it| it.is(ErrorCode::Abandoned)));
     Ok(())
 }
@@ -236,7 +238,12 @@ async fn an_event_of_a_later_version_is_passed_over() -> Result<()> {
     events.events[0].change = 99;
     stage.proxies.follow(move |call| {
         let events = events.clone();
-        async move { call.answer_raw(&events) }
+        async move {
+            match call.method() {
+                "WatchRollup" => call.answer_raw(&events),
+                _ => call.forward().await,
+            }
+        }
     });
     let client = Client::new(stage.proxies.urls())?;
     let mut events = client.watch_rollup(kestrel().name, 0);
@@ -268,6 +275,27 @@ async fn a_cluster_s_own_client_never_meets_a_proxy() -> Result<()> {
     for _ in 0..2 * NODES {
         stage.payer.client().move_on();
         assert_eq!(stage.payer.client().account(PAYEE).await?.balance, balance);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_false_head_of_history_keeps_no_client_from_the_honest_members() -> Result<()> {
+    let (cluster, proxies) = Proxies::before(Cluster::builder(3)).await;
+    for head in ["0-0000000000000007", "ffffffffffffffff-0000000000000007"] {
+        let notes = tempfile::tempdir()?;
+        let client = || Client::builder(proxies.urls()).anchors(notes.path().into()).seed(0);
+        proxies.follow(move |call| async move {
+            let (node, mut reply) = (call.node, call.forward().await);
+            if node == 0 {
+                reply.headers_mut().insert(history_header::NAME, head.parse().unwrap());
+            }
+            reply
+        });
+        for _ in 0..2 {
+            let client = client().network(cluster.genesis().id()).build()?;
+            Signer::new(client, Key::random()).order(Instruction::Faucet).await?;
+        }
     }
     Ok(())
 }

@@ -7,6 +7,7 @@ mod bad_input;
 mod errands;
 mod every_call;
 mod failover;
+mod fence;
 mod former_members;
 mod hellos;
 mod http;

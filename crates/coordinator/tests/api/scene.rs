@@ -68,7 +68,7 @@ impl Scene {
 
     pub(crate) async fn with_client(edit: impl FnOnce(Builder) -> Builder) -> Result<Self> {
         let cluster = Cluster::builder(NODES).genesis(unhurried).start().await;
-        let client = edit(Client::builder(cluster.urls())).build()?;
+        let client = edit(Client::builder(cluster.urls()).trusting_one()).build()?;
         let [owner, prover] = [(); 2].map(|()| Signer::new(client.clone(), Key::random()));
         tokio::try_join!(owner.order(Instruction::Faucet), prover.order(Instruction::Faucet))?;
         let operator = Operator::register(owner.clone(), kestrel()).await?;

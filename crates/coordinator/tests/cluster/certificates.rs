@@ -11,7 +11,7 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair}
 
 /// What goes wrong when a client with these `roots` asks `url` about itself.
 async fn trouble(url: &str, roots: Option<&str>) -> Option<String> {
-    let mut client = Client::builder([url]);
+    let mut client = Client::builder([url]).trusting_one();
     if let Some(pem) = roots {
         client = client.roots(Roots::from_pem(pem.as_bytes()).unwrap());
     }

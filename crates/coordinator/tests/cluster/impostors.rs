@@ -74,7 +74,7 @@ async fn a_member_does_not_pass_for_another_by_sitting_at_its_place() {
     cluster.restart(0);
 
     // Taking node 2's answers for node 1's, node 0 would have heard from all, and open its gate.
-    let client = Client::builder(cluster.urls());
+    let client = Client::builder(cluster.urls()).trusting_one();
     let client = client.patience(Duration::from_secs(3)).build().unwrap();
     client.market().await.unwrap_err();
 }

@@ -101,18 +101,18 @@ impl Line {
     /// Its home is node 0.
     pub(crate) fn client(self) -> Client {
         let urls = (0..NODES).map(|node| member(node).rpc_url);
-        Client::builder(urls).dialer(Arc::new(self)).seed(0).build().unwrap()
+        Client::builder(urls).trusting_one().dialer(Arc::new(self)).seed(0).build().unwrap()
     }
 
     /// The same, with its notes of confirmed eras in `folder`.
     pub(crate) fn client_of_all_with_notes(self, folder: &std::path::Path) -> Client {
-        let builder = Client::builder((0..NODES).map(|node| member(node).rpc_url));
+        let builder = Client::builder((0..NODES).map(|node| member(node).rpc_url)).trusting_one();
         builder.anchors(folder.into()).dialer(Arc::new(self)).seed(0).build().unwrap()
     }
 
     /// The same, but it is given only node 0.
     pub(crate) fn client_with_notes(self, folder: &std::path::Path) -> Client {
-        let builder = Client::builder([member(0).rpc_url]).anchors(folder.into());
+        let builder = Client::builder([member(0).rpc_url]).trusting_one().anchors(folder.into());
         builder.dialer(Arc::new(self)).seed(0).build().unwrap()
     }
 }

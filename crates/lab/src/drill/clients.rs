@@ -38,7 +38,7 @@ impl Clients {
             |conditions| Uplink::new(&urls, conditions, seed.draws("operators' uplink", 0));
         let uplink = stage.network().map(uplink);
         let client = |number: usize| {
-            let client = Client::builder(&urls).network(genesis.id());
+            let client = Client::builder(&urls).trusting_one().network(genesis.id());
             let client = client.patience(Duration::MAX).seed(number as u64);
             Uplink::attach(uplink.as_ref(), client).build()
         };

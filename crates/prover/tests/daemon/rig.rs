@@ -68,6 +68,7 @@ impl Stage {
         let key = Key::random();
         Signer::new(client.clone(), key.clone()).order(Instruction::Faucet).await?;
         let line = Client::builder(cluster.cleartext_urls())
+            .trusting_one()
             .dialer(Arc::new(links.clone()))
             .seed(0)
             .build()?;

@@ -193,7 +193,8 @@ async fn follow_the_ledger(client: &Client, streamed: &watch::Sender<u64>) -> Re
 
 /// A client that prefers the founder `home`.
 pub(crate) fn connect(plot: &Plot, network: &Network, home: usize) -> Client {
-    let client = Client::builder(plot.genesis.coordinators.iter().map(|member| &member.rpc_url));
+    let client = Client::builder(plot.genesis.coordinators.iter().map(|member| &member.rpc_url))
+        .trusting_one();
     let client = client.network(plot.genesis.id()).patience(Duration::MAX).seed(home as u64);
     let client = client.order_id_seed(home as u64);
     let client = client.dialer(dialer(network, home)).build().expect("the URLs are well formed");

@@ -146,15 +146,19 @@ impl Cluster {
         self.seats.iter().map(|seat| format!("http://{}", seat.config.listen)).collect()
     }
 
-    /// A client that knows of every node.
+    /// A client that knows of every node. It has only the founders' addresses, since it would believe
+    /// no network that lacks half of those that it has.
     pub fn client(&self) -> Client {
-        let builder = Client::builder(self.urls()).dialer(self.dialer.clone());
+        let (mut urls, founders) = (self.urls(), self.genesis.coordinators.len());
+        urls.splice(founders.., self.seats[founders..].iter().map(|seat| seat.member().rpc_url));
+        let builder = Client::builder(urls).trusting_one().dialer(self.dialer.clone());
         builder.patience(PATIENCE).build().expect("the URLs are sound")
     }
 
     /// A client that knows of one node only.
     pub fn client_of(&self, node: usize) -> Client {
-        let builder = Client::builder([&self.urls()[node]]).dialer(self.dialer.clone());
+        let builder =
+            Client::builder([&self.urls()[node]]).trusting_one().dialer(self.dialer.clone());
         builder.patience(PATIENCE).build().expect("the URL is sound")
     }
 
@@ -195,7 +199,7 @@ impl Cluster {
         let probe = async || {
             let statuses = self.client().node_statuses().await;
             let (url, _) = statuses.iter().find(|(_, status)| status.as_ref().is_ok_and(leads))?;
-            self.urls().iter().position(|known| known == url)
+            self.seats.iter().position(|seat| url.ends_with(&seat.config.listen.to_string()))
         };
         eventually("a leader", probe).await
     }

@@ -4,6 +4,7 @@ mod abandon;
 mod progress;
 mod proof;
 mod quote;
+mod standing;
 mod status;
 mod submit;
 mod terms;

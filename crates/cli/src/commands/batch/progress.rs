@@ -67,7 +67,7 @@ pub(super) async fn follow(
     }
 }
 
-/// The view after the `last`. One coordinator's word will do for a while, but not for the end or a failure.
+/// The view after the `last`. One coordinator's word will do for a while, but not for a change of the record.
 async fn poll(
     client: &Client,
     last: &BatchView,
@@ -75,13 +75,8 @@ async fn poll(
 ) -> Result<BatchView, Error> {
     tokio::time::sleep(POLL_INTERVAL).await;
     let (batch, is_due) = (last.record.admission.batch, Instant::now() >= *next_agreement_at);
-    let is_as_before = |it: &BatchRecord| it.is_open() && it.failing == last.record.failing;
-    match client.batch(batch).await {
-        Ok(view)
-            if is_as_before(&view.record) && view.record.admission.batch == batch && !is_due =>
-        {
-            Ok(view)
-        }
+    match client.trusting_one().batch(batch).await {
+        Ok(view) if view.record == last.record && !is_due => Ok(view),
         Err(error @ Error::Unreachable { .. }) => Err(error),
         _ => {
             *next_agreement_at = Instant::now() + AGREEMENT_INTERVAL;

@@ -3,10 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use coppice_client::Client;
+use coppice_market::BatchRecord;
 use coppice_proof::{BatchId, BatchQuery};
-use serde_json::json;
+use serde::Serialize;
 
 use super::progress;
+use super::standing::Standing;
 use super::terms::Terms;
 use crate::failure::Outcome;
 use crate::files;
@@ -29,11 +31,23 @@ pub(crate) struct Arguments {
     network: NetworkOptions,
 }
 
+#[derive(Serialize)]
+struct Written {
+    batch: BatchId,
+    proof: String,
+    bytes: usize,
+    verify: String,
+    #[serde(flatten)]
+    standing: Standing,
+}
+
 pub(crate) async fn run(Arguments { batch, out, network }: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
-    let admission = client.agreed_batch(batch).await?.admission;
+    let record @ BatchRecord { admission, .. } = client.agreed_batch(batch).await?;
     let batch = admission.batch;
-    let (written, terms) = tokio::join!(download(&client, batch, out), Terms::ask(&client, batch));
+    let standing = Standing::of(&client, &record, network.patience());
+    let (written, terms, standing) =
+        tokio::join!(download(&client, batch, out), Terms::ask(&client, batch), standing);
     let ((path, proof), terms) = (written?, terms?);
     let verify = terms.command(
         &BackendOptions::default(),
@@ -46,9 +60,9 @@ pub(crate) async fn run(Arguments { batch, out, network }: Arguments, output: Ou
     let rewound = admission.rewind.map(|it| format!(" The batch {}.", progress::rewound_to(it)));
     let rewound = rewound.unwrap_or_default();
     let text = format!(
-        "Wrote {size} bytes to {file}.{rewound} To check it offline, with your file for TRANSACTIONS and any --work-per-leaf that you gave:\n\n  {verify}"
+        "Wrote {size} bytes to {file}. {batch} is final{standing}.{rewound} To check it offline, with your file for TRANSACTIONS and any --work-per-leaf that you gave:\n\n  {verify}"
     );
-    output.print(&json!({ "batch": batch, "proof": file, "bytes": size, "verify": verify }), text);
+    output.print(&Written { batch, proof: file, bytes: size, verify, standing }, text);
     Ok(())
 }
 

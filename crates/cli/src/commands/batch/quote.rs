@@ -89,7 +89,8 @@ pub(super) async fn warn_if_at_risk(client: &Client, admission: Admission) {
     let Admission { batch, admitted_at, deadline, .. } = admission;
     if deadline <= admitted_at {
         tracing::warn!("{batch} is late already: its window had closed before it was accepted");
-    } else if let Ok(Ok(status)) = tokio::time::timeout(ESTIMATE_TIMEOUT, client.batch(batch)).await
+    } else if let Ok(Ok(status)) =
+        tokio::time::timeout(ESTIMATE_TIMEOUT, client.trusting_one().batch(batch)).await
         && status.is_at_risk()
     {
         tracing::warn!("{batch} {}", risk(status.estimate, deadline));

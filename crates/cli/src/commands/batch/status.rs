@@ -9,6 +9,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use super::progress;
+use super::standing::Standing;
 use crate::failure::Outcome;
 use crate::options::NetworkOptions;
 use crate::output::Output;
@@ -35,6 +36,8 @@ pub(crate) struct Arguments {
 struct Status {
     #[serde(flatten)]
     view: BatchView,
+    #[serde(flatten)]
+    standing: Standing,
     /// One coordinator's measurement.
     #[serde(skip_serializing_if = "Option::is_none")]
     critical_path_ms: Option<TimeSplit>,
@@ -43,6 +46,7 @@ struct Status {
 pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
     let view = client.agreed_progress(batch).await?;
+    let standing = Standing::of(&client, &view.record, network.patience()).await;
     let mut critical_path_ms = None;
     if view.record.finality.is_some() {
         let times = client.batch_times(view.record.admission.batch);
@@ -62,7 +66,7 @@ pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output)
     let mut table = Table::default();
     table
         .field("batch", admission.batch)
-        .field("status", progress::outlook(&view))
+        .field("status", format!("{}{standing}", progress::outlook(&view)))
         .field("sealed", date(sealed_at))
         .field("transactions", format!("{transaction_count}, in {} bytes", data.size))
         .field("tree", format!("depth {}, {} jobs", admission.depth, admission.tree.jobs()))
@@ -76,6 +80,6 @@ pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output)
         table.field("critical path", parts.join(", "));
     }
     let text = format!("{table}\n{}", progress::tree(&view.levels));
-    output.print(&Status { view, critical_path_ms }, text);
+    output.print(&Status { view, standing, critical_path_ms }, text);
     Ok(())
 }

@@ -2,11 +2,13 @@
 
 use std::path::PathBuf;
 
-use coppice_client::{BatchOptions, Client, Signer};
+use coppice_client::{BatchOptions, Client, Error, Signer};
 use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Timestamp};
 use coppice_proof::{
     BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Transactions, Tree,
 };
+use coppice_protocol::{ApiError, ErrorCode};
+use futures::future::OptionFuture;
 use serde::Serialize;
 
 use super::quote::{DryRun, warn_if_at_risk};
@@ -121,7 +123,7 @@ struct Proved {
 
 /// The most bytes that a batch may have. A repeat may be of one that was accepted under a higher limit.
 async fn size_limit(network: &NetworkOptions, is_repeat: bool) -> Outcome<u64> {
-    let client = network.client()?;
+    let client = network.client()?.trusting_one();
     let (genesis, rulebook) = tokio::try_join!(client.genesis(), client.rulebook())?;
     let amendments = &rulebook.amendments;
     let after = |count| genesis.rules.clone().amended_by(&amendments[..count]).max_batch_bytes;
@@ -140,6 +142,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     };
     let agreed = signer.client().agreed_rollup(rollup).await?;
     let next = agreed.next;
+    fail_if_abandoned(signer.client(), &arguments, next).await?;
     let profile =
         signer.client().profile_in(&agreed, arguments.sequence.unwrap_or(next.sequence)).await?;
     let tree = arguments
@@ -153,10 +156,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     )?;
     let transactions =
         plan.as_ref().map_or(Ok(transactions.clone()), |it| it.apply(&transactions))?;
-    let rewind = match arguments.rewind_to {
-        Some(target) => Some(rewind(signer.client(), rollup, target).await?),
-        None => None,
-    };
+    let rewind = arguments.rewind_to.map(|target| rewind(signer.client(), rollup, target));
+    let rewind = OptionFuture::from(rewind).await.transpose()?;
     let options = BatchOptions { rewind, start: arguments.start, tree, max_fee: arguments.max_fee };
     let advise = |failure: Failure| failure.if_code("start_needed", START_ADVICE);
     if arguments.dry_run {
@@ -199,6 +200,20 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     collected.map_err(|failure| {
         failure.once_applied().if_unanswered(&advice).if_code("interrupted", &advice)
     })
+}
+
+/// A repeat may name a batch that has been abandoned since, and whose terms nobody can tell any more.
+async fn fail_if_abandoned(client: &Client, arguments: &Arguments, next: BatchId) -> Outcome {
+    let ended_epoch = arguments.epoch.filter(|epoch| *epoch < next.epoch);
+    let Some((sequence, epoch)) = arguments.sequence.zip(ended_epoch) else { return Ok(()) };
+    let batch = BatchId { sequence, epoch, ..next };
+    match client.agreed_batch(batch).await {
+        Ok(record) if record.abandonment.is_some() => {
+            Err(Failure::from(Error::from(ApiError::abandoned(batch))).once_applied())
+        }
+        Err(error) if !error.is(ErrorCode::NotFound) => Err(error.into()),
+        _ => Ok(()),
+    }
 }
 
 fn parse_target(text: &str) -> Result<Target, &'static str> {

@@ -1,12 +1,13 @@
 //! `coppice batch watch`
 
-use coppice_client::{Client, Error};
-use coppice_market::{BatchChange, RollupEvent};
+use coppice_client::Client;
+use coppice_market::{BatchChange, BatchRecord, RollupEvent};
 use coppice_proof::{BatchQuery, RollupName};
-use coppice_protocol::WatchQuery;
 use futures::TryStreamExt;
+use serde::Serialize;
 
 use super::progress;
+use super::standing::Standing;
 use crate::failure::{Failure, Outcome};
 use crate::options::NetworkOptions;
 use crate::output::Output;
@@ -38,6 +39,14 @@ enum Subject {
     Rollup(RollupName),
 }
 
+#[derive(Serialize)]
+struct Ended {
+    #[serde(flatten)]
+    record: BatchRecord,
+    #[serde(flatten)]
+    standing: Standing,
+}
+
 fn parse_subject(text: &str) -> anyhow::Result<Subject> {
     Ok(if text.contains('/') {
         Subject::Batch(text.parse()?)
@@ -54,7 +63,9 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
             let record = progress::follow(&client, batch, output).await?;
             let batch = record.admission.batch;
             let next = format!("{} batch proof {}", shell::program(), shell::quote(batch));
-            output.print(&record, format!("{batch} is final. Next: {next}"));
+            let standing = Standing::of(&client, &record, arguments.network.patience()).await;
+            let text = format!("{batch} is final{standing}. Next: {next}");
+            output.print(&Ended { record, standing }, text);
             progress::require_on_time(&record)
         }
         (Subject::Batch(_), Some(_)) => {
@@ -69,55 +80,15 @@ async fn watch_rollup(
     cursor: Option<u64>,
     output: Output,
 ) -> Outcome {
-    let mut cursor = cursor.unwrap_or(client.rollup(rollup).await?.next_cursor);
+    let cursor = cursor.unwrap_or(client.rollup(rollup).await?.next_cursor);
     let mut events = client.watch_rollup(rollup, cursor);
     while let Some(event) = events.try_next().await? {
-        if !is_borne_out(client, &event).await? {
-            tracing::warn!("{} told of something that did not happen", client.coordinator());
-            client.move_on();
-            events = client.watch_rollup(rollup, cursor);
-            continue;
-        }
-        cursor = event.cursor + 1;
         let line = format!("{}  {}", date(event.time), describe(&event));
         if output.print_item(&event, line).is_break() {
             break;
         }
     }
     Ok(())
-}
-
-/// Whether a majority confirms what the event says.
-async fn is_borne_out(client: &Client, event: &RollupEvent) -> Outcome<bool> {
-    let then = event.batch;
-    let now = match client.agreed_batch(then.admission.batch).await {
-        Err(Error::Api(_)) => return Ok(false),
-        record => record?,
-    };
-    let is_as_told = match event.change {
-        BatchChange::Late => now.late,
-        BatchChange::Final => {
-            now.finality.is_some() && (now.finality, now.late) == (then.finality, then.late)
-        }
-        BatchChange::Abandoned => now.abandonment.is_some(),
-        BatchChange::Admitted => true,
-        BatchChange::Failing
-            if now.failing.is_some()
-                && now.failing == then.failing
-                && event.objection.is_none() =>
-        {
-            true
-        }
-        // It may have been failing then, and is not now. Only the event has its objection.
-        BatchChange::Failing | BatchChange::Objected => {
-            let query = WatchQuery { rollup: now.admission.batch.rollup, cursor: event.cursor };
-            match client.agreed_event(query).await {
-                Err(Error::Api(_)) => false,
-                agreed => agreed?.as_ref() == Some(event),
-            }
-        }
-    };
-    Ok(is_as_told && (now.admission, now.data) == (then.admission, then.data))
 }
 
 /// What happened, in words.

@@ -6,7 +6,7 @@ use crate::options::NetworkOptions;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
-This machine notes each change of members, and believes no coordinator that has forgotten one. Run this
+This machine notes how far history has come, and believes no coordinator that has lost any of it. Run this
 only if the coordinators have announced that they restored the network from backups. All that the network
 acknowledged after those backups is lost. Then restart any daemon on this machine.
 

@@ -5,6 +5,7 @@ use std::fmt;
 
 use coppice_market::{Member, Membership, Proposal, Stage, Timestamp};
 use coppice_proof::Address;
+use coppice_protocol::RpcUrl;
 use serde::Serialize;
 
 use crate::failure::Outcome;
@@ -39,6 +40,8 @@ pub(crate) async fn run(Arguments { local, network }: Arguments, output: Output)
 #[derive(Serialize)]
 pub(super) struct Listing<'a> {
     coordinators: Vec<Row<'a>>,
+    /// What a client should be given.
+    rpc_urls: Vec<String>,
     progress: Vec<String>,
 }
 
@@ -61,7 +64,8 @@ impl Listing<'_> {
             }
         }
         let progress = progress(membership).into_iter().chain(incomplete_removal(membership));
-        Listing { coordinators, progress: progress.collect() }
+        let rpc_urls = membership.present().members.iter().map(url_of).collect();
+        Listing { coordinators, rpc_urls, progress: progress.collect() }
     }
 }
 
@@ -90,14 +94,21 @@ impl fmt::Display for Listing<'_> {
             Some(time) => date(time).to_string(),
         };
         let mut table =
-            Table::with_header(&["coordinator", "role", "since", "until", "peer", "url"]);
+            Table::with_header(&["coordinator", "role", "since", "until", "peer", "clients"]);
         for Row { member, role, since, until } in &self.coordinators {
             let Member { address, rpc_url, peer } = member;
-            table.row(&[address, role, &when(*since), &when(*until), peer, rpc_url]);
+            let place = rpc_url.split_once("://").map_or(&**rpc_url, |(_, place)| place);
+            table.row(&[address, role, &when(*since), &when(*until), peer, &place]);
         }
-        write!(formatter, "{table}")?;
+        write!(formatter, "{table}\nexport COPPICE_RPC_URL={}", self.rpc_urls.join(","))?;
         self.progress.iter().try_for_each(|line| write!(formatter, "\n{line}"))
     }
+}
+
+/// The market knows less of URLs than a client does, so one may not parse.
+fn url_of(member: &Member) -> String {
+    let url = member.rpc_url.parse::<RpcUrl>();
+    url.map_or_else(|_| member.rpc_url.clone(), |_| RpcUrl::of(member).to_string())
 }
 
 /// A warning, while the removal is not complete.

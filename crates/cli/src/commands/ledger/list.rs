@@ -21,6 +21,12 @@ Examples:
   coppice ledger list default --since 24h
   coppice ledger list --from 1000 --json";
 
+/// An account that has one in so many entries is read forwards, from where its latest should begin.
+/// So at most that many are read for each that is listed.
+const DENSE: u64 = 8;
+/// So few entries are found sooner by short pages that go backwards.
+const SHORT_LIST: u32 = 100;
+
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
@@ -50,9 +56,13 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         Some(since) => Some(first_serial_since(&client, since, end).await?),
         None => from.or(output.json.then_some(0)),
     };
-    let listed = match from {
-        Some(from) => onwards(&client, LedgerQuery { from, account, limit }, end).await?,
-        None => latest(&client, account, limit, end).await?,
+    let listed = match (from, account) {
+        (None, Some(account)) => latest(&client, account, limit, end).await?,
+        // Pages that go forwards are twenty times as long.
+        _ => {
+            let from = from.unwrap_or(end.saturating_sub(limit.into()));
+            onwards(&client, LedgerQuery { from, account, limit }, end).await?
+        }
     };
 
     let mut lines = vec![entry::header()];
@@ -77,17 +87,22 @@ async fn onwards(client: &Client, query: LedgerQuery, end: u64) -> Outcome<Ledge
     Ok(listed)
 }
 
-/// The last entries before the serial `end`, oldest first.
-async fn latest(
-    client: &Client,
-    account: Option<Address>,
-    most: u32,
-    end: u64,
-) -> Outcome<LedgerPage> {
+/// An account's last entries before the serial `end`, oldest first.
+async fn latest(client: &Client, account: Address, most: u32, end: u64) -> Outcome<LedgerPage> {
     let (mut entries, mut before) = (Vec::new(), Some(end));
-    while before.is_some() && entries.len() < most as usize {
+    while let Some(stop @ 1..) = before.filter(|_| entries.len() < most as usize) {
         let limit = most - entries.len() as u32;
-        let page = client.recent_entries(RecentQuery { account, before, limit }).await?;
+        let spacing = (end - stop).checked_div(entries.len() as u64);
+        if let Some(spacing) = spacing.filter(|it| *it < DENSE && limit > SHORT_LIST) {
+            let from = stop.saturating_sub(u64::from(limit) * spacing.max(1));
+            let query = LedgerQuery { from, account: Some(account), limit: u32::MAX };
+            let found = onwards(client, query, stop).await?.entries.into_iter().rev();
+            entries.extend(found.filter(|entry| entry.serial < stop).take(limit as usize));
+            before = Some(from);
+            continue;
+        }
+        let page =
+            client.recent_entries(RecentQuery { account: Some(account), before, limit }).await?;
         entries.extend(page.entries);
         before = page.next.filter(|&next| Some(next) < before);
     }

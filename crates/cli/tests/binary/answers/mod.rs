@@ -1,5 +1,6 @@
 //! An exit status is true whatever the network loses or delays, and though one coordinator lies.
 
+mod amounts;
 mod every_command;
 mod meanwhile;
 mod particulars;

@@ -1,4 +1,4 @@
-//! What surrounds every call: its era, and how much it may send.
+//! What surrounds every call: its era and history, and how much it may send.
 
 use std::sync::Arc;
 
@@ -6,8 +6,10 @@ use axum::Router;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use coppice_admission::http::{Handler, Intake, Outbox, PREFIX_BYTES, SMALL_MESSAGE_BYTES};
 use coppice_admission::{Class, Role, Visitor};
+use coppice_market::Span;
 use coppice_protocol::proto::coordinator_server::CoordinatorServer;
-use coppice_protocol::{ApiError, MAX_ERRAND_PROOF_BYTES, SignedRequest};
+use coppice_protocol::{ApiError, MAX_ERRAND_PROOF_BYTES, Malformed, SignedRequest, tick_header};
+use futures::FutureExt;
 use hyper::body::Incoming;
 use hyper::{Request, Response};
 use prost::encoding::decode_varint;
@@ -17,6 +19,7 @@ use tower::ServiceExt;
 
 use super::{health, reflection};
 use crate::Node;
+use crate::replica::Replica;
 use crate::server::service::Service;
 
 /// The most that a heartbeat needs to name a lease.
@@ -42,8 +45,18 @@ impl Handler for Port {
 
     async fn grpc(&self, outbox: Arc<Outbox>, request: Request<Incoming>) -> Response<Body> {
         let service = Service::new(self.node.clone(), outbox);
-        let refuse = |error| Status::from(error).into_http();
-        service.name_era(route(service.clone(), request).await.unwrap_or_else(refuse))
+        let answer = async {
+            service.check_headers(request.headers())?;
+            let unchecked = service.check_history(request.headers()).await?;
+            let mut response = match awaited_tick(&request)? {
+                None => route(service.clone(), request).await?,
+                Some(period) => Box::pin(route_at_tick(service.clone(), request, period)).await?,
+            };
+            service.name_head(response.headers_mut(), unchecked);
+            Ok(response)
+        };
+        let refuse = |error: ApiError| Status::from(error).into_http();
+        service.name_era(answer.await.unwrap_or_else(refuse))
     }
 
     async fn web(&self, outbox: Arc<Outbox>, mut request: Request<Body>) -> Response<Body> {
@@ -53,12 +66,32 @@ impl Handler for Port {
     }
 }
 
+/// The period of the tick as of which `request` is to be answered, if any.
+fn awaited_tick(request: &Request<Incoming>) -> Result<Option<Span>, Malformed> {
+    let Some(header) = request.headers().get(tick_header::NAME) else { return Ok(None) };
+    let method = request.uri().path().rsplit('/').next().unwrap_or_default();
+    if !method.starts_with("Get") && !method.starts_with("List") {
+        return Err(Malformed::new(format!("only reads take {}", tick_header::NAME)));
+    }
+    tick_header::period(header.to_str().unwrap_or_default()).map(Some)
+}
+
+/// The wait comes first, so that it holds no turn to read.
+async fn route_at_tick(
+    service: Arc<Service>,
+    request: Request<Incoming>,
+    period: Span,
+) -> Result<Response<Body>, ApiError> {
+    let reads = &service.node.reads;
+    let market = reads.log.read_rollup(None, reads.replica.next_tick(period).map(Ok)).await?;
+    Replica::as_of(market, route(service, request)).await
+}
+
 async fn route(
     service: Arc<Service>,
     request: Request<Incoming>,
 ) -> Result<Response<Body>, ApiError> {
     let (head, body) = request.into_parts();
-    service.check_headers(&head.headers)?;
     let (rules, visitor) = (*service.node.core.replica.call_limits.lock(), service.visitor.clone());
     let largest = coppice_protocol::max_request_bytes(rules.max_proof_bytes);
     let (limit, intake) = match head.uri.path().rsplit('/').next() {

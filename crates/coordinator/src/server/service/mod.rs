@@ -2,6 +2,7 @@
 
 mod methods;
 mod read_costs;
+mod seen_history;
 mod work;
 
 use std::sync::Arc;

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use coppice_proof::Digest;
 use coppice_protocol::codec::decode;
+use coppice_protocol::history_header::Head;
 use serde::{Deserialize, Serialize};
 
 use super::page::{EncodedPage, Page, first_page};
@@ -44,8 +45,13 @@ impl Link {
         pages
     }
 
+    /// How a client names it.
+    pub(crate) fn head(self) -> Option<Head> {
+        self.0.map(|(number, digest)| Head::new(number, digest))
+    }
+
     /// The number after that of its page.
-    pub(in crate::storage) fn end(self) -> u64 {
+    pub(crate) fn end(self) -> u64 {
         self.0.map_or(0, |(number, _)| number.saturating_add(1))
     }
 }

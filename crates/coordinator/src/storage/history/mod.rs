@@ -23,6 +23,7 @@ mod coverage;
 mod doubts;
 #[cfg(test)]
 mod golden;
+mod heads;
 mod keys;
 mod lineage;
 mod page;
@@ -49,6 +50,8 @@ use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 
 use self::doubts::Doubts;
+use self::heads::KnownHeads;
+pub(crate) use self::heads::entry_of_page;
 pub(crate) use self::recall::missing_from_history;
 pub(crate) use self::unindexed::UnindexedSlashes;
 use self::writer::{Eviction, Step, Writer};
@@ -72,6 +75,7 @@ pub(super) struct History {
     unconfirmed: AtomicUsize,
     /// As of the last entry that the market has applied. After a restart the table is further on.
     head: Mutex<Link>,
+    known_heads: Mutex<KnownHeads>,
     /// Starting afresh takes this exclusively, so that no view outlives the rows it speaks for.
     replacement: RwLock<()>,
     is_damaged: Arc<AtomicBool>,
@@ -111,6 +115,7 @@ impl History {
                 steps,
                 unconfirmed,
                 head,
+                known_heads: Mutex::default(),
                 replacement,
                 is_damaged,
                 doubts,
@@ -127,6 +132,7 @@ impl History {
         let mut head = self.head.lock();
         let pages = head.extend(index, chapter);
         self.written_bytes.fetch_add(pages.iter().map(|page| page.bytes()).sum(), Relaxed);
+        self.known_heads.lock().add(*head);
         self.queue(Step::Append(index, pages, *head));
     }
 
@@ -136,12 +142,14 @@ impl History {
 
     pub(super) fn skip(&self, end: u64, head: Link) {
         *self.head.lock() = head;
+        self.known_heads.lock().add(head);
         self.queue(Step::Skip(first_page(end), head));
     }
 
     /// The same, for a `head` that may not follow from the one so far.
     pub(super) fn take_up(&self, end: u64, head: Link) {
         *self.head.lock() = head;
+        self.known_heads.lock().restart_at(head);
         self.queue(Step::TakeUp(first_page(end), head));
     }
 

@@ -121,7 +121,7 @@ impl Story {
     async fn new(seed: u64, has_uploads: bool) -> Story {
         let stage = Stage::new(3, 0, |rules| rules.unbonding_delay = Span::seconds(2)).await;
         let connect = |number: u64, line: Line| {
-            let builder = Client::builder((0..3).map(|node| member(node).rpc_url));
+            let builder = Client::builder((0..3).map(|node| member(node).rpc_url)).trusting_one();
             builder
                 .dialer(Arc::new(line))
                 .seed(seed + number)

@@ -187,7 +187,8 @@ async fn read_back(cluster: &Cluster, operators: &[Operator], each: u64) -> Resu
     let (urls, clock) = (cluster.urls(), Clock::starting_in(Duration::ZERO, 1));
     let mut entries_audited = 0;
     for url in [&urls[0], &urls[Returns::WIPED]] {
-        let client = Client::builder([url]).network(cluster.genesis().id()).build()?;
+        let client =
+            Client::builder([url]).trusting_one().network(cluster.genesis().id()).build()?;
         let chains = operators.iter().map(async |operator| {
             let mut state = State(Digest::ZERO);
             for sequence in (0..each).map(Sequence) {

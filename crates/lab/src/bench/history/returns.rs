@@ -113,7 +113,7 @@ async fn bring_back(cluster: &Cluster, node: usize, program: &Path) -> Result<(I
         cluster.check().await?;
         sleep(POLL).await;
     }
-    let client = Client::new([&cluster.urls()[node]])?;
+    let client = Client::new([&cluster.urls()[node]])?.trusting_one();
     until(cluster, &client, POLL, |status| status.ready).await?;
     Ok((started, client))
 }

@@ -98,7 +98,7 @@ impl Cluster {
             node.vouch()?;
             node.workers = Worker::open_all(&home)?;
             nodes.push(node);
-            consoles.push(Client::new([&member.rpc_url])?);
+            consoles.push(Client::new([&member.rpc_url])?.trusting_one());
         }
         Ok(Self { genesis, nodes, consoles, _ports: None })
     }
@@ -147,7 +147,7 @@ impl Cluster {
 
     /// A client of the whole cluster.
     pub(crate) fn client(&self) -> Builder {
-        Client::builder(self.urls()).network(self.genesis.id())
+        Client::builder(self.urls()).trusting_one().network(self.genesis.id())
     }
 
     /// Where clients reach each node.

@@ -120,7 +120,7 @@ impl Life {
     /// Each of a prover's clients has its own `start`, and so its own ids for its orders.
     fn signer(&self, start: Duration) -> Result<Signer> {
         let order_ids = self.prover.draws(&format!("order ids from {start:?}")).random();
-        let client = Client::builder(&self.troupe.urls).network(self.troupe.network);
+        let client = Client::builder(&self.troupe.urls).trusting_one().network(self.troupe.network);
         let client = client.patience(Duration::MAX).seed(self.prover.number.into());
         let client = client.order_id_seed(order_ids).dialer(self.dialer.clone()).build()?;
         let key = prover_key(self.troupe.seed, self.prover.owner);

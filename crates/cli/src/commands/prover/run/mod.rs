@@ -52,7 +52,7 @@ Examples:
   coppice prover run --stake 5000000 --slots 4 --max-at-risk 200000
   coppice prover run --backend 'plonky2=coppice-plonky2 --threads 4'
   coppice prover run --machine gpu-7
-  coppice prover run --account hot --owner 0x5aAe.. --rpc-url https://oak:7400,https://ash:7400";
+  coppice prover run --account hot --owner 0x5aAe.. --rpc-url https://0xfB69..@oak:7400,https://0xdbF0..@ash:7400";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -77,6 +77,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let settings = work.over(file.load(&signing.keystore)?);
     let Settings { keystore, owner, rpc_url, network, .. } = &settings;
     signing.network.fall_back_on(rpc_url, *network);
+    signing.network.trust_one();
     let key = signing.keystore.unlock_at(&signing.keystore.path_or(keystore.as_deref())?)?;
     let account = signing.owner_or(*owner)?.unwrap_or(key.address());
     let (client, conditions) = (signing.network.client_that_stays()?, settings.conditions()?);

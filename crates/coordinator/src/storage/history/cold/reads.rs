@@ -66,6 +66,13 @@ impl Cold {
         rows.iter().map(|(_, row)| decode(row)).collect::<Option<Vec<Page>>>()
     }
 
+    /// The row of the page with this `number`. Only a volume that covers it can say that there is none.
+    pub(in crate::storage) async fn page_row(&self, number: u64) -> Lookup<Bytes> {
+        self.objects.outage().map_or(Ok(()), |_| Err(Unknown))?;
+        let volume = self.volume_at(number).await.ok().flatten().ok_or(Unknown)?;
+        self.row(&volume, Key::Page(number)).await.or(Err(Unknown))
+    }
+
     /// A keepsake's bytes, if a volume has them intact.
     pub(in crate::storage) async fn kept(&self, keepsake: Keepsake) -> Lookup<Bytes> {
         Ok(self.keepsake_row(keepsake, Key::Kept).await?.map(|(_, row)| row))
