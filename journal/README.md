@@ -42,6 +42,8 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Proof systems declare their costs, and a majority signs them](declarations.md)
 - [A panel waits until the deadline for every member that has not had the job](panel-waits-for-its-members.md)
 - [A prover runs a leaf first, and an objection costs only that rollup's offers](objections.md)
+- [A client's URLs and its note say which network it believes](client-fence.md)
+- [Every amount is a majority's, also a busy account's](agreed-amounts.md)
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
 - [When a checker gives no answer](backend-failures.md) · `95fa13f`
@@ -76,6 +78,8 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [An entry is only ever applied under its own rules](upgrades.md) · `a65e6da`
 - [The boot gate asks everybody twice](boot-gate.md) · `f20e3ec`
 - [A restart need not wait for everybody](watermark.md)
+- [Old disks expire, and networks have fewer shapes](old-disks-expire.md)
+- [The losses and wrong answers that nothing inside can prevent](what-cannot-be-prevented.md)
 - [Receipts in the log, in place of an inquiry](receipts.md)
 - [A proof that only waits for its check is not raced](check-queue.md)
 - [Batching, pipelining and failover in the replicated log](consensus-speed.md) · `f20e3ec`
@@ -97,6 +101,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [What one lying coordinator could still do](lying-coordinators.md) · `8c79b25`
 - [Clock errors that added up](clocks.md)
 - [A trust anchor, and refusing forks](trust-anchor.md)
+- [One way to give history up: generations](generations.md)
 - [TLS with no certificate authority](tls.md) · `f250996`
 - [Stake, not address, tells a prover from a flood](hostile-port.md) · `98a8b4f`
 

@@ -5,6 +5,7 @@ use std::fmt;
 
 use coppice_market::{Member, Membership, Proposal, Stage, Timestamp};
 use coppice_proof::Address;
+use coppice_protocol::RpcUrl;
 use serde::Serialize;
 
 use crate::failure::Outcome;
@@ -39,6 +40,8 @@ pub(crate) async fn run(Arguments { local, network }: Arguments, output: Output)
 #[derive(Serialize)]
 pub(super) struct Listing<'a> {
     coordinators: Vec<Row<'a>>,
+    /// What a client should be given.
+    rpc_urls: Vec<String>,
     progress: Vec<String>,
 }
 
@@ -61,7 +64,8 @@ impl Listing<'_> {
             }
         }
         let progress = progress(membership).into_iter().chain(incomplete_removal(membership));
-        Listing { coordinators, progress: progress.collect() }
+        let rpc_urls = membership.present().members.iter().map(url_of).collect();
+        Listing { coordinators, rpc_urls, progress: progress.collect() }
     }
 }
 
@@ -90,14 +94,21 @@ impl fmt::Display for Listing<'_> {
             Some(time) => date(time).to_string(),
         };
         let mut table =
-            Table::with_header(&["coordinator", "role", "since", "until", "peer", "url"]);
+            Table::with_header(&["coordinator", "role", "since", "until", "peer", "clients"]);
         for Row { member, role, since, until } in &self.coordinators {
             let Member { address, rpc_url, peer } = member;
-            table.row(&[address, role, &when(*since), &when(*until), peer, rpc_url]);
+            let place = rpc_url.split_once("://").map_or(&**rpc_url, |(_, place)| place);
+            table.row(&[address, role, &when(*since), &when(*until), peer, &place]);
         }
-        write!(formatter, "{table}")?;
+        write!(formatter, "{table}\nexport COPPICE_RPC_URL={}", self.rpc_urls.join(","))?;
         self.progress.iter().try_for_each(|line| write!(formatter, "\n{line}"))
     }
+}
+
+/// The market knows less of URLs than a client does, so one may not parse.
+fn url_of(member: &Member) -> String {
+    let url = member.rpc_url.parse::<RpcUrl>();
+    url.map_or_else(|_| member.rpc_url.clone(), |_| RpcUrl::of(member).to_string())
 }
 
 /// A warning, while the removal is not complete.
@@ -131,7 +142,7 @@ pub(super) fn progress(membership: &Membership) -> Vec<String> {
     for ((members, version), backers) in proposed {
         let change = match version > membership.latest().version {
             true => format!("an upgrade to version {version} of the rules"),
-            false => list(members.iter().map(|member| member.address)),
+            false => describe_change(membership.present(), members),
         };
         let (count, backers) = (backers.len(), list(backers));
         lines.push(format!("Proposed: {change}. It has {count} of {needed} consents: {backers}."));
@@ -139,6 +150,53 @@ pub(super) fn progress(membership: &Membership) -> Vec<String> {
     lines
 }
 
+/// What is to differ from the `present` members. Every new place is named, since a consent covers it.
+fn describe_change(present: &Proposal, members: &[Member]) -> String {
+    let arrivals = members.iter().filter(|it| !present.members.contains(it)).map(|member| {
+        let Member { address, rpc_url, peer } = member;
+        match present.includes(*address) {
+            true => format!("move {address} to {rpc_url} (peer {peer})"),
+            false => format!("add {address} at {rpc_url} (peer {peer})"),
+        }
+    });
+    let leavers =
+        present.members.iter().filter(|old| members.iter().all(|it| it.address != old.address));
+    let steps = Vec::from_iter(arrivals.chain(leavers.map(|it| format!("remove {}", it.address))));
+    if steps.is_empty() { "keep the present members".into() } else { steps.join("; ") }
+}
+
 fn list(addresses: impl IntoIterator<Item = Address>) -> String {
     addresses.into_iter().map(|address| address.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn member(number: u8, host: &str) -> Member {
+        let (rpc_url, peer) = (format!("https://{host}:1"), format!("{host}:2"));
+        Member { address: [number; 20].into(), rpc_url, peer }
+    }
+
+    #[test]
+    fn a_proposal_shows_each_new_place_and_who_comes_and_goes() {
+        let [oak, ash, elm] = [member(1, "oak"), member(2, "ash"), member(3, "elm")];
+        let mut known = Membership::founded_by(vec![oak.clone(), ash.clone(), elm.clone()]);
+        let mut show = |members: Vec<Member>| {
+            let (proposal, signed_at, lease_time) =
+                (known.propose(members), Timestamp(0), Default::default());
+            let consent = coppice_market::Consent { proposal, signed_at, lease_time };
+            let (coordinator, envelope) = (oak.address, Default::default());
+            known.pledges = vec![coppice_market::Pledge { coordinator, consent, envelope }];
+            Listing::of(&known).to_string()
+        };
+        let (moved, newcomer) = (member(2, "new-ash"), member(4, "fir"));
+        let said = show(vec![oak.clone(), moved, newcomer.clone()]);
+        let steps = format!(
+            "move {} to https://new-ash:1 (peer new-ash:2); add {} at https://fir:1 (peer fir:2); remove {}.",
+            ash.address, newcomer.address, elm.address
+        );
+        assert!(said.contains(&steps), "{said}");
+        assert!(show(vec![oak.clone(), ash, elm]).contains("keep the present members"));
+    }
 }

@@ -1,16 +1,19 @@
 //! The machine of one coordinator: its disks, its clock, and a supervisor that restarts it.
 
+mod clock;
+mod generation;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use coppice_consensus::{SimulatedDisk, SimulatedMemory};
-use coppice_coordinator::machine::{AnchorStore, MemoryAnchors, ThreadPool, WallClock};
+use coppice_coordinator::machine::{AnchorStore, MemoryAnchors, ThreadPool};
 use coppice_coordinator::{Limits, Machine, Node, NodeError, serve_connections};
 use coppice_lab::cast::Draws;
-use coppice_market::{BootId, Span, Timestamp};
-use coppice_protocol::{Anchor, NodeStatus, Rollback};
+use coppice_market::{BootId, Timestamp};
+use coppice_protocol::{Anchor, Generation, NodeStatus};
 use coppice_testbed::{EIO, MemoryDisk, THIEF_TERM};
 use futures::FutureExt;
 use rand::Rng;
@@ -20,6 +23,7 @@ use tokio::time::Instant;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::sync::CancellationToken;
 
+use self::clock::MachineClock;
 use crate::history_store::Store;
 use crate::network::{Caller, Listener, Network, Place};
 use crate::plot::{Plot, TIMELINE};
@@ -46,7 +50,7 @@ pub(crate) struct Hardware {
 pub(crate) struct Backup {
     hardware: Hardware,
     pub(crate) anchor: Anchor,
-    rollback: Option<Rollback>,
+    generation: Option<Generation>,
 }
 
 /// How much a node has made up for the loss of its disks.
@@ -114,6 +118,7 @@ pub(crate) struct Host {
     pub(crate) has_been_led: bool,
     /// It has rebooted, and has neither served nor had its operator's word since.
     pub(crate) may_get_word: bool,
+    pub(crate) has_had_wrong_clock: bool,
     /// A write may have failed with no warning since it last started.
     has_had_full_disk: bool,
     /// A read or a sync may have failed since it last started.
@@ -137,7 +142,7 @@ pub(crate) struct Host {
     pub(crate) has_lost_tmpfs: bool,
     /// Its memory is from a backup or another machine, so its watermark may be as old as its disk.
     pub(crate) has_old_tmpfs: bool,
-    restarts_at: Duration,
+    pub(crate) restarts_at: Duration,
     /// The longest ledger with which its node has failed. Such a node is gone before the next inspection.
     pub(crate) last_ledger: Arc<AtomicU64>,
 }
@@ -159,6 +164,7 @@ impl Host {
             has_served_since_reboot: false,
             has_been_led: false,
             may_get_word: false,
+            has_had_wrong_clock: false,
             tmpfs: SimulatedMemory::default(),
             has_had_full_disk: false,
             has_had_failing_disk: false,
@@ -179,6 +185,7 @@ impl Host {
             last_ledger: Arc::default(),
         };
         host.ail(|_| {});
+        host.give_word(Duration::ZERO);
         host
     }
 
@@ -244,6 +251,10 @@ impl Host {
         self.note_recovery();
         let Some(exit) = exit else { return Ok(()) };
         self.kill();
+        if let Err(NodeError::RolledBack(generation)) = exit {
+            self.follow(*generation);
+            return Ok(());
+        }
         self.restarts_at = now + RESTART_PAUSE;
         let is_excused = |error: &_| {
             self.has_had_full_disk
@@ -284,8 +295,15 @@ impl Host {
         }
     }
 
-    pub(crate) fn step_clock(&self, milliseconds: i64) {
+    pub(crate) fn give_word(&self, now: Duration) {
+        let skew = self.skew.load(Ordering::Relaxed);
+        let time = Timestamp(TIMELINE.timestamp(now).0.saturating_add_signed(skew));
+        self.anchor.seal(Some(time)).now_or_never();
+    }
+
+    pub(crate) fn step_clock(&mut self, milliseconds: i64) {
         self.skew.fetch_add(milliseconds, Ordering::Relaxed);
+        self.has_had_wrong_clock = true;
     }
 
     pub(crate) fn ask_to_stop(&self) {
@@ -331,29 +349,22 @@ impl Host {
     pub(crate) fn back_up(&self) -> Backup {
         let disks = Disks { log: self.disks.log.backup(), storage: self.disks.storage.backup() };
         let hardware = Hardware { disks, tmpfs: self.tmpfs.backup() };
-        Backup { hardware, anchor: self.anchor.saved(), rollback: self.anchor.rollback() }
+        Backup { hardware, anchor: self.anchor.saved(), generation: self.anchor.generation() }
     }
 
     /// Puts the machine back as it was. Its process starts anew, even if it `has_memory`.
     pub(crate) fn restore(
         &mut self,
-        Backup { hardware, anchor, rollback }: Backup,
+        Backup { hardware, anchor, generation }: Backup,
         has_memory: bool,
     ) {
         self.move_to(hardware);
         self.anchor = Arc::new(
-            rollback.into_iter().fold(MemoryAnchors::new(anchor), MemoryAnchors::with_rollback),
+            generation.into_iter().fold(MemoryAnchors::new(anchor), MemoryAnchors::in_generation),
         );
         if !has_memory {
             self.cut_power();
         }
-    }
-
-    /// Installs a rollback, and starts the process again.
-    pub(crate) fn install(&mut self, rollback: Rollback) {
-        self.kill();
-        self.anchor = Arc::new(MemoryAnchors::new(self.anchor.saved()).with_rollback(rollback));
-        self.anchor.seal().now_or_never();
     }
 
     /// Whether the last entry that it has applied is on its disk, and not in `backup`.
@@ -390,6 +401,7 @@ impl Host {
     }
 
     fn boot(&mut self, now: Duration) -> Process<Result<(), NodeError>> {
+        self.enter_generation();
         self.network.switch_on(self.place());
         (self.stop, self.starts) = (CancellationToken::new(), self.starts + 1);
         self.has_had_full_disk = self.ailments.full_disks > 0;
@@ -477,18 +489,4 @@ fn is_caused_by(error: &NodeError, fault: &str, cause: io::Error) -> bool {
         tracing::info!("stopped by {fault}");
     }
     is_so
-}
-
-/// A wall clock, which was set as the machine started.
-struct MachineClock {
-    said: Timestamp,
-    at: Instant,
-    skew: Arc<AtomicI64>,
-}
-
-impl WallClock for MachineClock {
-    fn now(&self) -> Timestamp {
-        let time = self.said + Span::from(self.at.elapsed());
-        Timestamp(time.0.saturating_add_signed(self.skew.load(Ordering::Relaxed)))
-    }
 }
