@@ -13,6 +13,7 @@ use coppice_market::{LeaseId, LeaseTime, Market, OpenLease, OpenPhase, Pot, Reas
 use coppice_proof::BatchId;
 
 use super::liveness::sound_majorities;
+use super::redundancy::has_copy;
 use crate::log_watch;
 use crate::network::{Place, SITES};
 use crate::world::World;
@@ -26,9 +27,9 @@ const TO_SLASH: Duration = Duration::from_secs(5);
 const TO_JUDGE: Duration = Duration::from_secs(8);
 /// More than an outage of the coordinators may take from a lease.
 const LOST_TO_AN_OUTAGE: Span = Span::seconds(3);
-/// How long before a claim trouble may excuse the lease: the market's excuse lasts 15 s, and the
+/// How long before a claim a missing input may excuse the lease: the market's excuse lasts 15 s, and the
 /// reports that it rests on may be 15 s old.
-const EXCUSED_AFTER_TROUBLE: Duration = Duration::from_secs(30);
+const EXCUSED_AFTER_A_LACK: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Stakes {
@@ -37,6 +38,8 @@ pub(crate) struct Stakes {
     cut_off: [BTreeSet<Duration>; SITES],
     /// When the coordinators were not all that the guarantees need to be quick.
     troubled: BTreeSet<Duration>,
+    /// When one of each batch's blobs was on no sound node that all running nodes could reach.
+    lacks: BTreeMap<BatchId, BTreeSet<Duration>>,
     /// When some node was a censor.
     censored: BTreeSet<Duration>,
     /// Those that the market may still hold leases for.
@@ -61,7 +64,7 @@ struct Lease {
     /// Another's proof of the job no longer releases it.
     is_binding: bool,
     /// The market says that its job's inputs were missing while it was open. That excuses its expiry
-    /// only if there was trouble to account for it.
+    /// only if the disks and links bear it out.
     lacked_inputs: bool,
     /// How far past its time to make good it was still open, by the lease clock.
     outlived: Duration,
@@ -110,7 +113,13 @@ impl Stakes {
         self.censored.extend(censor.map(|_| now));
         let nodes: Vec<_> = world.hosts().filter_map(|host| host.node()).collect();
         if let Some(node) = nodes.iter().max_by_key(|node| node.inspect(|_, applied| applied)) {
-            node.inspect(|market, _| self.note_leases(market, now));
+            node.inspect(|market, _| {
+                self.note_leases(market, now);
+                // A sound majority has every blob.
+                if majorities.is_empty() {
+                    self.note_lacks(world, market, is_sound);
+                }
+            });
         }
         if self.last_seen < now {
             // No node shows the market, so a lease that was held is held still. One that has
@@ -119,6 +128,23 @@ impl Stakes {
             let held = self.leases.values_mut().filter(|it| it.held_until >= self.last_seen);
             let ending = held.filter(|it| it.last.term.is_some_and(|term| term.expires_at < soon));
             ending.for_each(|it| it.held_until = now);
+        }
+    }
+
+    fn note_lacks(&mut self, world: &World, market: &Market, is_sound: impl Fn(&usize) -> bool) {
+        let running =
+            Vec::from_iter(world.hosts().filter(|it| it.is_running()).map(|it| it.number));
+        let is_in_reach = |holder: &usize| {
+            running.iter().filter(|it| *it != holder).all(|node| {
+                let (a, b) = (Place::Node(*holder), Place::Node(*node));
+                world.network.is_clear((a, b)) && world.network.is_clear((b, a))
+            })
+        };
+        let sources = Vec::from_iter(running.iter().copied().filter(is_sound).filter(is_in_reach));
+        for (batch, blob) in market.open_blobs() {
+            if !sources.iter().any(|it| has_copy(&world.host(*it), blob)) {
+                self.lacks.entry(batch).or_default().insert(world.now());
+            }
         }
     }
 
@@ -238,8 +264,12 @@ impl Stakes {
             let is_void = self.abandoned.get(&id.job.batch).is_some_and(|at| Some(*at) < expiry);
             // The ledger is read to its end only after this.
             let has_ended = audit.is_some_and(|audit| *end + GLANCE < audit.at);
+            let period = start.saturating_sub(EXCUSED_AFTER_A_LACK)..=*end;
             let is_excused = lease.lacked_inputs
-                && !self.was_calm(start.saturating_sub(EXCUSED_AFTER_TROUBLE)..*end);
+                && self
+                    .lacks
+                    .get(&id.job.batch)
+                    .is_some_and(|it| it.range(period).next().is_some());
             if lease.is_binding && is_excused && !done.is_slashed {
                 log_watch::count("stakes: a lease was excused for missing inputs".into());
             } else if lease.is_binding && has_ended && !is_void {
