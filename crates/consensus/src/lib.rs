@@ -39,6 +39,7 @@ mod member;
 mod membership;
 mod node;
 mod peers;
+mod position;
 mod propose;
 mod raft;
 mod read;
@@ -57,11 +58,12 @@ pub use disk::{
 };
 pub use error::{BoxError, Fatal, Unavailable};
 pub use fork::Fork;
-pub use gate::Footnote;
+pub use gate::{Footnote, Freshness};
 pub use member::{Eras, Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
+pub use position::Position;
 pub use replica::Replica;
 pub use state_machine::{
     Committed, LogIndex, Lookout, MembershipCheck, SnapshotCheck, StateMachine,
 };
-pub use status::{Gate, Status};
+pub use status::{Doubt, Gate, Status};

@@ -3,6 +3,7 @@
 mod contents;
 mod directory;
 mod headroom;
+mod inspection;
 mod log_files;
 #[cfg(test)]
 mod power_cuts;

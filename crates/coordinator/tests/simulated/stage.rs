@@ -16,7 +16,7 @@ use coppice_proof::{
     Transactions, Work,
 };
 use coppice_protocol::{Action, ApiError, GenesisFile, Key, Member, ProofUpload, SignedRequest};
-use coppice_testbed::{FUNDS, MemoryDisk, eventually};
+use coppice_testbed::{Entrance, FUNDS, MemoryDisk, enter_generation, eventually};
 use futures::future::join_all;
 use futures::stream;
 use tokio::runtime::Handle;
@@ -124,6 +124,17 @@ impl Stage {
         Stage::of(genesis, check_time, depth).await
     }
 
+    /// A network that release 0.3 founded, so that it may grow from one or two.
+    pub(crate) async fn released(size: usize) -> Stage {
+        Stage::released_allowing_for(None, size).await
+    }
+
+    pub(crate) async fn released_allowing_for(old_disks: Option<u8>, size: usize) -> Stage {
+        let mut genesis = founded_by(size);
+        (genesis.version, genesis.faucet, genesis.old_disks) = (3, Some(FUNDS), old_disks);
+        Stage::of(genesis, Duration::ZERO, 0).await
+    }
+
     /// Five nodes that allow for one old disk, and so take fences.
     pub(crate) async fn with_partial_surveys() -> Stage {
         Stage::allowing_for(Some(1), 5).await
@@ -222,10 +233,10 @@ impl Stage {
         self.crash(numbers).await;
         for &number in numbers {
             let store = &self.anchors[number];
-            let gets_word = store.is_sealed().await && self.is_in_small_era(number);
+            let gets_word = store.read_seal().await.is_intact && self.is_in_small_era(number);
             store.save(&store.saved()).await.unwrap();
             if gets_word {
-                store.seal().await.unwrap();
+                self.give_word(&[number]);
             }
         }
         self.boot_each(numbers).await;
@@ -286,21 +297,15 @@ impl Stage {
         self.nodes[number] = self.boot(number).await;
     }
 
-    /// Starts the key of a running node on a second machine. Peers still reach the first.
-    pub(crate) async fn boot_twin(
-        &mut self,
-        number: usize,
-        (disk, memory, anchor): (SimulatedDisk, SimulatedMemory, MemoryAnchors),
-    ) -> Arc<Node> {
-        (self.log_disks[number], self.memories[number]) = (disk, memory);
-        (self.anchors[number], self.disks[number]) = (Arc::new(anchor), MemoryDisk::default());
-        let twin = self.boot(number).await;
-        self.behave(number, Manner::Sound);
-        twin
-    }
-
     async fn boot(&mut self, number: usize) -> Arc<Node> {
         let key = key(number);
+        let (anchors, log) = (&*self.anchors[number], &mut self.log_disks[number]);
+        if let Some(entrance) = enter_generation(&self.genesis, key.address(), anchors, log) {
+            self.memories[number] = SimulatedMemory::default();
+            if entrance == Entrance::SetAside {
+                self.disks[number] = MemoryDisk::default();
+            }
+        }
         let machine = Machine {
             boot: BootId(self.boots),
             network: Arc::new(Plug { links: self.network.clone(), owner: key.address() }),

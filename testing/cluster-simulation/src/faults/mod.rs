@@ -20,6 +20,7 @@ mod failed_sync;
 mod full_disk;
 mod half_disk;
 mod history_store;
+mod long_packets;
 mod loss;
 mod machine_restore;
 mod membership;
@@ -79,11 +80,18 @@ const HOSTILE_FAULTS: [(&str, Fault); 2] = faults![censor, censor];
 /// Those that a seed with restores adds, beside the one restore that it always has.
 const RESTORE_FAULTS: [(&str, Fault); 2] = faults![machine_restore, machine_restore];
 
+/// All that a seed with rollbacks has. It changes the members itself, and needs every disk to work.
+const ROLLBACK_FAULTS: [(&str, Fault); 10] =
+    faults![crash, crash, loss, one_way, partition, pause, restart, rollback, rollback, wipe];
+
 /// The one that a seed with stranded proofs adds.
 const STRANDING_FAULTS: [(&str, Fault); 1] = faults![stranded_proof];
 
 /// Those that a seed with history stores adds.
 const STORE_FAULTS: [(&str, Fault); 4] = faults![history_store, history_store, history_store, wipe];
+
+/// Those that a seed with narrow paths adds.
+const PATH_FAULTS: [(&str, Fault); 3] = faults![long_packets, long_packets, long_packets];
 
 /// The faults of one run that have yet to end.
 pub(crate) struct Faults<'a>(Vec<LocalBoxFuture<'a, ()>>);
@@ -117,9 +125,16 @@ impl<'a> Faults<'a> {
         if world.plot.strands_proofs() {
             kinds.extend(&STRANDING_FAULTS);
         }
+        if world.plot.drops_long_packets() {
+            kinds.extend(&PATH_FAULTS);
+        }
+        if world.plot.has_rollbacks() {
+            kinds = ROLLBACK_FAULTS.iter().collect();
+        }
         let mut edges = [FIRST_STRIKE; 2];
         // Slow hosts need long enough between faults to show that they get anywhere.
-        let counts = if world.plot.has_slow_hosts() { 0..=4 } else { 4..=24 };
+        let has_few = world.plot.has_slow_hosts() || world.plot.has_rollbacks();
+        let counts = if has_few { 0..=4 } else { 4..=24 };
         let faults = (0..draws.random_range(counts)).map(|number| {
             let &&(name, inflict) = kinds.choose(draws).expect("there are kinds");
             let longest = pick(draws, [LONGEST / 40, LONGEST / 10, LONGEST / 4, LONGEST]);
@@ -137,7 +152,10 @@ impl<'a> Faults<'a> {
         });
         let restore = world.plot.has_restores().then(|| restore_across_changes(world, record));
         let slowness = world.plot.has_slow_hosts().then(|| slow_down(world, record));
-        Self(faults.chain(restore).chain(slowness).chain(worker::draw(world, record)).collect())
+        let of_workers = (!world.plot.has_rollbacks()).then(|| worker::draw(world, record));
+        Self(
+            faults.chain(restore).chain(slowness).chain(of_workers.into_iter().flatten()).collect(),
+        )
     }
 
     /// Starts and ends whatever is due, and says whether all is over.

@@ -1,5 +1,6 @@
 //! An exit status is true whatever the network loses or delays, and though one coordinator lies.
 
+mod amounts;
 mod every_command;
 mod meanwhile;
 mod particulars;
@@ -29,7 +30,9 @@ struct Stage {
 
 impl Stage {
     async fn set(nodes: usize) -> Stage {
-        let cluster = Cluster::builder(nodes).genesis(|it| it.rules.unbonding_delay = Span(1));
+        // A sole member may then grow.
+        let cluster = Cluster::builder(nodes).released();
+        let cluster = cluster.genesis(|it| it.rules.unbonding_delay = Span(1));
         let (cluster, proxies) = Proxies::before(cluster).await;
         Stage { onlooker: cluster.client(), cluster, proxies }
     }

@@ -94,12 +94,11 @@ impl Cluster {
         for (number, member) in genesis.coordinators.iter().enumerate() {
             let home = home(directory, number);
             let config = Config::load(&home.join(Node::CONFIG))?;
-            // Every member is in this one directory, so they are all as old as each other.
-            coppice_coordinator::seal_anchor(&config)?;
             let mut node = Node::new(home.clone(), config);
+            node.vouch()?;
             node.workers = Worker::open_all(&home)?;
             nodes.push(node);
-            consoles.push(Client::new([&member.rpc_url])?);
+            consoles.push(Client::new([&member.rpc_url])?.trusting_one());
         }
         Ok(Self { genesis, nodes, consoles, _ports: None })
     }
@@ -148,7 +147,7 @@ impl Cluster {
 
     /// A client of the whole cluster.
     pub(crate) fn client(&self) -> Builder {
-        Client::builder(self.urls()).network(self.genesis.id())
+        Client::builder(self.urls()).trusting_one().network(self.genesis.id())
     }
 
     /// Where clients reach each node.
