@@ -1,3 +1,4 @@
+// @ts-check
 // A rollup's abandoned batches. They have given up their numbers, so only the rollup's events list them.
 
 import { exactly, follow, read } from './api.js';
