@@ -80,6 +80,12 @@ impl Line {
         Line { upward_queue: Some(Arc::new(queue)), ..self }
     }
 
+    /// Nothing passes either way while its result is held.
+    pub(crate) fn cutter(&self) -> impl Future<Output = impl Sized + use<>> + use<> {
+        let (down, up) = (self.byte_time.clone(), self.upward_byte_time.clone());
+        async { (down.lock_owned().await, up.lock_owned().await) }
+    }
+
     /// These `nodes` refuse every connection.
     pub(crate) fn without(mut self, nodes: &[usize]) -> Line {
         nodes.iter().for_each(|node| self.doors[*node] = Door(mpsc::unbounded().0));
@@ -101,18 +107,18 @@ impl Line {
     /// Its home is node 0.
     pub(crate) fn client(self) -> Client {
         let urls = (0..NODES).map(|node| member(node).rpc_url);
-        Client::builder(urls).dialer(Arc::new(self)).seed(0).build().unwrap()
+        Client::builder(urls).trusting_one().dialer(Arc::new(self)).seed(0).build().unwrap()
     }
 
     /// The same, with its notes of confirmed eras in `folder`.
     pub(crate) fn client_of_all_with_notes(self, folder: &std::path::Path) -> Client {
-        let builder = Client::builder((0..NODES).map(|node| member(node).rpc_url));
+        let builder = Client::builder((0..NODES).map(|node| member(node).rpc_url)).trusting_one();
         builder.anchors(folder.into()).dialer(Arc::new(self)).seed(0).build().unwrap()
     }
 
     /// The same, but it is given only node 0.
     pub(crate) fn client_with_notes(self, folder: &std::path::Path) -> Client {
-        let builder = Client::builder([member(0).rpc_url]).anchors(folder.into());
+        let builder = Client::builder([member(0).rpc_url]).trusting_one().anchors(folder.into());
         builder.dialer(Arc::new(self)).seed(0).build().unwrap()
     }
 }
