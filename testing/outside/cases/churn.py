@@ -232,7 +232,7 @@ async def main(L, step):
     asyncio.get_running_loop().set_default_executor(concurrent.futures.ThreadPoolExecutor(32))
     names = [*actors.ROLLUPS, "wren's key", "impostor", "onlooker", "inspector", "forger/0", *(f"{kind}/{i}" for kind in ("honest", "payer", "auditor") for i in range(3))]
     clients = {name: L.client(name) for name in names}
-    L.found(L.funds, [] if OLD_DISKS == "-" else ["--old-disks", OLD_DISKS])
+    L.found(L.funds, [] if OLD_DISKS == "-" else ["--old-disks", OLD_DISKS], **dict(make_good=0) if L.binary == STOCK else {})
     for client in clients.values():
         client.network = bytes.fromhex(L.network)
     onlooker, addresses = clients["onlooker"], {client.address: name for name, client in clients.items()}
@@ -240,6 +240,7 @@ async def main(L, step):
     await L.recover()
     if L.binary != STOCK:
         await L.upgrade()
+        await L.end_making_good()
     tasks, until, latest = actors.Tasks(onlooker), time.time() + int(SECONDS), {}
     tasks.create_task(L.give_words())
     payers = [clients[f"payer/{i}"] for i in range(3)]

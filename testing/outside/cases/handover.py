@@ -35,8 +35,7 @@ async def main():
     assert await L.up(**{} if CHANGE == "grow" else dict(make_good=0)) is not None
     if CHANGE == "grow":
         await L.upgrade()
-        said = await asyncio.to_thread(L.tool, "rules", "set", "make_good=0", "--keystore", "n0/key.json", "--wait", timeout=600)
-        assert said.startswith("rc=0"), said
+        await L.end_making_good()
     for words in ["rollup", "register", "kestrel", "--system", "example", "--depth", 0], ["batch", "submit", "batch"]:
         assert (said := await asyncio.to_thread(L.tool, *words)).startswith("rc=0"), said
     L.put("checkers.flaw", "crashes-checking")
