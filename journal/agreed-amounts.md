@@ -5,7 +5,7 @@ But a working prover's account changes between any two answers.
 
 | option | result |
 |---|---|
-| Ask again until the answers match | Never ends for a busy account. `a_busy_account_is_shown_as_it_was_during_the_call` fails so without ticks |
+| Ask again until the answers match | Never ends for a busy account |
 | The median of each figure | Needs all members, and shows an account that never was |
 | `as_of` a length of the ledger, undoing the account's later entries | The first plan. It takes two more round trips, and cannot give what is bonded, which no entry moves. A prover's report, a quote and the supply would each need their own |
 | Keep the last seconds' copies of the market | Every entry would copy the pages that it changes, though nobody asks |
