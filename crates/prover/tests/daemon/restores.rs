@@ -32,14 +32,18 @@ async fn a_lease_that_was_won_after_the_backup_is_proved_again() -> Result<()> {
     stage.cluster.ready().await;
     daemon.allow(1);
     assert_eq!(daemon.sees(Seen::Won).await, root);
+    // An unanswered delivery would be sent again, and win with no second proof.
+    daemon.until_receipts(3).await;
 
     (0..NODES).for_each(|node| stage.cluster.wipe(node));
     for node in 0..NODES {
         let data = &stage.cluster.config(node).data_dir;
         std::fs::rename(data.with_extension("old"), data)?;
+        stage.cluster.resume(node);
         stage.cluster.restart(node);
     }
     stage.cluster.ready().await;
+    stage.prover.client().accept_rollback().await?;
     assert_eq!(daemon.sees(Seen::Resumed).await, root);
     stage.finish(&daemon).await
 }

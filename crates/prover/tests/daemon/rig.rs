@@ -102,6 +102,7 @@ impl Stage {
             turns: Semaphore::new(0),
             lie: Mutex::default(),
             started: AtomicUsize::new(0),
+            receipts: AtomicUsize::new(0),
             sender,
         });
         let (daemon, shutdown) =
@@ -170,6 +171,12 @@ impl Running {
         self.hand.started.load(SeqCst)
     }
 
+    /// Waits until so many deliveries have been answered. A notice can tell of a win sooner.
+    pub(crate) async fn until_receipts(&self, count: usize) {
+        let has_all = async || (self.hand.receipts.load(SeqCst) >= count).then_some(());
+        eventually("the receipts", has_all).await;
+    }
+
     async fn until_ended(&self) {
         while !self.run.is_finished() {
             sleep(Duration::from_millis(50)).await;
@@ -213,6 +220,7 @@ struct Hand {
     turns: Semaphore,
     lie: Mutex<Option<Bytes>>,
     started: AtomicUsize,
+    receipts: AtomicUsize,
     sender: mpsc::UnboundedSender<(LeaseId, Seen)>,
 }
 
@@ -246,6 +254,10 @@ impl Observer for Hand {
             Step::Gone => Seen::Gone,
             Step::Declined(_) => Seen::Passed,
             Step::GivenBack => Seen::GivenBack,
+            Step::Delivered { .. } => {
+                self.receipts.fetch_add(1, SeqCst);
+                return;
+            }
             _ => return,
         };
         _ = self.sender.send((lease, seen));

@@ -225,6 +225,11 @@ impl Cluster {
         fs::remove_dir_all(&self.seats[node].config.data_dir).expect("the disk can be emptied");
     }
 
+    /// Gives the operator's word for a stopped node's data, as `coppice coordinator resume` does.
+    pub fn resume(&mut self, node: usize) {
+        _ = coppice_coordinator::seal_anchor(self.config(node)).expect("the anchor can be sealed");
+    }
+
     /// Starts a node that is down, without waiting for it to serve.
     pub fn restart(&mut self, node: usize) {
         let Seat { key, config, host, .. } = &mut self.seats[node];
