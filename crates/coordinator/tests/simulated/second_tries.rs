@@ -29,6 +29,8 @@ struct Health {
     is_starting: bool,
     is_under_test: bool,
     is_broken_until_restarted: bool,
+    rejects_until_restarted: bool,
+    tests: usize,
     broken_until: Option<Instant>,
     /// One try at a job of this rollup fails.
     unlucky: Option<RollupName>,
@@ -68,14 +70,15 @@ impl ProofSystem for Frail {
         (health.is_starting || health.is_under_test).then(|| "it is not fit".into())
     }
     fn doubt(&self) {
-        self.1.lock().is_under_test = true;
+        let mut health = self.1.lock();
+        (health.is_under_test, health.tests) = (true, health.tests + 1);
     }
     fn starts(&self) -> u64 {
         self.1.lock().restarts as u64 + 1
     }
     fn restart(&self) {
         let mut health = self.1.lock();
-        health.is_broken_until_restarted = false;
+        (health.is_broken_until_restarted, health.rejects_until_restarted) = (false, false);
         health.restarts += 1;
     }
     fn prove_leaf(
@@ -84,6 +87,11 @@ impl ProofSystem for Frail {
         input: &LeafInput,
         stop: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
+        if self.1.lock().rejects_until_restarted
+            || task.statement.job.batch.rollup.to_string() == "bad"
+        {
+            return Err(CheckError::rejected("the witness does not fit").into());
+        }
         let work = tokio::spawn(self.clone().work(task.statement.job.batch.rollup));
         futures::executor::block_on(work).or(Err(ProveError::Cancelled))??;
         self.0.prove_leaf(task, input, stop)
@@ -232,4 +240,27 @@ async fn a_daemon_whose_backend_is_slow_to_start_reports_no_job_and_loses_no_bon
     eventually("both jobs to be won", async || (view().await.tally.won == 2).then_some(())).await;
     let prover = view().await;
     assert_eq!((prover.tally.slashed.0, prover.owed), (0, vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backend_that_rejects_sound_jobs_is_replaced_and_a_bad_batch_is_tested_once() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let key = Key::from_seed(b"prover");
+    stage.open_account(&key, Instruction::Stake(FUNDS)).await;
+    let (backend, executor) = start_daemon(&stage, &key, Health::default());
+    let until_won = async |jobs| {
+        let won = async || stage.nodes[0].reads.prover(key.address()).await.ok();
+        eventually("a proof", async || won().await.filter(|it| it.tally.won == jobs)).await
+    };
+    submit(&stage, "first").await;
+    until_won(1).await;
+    backend.1.lock().rejects_until_restarted = true;
+    submit(&stage, "heron").await;
+    assert_eq!(until_won(2).await.tally.slashed.0, 0);
+    assert_eq!(backend.1.lock().restarts, 1);
+
+    submit(&stage, "bad").await;
+    sleep(60 * SECOND).await;
+    assert_eq!(backend.1.lock().tests, 1);
+    assert_eq!(executor.systems(), [backend.name()]);
 }
