@@ -40,7 +40,8 @@ impl PartialSurvey {
             report.ok().map(|report| (id, report))
         });
         let after = round_of(node, join_all(answers).await);
-        let floor = partial::conclude(&self.before, &after, old_disks)?;
+        let floor = partial::conclude(&self.before, &after, old_disks)
+            .filter(|it| it.reaches_backup(&node.config))?;
         tracing::info!(node = %node.config.id, old_disks, "going on without the absent members");
         Some(floor)
     }

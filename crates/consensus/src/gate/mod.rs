@@ -66,7 +66,7 @@ pub(crate) use self::watermark::Watermark;
 use crate::node::Node;
 use crate::peers::wire::Request;
 use crate::raft::{LogId, Raft};
-use crate::{Fatal, Gate, LogIndex, Member, Members, NodeId, Position};
+use crate::{Fatal, Gate, LogIndex, Member, Members, NodeId};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
@@ -241,7 +241,6 @@ async fn survey_again(node: &Node, partial: &mut PartialSurvey) -> Floor {
 }
 
 fn set_log_floor(node: &Node, floor: Option<LogId>) {
-    let floor = floor.max(node.config.backup_end.map(Position::log_id));
     *node.log_floor.lock() = floor;
     node.set_gate(Gate::CatchingUp(LogIndex(floor.map_or(0, |floor| floor.index))));
 }

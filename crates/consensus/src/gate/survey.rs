@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{Incarnations, Roster};
 use crate::member::Boot;
 use crate::raft::{LeaderId, LogId};
-use crate::{Config, Gate, NodeId};
+use crate::{Config, Gate, NodeId, Position};
 
 /// What a node must respect in place of the promises that it may have forgotten.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,12 @@ pub(crate) struct Floor {
 impl Floor {
     pub(super) fn at_barrier(entry: LogId) -> Self {
         Self { vote: Some(entry.leader_id), log: Some(entry) }
+    }
+
+    /// After a rollback, answers that lack the backup's end do not count. They would elect a leader without
+    /// it, and give this node an incarnation that the backup has seen already.
+    pub(super) fn reaches_backup(&self, config: &Config) -> bool {
+        self.log >= config.backup_end.map(Position::log_id)
     }
 
     /// A learner cannot campaign, so a floor that only it reaches would block every election. Its
@@ -108,5 +114,6 @@ pub(super) fn conclude(earlier: &Round, latest: &Round, config: &Config) -> Resu
     {
         return Err(empty());
     }
-    Ok(Floor::of_survey(earlier, latest, newest))
+    let floor = Floor::of_survey(earlier, latest, newest);
+    if floor.reaches_backup(config) { Ok(floor) } else { Err(Gate::WaitingFor(awaited)) }
 }

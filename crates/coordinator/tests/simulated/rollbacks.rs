@@ -146,11 +146,15 @@ async fn data_that_is_restored_from_the_lost_history_is_set_aside() {
     stage.assert_unpaid(&[2], lost).await;
 }
 
-/// The older backups are a majority, and start first.
+/// The older backups are a majority, and start first. The newest has seen later runs of their nodes.
 #[tokio::test(start_paused = true)]
 async fn the_newest_backup_is_kept_however_late_its_node_starts() {
     let mut stage = Stage::new(3, 0, |_| {}).await;
     let mut backups = Vec::from([0, 1].map(|node| (node, Some(stage.back_up(node)))));
+    for _ in 0..2 {
+        stage.cut_power(&[0]).await;
+        stage.until_these_serve(&FOUNDERS).await;
+    }
     let kept = stage.settle_payment("kept").await;
     backups.push((2, Some(stage.back_up(2))));
     let lost = stage.settle_payment("lost").await;

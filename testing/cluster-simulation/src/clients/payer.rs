@@ -30,7 +30,7 @@ pub(crate) struct Payer {
 
 impl Payer {
     pub(crate) fn funds(seed: Seed) -> impl Iterator<Item = (Address, Amount)> {
-        (0..GENERATIONS).map(move |number| (key(seed, number).address(), Amount(1_000_000)))
+        (0..GENERATIONS).map(move |number| (key(seed, number).address(), Amount(1_000_000_000)))
     }
 
     pub(crate) fn start(plot: &Arc<Plot>, network: &Network, now: Duration, number: u64) -> Payer {
