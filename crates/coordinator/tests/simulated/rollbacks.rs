@@ -227,7 +227,7 @@ async fn a_second_rollback_gives_up_the_first_one_s_generation() {
     }
 }
 
-/// The lost change keeps the members, so nobody else is waited for, and no other sign is left of it.
+/// The lost change keeps the members, so nobody else is waited for, and the operators wrongly resume.
 #[tokio::test(start_paused = true)]
 async fn a_log_that_lacks_the_anchor_s_era_serves_only_after_a_rollback_which_finds_its_era() {
     let mut stage = Stage::new(3, 0, |_| {}).await;
@@ -238,8 +238,11 @@ async fn a_log_that_lacks_the_anchor_s_era_serves_only_after_a_rollback_which_fi
     let lost = Promotion::after(&stage.anchors[0].saved().membership(), 1).unwrap();
     stage.put_back(backups.into()).await;
     stage.restart_processes(&FOUNDERS).await;
+    for store in &stage.anchors {
+        store.seal(Some(stage.clocks[0].true_time())).await.unwrap();
+    }
     stage.assert_stopped(&FOUNDERS).await;
-    assert!(stage.nodes[0].readiness().unwrap_err().contains("coordinator rollback"));
+    assert!(stage.nodes[0].readiness().unwrap_err().contains("waiting for change 2"));
 
     let serial = stage.roll_back().await;
     assert_eq!(stage.anchors[0].generation().unwrap().members().serial, 1);
