@@ -65,9 +65,9 @@ impl Reconfigurer {
         let (own, network) = (self.replica.own, self.identity.network);
         let applied = self.replica.market().coordinator(own).filter(|it| it.boot.is_some());
         let logged = self.log.consensus.find_last(|record| {
-            Record::reading(record, network).filter(|reading| reading.coordinator == own)
+            Record::reading(record, network).filter(|&(coordinator, _)| coordinator == own)
         });
-        logged.await.ok().flatten().map(|it| it.time).or(applied.map(|it| it.time))
+        logged.await.ok().flatten().map(|(_, time)| time).or(applied.map(|it| it.time))
     }
 
     /// A node that has been cut off or paused is as far behind as one that was down, and could make a majority with a
