@@ -1,7 +1,7 @@
 //! `cargo xtask outside`: the checker in `testing/outside`, which judges real processes by what
 //! their clients see.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
@@ -10,23 +10,29 @@ use crate::{cargo, run, target_directory};
 
 /// Runs a network under load and faults, and judges the record against the promises.
 pub(crate) fn check(root: &Path, arguments: &[&str]) -> Result<()> {
-    script(root, "testing/outside/run", arguments)
+    script(root, &program(root)?, "testing/outside/run", arguments)
 }
 
 /// Runs scripts that each stage one bug.
 pub(crate) fn cases(root: &Path, arguments: &[&str]) -> Result<()> {
-    script(root, "testing/outside/run_cases.py", arguments)
+    cases_of(root, &program(root)?, arguments)
 }
 
-/// The script tests the release program, unless `COPPICE` names another.
-fn script(root: &Path, script: &str, arguments: &[&str]) -> Result<()> {
-    let program = match std::env::var_os("COPPICE") {
-        Some(program) => std::path::absolute(program)?,
-        None => {
-            cargo(root, "build --release --locked")?;
-            target_directory(root).join("release/coppice")
-        }
-    };
+/// The same for this `program`.
+pub(crate) fn cases_of(root: &Path, program: &Path, arguments: &[&str]) -> Result<()> {
+    script(root, program, "testing/outside/run_cases.py", arguments)
+}
+
+/// The release program, unless `COPPICE` names another.
+fn program(root: &Path) -> Result<PathBuf> {
+    if let Some(program) = std::env::var_os("COPPICE") {
+        return Ok(std::path::absolute(program)?);
+    }
+    cargo(root, "build --release --locked")?;
+    Ok(target_directory(root).join("release/coppice"))
+}
+
+fn script(root: &Path, program: &Path, script: &str, arguments: &[&str]) -> Result<()> {
     let mut python = Command::new("python3");
     python.current_dir(root).env("COPPICE", program).arg(script).args(arguments);
     run(&mut python).with_context(|| format!("`python3 {script}` failed"))

@@ -10,9 +10,8 @@ use std::time::Instant;
 use anyhow::{Result, bail, ensure};
 
 use crate::check::seeds_per_check;
-use crate::install::place;
-use crate::releases::{Profile, Release};
-use crate::{cargo, mutants, outside, simulate, target_directory, upgrade};
+use crate::releases::Profile;
+use crate::{mutants, outside, simulate, upgrade};
 
 /// How many times as many seeds of each kind the simulation runs as in `cargo xtask check`.
 const LONGER: u32 = 9;
@@ -68,12 +67,8 @@ fn check_from_outside(root: &Path) -> Result<()> {
 
 /// Some guards begin on an earlier release, which they find beside `coppice`.
 fn run_guards(root: &Path) -> Result<()> {
-    let programs = target_directory(root).join(Profile::Release.folder());
-    for release in Release::all(root)?.iter().filter(|release| release.hands_over) {
-        place(&release.build(root, Profile::Release)?, &programs, &release.program_name())?;
-    }
-    cargo(root, Profile::Release.build())?;
-    outside::cases(root, &["-j", &at_once()?.to_string(), "guards"])
+    let program = upgrade::place_programs(root, Profile::Test, true)?.join("coppice");
+    outside::cases_of(root, &program, &["-j", &at_once()?.to_string(), "guards"])
 }
 
 fn at_once() -> Result<usize> {
