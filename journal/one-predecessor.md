@@ -55,8 +55,11 @@ So the node locks its data directory before it executes 0.3.0, which inherits th
 
 `from-first`, `from-second` and `inherited` run with `--every-release`. The first two now also compare the ledger and the evidence with what the founding release served.
 
+I first thought that only frozen programs read an older log. But this release's boot gate dates a disk by its last reading, and could not decode those of 0.1, whose workload is shorter.
+So a network of 0.1 whose nodes were all restarted waited for its operators. The gate now reads only the fields that every release's reading begins with, and those two cases kill all their nodes.
+
 ## Waiting for slashes
 
 An upgraded network gets five minutes to make good, and a genesis file of 0.3.0 cannot name another time. Each case with a staller would have drained five minutes longer.
-The staller could have left before the switch, but its open lease is what shows that a migration lets nobody off. An amendment must outwait `unbonding_delay`, which keeps another amendment pending in the same case.
+The staller could have left before the switch, but `doubts` needs its slash to show that a migration lets nobody off. An amendment must outwait `unbonding_delay`, which keeps another amendment pending in the same case.
 So the networks have a `speedup` of 10, which also shortens a new rule's default, and the load is written ten times as slow. The seven cases then took about six minutes side by side, on five busy cores.

@@ -15,5 +15,5 @@
 **What no fix reaches.** A restore that brings back the old program too, and starts it, runs none of our code. Nor has a backup from before 0.3.0 a seal that could show it [as a copy](absent-member-and-restores.md).
 And if 0.2.0 has grown to seven around three founders, those three restored together look like a network that never grew.
 
-**Test.** The last step of the cases `lone` and `lone-from-first` of `cargo xtask upgrade`.
+**Test.** The last step of the case `lone` of `cargo xtask upgrade`.
 The case `restored_old_program` shows what no fix reaches, and is expected to be broken.

@@ -10,4 +10,4 @@ a variable, and 0.2.1 starts again with them. The code is only in that release: 
 
 A release 0.1.2 that ignores unknown settings would have been three lines. But it renames a program that operators have installed, and that their scripts wait for.
 
-**Test.** The case `rolling-from-first` of `cargo xtask upgrade` gives three nodes a store and such a backend, and then wipes and restores them after each switch.
+**Test.** The case `from-first` of `cargo xtask upgrade --every-release` gives two nodes a store and such a backend, and then restores one of them from the time of 0.1.

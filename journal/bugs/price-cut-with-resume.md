@@ -21,5 +21,5 @@ that follows in the same command then finds what is left. That line runs only wh
 
 **Cost.** A step in the migration. A floor is crossed when the dearest batch closes, and no longer when the last dearer one does.
 
-**Test.** `one_amendment_may_cut_the_price_and_make_a_dearer_batch_final`, in both releases. The case `stopped` of `cargo xtask upgrade` stops a real
-node of 0.2.0 in this way, and brings it to 0.3.0.
+**Test.** `one_amendment_may_cut_the_price_and_make_a_dearer_batch_final`, in both releases. The case `stopped` of `cargo xtask upgrade` stopped a real
+node of 0.2.0 in this way, and brought it to 0.3.0. It went [with the cases that test only frozen programs](../one-predecessor.md#the-cases-that-went).

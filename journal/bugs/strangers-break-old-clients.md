@@ -27,4 +27,4 @@ Another program that opens HTTP/2 with just the same six numbers is taken for it
 
 **Release 0.2.0** needs nothing of the kind. Since then the schema has only gained fields, and the audit's rules are the same.
 
-**Test.** The case `strangers` of `cargo xtask upgrade`, with the real programs of all three releases.
+**Test.** The case `strangers` of `cargo xtask upgrade`, with the real programs of all three releases. The case and the fix went [with the support for those clients](../one-predecessor.md).

@@ -11,4 +11,4 @@ never ended either (2 runs of 2). A network of 0.1.0 stopped at 0.2.1, where the
 
 **What is left.** A change that is stuck in its joint stage still bars the upgrade, by the market's released rules. That takes a loss in the seconds for which the stage lasts.
 
-**Test.** The case `damaged` of `cargo xtask upgrade`.
+**Test.** The case `damaged` of `cargo xtask upgrade`. It went [with the cases that test only frozen programs](../one-predecessor.md#the-cases-that-went).

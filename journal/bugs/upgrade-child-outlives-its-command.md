@@ -12,4 +12,4 @@ Whether the orphan still ran at the restore depended on the moment of its next r
 
 **Tried first.** The variable with which a drill's processes die with their parent. The child's own child, the trial hand-over, inherited it and exited at once.
 
-**Test.** `lone-from-first` now demands that the command's error stream closes after the kill. `.ci/run` also printed another step's log after the failure, and so hid it. What failed now comes last.
+**Test.** `lone` now demands that the command's error stream closes after the kill. `.ci/run` also printed another step's log after the failure, and so hid it. What failed now comes last.

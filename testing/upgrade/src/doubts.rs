@@ -1,4 +1,5 @@
-//! Leases that are open or in doubt at a switch cost no bond, and hot keys go on working.
+//! Honest leases that are open or in doubt at a switch cost no bond, a staller's does, and hot keys go
+//! on working.
 //!
 //! An honest proof comes in time to three nodes of five, each while it is cut off. One then loses its
 //! disk, and one goes down. Before the third is back, the prover changes its hot key, so the others never
@@ -20,7 +21,7 @@ use crate::case::LATEST;
 use crate::network::{Node, route_through_a_mesh};
 use crate::steps::UPGRADE;
 use crate::terminal::{Terminal, wait_for};
-use crate::trio::{SPEEDUP, Setup, agree, hold_a_lease, signer, wait_until_serving};
+use crate::trio::{FAUCET, SPEEDUP, Setup, agree, hold_a_lease, signer, wait_until_serving};
 
 const NODES: u16 = 5;
 const WIPED: usize = 2;
@@ -44,11 +45,14 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
     let (open, _) = hold_a_lease(&elm).await?;
     ensure!(open.lease.job != doubted.lease.job, "not staged: both leases are for one job");
     scene.wait_until(expiry + slash_delay.scaled(3, 1)).await?;
+    let stalled = scene.stall().await?;
     let outcome = scene.outcome(doubted.lease).await?;
     ensure!(outcome.is_none(), "not staged: the lease has ended before the switch, as {outcome:?}");
 
     agree(&scene.nodes, &scene.latest, UPGRADE).await?;
     wait_until_serving(&scene.nodes[..ABSENT], LATEST).await?;
+    let outcome = scene.outcome(stalled).await?;
+    ensure!(outcome.is_none(), "the switch has ended the staller's lease, as {outcome:?}");
     let won = elm.deliver(&open, scene.prove(&open).await?.into()).await?;
     ensure!(matches!(won, LeaseOutcome::Won { .. }), "the open lease ended as {won:?}");
     let outcome = scene.outcome(doubted.lease).await?;
@@ -59,8 +63,11 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
     let is_fair = matches!(outcome, LeaseOutcome::Won { .. } | LeaseOutcome::Excused);
     ensure!(is_fair, "the lease in doubt ended as {outcome:?}");
     scene.check_revocation(&elm).await?;
+    let stall = wait_for("the staller's slash", async || scene.outcome(stalled).await).await?;
+    let is_slashed = matches!(stall, LeaseOutcome::Expired { slashed } if slashed.0 > 0);
+    ensure!(is_slashed, "the staller's lease ended as {stall:?}");
     let audit = scene.run("audit --full --json").await?;
-    ensure!(audit.contains(r#""slashes":0"#), "the prover was slashed: {audit}");
+    ensure!(audit.contains(r#""slashes":1"#), "not only the staller was slashed: {audit}");
     narrator.say(&format!("passed: the open lease was won, and the one in doubt is {outcome:?}"));
     Ok(())
 }
@@ -108,6 +115,15 @@ impl Scene {
         owner.order(Instruction::Authorize(Some(key.address()))).await?;
         let signer = Signer::with_hot_key(owner.client().clone(), owner.account(), key);
         Ok(signer.on_machine(Some(machine.parse()?)))
+    }
+
+    /// Has another prover claim a short lease, which it never proves.
+    async fn stall(&self) -> Result<LeaseId> {
+        let staller = Signer::new(self.owner.client().clone(), Key::random());
+        staller.order(Instruction::Faucet).await?;
+        staller.order(Instruction::Stake(FAUCET.scaled(1, 2))).await?;
+        self.run("batch submit --rollup short batch.txt").await?;
+        Ok(hold_a_lease(&staller).await?.0.lease)
     }
 
     /// At most two nodes have failed at any time. The holder stays cut off.
