@@ -37,7 +37,21 @@ or a daemon that woke after the expiry could not report a job that nobody can pr
 **The genesis file has the key only if it is not the default.** So every old file keeps its id, and programs of 0.3.0 can use any network that leaves it alone.
 Zero gives no time at all. Without that, a test with leases of an hour could never see a slash, and one that finds no slash would prove nothing.
 
-RESULTS
+## Results
+
+All are of the simulator, whose honest provers make good when they return.
+
+| | release 0.3.0 | now |
+|---|--:|--:|
+| Slashes of 504 honest provers in 30 minutes, of which 200 go down every 10 minutes, and 40% are cut off for 90 s | 5.1 million | 0.39 million |
+| `stragglers.toml`: median, longest, extra work | 48.7 s, 52.0 s, 5.1% | 48.7 s, 51.4 s, 5.1% |
+| `storm.toml`: the same | 51.8 s, 103 s, 3.4% | 51.4 s, 101 s, 4.9% |
+| `overload.toml`: late batches | 201 of 406 | 201 of 407 |
+
+In twelve more of `scenarios/` no batch was late under either, and no median moved by a second. After a storm the returning provers make good, which is the extra work.
+
+On seed 1 no attack by provers earned more than honest work, and none made a batch late. `fake-progress` lost 10.9 million in slashes, as before.
+`withheld-root` holds each root for four minutes past its expiry, and then makes good. It loses no bond, and earns 18.5 million where honest work earns 24.3. The mean batch is still quicker than with no attacker.
 
 ## Wrong guesses
 
