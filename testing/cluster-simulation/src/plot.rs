@@ -8,7 +8,7 @@ use coppice_lab::cast::{Draws, Seed};
 use coppice_lab::history::Timeline;
 use coppice_lab::live::{Pace, Stage};
 use coppice_lab::scenario::{Leaves, Overrides, Scenario};
-use coppice_market::{Policy, Rules, Span, Timestamp};
+use coppice_market::{Membership, Policy, Rules, Span, Timestamp};
 use coppice_proof::{Address, Depth, JobId, Tree};
 use coppice_protocol::{GenesisFile, Key, Member};
 use coppice_testbed::Lie;
@@ -54,6 +54,10 @@ const TIGHT_SEEDS: Range<u64> = 90_000_000..100_000_000;
 const STORE_SEEDS: Range<u64> = 130_000_000..140_000_000;
 /// In these any or all hosts take up to 1.5 s for each sync, and must still replace a lost leader.
 const SLOW_HOST_SEEDS: Range<u64> = 150_000_000..160_000_000;
+/// In these every disk is lost once or twice, and the members roll back. Some have workers, or stores.
+const ROLLBACK_SEEDS: Range<u64> = 160_000_000..170_000_000;
+/// These add paths that drop long packets.
+const LONG_PACKET_SEEDS: Range<u64> = 170_000_000..180_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -146,6 +150,10 @@ impl Plot {
         }
         let mut genesis = stage.genesis("simulation", rules);
         genesis.coordinators = (0..size as usize).map(|it| member(it, &keys[it])).collect();
+        if size as usize <= Membership::SMALL_ERA {
+            // Release 0.3 founded it, so it may grow.
+            genesis.version = 3;
+        }
         genesis.old_disks = has_old_disks.then(|| extra.random_range(0..=(size as u8 - 1) / 2));
 
         let settings = Settings {
@@ -183,12 +191,20 @@ impl Plot {
         checks_stakes(self.seed)
     }
 
+    pub(crate) fn drops_long_packets(&self) -> bool {
+        LONG_PACKET_SEEDS.contains(&self.seed.0)
+    }
+
     pub(crate) fn strands_proofs(&self) -> bool {
         STRANDING_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn has_history_stores(&self) -> bool {
-        STORE_SEEDS.contains(&self.seed.0)
+        STORE_SEEDS.contains(&self.seed.0) || adds_to_rollbacks(self.seed, "stores")
+    }
+
+    pub(crate) fn has_rollbacks(&self) -> bool {
+        ROLLBACK_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn has_slow_hosts(&self) -> bool {
@@ -239,7 +255,13 @@ impl Plot {
 }
 
 fn has_workers(Seed(seed): Seed) -> bool {
-    WORKER_SEEDS.contains(&seed) || TIGHT_SEEDS.contains(&seed) && seed % 2 == 1
+    WORKER_SEEDS.contains(&seed)
+        || TIGHT_SEEDS.contains(&seed) && seed % 2 == 1
+        || adds_to_rollbacks(Seed(seed), "workers")
+}
+
+fn adds_to_rollbacks(seed: Seed, feature: &str) -> bool {
+    ROLLBACK_SEEDS.contains(&seed.0) && seed.draws(feature, 0).random_ratio(1, 3)
 }
 
 fn checks_stakes(Seed(seed): Seed) -> bool {

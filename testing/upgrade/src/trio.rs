@@ -20,6 +20,10 @@ use crate::trial::Narrator;
 /// What the faucet gives an account.
 pub(crate) const FAUCET: Amount = Amount(100_000_000);
 
+/// A rule that is new in this release starts at its default, which only the network's speedup shortens.
+/// So networks that wait for a slash run this many times as fast as real ones.
+pub(crate) const SPEEDUP: u32 = 10;
+
 /// Where such a case is played, and with which programs.
 pub(crate) struct Setup<'a> {
     pub(crate) options: &'a Options,
@@ -103,7 +107,10 @@ impl Setup<'_> {
 /// The default wallet of a `user`, who knows the URL of one `node`.
 pub(crate) fn signer(user: &Terminal, node: &Node) -> Result<Signer> {
     let key = keystore::load(&user.home.join(".coppice/keystores/default"), PASSWORD)?;
-    Ok(Signer::new(Client::builder([&node.terminal.urls]).patience(PATIENCE).build()?, key))
+    Ok(Signer::new(
+        Client::builder([&node.terminal.urls]).trusting_one().patience(PATIENCE).build()?,
+        key,
+    ))
 }
 
 /// Announces one slot, and claims the first offer. Gives that, and its expiry.
