@@ -251,7 +251,8 @@ fn evidence_of_an_expiry_that_the_prover_was_never_told() {
 
 #[test]
 fn a_slash_that_leaves_no_time_to_make_good_in_a_batch_that_was_on_time() {
-    let mut history = truth();
+    let mut history = played(&SCENARIO.replace(r#"window = "20s""#, r#"window = "10m""#));
+    history.clone().holds();
     for observation in &mut history.observations {
         if let Fact::Slash(slash) = &mut observation.fact
             && let Evidence::Expiry { term, settled_at, .. } = &mut slash.evidence

@@ -29,8 +29,10 @@ const SCENARIO: &str = r#"
     faults = [{ at = "90s", duration = "2s", kind = "kill", target = "all" }]
 "#;
 
-static TRUTH: LazyLock<History> = LazyLock::new(|| {
-    let scenario = Scenario::parse(SCENARIO, Overrides::default()).unwrap();
+static TRUTH: LazyLock<History> = LazyLock::new(|| played(SCENARIO));
+
+fn played(scenario: &str) -> History {
+    let scenario = Scenario::parse(scenario, Overrides::default()).unwrap();
     // Long leases make the first batch late, and leave room to tell lies inside a lease's term.
     let lease_allowance = Span::seconds(13);
     let rules = Rules { policy: Policy::Timeout, lease_allowance, ..Rules::default() };
@@ -38,7 +40,7 @@ static TRUTH: LazyLock<History> = LazyLock::new(|| {
     let mut observations = Vec::new();
     sim::play(&run, |parcel| observations.extend(parcel));
     History { run, observations }
-});
+}
 
 /// A history that a test may doctor.
 #[derive(Clone)]
