@@ -38,6 +38,7 @@ mod lying_gateway;
 mod lying_holder;
 mod making_good;
 mod membership;
+mod mishaps;
 mod network;
 mod new_disk;
 mod no_room;
