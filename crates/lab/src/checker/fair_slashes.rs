@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use coppice_market::{Evidence, LeaseOutcome, Slash};
+use coppice_market::{Evidence, LeaseOutcome, Slash, Span};
 
 use super::{Findings, Promise};
 use crate::history::story::{JobStory, LeaseStory, Payment, Story};
@@ -85,8 +85,21 @@ fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
 
     // A delivery that was never answered may never have arrived.
     let Some(Range { start: sent, end: answered }) = lease.delivery_refused else { return Ok(()) };
-    let had_time = sent + story.faults.tolerance < expiry && story.faults.is_calm(sent..expiry);
-    require(answered >= expiry && !had_time, "though it delivered a valid proof before expiry")
+    let last = expiry + least_time_to_make_good(lease, story);
+    let had_time = sent + story.faults.tolerance < last && story.faults.is_calm(sent..last);
+    require(
+        answered >= last && !had_time,
+        "though it delivered a valid proof before expiry, or made good",
+    )
+}
+
+/// Nothing, unless its batch is known to have ended without going late.
+fn least_time_to_make_good(lease: &LeaseStory, story: &Story) -> Duration {
+    let record = story.batches.get(&lease.id.job.batch).and_then(|batch| batch.record);
+    let rule = story.run.rules.make_good;
+    let has_time = rule > Span::ZERO && record.is_some_and(|it| !it.late && !it.is_open());
+    let time = lease.time_allowed.filter(|_| has_time).map(|allowed| allowed.max(rule));
+    story.run.timeline.length(time.unwrap_or_default())
 }
 
 /// A report that came after expiry may be acknowledged too, and saves nothing.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use coppice_client::Client;
+use coppice_market::Amount;
 use coppice_protocol::GenesisFile;
 use futures::future::try_join_all;
 use tokio::sync::watch;
@@ -87,20 +88,14 @@ impl Clients {
     }
 
     /// An overdue lease stays binding past finality, and its slash belongs in the report. So does
-    /// the slash of a lease that was given back, which holds no slot.
+    /// the slash of a lease that has expired or was given back, which holds no slot.
     pub(super) async fn wait_for_last_lease(&self, stage: &Stage) -> Result<()> {
         while self.readers[0].market().await?.headroom.busy_slots > 0 {
             sleep(SETTLING_INTERVAL).await;
         }
-        let (provers, has_poison) = (stage.cast.provers.iter(), stage.scenario.has_poison());
-        let provers = provers.filter(|prover| prover.is_first());
-        for prover in provers.filter(|prover| has_poison || prover.group.give_back > 0.0) {
+        for prover in stage.cast.provers.iter().filter(|prover| prover.is_first()) {
             let account = prover_key(stage.cast.seed, prover.owner).address();
-            while self.readers[0]
-                .prover(account)
-                .await?
-                .is_some_and(|it| !it.waiting_bonds.is_empty())
-            {
+            while self.readers[0].account(account).await?.bonded > Amount::ZERO {
                 sleep(SETTLING_INTERVAL).await;
             }
         }

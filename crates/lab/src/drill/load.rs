@@ -24,7 +24,7 @@ pub struct Load {
     directory: PathBuf,
 }
 
-const MAKE_GOOD: Span = Span::seconds(60);
+pub(super) const MAKE_GOOD: Span = Span::seconds(60);
 
 /// What came of a [`Load`].
 pub struct Played {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::{sleep, timeout};
 
+use super::load::MAKE_GOOD;
 use super::{Drill, History, Progress};
 use crate::live::Stage;
 use crate::live::fleet::Fleet;
@@ -48,6 +49,7 @@ pub(super) async fn watch_progress(
 /// Fails if nothing has moved for longer than the scenario can explain.
 pub(super) fn check_movement(progress: &Progress, stage: &Stage) -> Result<()> {
     let patience = stage.scenario.patience().max(LONGEST_SILENCE * stage.pace.speedup);
+    let patience = patience + stage.scenario.make_good.unwrap_or(MAKE_GOOD.into());
     let since = progress.last_moved.max(stage.scenario.last_relief());
     ensure!(progress.now < since + patience, "nothing has moved since {since:.0?}");
     Ok(())

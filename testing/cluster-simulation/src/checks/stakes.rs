@@ -262,8 +262,11 @@ impl Stakes {
             }
             let expiry = lease.last.term.map(|term| term.expires_at);
             let is_void = self.abandoned.get(&id.job.batch).is_some_and(|at| Some(*at) < expiry);
-            // The ledger is read to its end only after this.
-            let has_ended = audit.is_some_and(|audit| *end + GLANCE < audit.at);
+            // The ledger is read to its end only after this, and once the cast's bonds have settled.
+            let stage = &world.plot.stage;
+            let is_cast =
+                stage.cast.provers.iter().any(|it| stage.address_of(it) == lease.last.prover);
+            let has_ended = is_cast || audit.is_some_and(|audit| *end + GLANCE < audit.at);
             let period = start.saturating_sub(EXCUSED_AFTER_A_LACK)..=*end;
             let is_excused = lease.lacked_inputs
                 && self
@@ -296,6 +299,9 @@ fn deeds_in(
         match *fact {
             Fact::Slash(ref slash) => deeds.entry(slash.lease).or_default().is_slashed = true,
             Fact::Entry(ref entry) => {
+                if let Reason::Slash(lease) = entry.reason {
+                    deeds.entry(lease).or_default().is_slashed = true;
+                }
                 if let (Reason::Reward(lease), Pot::Balance(winner)) = (entry.reason, entry.to) {
                     // No glance shows a lease that its delivery claims and wins at once.
                     holders.insert(lease, winner);

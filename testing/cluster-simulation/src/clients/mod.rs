@@ -122,13 +122,16 @@ impl Play {
             programs::operate(plot, readers, recorder.clock)
         )?;
         recorder.record(Fact::ProbeStopped);
-        let entries = loop {
-            let market = readers[0].market().await?;
-            if market.headroom.busy_slots == 0 {
-                break market.supply.next_serial;
-            }
+        while readers[0].market().await?.headroom.busy_slots > 0 {
             sleep(SETTLING_INTERVAL).await;
-        };
+        }
+        // A lease that has expired or was given back holds no slot.
+        for prover in &plot.stage.cast.provers {
+            while readers[0].account(plot.stage.address_of(prover)).await?.bonded.0 > 0 {
+                sleep(SETTLING_INTERVAL).await;
+            }
+        }
+        let entries = readers[0].market().await?.supply.next_serial;
         self.fetch_again(batches.into_iter().flatten(), readers).await?;
         // The SDK refuses a page with a gap, so a node that skips an entry only stops the stream.
         tracing::info!(entries, "waiting for the stream of the ledger to reach its end");

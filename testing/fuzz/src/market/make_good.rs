@@ -1,6 +1,7 @@
 //! The last moment for each lease's proof, worked out from the events alone, and what the coordinators have said of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use coppice_market::*;
 use coppice_proof::{Address, BatchId, JobId};
@@ -102,6 +103,9 @@ pub(super) struct Boots {
     restarted_at: Option<LeaseTime>,
     /// The end of its latest gap: a restart after which it reported a loss of its journal.
     pub(super) gap_end: Option<LeaseTime>,
+    watermark: LeaseTime,
+    /// Each gap, from the watermark before it.
+    pub(super) gaps: Vec<RangeInclusive<LeaseTime>>,
 }
 
 impl Boots {
@@ -111,6 +115,16 @@ impl Boots {
         }
         if reading.workload.journal_loss.is_some() {
             self.gap_end = self.restarted_at;
+            self.gaps.extend(self.gap_end.map(|end| self.watermark..=end));
         }
+        self.watermark = reading.workload.cleared_until.min(now);
+    }
+
+    /// Whether it had a gap at this `time` that ended `since` then. The market joins all but the last three.
+    pub(super) fn had_a_gap(&self, time: LeaseTime, since: LeaseTime) -> bool {
+        let (joined, last) = self.gaps.split_at(self.gaps.len().saturating_sub(3));
+        let start = joined.iter().map(|it| *it.start()).min();
+        let joined = start.zip(joined.last()).map(|(start, newest)| start..=*newest.end());
+        joined.iter().chain(last).any(|gap| gap.contains(&time) && since <= *gap.end())
     }
 }

@@ -252,10 +252,15 @@ impl Stories {
         self.claimed_at.get(&lease).is_some_and(|&claimed_at| Some(claimed_at) <= gap_end)
     }
 
-    /// Whether a majority of some set of members may have lost its requests, so that none could speak for one.
+    /// Whether a majority of some set of members had gaps at one time since its claim, so that none could speak for one.
     fn may_be_forgotten(&self, lease: LeaseId, market: &Market) -> bool {
-        let mut sets = market.membership().agreements().map(|it| it.proposal.addresses());
-        sets.any(|members| Quorum::of([members]).is_met(|it| self.may_have_lost(it, lease)))
+        let Some(&claimed_at) = self.claimed_at.get(&lease) else { return false };
+        let had_a_gap =
+            |member, time| self.boots.get(&member).is_some_and(|it| it.had_a_gap(time, claimed_at));
+        let starts = || self.boots.values().flat_map(|it| &it.gaps).map(|gap| *gap.start());
+        let mut sets =
+            market.membership().agreements().map(|it| Quorum::of([it.proposal.addresses()]));
+        sets.any(|set| starts().any(|time| set.is_met(|member| had_a_gap(member, time))))
     }
 
     /// Whether some request of this `kind` has a receipt, and no majority denies it.
