@@ -67,15 +67,27 @@ fn lint(root: &Path) -> Result<()> {
     }
     // The last two compile only for the zkVM.
     for home in [SHARED, MERGE, COUNTER, OPENVM, EVM] {
-        let clippy = "clippy --all-targets --locked -- --deny warnings";
-        run(&mut cargo(root, home, clippy)).with_context(|| {
+        run(&mut clippy(root, home, "")).with_context(|| {
             format!("{home}; if its lock file is stale, run `cargo xtask locks`")
         })?;
     }
+    lint_gpu_build(root).context("the build for GPUs")?;
     let tools = root.join(EVM).join("tools");
     run(&mut Command::new(tools.join("install")))?;
     run(Command::new("node").arg(tools.join("compile.js")).arg("--check"))?;
     run(&mut cargo(root, EVM, "test --locked --no-run"))
+}
+
+/// Type-checks all of its Rust with no CUDA. A stub takes the place of nvcc, so no kernel is compiled.
+fn lint_gpu_build(root: &Path) -> Result<()> {
+    let (stub, path) =
+        (root.join(OPENVM).join("tests/stub"), env::var_os("PATH").unwrap_or_default());
+    let path = env::join_paths([stub].into_iter().chain(env::split_paths(&path)))?;
+    run(clippy(root, OPENVM, "--features cuda").env("PATH", path).env("CUDA_ARCH", "90"))
+}
+
+fn clippy(root: &Path, home: &str, flags: &str) -> Command {
+    cargo(root, home, &format!("clippy --all-targets --locked {flags} -- --deny warnings"))
 }
 
 fn openvm_tests(root: &Path, filter: &str) -> Command {

@@ -24,6 +24,6 @@ pub use batch::Coverage;
 pub use binding::{Envelope, leaf_inputs, merge_inputs};
 pub use commands::main;
 pub use runner::Limits;
-pub use system::ZkvmSystem;
+pub use system::{ZkvmSystem, identity};
 pub use toolchain::build_guest;
-pub use vendor::{ChildProof, Costs, Execution, Prover, Verifier, Zkvm};
+pub use vendor::{ChildProof, Costs, Execution, Gpu, ListGpus, Prover, Verifier, Zkvm};

@@ -16,6 +16,8 @@ pub trait Zkvm: 'static {
     const COSTS: Costs;
     /// `examples/counter`, compiled. It is the program of the sample job.
     const SAMPLE_ELF: &[u8];
+    /// Set in a build that proves on a GPU. It must have the identity of the build that does not.
+    const GPUS: Option<ListGpus> = None;
 
     /// Checks proofs, in the backend's own process.
     type Verifier: Verifier;
@@ -24,6 +26,22 @@ pub trait Zkvm: 'static {
 
     /// Builds every circuit, and returns the file of keys from which the [`Verifier`] starts.
     fn derive_keys() -> Result<Vec<u8>>;
+}
+
+/// Lists the GPUs that this process can see. It proves on the first.
+pub type ListGpus = fn() -> Result<Vec<Gpu>>;
+
+/// One card.
+#[derive(Clone, Debug, Serialize)]
+pub struct Gpu {
+    /// What selects it in `CUDA_VISIBLE_DEVICES`.
+    pub id: String,
+    /// Its model.
+    pub name: String,
+    /// All of its memory, used or not.
+    pub memory_mib: u64,
+    /// How many of the largest jobs fit in that memory at once.
+    pub jobs: usize,
 }
 
 /// The verifying keys, which are part of the backend's program.
@@ -51,6 +69,8 @@ pub trait Verifier: Send + Sync {
 }
 
 /// The vendor's executor and prover. Each of a guest's `inputs` is one `read` of the guest library.
+///
+/// [`Prover::execute`] and [`Prover::key_on_cpu`] must use no GPU, since their failures blame the program.
 pub trait Prover: Sized {
     /// A guest, with its keys. The adapter caches these.
     type Program;
@@ -63,6 +83,11 @@ pub trait Prover: Sized {
 
     /// Decodes a stranger's ELF file, and returns it with its key.
     fn load(&self, elf: &[u8]) -> Result<(Self::Program, Hash)>;
+
+    /// The same key, or the same failure. A prover that loads programs on a GPU must override this.
+    fn key_on_cpu(&self, elf: &[u8]) -> Result<Hash> {
+        Ok(self.load(elf)?.1)
+    }
 
     /// Runs `program` without proving. It fails unless that exits with success, and can be proved
     /// with the work of `budget` cycles and in [`Costs::memory_gib`].

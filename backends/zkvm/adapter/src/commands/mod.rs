@@ -8,14 +8,14 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::{self, ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use coppice_backend::Purpose;
 use coppice_proof::{GuestProgram, ProofSystem};
 
 use crate::runner::{self, Limits};
-use crate::{Zkvm, ZkvmSystem, build_guest};
+use crate::{Gpu, Zkvm, ZkvmSystem, build_guest};
 
 /// A Coppice backend that proves rollups' own Rust programs in a zkVM. It is unaudited.
 ///
@@ -29,7 +29,7 @@ struct Arguments {
     /// Threads for each job [default: the cores divided by the jobs]
     #[arg(long, env = "COPPICE_ZKVM_THREADS")]
     threads: Option<NonZeroUsize>,
-    /// A job that takes more memory is stopped [default: what the largest leaf needs]
+    /// A job that takes more of the host's memory is stopped [default: what the largest leaf needs]
     #[arg(long, env = "COPPICE_ZKVM_MEMORY_GIB", value_name = "GIB")]
     memory_gib: Option<u16>,
     #[command(subcommand)]
@@ -53,6 +53,8 @@ enum Command {
     },
     /// Execute a batch's leaves, and write the plan that states their end states and budgets
     Prepare(prepare::Arguments),
+    /// List the GPUs that this program can see, as JSON, with the most jobs for each. It proves on the first
+    Gpus,
     /// Build every circuit, and print the file of keys that this program must be built with
     DeriveKeys,
     #[command(hide = true)]
@@ -88,13 +90,22 @@ fn run<Vendor: Zkvm>(arguments: Arguments) -> Result<()> {
         Some(Command::Prepare(arguments)) => {
             prepare::run(&arguments, &ZkvmSystem::<Vendor>::new(limits))?;
         }
+        Some(Command::Gpus) => println!("{}", serde_json::to_string_pretty(&gpus::<Vendor>()?)?),
         Some(Command::DeriveKeys) => io::stdout().write_all(&Vendor::derive_keys()?)?,
     }
     Ok(())
 }
 
-fn serve<Vendor: Zkvm>(limits: Limits) -> io::Result<()> {
-    coppice_backend::serve(Vendor::VERSION, |purpose| {
+fn gpus<Vendor: Zkvm>() -> Result<Vec<Gpu>> {
+    Vendor::GPUS.map_or(Ok(Vec::new()), |list| list())
+}
+
+fn serve<Vendor: Zkvm>(limits: Limits) -> Result<()> {
+    if let Some(Gpu { name, jobs, .. }) = gpus::<Vendor>()?.first() {
+        let wanted = limits.jobs.get();
+        ensure!(wanted <= *jobs, "--jobs is {wanted}, and the {name} has memory for {jobs}");
+    }
+    Ok(coppice_backend::serve(Vendor::VERSION, |purpose| {
         let system = ZkvmSystem::<Vendor>::new(limits);
         if purpose == Purpose::Prove
             && let Err(error) = system.warm_up()
@@ -103,7 +114,7 @@ fn serve<Vendor: Zkvm>(limits: Limits) -> io::Result<()> {
             process::exit(1);
         }
         system
-    })
+    })?)
 }
 
 fn fail(error: &anyhow::Error) -> ExitCode {

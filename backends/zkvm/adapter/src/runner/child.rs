@@ -19,6 +19,7 @@ use crate::Prover;
 
 /// Enough for a machine that serves several rollups in turn. Each counts towards the memory limit.
 const CACHED_PROGRAMS: NonZeroUsize = NonZeroUsize::new(4).expect("it is not zero");
+const UNLOADABLE: &str = "the program cannot be loaded";
 
 /// Answers requests until the backend exits. The socket is standard input, since guests can write
 /// to standard output.
@@ -62,7 +63,8 @@ impl<Vendor: Prover> Runner<Vendor> {
         Ok(match request {
             Request::Start => Reply::Ready,
             Request::WarmUp => prover.warm_up().map(|()| Reply::Ready)?,
-            Request::Key { elf } => Reply::Key(load(prover, programs, &elf)?.1),
+            Request::Load { elf } => Reply::Key(load(prover, programs, &elf)?.1),
+            Request::KeyOnCpu { elf } => Reply::Key(prover.key_on_cpu(&elf).context(UNLOADABLE)?),
             Request::Execute { elf, inputs, budget } => {
                 let (program, _) = load(prover, programs, &elf)?;
                 let execution = prover.execute(program, &inputs, budget)?;
@@ -86,6 +88,6 @@ fn load<'a, Vendor: Prover>(
     programs: &'a mut LruCache<Digest, (Vendor::Program, Hash)>,
     elf: &[u8],
 ) -> Result<&'a (Vendor::Program, Hash)> {
-    let load = || prover.load(elf).context("the program cannot be loaded");
+    let load = || prover.load(elf).context(UNLOADABLE);
     programs.try_get_or_insert(Digest::of(elf), load)
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use std::{env, io, thread};
 
 pub(crate) use child::serve;
-pub(crate) use pool::{Pool, Runner, unprovable};
+pub(crate) use pool::{Pool, Runner};
 
 use crate::Zkvm;
 
@@ -39,6 +39,8 @@ pub struct Limits {
     pub execution_time: Duration,
     /// Whether a guest's output, such as the message of its panic, goes to standard error.
     pub shows_guest_output: bool,
+    /// Whether runners load and prove on a GPU. No failure of those steps then blames a program.
+    pub uses_gpu: bool,
 }
 
 /// Such an execution takes well under a second.
@@ -57,6 +59,7 @@ impl Limits {
             execution_memory_bytes: EXECUTION_MEMORY_BYTES,
             execution_time: EXECUTION_TIME,
             shows_guest_output: false,
+            uses_gpu: Vendor::GPUS.is_some(),
         })
     }
 }

@@ -1,5 +1,9 @@
 //! A bounded set of runners, each with one job at a time.
+//!
+//! It also decides whom a failure blames. A GPU that is full, spoilt or gone can cause any error,
+//! crash or wrong result, so only what ran on the CPU alone ever rejects a job.
 
+use std::fmt::Display;
 use std::thread;
 use std::time::Duration;
 
@@ -80,15 +84,41 @@ impl Runner<'_> {
         self.prove(&Request::Start).map(drop)
     }
 
-    /// Loads the program, unless the runner has it already.
+    /// The program's key, as a CPU computes it.
     pub(crate) fn key(&mut self, elf: &Bytes) -> Result<Hash, ProveError> {
-        match self.examine(&Request::Key { elf: elf.clone() }, LOAD_TIME)? {
+        let (elf, uses_gpu) = (elf.clone(), self.pool.limits.uses_gpu);
+        self.ask_for_key(&if uses_gpu { Request::KeyOnCpu { elf } } else { Request::Load { elf } })
+    }
+
+    /// Loads the program, unless the runner has it already, and requires the `registered` key.
+    pub(crate) fn load(&mut self, elf: &Bytes, registered: Option<Hash>) -> Result<(), ProveError> {
+        let compare = |key| match registered {
+            Some(registered) if registered != key => {
+                Err(CheckError::rejected("the rollup has registered another program's key").into())
+            }
+            _ => Ok(()),
+        };
+        match self.ask_for_key(&Request::Load { elf: elf.clone() }).and_then(compare) {
+            Err(ProveError::Failed(CheckError::Rejected(reason))) if self.pool.limits.uses_gpu => {
+                if self.process.is_none() {
+                    self.start()?;
+                }
+                self.key(elf).and_then(compare)?;
+                Err(self
+                    .own_fault(format!("the CPU loads this program, and the GPU says: {reason}")))
+            }
+            loaded => loaded,
+        }
+    }
+
+    fn ask_for_key(&mut self, request: &Request) -> Result<Hash, ProveError> {
+        match self.examine(request, LOAD_TIME)? {
             Reply::Key(key) => Ok(key),
             _ => Err(wrong_reply()),
         }
     }
 
-    /// Call [`Runner::key`] first, since this call is allowed no time for loading.
+    /// Call [`Runner::load`] first, since this call is allowed no time for loading.
     pub(crate) fn execute(
         &mut self,
         elf: &Bytes,
@@ -103,8 +133,8 @@ impl Runner<'_> {
         }
     }
 
-    /// A second crash may be the host's fault or the program's. It is a rejection, to which the daemon objects
-    /// at once. After `Unable` a busy daemon tests its backend and tries again, which can cost the bond.
+    /// On a CPU, a second crash may be the host's fault or the program's. It is a rejection, to which the daemon
+    /// objects at once. After `Unable` a busy daemon tests its backend and tries again, which can cost the bond.
     pub(crate) fn prove_leaf(
         &mut self,
         elf: &Bytes,
@@ -112,17 +142,38 @@ impl Runner<'_> {
     ) -> Result<Bytes, ProveError> {
         match self.call(&Request::ProveLeaf { elf: elf.clone(), inputs }, None) {
             Ok(Reply::Proof(proof)) => Ok(proof),
-            Ok(Reply::Error(reason)) => {
-                self.process = None;
-                Err(unprovable(reason).into())
-            }
+            Ok(Reply::Error(reason)) => Err(self.failed_leaf(reason)),
             Ok(_) => Err(wrong_reply()),
+            Err(ProveError::Failed(CheckError::Rejected(crash))) if self.pool.limits.uses_gpu => {
+                Err(self.failed_leaf(crash))
+            }
             Err(ProveError::Failed(CheckError::Rejected(crash))) => {
                 let doubt = "the leaf may be sound, and this host short of memory";
                 Err(CheckError::Rejected(format!("{crash} while proving; {doubt}")).into())
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// A leaf has executed, and has got no valid proof. The runner is not used again.
+    ///
+    /// On a CPU only a program can cause that: the interpreter accepts some executions that the
+    /// circuits do not. A GPU can too, and the daemon's self-test tells the two apart.
+    pub(crate) fn failed_leaf(&mut self, reason: impl Display) -> ProveError {
+        if self.pool.limits.uses_gpu {
+            return self.own_fault(format!("the GPU did not prove the leaf: {reason}"));
+        }
+        self.process = None;
+        CheckError::Rejected(format!("the program runs, but the zkVM cannot prove it: {reason}"))
+            .into()
+    }
+
+    /// A failure that blames no job. The runner is not used again, which frees its part of a GPU.
+    fn own_fault(&mut self, reason: String) -> ProveError {
+        self.process = None;
+        // The daemon looks for these words, and a vendor's panic may have only an error's name.
+        let words = if reason.contains("OutOfMemory") { "out of memory: " } else { "" };
+        ProveError::Unable(format!("{words}{reason}"))
     }
 
     pub(crate) fn prove_merge(
@@ -146,12 +197,11 @@ impl Runner<'_> {
         }
     }
 
-    /// A call whose error is the runner's own, after which the runner is not used again.
+    /// A call whose error is the runner's own.
     fn prove(&mut self, request: &Request) -> Result<Reply, ProveError> {
         match self.call(request, None) {
             Ok(Reply::Error(reason)) | Err(ProveError::Failed(CheckError::Rejected(reason))) => {
-                self.process = None;
-                Err(ProveError::Unable(reason))
+                Err(self.own_fault(reason))
             }
             reply => reply,
         }
@@ -164,7 +214,7 @@ impl Runner<'_> {
         if process.has_crashed && !std::mem::replace(&mut self.is_second, true) {
             self.start()?;
             if let Request::Execute { elf, .. } = request {
-                self.key(elf)?;
+                self.load(elf, None)?;
             }
             return self.call(request, allowance);
         }
@@ -177,11 +227,6 @@ impl Drop for Runner<'_> {
         self.pool.free.lock().push(self.process.take());
         self.pool.freed.notify_one();
     }
-}
-
-/// The interpreter accepts some executions that the circuits do not. Only a program can cause one.
-pub(crate) fn unprovable(reason: impl std::fmt::Display) -> CheckError {
-    CheckError::Rejected(format!("the program runs, but the zkVM cannot prove it: {reason}"))
 }
 
 fn wrong_reply() -> ProveError {

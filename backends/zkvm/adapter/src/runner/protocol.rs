@@ -15,7 +15,11 @@ pub(super) enum Request {
     Start,
     /// Answered once it can prove without delay.
     WarmUp,
-    Key {
+    /// Answered with the program's key. The runner keeps the program.
+    Load {
+        elf: Bytes,
+    },
+    KeyOnCpu {
         elf: Bytes,
     },
     Execute {

@@ -6,11 +6,14 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use coppice_guest::{Claim, Hash, State, keccak256, leaf_claim, merge_claim};
 use coppice_proof::{Digest, Work};
-use coppice_zkvm::{ChildProof, Costs, Execution, Prover, Verifier, Zkvm};
+use coppice_zkvm::{ChildProof, Costs, Execution, Gpu, ListGpus, Prover, Verifier, Zkvm};
 use nix::sys::signal::{Signal, raise};
 
 pub(crate) const FLOOD_BYTES: usize = 8 << 20;
 const MERGE_KEY: Hash = [1; 32];
+/// OpenVM's panic when a GPU is full.
+const OUT_OF_MEMORY: &str =
+    "GPU allocation failed: OutOfMemory { requested: 2097152, available: 0 }";
 
 pub(crate) struct Fake;
 
@@ -50,6 +53,28 @@ impl Zkvm for Fake {
 
     fn derive_keys() -> Result<Vec<u8>> {
         bail!("it has no keys")
+    }
+}
+
+/// The same system, built for a GPU. Its runners are [`Fake`]'s.
+pub(crate) struct FakeOnGpu;
+
+impl Zkvm for FakeOnGpu {
+    const NAME: &str = Fake::NAME;
+    const VERSION: &str = Fake::VERSION;
+    const COSTS: Costs = Fake::COSTS;
+    const SAMPLE_ELF: &[u8] = Fake::SAMPLE_ELF;
+    const GPUS: Option<ListGpus> = Some(|| {
+        let card =
+            |jobs| Gpu { id: format!("GPU-{jobs}"), name: "Card".into(), memory_mib: 9, jobs };
+        Ok(vec![card(2), card(5)])
+    });
+
+    type Verifier = Fake;
+    type Prover = Fake;
+
+    fn derive_keys() -> Result<Vec<u8>> {
+        Fake::derive_keys()
     }
 }
 
@@ -94,7 +119,17 @@ impl Prover for Fake {
 
     fn load(&self, elf: &[u8]) -> Result<(Vec<u8>, Hash)> {
         strike_once("load", elf)?;
-        Ok((elf.into(), keccak256(elf)))
+        match elf {
+            b"run out early" => panic!("{OUT_OF_MEMORY}"),
+            b"abort early" => std::process::abort(),
+            b"spoil the key" => Ok((elf.into(), Hash::default())),
+            _ => Ok((elf.into(), self.key_on_cpu(elf)?)),
+        }
+    }
+
+    fn key_on_cpu(&self, elf: &[u8]) -> Result<Hash> {
+        ensure!(elf != b"be no program", "it is no ELF file");
+        Ok(keccak256(elf))
     }
 
     fn execute(&self, program: &Vec<u8>, inputs: &[Bytes], _: u64) -> Result<Execution> {
@@ -121,6 +156,7 @@ impl Prover for Fake {
         strike_once("prove", program)?;
         match &program[..] {
             b"fail late" => panic!("a constraint does not hold"),
+            b"run out late" => panic!("{OUT_OF_MEMORY}"),
             b"abort late" => std::process::abort(),
             b"spoil the proof" => Ok(Vec::new()),
             _ => Ok([&keccak256(program), &self.execute(program, inputs, 0)?.output[..]].concat()),

@@ -5,6 +5,7 @@
 #![cfg(test)]
 
 mod fake;
+mod gpu;
 mod rollup;
 
 use std::env;
@@ -16,7 +17,7 @@ use coppice_proof::{
 };
 use coppice_zkvm::{Envelope, Zkvm};
 
-use crate::fake::{FLOOD_BYTES, Fake};
+use crate::fake::{FLOOD_BYTES, Fake, FakeOnGpu};
 use crate::rollup::Rollup;
 
 const TESTS: &[fn()] = &[
@@ -39,6 +40,7 @@ fn main() -> ExitCode {
     let arguments: Vec<_> = env::args().skip(1).collect();
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["runner"] => return coppice_zkvm::main::<Fake>(),
+        ["gpus"] | ["--jobs", _] => return coppice_zkvm::main::<FakeOnGpu>(),
         ["--prove-a-flood"] => drop(Rollup::new("print", 1).final_proof().unwrap()),
         ["--check", proof] => {
             let rollup = Rollup::new("behave", 1);
@@ -47,8 +49,9 @@ fn main() -> ExitCode {
             println!("{}", verdict.map_or("invalid", |_| "valid"));
         }
         _ => {
-            TESTS.iter().for_each(|test| test());
-            println!("{} tests passed", TESTS.len());
+            let tests = [TESTS, gpu::TESTS].concat();
+            tests.iter().for_each(|test| test());
+            println!("{} tests passed", tests.len());
         }
     }
     ExitCode::SUCCESS

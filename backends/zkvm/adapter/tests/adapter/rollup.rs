@@ -10,7 +10,7 @@ use coppice_proof::{
 };
 use coppice_zkvm::{Limits, ZkvmSystem};
 
-use crate::fake::{Fake, chain};
+use crate::fake::{Fake, FakeOnGpu, chain};
 
 pub(crate) struct Rollup {
     pub(crate) system: ZkvmSystem<Fake>,
@@ -20,7 +20,14 @@ pub(crate) struct Rollup {
 
 impl Rollup {
     pub(crate) fn new(program: &'static str, leaves: u16) -> Self {
-        let usual = Limits::new::<Fake>().unwrap();
+        Self::within(Limits::new::<Fake>().unwrap(), program, leaves)
+    }
+
+    pub(crate) fn on_gpu(program: &'static str, leaves: u16) -> Self {
+        Self::within(Limits::new::<FakeOnGpu>().unwrap(), program, leaves)
+    }
+
+    fn within(usual: Limits, program: &'static str, leaves: u16) -> Self {
         let execution_time = if program == "spin" { Duration::ZERO } else { usual.execution_time };
         let limits = Limits { execution_memory_bytes: 128 << 20, execution_time, ..usual };
         let (start, key) = (State(Digest([9; 32])), keccak256(program.as_bytes()));
