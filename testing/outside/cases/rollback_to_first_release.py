@@ -41,7 +41,6 @@ async def main():
     for n in L.nodes:
         L.stop(n)
         await L.copy(f"n{n}", f"backup{n}")
-        await L.must("coordinator", "resume", "--config", f"n{n}/node.toml")  # Nothing dates a disk of 0.1.
     await start_all()
     times = 1 if "early" in sys.argv else 3
     broken = await switch(times)
