@@ -6,7 +6,7 @@ rollup=$root/backends/evm-rollup
 # `enter`, with the batcher on the PATH too, and the guest in evm.elf.
 enter_rollup() {
   say "Building Coppice, the backend and the batcher, and installing anvil"
-  "$rollup/tools/install"
+  "$root/contracts/tools/install"
   local batcher=${COPPICE_EVM:-$rollup/target/release/coppice-evm}
   [[ ${COPPICE_EVM:-} ]] || build backends/evm-rollup --bin coppice-evm
   batcher=$(realpath "$batcher")
@@ -18,7 +18,7 @@ enter_rollup() {
 # start_chain BLOCKS TRANSACTIONS_PER_BLOCK
 start_chain() {
   say '$ anvil &'
-  "$rollup/tools/anvil" --port 0 &> anvil.log &
+  "$root/contracts/tools/anvil" --port 0 &> anvil.log &
   wait_for $! 'Listening on' anvil.log
   ETH_RPC_URL=http://$(sed -n 's/.*Listening on //p' anvil.log)
   export ETH_RPC_URL

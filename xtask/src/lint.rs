@@ -1,6 +1,10 @@
 //! `cargo xtask lint`: linters for the Python, JavaScript and Solidity, and type checkers for what is no test.
 //!
 //! The files that release 0.3.0 had are exempt. The tools are pinned in `xtask/lint/`, and need Python and npm.
+//!
+//! `solhint.json` switches off some of solhint's advice. NatSpec's tags would repeat each name. The compiler
+//! checks imports, by forge's remappings. Four rules on gas would reorder or shorten what EIP-712 fixes, or
+//! blur a bound, and a test limits the gas instead. Immutables are in mixed case, as their getters are.
 
 use std::collections::BTreeSet;
 use std::fs;

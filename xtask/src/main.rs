@@ -28,6 +28,8 @@ usage: cargo xtask check   tidiness, formatting, clippy, every test, some simula
                            the upgrades from every release, new seeds, the planted bugs, the
                            outside checker and its guards (needs root, and takes hours)
        cargo xtask lint    lints and type-checks Python, JavaScript and Solidity (needs npm)
+       cargo xtask contracts
+                           installs, builds and tests the contracts (needs npm)
        cargo xtask install [FOLDER]
                            builds coppice, and the earlier releases that a node runs until its
                            network upgrades, and puts them into FOLDER or ~/.cargo/bin
@@ -65,6 +67,7 @@ fn main() -> Result<()> {
         ["check"] => check::everything(root),
         ["release-check", ref steps @ ..] => release_check::check(root, steps),
         ["lint"] => lint::check(root),
+        ["contracts"] => contracts(root),
         ["install"] => install::install(root, None),
         ["install", folder] if !folder.starts_with('-') => install::install(root, Some(folder)),
         ["upgrade", ref arguments @ ..] => upgrade::check(root, arguments),
@@ -101,6 +104,13 @@ fn beside(
 fn record_rules(root: &Path, how: &str) -> Result<()> {
     let mut test = cargo_command(root, "test --workspace --locked --test rules");
     run(test.env("COPPICE_RECORD_RULES", how))
+}
+
+fn contracts(root: &Path) -> Result<()> {
+    ["fmt --check", "test"].into_iter().try_for_each(|arguments| {
+        eprintln!("==> forge {arguments}");
+        run(Command::new(root.join("contracts/tools/forge")).args(arguments.split(' ')))
+    })
 }
 
 fn simulate(root: &Path, options: &str) -> Result<()> {

@@ -72,9 +72,8 @@ fn lint(root: &Path) -> Result<()> {
         })?;
     }
     lint_gpu_build(root).context("the build for GPUs")?;
-    let tools = root.join(EVM).join("tools");
-    run(&mut Command::new(tools.join("install")))?;
-    run(Command::new("node").arg(tools.join("compile.js")).arg("--check"))?;
+    run(&mut Command::new(root.join("contracts/tools/install")))?;
+    run(Command::new("node").arg(root.join(EVM).join("tools/compile.js")).arg("--check"))?;
     run(&mut cargo(root, EVM, "test --locked --no-run"))
 }
 

@@ -1,8 +1,9 @@
 // Compiles ../contracts/NAME.sol to NAME.hex, or with --check requires that to change nothing.
-// Run ./install first.
+// Run contracts/tools/install, at the root, first.
 const fs = require("fs");
 const path = require("path");
-const solc = require("solc");
+const installed = require("module").createRequire(path.join(__dirname, "../../../contracts/package.json"));
+const solc = installed("solc");
 
 const contracts = path.join(__dirname, "..", "contracts");
 const read = (file) => fs.readFileSync(file, "utf8");
@@ -17,7 +18,7 @@ const input = {
     outputSelection: { "*": { "*": ["evm.bytecode.object"] } },
   },
 };
-const imports = { import: (file) => ({ contents: read(require.resolve(file)) }) };
+const imports = { import: (file) => ({ contents: read(installed.resolve(file)) }) };
 const output = JSON.parse(solc.compile(JSON.stringify(input), imports));
 for (const error of output.errors ?? []) {
   if (error.severity === "error") throw new Error(error.formattedMessage);

@@ -19,7 +19,7 @@ pub(crate) struct Anvil {
 
 impl Anvil {
     pub(crate) fn start() -> Self {
-        let mut process = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../tools/anvil"))
+        let mut process = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../contracts/tools/anvil"))
             .args(["--port", "0", "--threads", "2"])
             .stdout(Stdio::piped())
             .spawn()
