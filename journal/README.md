@@ -44,6 +44,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A prover runs a leaf first, and an objection costs only that rollup's offers](objections.md)
 - [A client's URLs and its note say which network it believes](client-fence.md)
 - [Every amount is a majority's, also a busy account's](agreed-amounts.md)
+- [Certificates, and how a contract learns of new members](certificates.md)
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
 - [When a checker gives no answer](backend-failures.md) · `95fa13f`

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::BatchRecord;
 use coppice_proof::{BatchId, BatchQuery, Epoch};
-use coppice_protocol::{ApiError, ErrorCode, FinalityQuery, FinalityUpdate, Wire};
+use coppice_protocol::{ApiError, BatchSignature, ErrorCode, FinalityQuery, FinalityUpdate, Wire};
 use futures::FutureExt;
 use futures::future::{RemoteHandle, try_join};
 use tokio::time::{sleep, timeout};
@@ -61,10 +61,10 @@ impl Client {
     }
 
     async fn agreed_end(&self, batch: BatchQuery) -> Result<BatchRecord, Error> {
-        let query = FinalityQuery { batch, with_proof: false };
+        let query = FinalityQuery { batch, with_proof: false, with_signature: false };
         self.poll((Haste::Wait, 0), |index, progress| async move {
             let stub = self.transport.stub(index);
-            hear_end(stub, query, || progress.note()).await.map(|(record, _)| record)
+            hear_end(stub, query, || progress.note()).await.map(|end| end.record)
         })
         .await
     }
@@ -75,9 +75,9 @@ impl Client {
         let push = in_background(async move {
             loop {
                 let index = transport.preferred();
-                let query = FinalityQuery { batch, with_proof: true };
+                let query = FinalityQuery { batch, with_proof: true, with_signature: false };
                 match hear_end(transport.stub(index), query, || {}).await {
-                    Ok((record, proof)) => return Some((record.admission.batch.epoch, proof?)),
+                    Ok(end) => return Some((end.record.admission.batch.epoch, end.proof?)),
                     Err(error) if error.retryable => transport.leave(index),
                     Err(_) => return None,
                 }
@@ -135,20 +135,27 @@ pub(crate) fn in_background<T: Send + 'static>(
     handle
 }
 
-/// One coordinator's word on how a batch has ended. `pulse` is called while it says that it has not.
-async fn hear_end(
+/// One coordinator's word on how a batch has ended, with whatever else was asked for.
+pub(crate) struct End {
+    pub(crate) record: BatchRecord,
+    proof: Option<Bytes>,
+    pub(crate) signature: Option<BatchSignature>,
+}
+
+/// `pulse` is called while the coordinator says that the batch has not ended.
+pub(crate) async fn hear_end(
     mut stub: Stub,
     query: FinalityQuery,
     pulse: impl Fn(),
-) -> Result<(BatchRecord, Option<Bytes>), ApiError> {
+) -> Result<End, ApiError> {
     let open = stub.watch_finality(tonic::Request::new(query.to_wire()));
     let mut updates = unless_silent(open).await??.into_inner();
     loop {
         let update = unless_silent(updates.message()).await??;
         match decode(update.ok_or_else(|| ApiError::unavailable("the stream ended"))?)? {
-            FinalityUpdate { record: Some(record), proof, history } => {
+            FinalityUpdate { record: Some(record), proof, history, signature } => {
                 history.into_iter().for_each(seen_history::hear_head);
-                return Ok((record, proof));
+                return Ok(End { record, proof, signature });
             }
             FinalityUpdate { record: None, .. } => pulse(),
         }

@@ -46,6 +46,7 @@
 
 mod agreed_ledger;
 mod attendance;
+mod certificate;
 mod client;
 mod electorate;
 mod errands;

@@ -1,6 +1,6 @@
 //! Ethereum keys and signatures.
 //!
-//! Everything that Coppice signs is an EIP-191 `personal_sign` message made of a [`Purpose`], the
+//! All but a certificate is signed as an EIP-191 `personal_sign` message made of a [`Purpose`], the
 //! [`NetworkId`] and a payload. Stock Ethereum libraries can therefore sign requests, and a
 //! signature is worthless on another network or for another purpose.
 

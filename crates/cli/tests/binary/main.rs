@@ -23,6 +23,7 @@ mod prover;
 mod releases;
 mod restored;
 mod rollbacks;
+mod settlement;
 mod sim;
 mod slips;
 mod systemd;

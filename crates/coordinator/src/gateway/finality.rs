@@ -6,13 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::{BatchChange, BatchRecord, Market, Receipt, RollupEvent};
+use coppice_market::{BatchChange, BatchRecord, Market, Receipt, Refusal, RollupEvent};
 use coppice_proof::JobId;
-use coppice_protocol::{ApiError, FinalityQuery, PULSE, WatchQuery};
+use coppice_protocol::{ApiError, BatchSignature, FinalBatch, FinalityQuery, PULSE, WatchQuery};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::{Reads, Writes};
+use crate::storage::missing_from_history;
 
 /// How long the answer to a root's delivery waits for its batch's custody. That takes a sync and a commit.
 const CUSTODY_PATIENCE: Duration = Duration::from_secs(1);
@@ -37,7 +38,7 @@ impl Writes {
 }
 
 /// One reader's wait for one batch.
-pub(crate) struct FinalityWatch {
+pub struct FinalityWatch {
     reads: Arc<Reads>,
     query: FinalityQuery,
     /// None of the rollup's events before this cursor ends the wait. Nothing before the first look.
@@ -46,15 +47,38 @@ pub(crate) struct FinalityWatch {
 }
 
 impl Reads {
-    pub(crate) fn watch_finality(self: &Arc<Self>, query: FinalityQuery) -> FinalityWatch {
+    /// Begins a wait for the end of a batch.
+    pub fn watch_finality(self: &Arc<Self>, query: FinalityQuery) -> FinalityWatch {
         let news = self.replica.rollup_news.subscribe();
         FinalityWatch { reads: self.clone(), query, cursor: None, news }
+    }
+
+    /// Signs the batch of this `record`, if it is final. The signature must leave only as a confirmed
+    /// answer: a replica that has diverged could show any batch as final.
+    async fn sign_if_final(
+        &self,
+        record: &BatchRecord,
+    ) -> Result<Option<BatchSignature>, ApiError> {
+        if record.finality.is_none() {
+            return Ok(None);
+        }
+        let found = self.storage.finality(record.admission.batch).await?;
+        let profile = found.ok_or_else(missing_from_history)?.0.profile;
+        let members = self.replica.look(|market| match market.is_suspended(profile.system) {
+            true => Err(Refusal::SystemSuspended(profile.system)),
+            false => Ok(Vec::from_iter(market.membership().present().addresses())),
+        });
+        let members = members.await?;
+        let batch = FinalBatch::of(self.identity.network, record, &profile).expect("it is final");
+        Ok(Some(BatchSignature { signature: self.identity.sign_final(&batch), profile, members }))
     }
 }
 
 impl FinalityWatch {
-    /// The batch's record once it has ended, or nothing in time for the stream's pulse.
-    pub(crate) async fn next(&mut self) -> Result<Option<BatchRecord>, ApiError> {
+    /// The batch's record once it has ended, with any signature, or nothing in time for the stream's pulse.
+    pub async fn next(
+        &mut self,
+    ) -> Result<Option<(BatchRecord, Option<BatchSignature>)>, ApiError> {
         let (reads, is_first) = (self.reads.clone(), self.cursor.is_none());
         let deadline = Instant::now() + if is_first { Duration::ZERO } else { PULSE / 2 };
         let wait = async {
@@ -68,7 +92,11 @@ impl FinalityWatch {
                         let (storage, batch) = (reads.storage.clone(), record.admission.batch);
                         reads.tasks.spawn(async move { _ = storage.final_proof(batch).await });
                     }
-                    return Ok(Some(record));
+                    let signature = match self.query.with_signature {
+                        true => reads.sign_if_final(&record).await?,
+                        false => None,
+                    };
+                    return Ok(Some((record, signature)));
                 }
                 reads.insist_on_fresh_news()?;
                 if Instant::now() >= deadline {

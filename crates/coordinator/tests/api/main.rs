@@ -4,6 +4,7 @@
 
 mod abandoning;
 mod bad_input;
+mod certificates;
 mod errands;
 mod every_call;
 mod failover;

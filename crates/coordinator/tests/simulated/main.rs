@@ -4,6 +4,7 @@
 
 mod alarms;
 mod capabilities;
+mod certificates;
 mod changing_clients;
 mod claiming;
 mod clocks;

@@ -213,6 +213,18 @@ async fn a_majority_s_word_and_the_proof_come_with_the_final_event() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_certificate_comes_with_the_final_event() {
+    let (stage, ..) = distant_operator(2).await;
+    let client = distant_client(&stage, 1, Arc::default());
+    let collect = async {
+        client.certificate(first_batch()).await.unwrap();
+        Instant::now()
+    };
+    let (seen, certified) = tokio::join!(prove_and_read(&stage, 7), collect);
+    assert_round_trips(seen, certified, 0.3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_batch_that_is_final_already_costs_one_round_trip_with_its_proof() {
     let (stage, operator, _) = distant_operator(0).await;
     prove_and_read(&stage, 1).await;

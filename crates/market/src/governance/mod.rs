@@ -227,6 +227,11 @@ impl Market {
         &self.governance.amendments
     }
 
+    /// Whether the members have suspended this proof system.
+    pub fn is_suspended(&self, system: SystemName) -> bool {
+        self.governance.is_suspended(system)
+    }
+
     /// The rules in force, and every amendment.
     pub fn rulebook(&self) -> Rulebook {
         let status = |&name| SystemStatus {

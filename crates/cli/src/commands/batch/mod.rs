@@ -1,6 +1,7 @@
 //! `coppice batch`
 
 mod abandon;
+mod certificate;
 mod progress;
 mod proof;
 mod quote;
@@ -40,6 +41,8 @@ pub(crate) enum Command {
     Watch(watch::Arguments),
     /// Download a final batch's proof
     Proof(proof::Arguments),
+    /// Get a majority's signatures of a final batch, for a contract on Ethereum
+    Certificate(certificate::Arguments),
     /// Check a proof against your own transactions, offline
     Verify(verify::Arguments),
     /// Give up a batch that is not final, and every batch after it
@@ -53,6 +56,7 @@ impl Command {
             Self::Status(arguments) => status::run(arguments, output).await,
             Self::Watch(arguments) => watch::run(arguments, output).await,
             Self::Proof(arguments) => proof::run(arguments, output).await,
+            Self::Certificate(arguments) => certificate::run(arguments, output).await,
             Self::Verify(arguments) => verify::run(arguments, output),
             Self::Abandon(arguments) => abandon::run(arguments, output).await,
         }
