@@ -49,4 +49,5 @@ And a restore that an operator ends with `resume`, or that an earlier release ma
 - That a generation with no fence could still be shown to silent members. Those who joined under the earlier release have sound data and no mark, and would all have set it aside at the next switch.
 - That the longest log can always lead. A leaver's may give it no vote, and the rest then waited for ever for an entry that only it had (seed 160000007). Such a disk is no origin.
 - That it was enough to raise each floor to the backup's end. A node that had heard only older disks took an incarnation that the newest had seen, and was then stopped as restored (seeds 160001025 and 160001037). It now waits for that answer.
+- That a disk with no mark is of the first generation. A later rollback then took a marked founder's older backup for newer than a newcomer's. The last skip of serials in the data now counts too.
 - That removing overruling was only a deletion. Nodes with restored data and kept anchors served before any rival change, and with overruling gone would have made one that no anchor can follow. They now stop.

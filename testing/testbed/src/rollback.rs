@@ -6,7 +6,7 @@ use coppice_consensus::SimulatedDisk;
 use coppice_coordinator::machine::AnchorStore;
 use coppice_coordinator::{anchor_of_backup, describe_backup};
 use coppice_proof::Address;
-use coppice_protocol::{Generation, GenesisFile, Key};
+use coppice_protocol::{Backup, Generation, GenesisFile, Key};
 
 /// A stopped machine that takes part in a rollback.
 pub struct Signatory {
@@ -26,7 +26,7 @@ pub fn sign_rollback(
 ) -> Option<Generation> {
     let backups = machines.iter().filter_map(|it| {
         let disk = it.log.inspect();
-        let backup = describe_backup(&disk, (it.key.address(), it.log.label()), genesis)?;
+        let backup = describe(genesis, it.key.address(), &*it.anchors, &it.log)?;
         let anchor = anchor_of_backup(&disk, backup.holder, &it.anchors.saved());
         Some((backup, anchor.expect("a copy can be read")?))
     });
@@ -60,11 +60,21 @@ pub fn enter_generation(
     log: &mut SimulatedDisk,
 ) -> Option<Entrance> {
     let generation = anchors.generation().filter(|it| it.serial() != log.label())?;
-    let backup = describe_backup(&log.inspect(), (own, log.label()), genesis);
+    let backup = describe(genesis, own, anchors, log);
     let is_kept = backup.is_none_or(|it| generation.keeps(&it));
     if !is_kept {
         *log = SimulatedDisk::default();
     }
     log.set_label(generation.serial());
     Some(if is_kept { Entrance::Kept } else { Entrance::SetAside })
+}
+
+fn describe(
+    genesis: &GenesisFile,
+    own: Address,
+    anchors: &dyn AnchorStore,
+    log: &SimulatedDisk,
+) -> Option<Backup> {
+    describe_backup(&log.inspect(), (own, log.label()), &anchors.saved(), genesis)
+        .expect("a copy can be read")
 }

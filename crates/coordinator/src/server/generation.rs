@@ -87,8 +87,8 @@ async fn open_backup(
 ) -> Result<(Disk, Option<Backup>), NodeError> {
     let disk = data_dir::open_log(config, genesis.id(), own, Arc::new(())).await?;
     let serial = copy_in_data(config, genesis)?.map_or(0, |it| it.serial());
-    let backup = describe_backup(&disk, (own, serial), genesis);
-    Ok((disk, backup))
+    let backup = describe_backup(&disk, (own, serial), &saved_anchor(config)?, genesis);
+    Ok((disk, backup.map_err(NodeError::DataDirectory)?))
 }
 
 fn save(path: &Path, text: &str) -> Result<(), NodeError> {

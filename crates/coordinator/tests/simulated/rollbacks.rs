@@ -359,6 +359,12 @@ async fn newcomers_keep_their_data_after_a_rollback_to_an_earlier_release_s_log(
     stage.until_these_serve(&[0]).await;
     stage.change_to(&[0], &FOUNDERS).await;
     stage.restart_processes(&FOUNDERS).await;
+    let older = stage.back_up(0);
     let payee = stage.pay_through(1, "payee").await;
+    stage.assert_paid(&FOUNDERS, payee).await;
+
+    // Only the founder's backup is marked, and that must not make it the newest.
+    stage.put_back(vec![(0, Some(older))]).await;
+    stage.roll_back().await;
     stage.assert_paid(&FOUNDERS, payee).await;
 }
