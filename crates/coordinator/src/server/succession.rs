@@ -8,7 +8,7 @@ use std::future::pending;
 use std::path::Path;
 use std::time::Duration;
 
-use coppice_market::{FIRST_VERSION, Proposal, VERSION};
+use coppice_market::{Proposal, VERSION};
 use coppice_protocol::{Anchor, GenesisFile};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -27,6 +27,8 @@ const GLANCE: Duration = Duration::from_millis(50);
 pub(super) struct Succession {
     /// The state that the previous release has left, migrated.
     pub(super) handover: Option<Handover>,
+    /// An earlier release founded the network.
+    began_earlier: bool,
     /// Nothing on this machine says that the network has left the previous release.
     seems_earlier: bool,
     /// The log has a snapshot by this release, and so needs the hand-over file no longer.
@@ -58,7 +60,7 @@ impl Succession {
             }
             rewrite_data_dir(&config.data_dir)?;
         }
-        Ok(Succession { handover, seems_earlier, has_own_snapshot, releases })
+        Ok(Succession { handover, began_earlier, seems_earlier, has_own_snapshot, releases })
     }
 
     /// Waits until the `node` cannot go on, and leaves its directory ready for the release that can.
@@ -90,7 +92,8 @@ impl Succession {
         if self.has_own_snapshot {
             handover_file::remove(data_dir).map_err(NodeError::DataDirectory)?;
             settings::remove(data_dir).map_err(NodeError::DataDirectory)?;
-        } else if !can_replay_from_the_start(node) {
+        } else if self.began_earlier {
+            // With no earlier entry left, neither a wiped member nor a backup needs an earlier release.
             node.core.replica.until_ready_is(true).await;
             _ = node.core.log.consensus.drop_log().await;
         }
@@ -122,13 +125,6 @@ async fn cannot_fork(node: &Node, change: &Proposal) -> bool {
     let is_anchored =
         trusted.present().serial >= change.serial && node.core.anchor.save(&trusted).await.is_ok();
     is_anchored || node.is_past_gate()
-}
-
-/// Whether a wiped member could apply the log's first entries. Release 0.1.1 rejects an anchor that has a rollback.
-fn can_replay_from_the_start(node: &Node) -> bool {
-    let chain = node.core.anchor.saved().membership();
-    node.genesis().rules_version(&chain.eras[0].agreement.proposal) > FIRST_VERSION
-        || !chain.was_rolled_back_after(0)
 }
 
 /// A snapshot that cannot be read is dealt with when the log is opened.
