@@ -18,6 +18,7 @@ The outside checker, its guards and the planted bugs ran nowhere, so two planted
 | `one_holder` | excused a lease across any fault | [only across a rollback or a suspension](bugs/excused-lease-counted-as-live.md), from the tick in which it applied |
 | P15 | let an open offer stand for its record | [exact](bugs/lease-records-at-rest.md), after a wait for the last offer |
 | `the_guilty_are_slashed` | excused a staller if the market said that its inputs were missing, after any trouble in 30 s | the simulation must have seen a blob of that batch on no sound node in reach |
+| the same | never saw the leases that were open when the load ended | runs until every bond is settled. Seed 60000002 then showed a slash 54 s late, in the grace after a jam, which the check did not know. It now works that grace out from the coordinators' readings |
 | `a_majority_suffices` | began afresh at each kill, so kills every 7 s hid a hang for ever | a restart takes 4 s off the idle time. A node that applies its log again makes no progress |
 | the same, on slow hosts | 8 s and ten syncs of the slowest host that the run had ever had: 23 s | 8 s and four syncs of the majority's own hosts in that idle time: at most 14 s |
 

@@ -31,6 +31,12 @@ const LOST_TO_AN_OUTAGE: Span = Span::seconds(3);
 /// reports that it rests on may be 15 s old.
 const EXCUSED_AFTER_A_LACK: Duration = Duration::from_secs(30);
 
+/// The grace after a jam, as the guarantees have it: so many times the delay, and at most five minutes.
+const GRACE_PER_DELAY: u64 = 20;
+const LONGEST_GRACE: Span = Span::seconds(300);
+/// A member that is silent for this long may be as jammed as the worst.
+const SILENCE: Span = Span::seconds(2);
+
 #[derive(Default)]
 pub(crate) struct Stakes {
     next_glance: Duration,
@@ -47,6 +53,8 @@ pub(crate) struct Stakes {
     /// The last lease time at which each batch was known not to be abandoned, for those that were.
     abandoned: BTreeMap<BatchId, LeaseTime>,
     lease_time: LeaseTime,
+    /// When the grace of the jams so far is used up. It shrinks by half a second each second.
+    grace_ends_at: LeaseTime,
     /// The last glance at which some node's market was current.
     last_seen: Duration,
     leases: BTreeMap<LeaseId, Lease>,
@@ -66,7 +74,7 @@ struct Lease {
     /// The market says that its job's inputs were missing while it was open. That excuses its expiry
     /// only if the disks and links bear it out.
     lacked_inputs: bool,
-    /// How far past its time to make good it was still open, by the lease clock.
+    /// How far past its time to make good, and any grace, it was still open, by the lease clock.
     outlived: Duration,
 }
 
@@ -152,6 +160,11 @@ impl Stakes {
         if market.lease_time() < self.lease_time {
             return;
         }
+        let earned =
+            majority_delay(market).scaled(GRACE_PER_DELAY, 1) - market.rules().lease_allowance;
+        let ends_at = market.lease_time() + earned.min(LONGEST_GRACE).scaled(2, 1);
+        self.grace_ends_at = self.grace_ends_at.max(ends_at);
+        let grace = (self.grace_ends_at - market.lease_time()).scaled(1, 2);
         self.batches.extend(market.open_blobs().map(|(batch, _)| batch));
         self.batches.retain(|batch| market.batch(*batch).is_some());
         for &batch in &self.batches {
@@ -163,7 +176,7 @@ impl Stakes {
                 // The market may shorten this time, and no word of its own lengthens it.
                 let longest = term.make_good_until(market.rules().make_good);
                 let cut_off = last.make_good_until.map_or(term.expires_at, |it| it.min(longest));
-                let outlived = (market.lease_time() - cut_off).into();
+                let outlived = (market.lease_time() - cut_off.max(term.expires_at + grace)).into();
                 let lease = self.leases.entry(last.lease).or_insert(Lease {
                     last,
                     open: now..now,
@@ -286,6 +299,14 @@ impl Stakes {
     fn was_calm(&self, period: Range<Duration>) -> bool {
         self.troubled.range(period.start..=period.end).next().is_none()
     }
+}
+
+/// How long requests wait at a majority, by the coordinators' own readings.
+fn majority_delay(market: &Market) -> Span {
+    let quorum = market.membership().quorum();
+    let reported = |member| market.coordinator(member).map_or(Span::ZERO, |it| it.workload.delay);
+    let worst = quorum.members().into_iter().map(reported).max().unwrap_or_default();
+    quorum.reached(|member| if market.silence(member) < SILENCE { reported(member) } else { worst })
 }
 
 fn deeds_in(
