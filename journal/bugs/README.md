@@ -15,6 +15,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [The old machine of a founder that had moved forked the network](old-host-of-a-mover.md)
 - [A backup from before the upgrade still forked the network](backup-of-an-earlier-release.md)
 - [A snapshot of a volume brought its seal back](seal-in-a-snapshot.md)
+- [An operator's word outlived serving, and covered a later restore](word-outlives-serving.md)
 - [Members left with the only copies of witnesses](leaver-with-an-absent-worker.md)
 - [Leads to lost data in storage, and what became of each](leads-to-lost-data.md)
 - [One restored founder of three forked the network](restored-founder-forks.md)

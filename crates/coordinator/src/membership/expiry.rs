@@ -38,7 +38,8 @@ impl Reconfigurer {
     fn judge(&self, seal: Seal, served_at: Option<Timestamp>, waited: Span) -> Assurance {
         let now = self.replica.wall_time();
         // A founder has its operator's word until it first serves, however long the other founders take.
-        let holds = |word| served_at.is_none() || check_age(word, now).is_ok();
+        // Any other word is for the files that were there when it was given.
+        let holds = |word| served_at.is_none() || check_age(word, now).is_ok() && !seal.is_copy;
         if seal.is_intact && seal.word.is_some_and(holds) {
             return Assurance::Word;
         }
@@ -51,9 +52,9 @@ impl Reconfigurer {
         }
         match check_age(dated, now) {
             Err(doubt) => Assurance::Lacking(doubt),
-            Ok(()) if seal.is_copy => Assurance::Lacking(Doubt::Copy),
             // The previous release served in this process until a moment ago.
             Ok(()) if Releases::follows_previous() => Assurance::Seal,
+            Ok(()) if seal.is_copy => Assurance::Lacking(Doubt::Copy),
             Ok(()) if seal.is_intact && !seal.is_on_unknown_volume => Assurance::Seal,
             Ok(()) => Assurance::Youth { small_era: self.shapes.small_era() },
         }

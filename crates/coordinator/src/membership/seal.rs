@@ -30,7 +30,9 @@ impl Reconfigurer {
         let saved = self.anchor.saved();
         if !self.may_seal(&saved) {
             *sealed = None;
-        } else if sealed.as_ref() != Some(&saved) && self.anchor.seal(None).await.is_ok() {
+        } else if (sealed.as_ref() != Some(&saved) || self.anchor.read_seal().await.word.is_some())
+            && self.anchor.seal(None).await.is_ok()
+        {
             *sealed = Some(saved);
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_coordinator::NodeError;
-use coppice_coordinator::machine::{MemoryAnchors, WallClock};
+use coppice_coordinator::machine::{MemoryAnchors, Seal, WallClock};
 use futures::FutureExt;
 use tokio::time::{advance, sleep};
 
@@ -84,6 +84,33 @@ async fn an_operator_s_word_expires_too_and_is_used_up_by_serving() {
     sleep(Duration::from_secs(1)).await;
     stage.restart_on(0, Some(backup)).await;
     stage.assert_waiting(&[0], "older than one that it has served on").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_word_that_is_given_to_a_serving_node_is_used_up_too() {
+    let mut stage = Stage::new(1, 0, |_| {}).await;
+    let backup = stage.back_up(0);
+    stage.pay_through(0, "payee").await;
+    sleep(Duration::from_secs(1)).await;
+    stage.give_word(&[0]);
+    sleep(Duration::from_secs(1)).await;
+    stage.restart_on(0, Some(backup)).await;
+    stage.assert_waiting(&[0], "older than one that it has served on").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_word_is_not_for_files_that_were_restored_after_it() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.pay_through(0, "payee").await;
+    stage.stay_down(&ALL, MINUTE).await;
+    for node in ALL {
+        let word = Some(stage.clocks[node].now());
+        let seal = Seal { is_intact: true, is_copy: true, word, ..Seal::default() };
+        let anchors = MemoryAnchors::new(stage.anchors[node].saved());
+        stage.anchors[node] = Arc::new(anchors.with_seal(seal));
+    }
+    stage.restart_processes(&ALL).await;
+    stage.assert_waiting(&ALL, "its files are copies").await;
 }
 
 #[tokio::test(start_paused = true)]
