@@ -3,7 +3,8 @@
 use std::fs;
 use std::process::Command;
 
-use coppice_coordinator::seal_anchor;
+use coppice_coordinator::StoppedNode;
+use coppice_protocol::Generation;
 use coppice_testbed::{Cluster, eventually};
 
 use crate::world::World;
@@ -181,9 +182,24 @@ async fn an_empty_disk_serves_after_a_move_and_so_do_backups_of_all_from_before_
     cluster.restart(1);
     cluster.ready().await;
     (0..3).for_each(|node| restore(&mut cluster, node));
-    (0..3).for_each(|node| _ = seal_anchor(cluster.config(node)).unwrap());
+    roll_back(&mut cluster).await;
     (0..3).for_each(|node| cluster.restart(node));
     cluster.ready().await;
+}
+
+/// Three stopped nodes go back to the newest of their backups.
+async fn roll_back(cluster: &mut Cluster) {
+    let mut nodes = Vec::new();
+    for node in 0..3 {
+        let own = cluster.key(node).address();
+        nodes.push(StoppedNode::open(cluster.config(node), own).await.unwrap());
+    }
+    let origins = nodes.iter().filter_map(|it| it.as_origin().unwrap());
+    let newest = origins.reduce(|best, it| if it.0.is_newer_than(&best.0) { it } else { best });
+    let (backup, anchor) = newest.unwrap();
+    let mut generation = Generation::new(backup, anchor, nodes[0].anchor.latest().serial, 0);
+    (0..3).for_each(|node| generation.sign(cluster.key(node)));
+    nodes.into_iter().for_each(|node| _ = node.install(&generation, true).unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread")]
