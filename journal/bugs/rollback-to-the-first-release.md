@@ -15,7 +15,7 @@ The wiped node is sent the log of 0.1, which the members keep for about a minute
 **Fix,** of the second. On a network that 0.1 founded, a node whose anchor has a rollback takes a snapshot as soon as it serves after the switch, and drops its log (`coordinator/server/succession.rs`).
 So a wiped node is sent that snapshot, and does not fall back.
 
-**Cost.** On such a network a member that is behind at the switch takes a snapshot too. Other networks keep their logs as before.
+**Cost.** On such a network a member that is behind at the switch takes a snapshot too. Since 0.4.0 every upgraded network drops its log, so that a backup from just after the switch needs no earlier release.
 
 **What remains.** Release 0.2.1 does not do this, so a node that is wiped in the minute after the first switch must still be started again.
 The case `rollback_to_first_release early` shows that, and is expected to be broken. The members and the node that exits then run earlier releases, so no change to this one reaches it.

@@ -65,7 +65,8 @@ fn check_from_outside(root: &Path) -> Result<()> {
     seeds.chunks(at_once()?).try_for_each(|it| outside::check(root, &["--seeds", &it.join(",")]))
 }
 
-/// Some guards begin on an earlier release, which they find beside `coppice`.
+/// Some guards begin on an earlier release, which they find beside `coppice`. They share the
+/// upgrades' builds of all five, and the step `outside` covers the optimised program.
 fn run_guards(root: &Path) -> Result<()> {
     let program = upgrade::place_programs(root, Profile::Test, true)?.join("coppice");
     outside::cases_of(root, &program, &["-j", &at_once()?.to_string(), "guards"])
