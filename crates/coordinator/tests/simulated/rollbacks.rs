@@ -242,7 +242,8 @@ async fn a_log_that_lacks_the_anchor_s_era_serves_only_after_a_rollback_which_fi
         store.seal(Some(stage.clocks[0].true_time())).await.unwrap();
     }
     stage.assert_stopped(&FOUNDERS).await;
-    assert!(stage.nodes[0].readiness().unwrap_err().contains("waiting for change 2"));
+    let why = stage.nodes[0].readiness().unwrap_err();
+    assert!(why.contains("waiting for change 2") && why.contains("coordinator rollback"), "{why}");
 
     let serial = stage.roll_back().await;
     assert_eq!(stage.anchors[0].generation().unwrap().members().serial, 1);

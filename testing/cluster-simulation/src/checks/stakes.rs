@@ -31,9 +31,8 @@ const LOST_TO_AN_OUTAGE: Span = Span::seconds(3);
 /// reports that it rests on may be 15 s old.
 const EXCUSED_AFTER_A_LACK: Duration = Duration::from_secs(30);
 
-/// The grace after a jam, as the guarantees have it: so many times the delay, and at most five minutes.
+/// The grace after a jam, as the guarantees have it: so many times the delay, up to a bound.
 const GRACE_PER_DELAY: u64 = 20;
-const LONGEST_GRACE: Span = Span::seconds(300);
 /// A member that is silent for this long may be as jammed as the worst.
 const SILENCE: Span = Span::seconds(2);
 
@@ -162,7 +161,8 @@ impl Stakes {
         }
         let earned =
             majority_delay(market).scaled(GRACE_PER_DELAY, 1) - market.rules().lease_allowance;
-        let ends_at = market.lease_time() + earned.min(LONGEST_GRACE).scaled(2, 1);
+        let longest = market.rules().longest_slash_delay().scaled(1, 2);
+        let ends_at = market.lease_time() + earned.min(longest).scaled(2, 1);
         self.grace_ends_at = self.grace_ends_at.max(ends_at);
         let grace = (self.grace_ends_at - market.lease_time()).scaled(1, 2);
         self.batches.extend(market.open_blobs().map(|(batch, _)| batch));
