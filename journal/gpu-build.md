@@ -57,6 +57,9 @@ Each program keeps its prover, two hashes of all memory on the CPU are gone, and
 
 The first two were measured only together. On CPUs the third raised a merge's peak memory from 5.9 to 7.2 GiB, too near the guide's 8, so only the GPU build has it.
 
+On three busy cores with AVX2, in one run, the ordinary build now took 174 and 150 CPU-seconds for two leaves of the counter, at 5.2 GiB, and 347 for their merge, at 5.7 GiB.
+The steps of 0.3.0 were not timed beside them.
+
 ## What to try next
 
 The trial's profile of that leaf: 1.4 s of execution inside the prover, 1.5 s of traces, 2.0 s of STARK proving, and kernels busy for 1.6 s of it all.
