@@ -60,6 +60,21 @@ The first two were measured only together. On CPUs the third raised a merge's pe
 On three busy cores with AVX2, in one run, the ordinary build now took 174 and 150 CPU-seconds for two leaves of the counter, at 5.2 GiB, and 347 for their merge, at 5.7 GiB.
 The steps of 0.3.0 were not timed beside them.
 
+## On a real card
+
+One H200, and one run of each. [The backend's page](../backends/openvm/README.md#on-a-gpu) has the times of single jobs, which are the baseline.
+They are about a fifth above the trial's, and so is execution, which uses no GPU. So the host may have been slower; the two programs were not timed side by side.
+The networks had five coordinators and the CPU backend, both of 0.3.0, and a daemon of 0.4.0.
+
+| | |
+|---|---|
+| Eight leaves on four slots, and SIGKILL for the backend after 16 s | It was ready again after 9.2 s, and its three jobs were proved 31 s after the kill. The batch was final after 96 s, and the card busy a quarter of the time |
+| Another process left 10 GiB free | The leaf failed as out of memory, with no objection, and the daemon restarted the backend. With the memory back, the same daemon finished the batch |
+| The conformance kit | All 34 tests passed. The cancel's took 0.9 s, and the false key's 8.7 s |
+
+The largest leaf took no more of the card than a small one, 16 GiB. The 21 GiB for a job come from the trial's 19, with room for four programs.
+The hostile programs, the dishonest prover and a batch long enough to give a throughput have not run on a card.
+
 ## What to try next
 
 The trial's profile of that leaf: 1.4 s of execution inside the prover, 1.5 s of traces, 2.0 s of STARK proving, and kernels busy for 1.6 s of it all.
