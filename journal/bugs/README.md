@@ -414,6 +414,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A proof that was sent in a short outage went unpaid, though the coordinators were back in time](proof-waits-for-a-silent-member.md)
 - [A censoring leader has a daemon slashed whose last report came just after the expiry](report-in-the-grace-censored.md)
 - [A daemon that was restarted on a new or read-only disk lost its bond](restart-on-a-new-disk.md)
+- [A retry with no end, restarts with no bound, and two give-ups that came too soon](unbounded-tries-and-restarts.md)
 
 ## Late batches
 

@@ -224,3 +224,53 @@ async fn a_job_that_is_still_unproved_is_tried_once_more_at_its_last_chance() {
     let view = scene.view().await.unwrap();
     assert_eq!((tries() - before, view.tally.won, view.waiting_bonds), (1, 1, vec![]));
 }
+
+/// A try that begins while the machine is broken never ends. It is stopped as the stock executor's are.
+struct Hanging(Arc<Machine>);
+
+#[async_trait]
+impl Executor for Hanging {
+    fn systems(&self) -> Vec<SystemName> {
+        self.0.systems()
+    }
+
+    async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
+        if *self.0.broken_until.lock() > Some(Instant::now()) {
+            return Err(HonestExecutor::run_out_of_time(job).await);
+        }
+        self.0.prove(job).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_that_hangs_is_stopped_and_made_again() {
+    let scene = Scene::set().await;
+    *scene.machine.broken_until.lock() = Some(Instant::now() + MISHAP);
+    let _running = run(daemon(scene.line(), "prover", Arc::new(Hanging(scene.machine.clone()))));
+    eventually("a lease", async || scene.view().await?.assignments.first()?.expires_at).await;
+    scene.wait_with_a_rival().await;
+    sleep(2 * MISHAP).await;
+    scene.assert_made_good().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_daemon_that_is_stopped_tries_a_job_that_it_has_given_back_once_more() {
+    for is_mended in [true, false] {
+        let (scene, stop) = (Scene::set().await, CancellationToken::new());
+        *scene.machine.broken_until.lock() = Some(Instant::now() + Duration::from_hours(1));
+        let running = tokio::spawn(scene.daemon(scene.line()).run(stop.clone()));
+        eventually("a lease", async || scene.view().await?.assignments.first()?.expires_at).await;
+        scene.wait_with_a_rival().await;
+        let tries = || scene.machine.tries.load(Relaxed);
+        let earlier = tries();
+        eventually("a try to fail", async || (tries() > earlier).then_some(())).await;
+        scene.machine.broken_until.lock().take_if(|_| is_mended);
+        let before = tries();
+        stop.cancel();
+        running.await.unwrap().unwrap();
+        assert_eq!(tries() - before, 1);
+        if is_mended {
+            scene.assert_made_good().await;
+        }
+    }
+}

@@ -134,10 +134,14 @@ impl ProofSystem for Frail {
 }
 
 async fn submit(stage: &Stage, name: &str) {
+    submit_work(stage, name, Work(10_000)).await;
+}
+
+async fn submit_work(stage: &Stage, name: &str, work: Work) {
     let (key, name) = (Key::from_seed(name.as_bytes()), name.parse().unwrap());
     let registration = Registration {
         name,
-        profile: StandInSettings::new(Work(10_000), Work(500)).profile(Depth::new(0).unwrap()),
+        profile: StandInSettings::new(work, Work(500)).profile(Depth::new(0).unwrap()),
         start: State(Digest::ZERO),
         window: Span::seconds(3_600),
         backlog_limit: 1,
@@ -263,4 +267,25 @@ async fn a_backend_that_rejects_sound_jobs_is_replaced_and_a_bad_batch_is_tested
     sleep(60 * SECOND).await;
     assert_eq!(backend.1.lock().tests, 1);
     assert_eq!(executor.systems(), [backend.name()]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_larger_than_any_proved_gets_a_new_process_before_it_is_given_back() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (key, reads) = (Key::from_seed(b"prover"), &stage.nodes[0].reads);
+    stage.open_account(&key, Instruction::Stake(FUNDS)).await;
+    let (backend, _) = start_daemon(&stage, &key, Health::default());
+    let until_won = async |jobs| {
+        let view = async || reads.prover(key.address()).await.ok();
+        eventually("a proof", async || view().await.filter(|it| it.tally.won == jobs)).await
+    };
+    submit(&stage, "first").await;
+    until_won(1).await;
+    backend.1.lock().is_broken_until_restarted = true;
+    submit_work(&stage, "heron", Work(20_000)).await;
+    until_won(2).await;
+    let job = "heron/0".parse::<BatchId>().unwrap().job(Position::leaf(0));
+    let page = reads.attempts(coppice_protocol::AttemptsQuery { job, from: 0 }).await.unwrap();
+    let outcome = page.ended[0].outcome;
+    assert!(matches!(outcome, coppice_market::LeaseOutcome::Won { .. }), "{outcome:?}");
 }

@@ -10,7 +10,8 @@
 //! | the job | nothing: it is given back |
 //!
 //! Any operator can submit jobs that fail. So each batch starts one self-test at most, and from then
-//! on its jobs get one try each. Restarts that mend no job come ever more seldom.
+//! on its jobs get one try each. Restarts that mend no job come ever more seldom, however many batches
+//! fail. While none is due, the self-test stands in for a new process.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -67,6 +68,15 @@ pub(super) struct Diagnosis {
     pub(super) is_crowded: Option<bool>,
 }
 
+/// A job's latest failure.
+#[derive(Clone, Copy, Debug)]
+struct Failure {
+    latest: Try,
+    is_repeated: bool,
+    /// Whether it rules out both other jobs and a worn process.
+    is_alone_on_new_process: bool,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Health {
     pub(super) remedy: Option<Remedy>,
@@ -81,12 +91,13 @@ pub(super) struct Health {
     /// For each of those two, the batches that have failed before any was proved.
     failed_unproved: [VecDeque<BatchId>; 2],
     rests_until: Option<Instant>,
-    /// Each job's latest failure, and whether it had failed before.
-    failures: BTreeMap<JobId, (Try, bool)>,
+    failures: BTreeMap<JobId, Failure>,
     /// The batches that have started a self-test.
     tested: VecDeque<BatchId>,
     /// How many restarts there were since a failed job was last proved, and when the next may be.
     restarts: Option<(usize, Instant)>,
+    /// Whether a proof has called the latest of those off. A job that fails twice may then have it.
+    has_spare_restart: bool,
 }
 
 impl Health {
@@ -94,17 +105,18 @@ impl Health {
         self.remedy.is_none() && self.rests_until.is_none_or(|until| until <= now)
     }
 
-    /// Whether it has proved a job that was as large, and so is likely to prove this one in the end.
-    pub(super) fn has_proved_as_much(&self, request: &Request) -> bool {
-        self.proved[place(request)] >= Some(request.work)
+    /// Whether the job is larger than any proved, and has just failed alone on a new process.
+    pub(super) fn may_be_too_small(&self, request: &Request) -> bool {
+        self.proved[place(request)] < Some(request.work)
+            && self.failures.get(&request.job).is_some_and(|it| it.is_alone_on_new_process)
     }
 
     /// How many jobs may run at once during the next try, which this `process` would get.
     pub(super) fn most_at_once(&self, request: &Request, process: u64) -> usize {
         match self.failures.get(&request.job) {
             Some(_) if self.is_likely_to_fail(request) => usize::MAX,
-            Some((failure, false)) if failure.process != process => usize::MAX,
-            Some((failure, _)) => failure.at_once.div_ceil(2),
+            Some(it) if !it.is_repeated && it.latest.process != process => usize::MAX,
+            Some(it) => it.latest.at_once.div_ceil(2),
             None => usize::MAX,
         }
     }
@@ -139,8 +151,9 @@ impl Health {
         *most = Some(request.work).max(*most);
         self.process = self.process.max(Some((process, at_once)));
         self.maybe_crowded.take_if(|_| at_once > 1);
-        self.remedy.take_if(|remedy| *remedy == Remedy::Restart { process });
-        let (failure, _) = self.failures.remove(&request.job)?;
+        self.has_spare_restart |=
+            self.remedy.take_if(|remedy| *remedy == Remedy::Restart { process }).is_some();
+        let failure = self.failures.remove(&request.job)?.latest;
         self.restarts = None;
         self.tested.retain(|&batch| batch != request.job.batch);
         (failure.process == process && failure.at_once > at_once).then_some(failure.at_once)
@@ -151,12 +164,19 @@ impl Health {
         if self.failures.len() == MOST_FAILED_JOBS {
             self.failures.pop_first();
         }
-        let earlier = self.failures.get(&request.job).map(|(earlier, _)| earlier.process);
-        self.failures.insert(request.job, (failure, earlier.is_some()));
+        let earlier = self.failures.get(&request.job).map(|earlier| earlier.latest.process);
+        let is_repeated = earlier.is_some();
+        let is_alone_on_new_process =
+            at_once == 1 && (is_first || earlier.is_some_and(|earlier| earlier != process));
+        self.failures
+            .insert(request.job, Failure { latest: failure, is_repeated, is_alone_on_new_process });
         if at_once == 1 && !request.is_execution {
             self.rest_if_unproven(&request, now);
         }
-        if at_once == 1 && (is_first || earlier.is_some_and(|earlier| earlier != process)) {
+        let may_retry = !self.is_likely_to_fail(&request);
+        let may_restart = self.restarts.is_none_or(|(_, due_at)| due_at <= now)
+            || self.has_spare_restart && may_retry && is_repeated;
+        if is_alone_on_new_process || at_once == 1 && is_repeated && !may_restart {
             let is_news = !request.is_execution && remember(&mut self.tested, request.job.batch);
             if is_news {
                 self.remedy = Some(Remedy::SelfTest);
@@ -164,9 +184,8 @@ impl Health {
             let may_retry = is_news || self.restart_for_sound_job(failure);
             return Diagnosis { may_retry, is_crowded: is_news.then_some(false) };
         }
-        let may_retry = !self.is_likely_to_fail(&request);
-        let is_due = self.restarts.is_none_or(|(_, due_at)| due_at <= now);
-        if self.remedy.is_none() && (is_due || may_retry && earlier.is_some()) {
+        if self.remedy.is_none() && may_restart {
+            self.has_spare_restart = false;
             let count = self.restarts.map_or(0, |(count, _)| count);
             self.restarts = Some((count + 1, now + pause(count)));
             self.remedy = Some(Remedy::Restart { process });

@@ -96,9 +96,9 @@ impl Device {
         Ticket { number: state.issued, system, request }
     }
 
-    /// Whether it has proved a job that was as large as the `ticket`'s.
-    pub(crate) fn has_proved_as_much(&self, ticket: &Ticket) -> bool {
-        self.state.lock().health[&ticket.system.name()].has_proved_as_much(&ticket.request)
+    /// Whether the job is larger than any proved, and has failed with the device to itself.
+    pub(crate) fn may_be_too_small(&self, ticket: &Ticket) -> bool {
+        self.state.lock().health[&ticket.system.name()].may_be_too_small(&ticket.request)
     }
 
     /// Waits until the backend is fit for work, and has room for the job. Its last turn must be over.

@@ -281,3 +281,31 @@ async fn a_backend_that_has_proved_no_merge_rests_after_the_second_batch_whose_m
     }
     assert_eq!(rests, [0, 0, 10, 20, 40]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn restarts_come_ever_more_seldom_however_many_batches_fail() {
+    for slots in [1, 4] {
+        let (rig, began) = (Rig::new(slots, Card::default()), Instant::now());
+        for batch in 0..40 {
+            assert_eq!(rig.prove_batch(&format!("heron/{batch}"), slots).await, 0);
+            assert_eq!(rig.prove_batch(&format!("bad/{batch}"), slots).await, slots);
+        }
+        // Six pauses of 10 to 320 s, and then one of 10 minutes each time.
+        let (restarts, most) = (rig.card().restarts, 7 + began.elapsed().as_secs() / 600);
+        assert!(restarts <= most, "{restarts} restarts in {:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_failure_alone_on_a_new_process_says_that_the_device_may_be_too_small() {
+    let rig = Rig::new(2, Card::default());
+    let [job, neighbour] = ["heron/0/0.0", "heron/0/0.1"].map(|it| rig.ticket(it));
+    let crowded = [rig.device.turn(&job).await, rig.device.turn(&neighbour).await];
+    crowded[0].failed();
+    drop(crowded);
+    assert!(!rig.device.may_be_too_small(&job));
+    rig.device.turn(&job).await.failed();
+    assert!(rig.device.may_be_too_small(&job));
+    rig.device.turn(&neighbour).await.failed();
+    assert!(!rig.device.may_be_too_small(&neighbour), "its process has had another job");
+}

@@ -91,6 +91,8 @@ pub struct Job {
     is_timed: AtomicBool,
     /// Set if its lease has been given back, and is now to be made good.
     pub(crate) retry: Option<Retry>,
+    /// How many retries under its lease have run out of time.
+    pub(crate) overruns: u32,
 }
 
 /// Why a job that was given back is tried again.
@@ -141,6 +143,7 @@ impl Job {
             taken_at: Instant::now(),
             is_timed: AtomicBool::new(true),
             retry: None,
+            overruns: 0,
         }
     }
 

@@ -31,7 +31,7 @@ impl Session<'_> {
 
     fn prove(&mut self, assignment: Assignment) {
         let lease = assignment.lease;
-        let (retry, proof) = self.terms_of_debt(lease);
+        let (retry, overruns, proof) = self.terms_of_debt(lease);
         let step = match (retry, assignment.expires_at) {
             (Some(_), _) => Step::Retried,
             (None, Some(_)) => Step::Resumed,
@@ -43,7 +43,7 @@ impl Session<'_> {
             return;
         }
         let mut job = self.prepare(assignment);
-        job.retry = retry;
+        (job.retry, job.overruns) = (retry, overruns);
         let job = Arc::new(job);
         let (executor, kept) = (Arc::clone(&self.executor), Arc::clone(&job));
         let task = self.tasks.spawn(async move {

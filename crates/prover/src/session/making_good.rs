@@ -5,6 +5,7 @@
 //! | has expired | at once |
 //! | was given back | once another machine has proved the job, since only that costs the bond, and again after each failure |
 //! | was given back, and its time to make good is ending | once, since another machine may yet prove the job |
+//! | is owed in any way when the daemon is stopped | once more, before the daemon leaves |
 //!
 //! So a job that nobody can prove takes one more try, and holds no slot meanwhile. That another machine
 //! has proved a failed job also tells the risk policy of a flaw, long before the slash would.
@@ -12,7 +13,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Assignment, LeaseId, LeaseOutcome, OpenLease, OpenPhase};
+use coppice_market::{Assignment, FailureCause, LeaseId, LeaseOutcome, OpenLease, OpenPhase};
 use coppice_protocol::{AttemptPage, AttemptsQuery};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
@@ -43,6 +44,10 @@ pub(super) struct Debt {
     rest: Duration,
     /// Whether the network has named it, and no answer has yet said what to do.
     is_new: bool,
+    /// Cleared only after a stop: when its last try begins, or an answer says that no try can help.
+    holds_up_stop: bool,
+    /// See [`crate::Job::overruns`].
+    overruns: u32,
     /// Why it was last taken up, if it had been given back.
     retry: Option<Retry>,
     /// The proof that was made under another lease of its job.
@@ -56,8 +61,10 @@ impl Session<'_> {
     }
 
     /// Follows a lease whose job has failed, and which is owed unless its give-back turns out to be free.
-    pub(super) fn may_owe(&mut self, assignment: Assignment) {
+    pub(super) fn may_owe(&mut self, assignment: Assignment, cause: Option<FailureCause>) {
         if let Some(debt) = self.debts.get_mut(&assignment.lease) {
+            let is_overrun = debt.retry.is_some() && cause == Some(FailureCause::OutOfTime);
+            debt.overruns += u32::from(is_overrun);
             debt.rest = (2 * debt.rest).clamp(4 * SHORTEST_PAUSE, LONGEST_REST);
             debt.rests_until = Instant::now() + debt.rest;
         }
@@ -78,10 +85,22 @@ impl Session<'_> {
                 rests_until: Instant::now(),
                 rest: Duration::ZERO,
                 is_new,
+                holds_up_stop: true,
+                overruns: 0,
                 retry: None,
                 proof: None,
             };
             self.debts.insert(lease, debt);
+            self.ask_about(lease);
+        }
+    }
+
+    /// Asks about each debt at once, so that a stop waits for no pause.
+    pub(super) fn review_all_debts(&mut self) {
+        for debt in self.debts.values_mut() {
+            debt.pause = Duration::ZERO;
+        }
+        for lease in self.debts.keys().copied().collect::<Vec<_>>() {
             self.ask_about(lease);
         }
     }
@@ -102,8 +121,9 @@ impl Session<'_> {
     /// Acts on what a coordinator says of the debt's job.
     pub(super) fn review_debt(&mut self, lease: LeaseId, page: Option<AttemptPage>) {
         let Some(debt) = self.debts.get_mut(&lease) else { return };
-        let was_new = std::mem::take(&mut debt.is_new);
+        let (was_new, is_leaving) = (std::mem::take(&mut debt.is_new), self.book.is_draining());
         let Some(AttemptPage { lease_time, open, ended, .. }) = page else {
+            debt.holds_up_stop &= !is_leaving;
             self.signer.client().move_on();
             return self.ask_about(lease);
         };
@@ -122,8 +142,16 @@ impl Session<'_> {
             risk_policy.proved_by_another(lease);
         }
         let time_left = make_good_until.filter(|&it| it > lease_time).map(|it| it - lease_time);
-        let is_idle = !self.book.is_in_progress(lease) && debt.rests_until <= Instant::now();
-        if let Some(left) = time_left.filter(|_| is_idle) {
+        let is_idle = !self.book.is_in_progress(lease);
+        if is_leaving {
+            // A lease that was given up with no report stays open until its expiry, for the next run.
+            let is_owed = matches!(phase, OpenPhase::Expired | OpenPhase::GivenBack);
+            let is_left_open = is_idle && !is_owed && self.book.holds(lease);
+            debt.holds_up_stop &= time_left.is_some() && !is_left_open;
+        }
+        let is_due =
+            if is_leaving { debt.holds_up_stop } else { debt.rests_until <= Instant::now() };
+        if let Some(left) = time_left.filter(|_| is_idle && is_due) {
             let is_last_chance = left <= debt.assignment.time_allowed + LONGEST_PAUSE.into();
             debt.assignment.expires_at = term.map(|term| term.expires_at);
             match phase {
@@ -131,9 +159,7 @@ impl Session<'_> {
                 OpenPhase::GivenBack if is_proved => {
                     self.make_good(lease, Some(Retry::ProvedElsewhere))
                 }
-                OpenPhase::GivenBack
-                    if is_last_chance && debt.retry.is_none() && !self.book.is_draining() =>
-                {
+                OpenPhase::GivenBack if is_leaving || is_last_chance && debt.retry.is_none() => {
                     self.make_good(lease, Some(Retry::LastChance))
                 }
                 _ => {}
@@ -148,6 +174,7 @@ impl Session<'_> {
         }
         let debt = self.debts.get_mut(&lease).expect("it is followed");
         debt.retry = retry;
+        debt.holds_up_stop &= !self.book.is_draining();
         self.book.release(lease);
         self.book.reopened(debt.assignment.clone());
     }
@@ -162,9 +189,10 @@ impl Session<'_> {
         alike.for_each(|debt| debt.proof = Some(proof.clone()));
     }
 
-    /// Why the `lease` is tried again, if it is, and any proof that it needs no work for.
-    pub(super) fn terms_of_debt(&mut self, lease: LeaseId) -> (Option<Retry>, Option<Bytes>) {
-        self.debts.get_mut(&lease).map_or((None, None), |debt| (debt.retry, debt.proof.take()))
+    /// Why the `lease` is tried again, if it is, its overruns, and any proof that it needs no work for.
+    pub(super) fn terms_of_debt(&mut self, lease: LeaseId) -> (Option<Retry>, u32, Option<Bytes>) {
+        let debt = self.debts.get_mut(&lease);
+        debt.map_or((None, 0, None), |debt| (debt.retry, debt.overruns, debt.proof.take()))
     }
 
     /// The market counts no slot for these.
@@ -172,8 +200,8 @@ impl Session<'_> {
         self.debts.keys().filter(|lease| self.proving.contains_key(lease)).count()
     }
 
-    /// Whether a daemon that is leaving may still have a lease to make good at once.
-    pub(super) fn has_new_debt(&self) -> bool {
-        self.debts.values().any(|debt| debt.is_new)
+    /// Whether a daemon that is leaving may owe a lease that has had no try since the stop.
+    pub(super) fn has_debt_to_try(&self) -> bool {
+        self.debts.values().any(|debt| debt.holds_up_stop)
     }
 }

@@ -198,11 +198,12 @@ impl<'a> Session<'a> {
         self.is_welcomed
             && self.book.is_drained()
             && self.promises.are_settled()
-            && !self.has_new_debt()
+            && !self.has_debt_to_try()
     }
 
     fn drain(&mut self) {
         self.book.drain();
+        self.review_all_debts();
         for lease in self.unclaimed.clone() {
             self.leave_unclaimed(lease, DeclineReason::Leaving, None);
         }

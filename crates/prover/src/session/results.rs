@@ -106,8 +106,8 @@ impl Session<'_> {
         }
         match (&job, &proof) {
             (Some(job), Ok(proof)) => self.keep_for_debts(job.assignment(), proof),
-            (Some(job), Err(_)) if !self.unclaimed.contains(&lease) => {
-                self.may_owe(job.assignment().clone())
+            (Some(job), Err(reason)) if !self.unclaimed.contains(&lease) => {
+                self.may_owe(job.assignment().clone(), reason.cause)
             }
             _ => {}
         }
