@@ -19,11 +19,12 @@ pub(crate) struct Anvil {
 
 impl Anvil {
     pub(crate) fn start() -> Self {
-        let mut process = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../contracts/tools/anvil"))
-            .args(["--port", "0", "--threads", "2"])
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap();
+        let mut process =
+            Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../contracts/tools/anvil"))
+                .args(["--port", "0", "--threads", "2"])
+                .stdout(Stdio::piped())
+                .spawn()
+                .unwrap();
         let mut lines =
             BufReader::new(process.stdout.take().unwrap()).lines().map_while(Result::ok);
         let url =
