@@ -23,3 +23,6 @@ A leak that passes the self-test, while restarts are paused, is taken for the jo
 
 **Test.** `a_retry_that_hangs_is_stopped_and_made_again`, `a_job_larger_than_any_proved_gets_a_new_process_before_it_is_given_back`,
 `a_daemon_that_is_stopped_tries_a_job_that_it_has_given_back_once_more`, `restarts_come_ever_more_seldom_however_many_batches_fail`.
+
+**Afterwards.** `a_job_that_fails_again_and_again_costs_a_prover_one_self_test_at_most` failed once in CI. By its log, an abandon cancelled a retry just as that job crashed the backend.
+A crash with only a cancelled job open counted as the backend's own, and cost a second self-test. Any job that is open now accounts for a crash: `a_crash_is_its_job_s_though_that_has_just_been_cancelled`.

@@ -224,6 +224,8 @@ impl Shared {
             if life.death.is_some() {
                 return;
             }
+            // A cancel may cross the crash that its job causes.
+            life.died_during_a_job |= life.open.values().any(|open| open.is_job);
             life.kill();
             if let Some(Ok(Some(status))) = life.child.as_mut().map(Child::try_wait) {
                 return life.end(&format!("it ended ({status})"));
@@ -298,6 +300,19 @@ mod tests {
         let reply =
             Line::open(&program).unwrap().call(call::Kind::Ping(Empty {}), &deadlines, &|| false);
         assert_eq!(reply, Err("it ended (exit status: 7)".into()));
+    }
+
+    #[test]
+    fn a_crash_is_its_job_s_though_that_has_just_been_cancelled() {
+        let job = || call::Kind::Merge(Default::default());
+        let mut call = Vec::new();
+        wire::write(&mut call, &Call { id: 1, kind: Some(job()) }).unwrap();
+        // It crashes at the cancel's first byte.
+        let script = format!("head -c {} > /dev/null; exit 1", call.len() + 1);
+        let line = Line::open(&Program::new("sh", ["-c", &script])).unwrap();
+        let deadlines = Deadlines { cancel: Duration::from_mins(1), ..Deadlines::default() };
+        assert_eq!(line.call(job(), &deadlines, &|| true), Ok(reply::Kind::Cancelled(Empty {})));
+        assert!(line.died_during_a_job());
     }
 
     #[test]

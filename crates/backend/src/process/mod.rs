@@ -135,7 +135,7 @@ impl Process {
         self.purpose
     }
 
-    /// Whether its death failed a leaf or a merge that had not been cancelled.
+    /// Whether it crashed during a job, or was killed during one that had not been cancelled.
     pub(crate) fn died_during_a_job(&self) -> bool {
         self.line.died_during_a_job()
     }
