@@ -15,7 +15,7 @@ And the scheduler could not see that a proof was only waiting for its check.
 | Every vote in a signed stream (`21b9819`) | 4 | Receipts lived in memory until logged, so a power cut could slash an honest prover |
 | **A receipt only for a request that is undecided after 250 ms** | 2, and 3 to 5 receipts in batches when slow | Closes the three cases |
 
-[The protocol's page](../docs/receipts.md) has the rule. Streams are not needed to keep a watermark behind its receipts: a node moves its watermark only when it has applied them.
+[The protocol's page](../docs/arrivals.md) has the rule. Streams are not needed to keep a watermark behind its receipts: a node moves its watermark only when it has applied them.
 
 ## Smaller decisions
 

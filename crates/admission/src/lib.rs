@@ -51,7 +51,7 @@ use self::connection_table::ConnectionTable;
 pub use self::limits::Limits;
 pub use self::metered::Metered;
 pub use self::read_ahead::ReadAhead;
-use self::room::Room;
+use self::room::MemoryBudget;
 pub use self::room::share::{Share, Turn};
 pub use self::sockets::{arrivals, listen, move_socket};
 pub use self::threads::{Threads, cores};
@@ -70,7 +70,7 @@ struct Port {
     commons: Allowance,
     long_reads: Arc<Semaphore>,
     /// One for each class.
-    rooms: [Room; 2],
+    rooms: [MemoryBudget; 2],
 }
 
 impl Port {
@@ -79,7 +79,7 @@ impl Port {
             table: Mutex::new(ConnectionTable::new(limits)),
             commons: Allowance::of_port(),
             long_reads: Semaphore::new(MAX_LONG_READS_BY_STRANGERS).into(),
-            rooms: [limits.stranger_memory, limits.regular_memory].map(Room::within),
+            rooms: [limits.stranger_memory, limits.regular_memory].map(MemoryBudget::within),
         })
     }
 

@@ -13,7 +13,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::charges::Tab;
-use crate::room::{Backlog, Room};
+use crate::room::{Backlog, MemoryBudget};
 use crate::{Allowance, Class, Port};
 
 /// How long a connection may take over its handshakes and the start of its first call.
@@ -168,7 +168,7 @@ impl Visitor {
         self.backlog.lock().note_sent(bytes);
     }
 
-    pub(crate) fn room(&self, class: Class) -> &Room {
+    pub(crate) fn room(&self, class: Class) -> &MemoryBudget {
         &self.port.rooms[class as usize]
     }
 

@@ -15,14 +15,14 @@ use coppice_proof::{
     SystemName, Transactions,
 };
 use coppice_protocol::{
-    Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, MachineQuery, Malformed, NetworkId,
+    Action, ApiError, Call, Key, MAX_STREAM_CALL_PROOF_BYTES, MachineQuery, Malformed, NetworkId,
     ProofUpload, SignedRequest, Wire,
 };
 use parking_lot::Mutex;
 
 use crate::settle::{Doubts, HeadStart, Payload};
 use crate::transport::{Stub, decode};
-use crate::{BatchOptions, Client, Error, WorkStream, errands::Shortcut};
+use crate::{BatchOptions, Client, Error, WorkStream, stream_calls::Shortcut};
 
 /// How often a serial is read afresh because another process with the same key took it first.
 const MAX_CLASHES: usize = 16;
@@ -220,7 +220,7 @@ impl Signer {
     ) -> Result<LeaseOutcome, Error> {
         let request = self.sign(lease.into().deliver(Blob::of(&proof))).await?;
         let receipt = match &self.shortcut {
-            Some(shortcut) if proof.len() <= MAX_ERRAND_PROOF_BYTES => {
+            Some(shortcut) if proof.len() <= MAX_STREAM_CALL_PROOF_BYTES => {
                 shortcut.call(&self.client, Call::Deliver(ProofUpload { request, proof })).await
             }
             _ => self.client.deliver(&request, proof).await,

@@ -26,7 +26,7 @@ use tonic::Status;
 use crate::{
     Error, Pushes, Signer,
     attendance::{Fallback, Gateway},
-    errands::{Errands, Shortcut},
+    stream_calls::{Shortcut, StreamCalls},
     transport::{Feed, Haste, Index, Messages, Stub, decode},
 };
 
@@ -140,14 +140,14 @@ struct Line {
 }
 
 impl Feed for Line {
-    type Message = (proto::WorkUpdate, Arc<Mutex<Errands>>);
+    type Message = (proto::WorkUpdate, Arc<Mutex<StreamCalls>>);
     type Item = Item;
 
     async fn open(&self, index: Index, mut stub: Stub) -> Result<Messages<Self>, Status> {
         // The connection drives the reports on a task of its own. They must stop once nobody reads
         // the notices, or an abandoned stream would go on vouching for leases.
         let (reading, abandoned) = oneshot::channel::<()>();
-        let (errands, outbox) = Errands::new(index);
+        let (stream_calls, outbox) = StreamCalls::new(index);
         let later =
             stream::select(outbox.map(WorkReport::Errand), heartbeats(self.beat.subscribe()));
         let client = self.signer.client();
@@ -164,7 +164,7 @@ impl Feed for Line {
             }
             answer => answer?.into_inner().inspect(move |_| _ = &reading),
         };
-        let errands = Arc::new(Mutex::new(errands));
+        let stream_calls = Arc::new(Mutex::new(stream_calls));
         let (mut attendance, mut following) = (JoinSet::new(), JoinSet::new());
         let (pushes, mut has_worker) = (self.pushes.get().cloned(), false);
         let fallback = Arc::clone(&self.fallback);
@@ -184,24 +184,27 @@ impl Feed for Line {
                 drop(std::mem::take(&mut following));
                 following.spawn(pushes.follow(transport, index, hello.clone(), has_worker));
             }
-            (update, Arc::clone(&errands))
+            (update, Arc::clone(&stream_calls))
         };
         Ok(updates.map_ok(hear).boxed())
     }
 
-    fn read(&mut self, (mut update, errands): Self::Message) -> Result<Vec<Self::Item>, ApiError> {
+    fn read(
+        &mut self,
+        (mut update, stream_calls): Self::Message,
+    ) -> Result<Vec<Self::Item>, ApiError> {
         // A notice from a later version has no kind that we know.
         update.notices.retain(|notice| notice.kind.is_some());
         let WorkUpdate { notices, replies, enclosures, pushed, .. } = decode(update)?;
         if let Some(Notice::Welcome(welcome)) = notices.first() {
             let interval = Some(welcome.heartbeat_interval.into());
             self.beat.send_modify(|beat| (beat.interval, beat.slowdown) = (interval, 1));
-            self.shortcut.lead_to(&errands, welcome.max_errands);
+            self.shortcut.lead_to(&stream_calls, welcome.max_errands);
         }
         if let Some(&Notice::Slowdown(factor)) = notices.last() {
             self.beat.send_modify(|beat| beat.slowdown = factor.clamp(1, MAX_SLOWDOWN));
         }
-        replies.into_iter().for_each(|reply| errands.lock().hear(reply));
+        replies.into_iter().for_each(|reply| stream_calls.lock().hear(reply));
         let mut enclosures = enclosures.into_iter().peekable();
         let with_enclosure = |notice| {
             let is_for_it = |enclosure: &Enclosure| matches!(&notice, Notice::Offered(offer) if offer.lease.job == enclosure.job);

@@ -58,7 +58,7 @@ enum Outcome {
     Unclear,
 }
 
-/// Has a short `bundle` tried as soon as it is late and a later one is in. Censored receipts hold up
+/// Has a short `bundle` tried as soon as it is late and a later one is in. Censored arrivals hold up
 /// every slash. A long bundle waits for its timeout, since a second copy would load a slow link.
 pub(crate) async fn suspect_once_overtaken(node: &Node, bundle: &Bundle) -> Infallible {
     sleep(HEAD_START).await;

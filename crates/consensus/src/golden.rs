@@ -4,7 +4,7 @@ use coppice_golden::values;
 use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::gate::{Mark, Report, Run, Stamp};
+use crate::gate::{IncarnationPair, Mark, Report, Run};
 use crate::peers::codec::{decode, encode};
 use crate::peers::refusal::Answer;
 use crate::peers::wire::{Appended, Request};
@@ -19,7 +19,7 @@ fn check<T: Serialize + DeserializeOwned>(name: &str) {
 #[test]
 fn the_messages_of_the_first_release_are_unchanged() {
     check::<Request>("raft-request");
-    check::<(Request, Stamp)>("raft-stamped-request");
+    check::<(Request, IncarnationPair)>("raft-stamped-request");
     check::<Answer<()>>("raft-empty-answer");
     check::<Answer<Appended>>("raft-appended");
     check::<Answer<LogId>>("raft-log-id");

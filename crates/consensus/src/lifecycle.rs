@@ -54,7 +54,7 @@ async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
         Err(fatal) = gate::catch_up(node, raft, partial) => Err(fatal),
         fatal = gate::attester::keep_telling(node) => Err(fatal),
         fatal = gate::comparison::keep_comparing(node) => Err(fatal),
-        never = node.peers.sightings.keep_saving() => match never {},
+        never = node.peers.observations.keep_saving() => match never {},
         fatal = save_commit_point(node) => fatal,
     }
 }

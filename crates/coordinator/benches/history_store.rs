@@ -153,7 +153,7 @@ impl Peers for Peer {
         vec![Address::from([1; 20])]
     }
 
-    /// By the number of the request: a keepsake, the holdings, or one keepsake's digest.
+    /// By the number of the request: an artifact, the holdings, or one artifact's digest.
     async fn ask(&self, _: Address, request: Bytes) -> Option<Bytes> {
         Some(match request.first() {
             Some(1) => encode(&Some(final_proof(decode(&request[2..])?))),

@@ -12,7 +12,7 @@
 //! | `chores` | what is done unasked: readings of the clock, hints, comparing digests |
 //! | `membership` | carries out changes of members |
 //! | `vetting` | has a majority check an upload's bytes, sync them and sign verdicts |
-//! | `receipts` | remembers which deliveries and give-backs came in time |
+//! | `arrivals` | remembers which deliveries and give-backs came in time |
 //! | `log` | orders requests and verdicts, never the bytes, and recovers their signers |
 //! | `replica` | applies them to the market, and tells provers, readers and history |
 //! | `strain` | times the queues, and asks for less work when they grow |
@@ -23,6 +23,7 @@
 //!
 //! A write goes straight down: `server`, `gateway`, `vetting`, `log`, `replica`, `storage`.
 
+mod arrivals;
 mod chores;
 mod config;
 mod gateway;
@@ -32,7 +33,6 @@ pub mod machine;
 mod membership;
 mod node;
 mod peers;
-mod receipts;
 mod replica;
 mod server;
 pub mod storage;
@@ -49,8 +49,8 @@ pub use membership::{anchor_of_backup, describe_backup};
 pub use node::{Node, NodeError, Settings};
 pub use replica::Letter;
 pub use server::{
-    Revocations, StoppedNode, found, rewrite_data_dir, run, saved_anchor, seal_anchor,
-    serve_connections, set_anchor, trusts_earlier_release,
+    Revocations, StoppedNode, found, rewrite_data_dir, run, saved_anchor, serve_connections,
+    set_anchor, stamp_anchor, trusts_earlier_release,
 };
 pub use upgrade::{
     PREVIOUS, Release, Releases, inherited_key, is_followed, mark_as_followed, own_config_file,

@@ -43,7 +43,7 @@ impl Market {
 
     /// The lease clock at this coordinator's latest reading. Unlike its silence, that skips outages.
     pub fn heard_at(&self, address: Address) -> LeaseTime {
-        self.clock.watermarks().heard_at(address)
+        self.clock.frontiers().heard_at(address)
     }
 
     pub(crate) fn check_enrolled(&self, address: Address) -> Result<CoordinatorView, Refusal> {

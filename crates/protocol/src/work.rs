@@ -6,8 +6,8 @@ use coppice_proof::{Digest, GuestProgram, JobId, LeafInput, MachineName, Proof, 
 
 use crate::{ApiError, ProofUpload, SignedRequest};
 
-/// The longest proof that an errand may carry. A longer one would hold up the heartbeats behind it.
-pub const MAX_ERRAND_PROOF_BYTES: usize = 8 << 10;
+/// The longest proof that a stream call may carry. A longer one would hold up the heartbeats behind it.
+pub const MAX_STREAM_CALL_PROOF_BYTES: usize = 8 << 10;
 /// The most inputs in one update. On a thin link, more would hold up the news behind them.
 pub const MAX_ENCLOSED_BYTES: u64 = 32 << 10;
 /// The longest inputs that are pushed. Longer ones take many round trips to send anyway, and need a
@@ -34,7 +34,7 @@ pub enum WorkReport {
     Errand(Errand),
 }
 
-/// A call that is made on the work stream, which spares it the headers, tasks and wake-ups of its own.
+/// A stream call: one that is made on the work stream, which spares it the headers, tasks and wake-ups of its own.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Errand {
     /// What its [`Reply`] will quote.
@@ -43,19 +43,19 @@ pub struct Errand {
     pub call: Call,
 }
 
-/// The calls that an errand can make.
+/// The calls that a stream call can make.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Call {
     /// An order, an announcement, a claim or a give-back.
     Send(SignedRequest),
-    /// A proof of at most [`MAX_ERRAND_PROOF_BYTES`].
+    /// A proof of at most [`MAX_STREAM_CALL_PROOF_BYTES`].
     Deliver(ProofUpload),
 }
 
 /// The answer to an [`Errand`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reply {
-    /// The errand's number.
+    /// The stream call's number.
     pub number: u64,
     /// What the call by itself would have returned.
     pub answer: Result<Receipt, ApiError>,
@@ -86,7 +86,7 @@ pub struct PushedInputs {
 pub struct WorkUpdate {
     /// The next notices, in order.
     pub notices: Vec<Notice>,
-    /// Answers to errands, in any order.
+    /// Answers to stream calls, in any order.
     pub replies: Vec<Reply>,
     /// For those offers among the notices whose inputs are small and at hand.
     pub enclosures: Vec<Enclosure>,
@@ -132,7 +132,7 @@ pub struct Welcome {
     pub heartbeat_interval: Span,
     /// The machine, with its open offers and leases, if its prover has ever announced itself.
     pub prover: Option<ProverView>,
-    /// How many errands may be unanswered at once on this stream.
+    /// How many stream calls may be unanswered at once on this stream.
     pub max_errands: u32,
 }
 

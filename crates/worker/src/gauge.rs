@@ -1,4 +1,4 @@
-//! How much of the disk is free, and the watermarks at which each kind of write stops.
+//! How much of the disk is free, and the thresholds at which each kind of write stops.
 //!
 //! One *margin* is a sixteenth of the file system, and 256 MiB at most.
 //!
@@ -12,7 +12,7 @@
 //!
 //! Other programs may fill the disk. So the node keeps *ballast*, which counts as free: what is
 //! reserved for the open batches, and three *small* margins of 16 MiB at most. While a majority is
-//! short, the two lower watermarks go by small margins, and so the ballast is enough to finish those
+//! short, the two lower thresholds go by small margins, and so the ballast is enough to finish those
 //! batches. No new work comes then, and there is nobody to leave them to.
 
 use std::{io, mem, sync::Arc, time::Duration};
@@ -26,16 +26,16 @@ use crate::disk::{Capacity, DiskFailure, Segments};
 const MOST_MARGIN_BYTES: u64 = 256 << 20;
 /// It holds a memtable of the history, or two files of the log.
 const MOST_SMALL_MARGIN_BYTES: u64 = 16 << 20;
-/// Two lie under the watermark for blobs. The third is for races, forgeries and rounding.
+/// Two lie under the threshold for blobs. The third is for races, forgeries and rounding.
 const SMALL_MARGINS_OF_BALLAST: u64 = 3;
 const MARGINS_PER_DISK: u64 = 16;
 /// Blobs are counted as they are written, so only the log, history and other programs can surprise
 /// a node between two measurements.
 const INTERVAL: Duration = Duration::from_millis(200);
 
-/// A watermark, in margins.
+/// A threshold, in margins.
 #[derive(Clone, Copy)]
-pub enum Watermark {
+pub enum Threshold {
     /// Below this, repair and the archive stop.
     History = 1,
     /// Below this, no blob is stored.
@@ -72,13 +72,13 @@ impl State {
         (self.measured.size / MARGINS_PER_DISK).min(at_most)
     }
 
-    fn free_above(&self, watermark: Watermark) -> u64 {
+    fn free_above(&self, threshold: Threshold) -> u64 {
         let is_needed = self.duty.is_some_and(|duty| duty.is_majority_short);
-        let margin = match watermark {
-            Watermark::History | Watermark::Blobs if is_needed => MOST_SMALL_MARGIN_BYTES,
+        let margin = match threshold {
+            Threshold::History | Threshold::Blobs if is_needed => MOST_SMALL_MARGIN_BYTES,
             _ => MOST_MARGIN_BYTES,
         };
-        self.measured.free.saturating_sub(self.claimed + self.margin(margin) * watermark as u64)
+        self.measured.free.saturating_sub(self.claimed + self.margin(margin) * threshold as u64)
     }
 
     fn small_margin(&self) -> u64 {
@@ -87,13 +87,13 @@ impl State {
 
     /// What the ballast should be. It never shrinks because the disk is filling.
     ///
-    /// Its small margins leave others one margin. The rest lies above the watermark for new work, as
+    /// Its small margins leave others one margin. The rest lies above the threshold for new work, as
     /// does every batch that this node votes for. So it covers those, and fills no neighbour's disk.
     fn ballast(&self) -> Option<u64> {
         let Capacity { free, ballast, .. } = self.measured;
         let (step, margin) = (self.small_margin(), self.margin(MOST_MARGIN_BYTES));
         let least = (SMALL_MARGINS_OF_BALLAST * step).min(free.saturating_sub(margin));
-        let most = least + free.saturating_sub(margin * Watermark::NewWork as u64);
+        let most = least + free.saturating_sub(margin * Threshold::NewWork as u64);
         // In whole steps, so that it seldom changes.
         let steps = self.duty?.reserved.saturating_add(step / 2) / step + SMALL_MARGINS_OF_BALLAST;
         Some(steps.saturating_mul(step).min(most.max(ballast)))
@@ -177,9 +177,9 @@ impl Gauge {
         self.state.lock().measured
     }
 
-    /// The bytes that can be written before the free space falls to `watermark`.
-    pub fn free_above(&self, watermark: Watermark) -> u64 {
-        self.state.lock().free_above(watermark)
+    /// The bytes that can be written before the free space falls to `threshold`.
+    pub fn free_above(&self, threshold: Threshold) -> u64 {
+        self.state.lock().free_above(threshold)
     }
 
     /// The bytes that open batches may reserve in all. That is no more than the ballast can hold.
@@ -187,25 +187,25 @@ impl Gauge {
         let state = self.state.lock();
         let margins = SMALL_MARGINS_OF_BALLAST * state.small_margin();
         let share = state.measured.share.map_or(u64::MAX, |it| it.saturating_sub(margins));
-        state.free_above(Watermark::NewWork).min(share)
+        state.free_above(Threshold::NewWork).min(share)
     }
 
     /// The bytes that may go to blobs which nobody has paid for, and which are soon swept. It leaves
     /// half of a small margin to races, and to the forgeries that are paid for.
     pub fn to_lend(&self) -> u64 {
         let state = self.state.lock();
-        state.free_above(Watermark::Blobs).saturating_sub(state.small_margin() / 2)
+        state.free_above(Threshold::Blobs).saturating_sub(state.small_margin() / 2)
     }
 
-    /// Whether the free space is too little for the writes that `watermark` guards.
-    pub fn is_below(&self, watermark: Watermark) -> bool {
-        self.free_above(watermark) == 0
+    /// Whether the free space is too little for the writes that `threshold` guards.
+    pub fn is_below(&self, threshold: Threshold) -> bool {
+        self.free_above(threshold) == 0
     }
 
-    /// Takes `bytes` of the space above `watermark`, if there are so many.
-    pub fn claim(&self, bytes: u64, watermark: Watermark) -> Option<Claim<'_>> {
+    /// Takes `bytes` of the space above `threshold`, if there are so many.
+    pub fn claim(&self, bytes: u64, threshold: Threshold) -> Option<Claim<'_>> {
         let mut state = self.state.lock();
-        (bytes <= state.free_above(watermark)).then(|| {
+        (bytes <= state.free_above(threshold)).then(|| {
             state.claimed += bytes;
             Claim { gauge: self, bytes }
         })
@@ -229,8 +229,8 @@ mod tests {
     fn the_ballast_alone_holds_the_open_batches_once_a_majority_is_short() {
         let ballast = disk(500_000, 0, false).ballast().unwrap() / MIB;
         assert_eq!(ballast, 160 + 48);
-        assert!(disk(ballast, ballast, true).free_above(Watermark::Blobs) >= 160 * MIB);
-        assert_eq!(disk(ballast, ballast, false).free_above(Watermark::Blobs), 0);
+        assert!(disk(ballast, ballast, true).free_above(Threshold::Blobs) >= 160 * MIB);
+        assert_eq!(disk(ballast, ballast, false).free_above(Threshold::Blobs), 0);
     }
 
     #[test]
@@ -258,6 +258,6 @@ mod tests {
         for _ in 0..1_000 {
             held = held.map(|own| node(own, &held).next_ballast().map_or(own, |next| next / MIB));
         }
-        assert!(held[0] > 1_000 && node(0, &held).free_above(Watermark::Blobs) > 0, "{held:?}");
+        assert!(held[0] > 1_000 && node(0, &held).free_above(Threshold::Blobs) > 0, "{held:?}");
     }
 }

@@ -26,7 +26,7 @@ pub use self::api::{
     Source, Sweep, Transport, Worker, WorkerStatus,
 };
 pub use self::check::{Amended, Backends, CheckLoad, Checker, Checkers};
-pub use self::gauge::{Claim, Duty, Gauge, Watermark};
+pub use self::gauge::{Claim, Duty, Gauge, Threshold};
 pub use self::local::{LocalWorker, Parts};
 pub use self::port::Port;
 pub use self::process::Process;

@@ -22,8 +22,8 @@ use crate::disk::{DiskFailure, Segments};
 use crate::staging::{self, Staged, Staging};
 use crate::transfers::Transfers;
 use crate::{
-    Abstention, Checked, Checkers, Gauge, Lane, Origin, Source, Sweep, ThreadPool, Transport,
-    Watermark, Worker, WorkerStatus,
+    Abstention, Checked, Checkers, Gauge, Lane, Origin, Source, Sweep, ThreadPool, Threshold,
+    Transport, Worker, WorkerStatus,
 };
 
 /// How often the memory of unclaimed blobs is given back.
@@ -289,7 +289,7 @@ impl Worker for LocalWorker {
     async fn store(&self, blob: Blob, origin: Origin, until: LeaseTime) -> Result<(), Abstention> {
         let content = self.content(blob, origin).await?;
         let new_bytes = self.blobs.doubtful(&[blob]).iter().map(|blob| blob.size).sum();
-        let _claim = self.gauge.claim(new_bytes, Watermark::Blobs).ok_or(Abstention::NoSpace)?;
+        let _claim = self.gauge.claim(new_bytes, Threshold::Blobs).ok_or(Abstention::NoSpace)?;
         self.blobs.put(content, until).await.or(Err(Abstention::Unreachable))?;
         // No sweep so far could name it.
         self.empty_sweeps.send_replace(0);
@@ -329,7 +329,7 @@ impl Worker for LocalWorker {
             name: self.name,
             address: self.address.clone(),
             is_draining: self.is_draining.load(Relaxed),
-            free_bytes: self.gauge.free_above(Watermark::Blobs),
+            free_bytes: self.gauge.free_above(Threshold::Blobs),
             spare_bytes: self.gauge.to_reserve(),
             disk_delay: self.blobs.disk_delay().into(),
             disk_load: self.blobs.load(),

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::*;
 use coppice_protocol::json::{self, Spelt};
-use coppice_protocol::log::{Accusation, Attestation, Finding, Sealed, accusers};
+use coppice_protocol::log::{Accusation, Attestation, Finding, NodeSigned, accusers};
 use coppice_protocol::tls::Certificate;
 use coppice_protocol::{Action, Key, NetworkId, SignedRequest, SlashReport, Wire, proto};
 use prost::Message;
@@ -130,7 +130,7 @@ fn slash(offer: &Assignment) -> Value {
             expires_at: LeaseTime(1_800_000_060_000),
             subjects: vec![(Digest::ZERO, LeaseTime(5_000)), (subject, LeaseTime(6_000))],
         };
-        Sealed::new(&key, NETWORK, attestation)
+        NodeSigned::new(&key, NETWORK, attestation)
     };
     let attestations = [("oak", subject), ("elm", Digest::ZERO), ("ash", subject)].map(attest);
     let findings = vec![(delivery.clone(), finding)];

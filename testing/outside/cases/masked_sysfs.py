@@ -3,7 +3,7 @@
 The network is upgraded, and its ext4 volume is copied. Two members join, and a payment is acknowledged. All stop, the copy is put
 back, and the founder starts with nobody in reach. With `control`, /sys/dev/block is not masked. It needs a loop device and mkfs.ext4.
 
-Must hold: the founder does not serve, though its seal has come back.
+Must hold: the founder does not serve, though its stamp has come back.
 """
 
 import subprocess

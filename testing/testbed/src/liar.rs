@@ -39,7 +39,7 @@ pub enum Lie {
     /// Rewrites or withholds each push of inputs, and any notice that comes with it.
     Pushes(fn(PushedInputs) -> Option<PushedInputs>),
     /// Applies an order or a claim, and rewrites its receipt.
-    Receipts(fn(Receipt) -> Result<Receipt, Refusal>),
+    Arrivals(fn(Receipt) -> Result<Receipt, Refusal>),
     /// Drops every proof, and says that it won.
     SwallowsProofs,
     /// Drops every proof, and says that it came too late. Only by calls.
@@ -104,7 +104,7 @@ impl Lie {
     });
 
     /// Every claim is applied, and said not to be needed.
-    pub const DENIED_CLAIM: Lie = Lie::Receipts(|receipt| match receipt {
+    pub const DENIED_CLAIM: Lie = Lie::Arrivals(|receipt| match receipt {
         Receipt::Leased { .. } => Ok(Receipt::NotNeeded),
         other => Ok(other),
     });
@@ -215,7 +215,7 @@ fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
             };
             update.enclosures = update.notices.iter().filter_map(enclosure).collect();
         }
-        Lie::Receipts(rewrite) => {
+        Lie::Arrivals(rewrite) => {
             for Reply { answer, .. } in &mut update.replies {
                 *answer = answer.clone().and_then(|receipt| Ok(rewrite(receipt)?));
             }
@@ -286,7 +286,7 @@ async fn answer(
             Grpc::new(ProstCodec::default()).streaming(service_fn(relay), call).await
         }
         (Lie::Pushes(rewrite), "WatchInputs") => relay_pushes(rewrite, node, call).await,
-        (Lie::Receipts(rewrite), "Send") => {
+        (Lie::Arrivals(rewrite), "Send") => {
             let relay = async |call: Request<proto::SignedRequest>| {
                 let receipt = Receipt::from_wire(stub().send(call).await?.into_inner())
                     .expect("both ends are sound");

@@ -26,7 +26,7 @@ const ROOTS: [Root; 18] = [
     ("consensus", "Refusal"),
     ("consensus", "Appended"),
     ("consensus", "Report"),
-    ("consensus", "Stamp"),
+    ("consensus", "IncarnationPair"),
     ("consensus", "Mark"),
 ];
 

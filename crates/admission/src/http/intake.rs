@@ -15,7 +15,7 @@ use tonic::Status;
 use super::framing::Framing;
 use crate::{Class, Hold, Visitor};
 
-/// Room for any message but a proof, a chunk of a batch or a heartbeat.
+/// MemoryBudget for any message but a proof, a chunk of a batch or a heartbeat.
 pub const SMALL_MESSAGE_BYTES: usize = 8 << 10;
 /// An upload that falls this far behind the slowest rate is given up. A quick start buys no more.
 const TIMEOUT: Duration = Duration::from_secs(10);

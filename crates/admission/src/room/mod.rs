@@ -1,6 +1,6 @@
 //! The memory for answers, which is taken before the read and kept until the answer has left.
 //!
-//! Each class has one [`Room`]. Whoever asks for least goes first, and nobody takes more than half of
+//! Each class has one [`MemoryBudget`]. Whoever asks for least goes first, and nobody takes more than half of
 //! what is free, so long answers leave space for short ones. While anybody waits, the sweep dismisses
 //! the connections that do not take their answers away.
 
@@ -24,7 +24,7 @@ const TIME_TO_TAKE: Duration = Duration::from_secs(64);
 /// A place in the queue: all that the connection asks for, and the order of coming.
 type Ticket = (u64, u64);
 
-pub(crate) struct Room {
+pub(crate) struct MemoryBudget {
     size: u64,
     state: Mutex<State>,
 }
@@ -44,10 +44,10 @@ impl State {
     }
 }
 
-impl Room {
+impl MemoryBudget {
     /// Half of a class's `memory`. The rest is for its calls and uploads.
-    pub(crate) fn within(memory: u64) -> Room {
-        Room { size: memory / 2, state: Mutex::default() }
+    pub(crate) fn within(memory: u64) -> MemoryBudget {
+        MemoryBudget { size: memory / 2, state: Mutex::default() }
     }
 
     /// What an answer of so many `bytes` counts as. One that is too long for the room thus leaves

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use coppice_market::Receipt;
-use coppice_protocol::{ApiError, ErrorCode, MAX_ERRAND_PROOF_BYTES, ProofUpload, Wire};
+use coppice_protocol::{ApiError, ErrorCode, MAX_STREAM_CALL_PROOF_BYTES, ProofUpload, Wire};
 use futures::future::join;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -87,7 +87,7 @@ impl<'a> Delivery<'a> {
         progress: Progress,
     ) -> Result<Receipt, ApiError> {
         let size = self.upload.proof.len();
-        let is_dear = size > MAX_ERRAND_PROOF_BYTES && self.load_bytes() > MOST_RESENT_BYTES;
+        let is_dear = size > MAX_STREAM_CALL_PROOF_BYTES && self.load_bytes() > MOST_RESENT_BYTES;
         if is_dear
             && !self.senders.is_closed()
             && let Some(receipt) = Box::pin(self.give_way(index, &stub, progress)).await?

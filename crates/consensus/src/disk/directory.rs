@@ -6,7 +6,7 @@
 //! format-1/snapshot   the latest snapshot, with a checksum
 //! watermark-id        ties the directory to its watermark: see `watermark_file`
 //! damaged/N/          contents that failed their checks
-//! sightings           the latest moment seen of each peer: see `sightings_file`
+//! observations           the latest moment seen of each peer: see `observations_file`
 //! ```
 //!
 //! The version is in a name rather than a file, so that damage cannot pass for another version.
@@ -21,7 +21,7 @@ use coppice_disk::{
     Trouble, damaged, is_damage, rewrite, set_aside, sync_directory, unknown_format,
 };
 
-use super::sightings_file::SightingsFile;
+use super::observations_file::ObservationsFile;
 use super::snapshot_file::SnapshotFile;
 use super::torn_tail::LockedLog;
 use super::write_ahead_log::WriteAheadLog;
@@ -88,8 +88,14 @@ fn open_as_found(directory: &Path, headroom: &Arc<dyn Headroom>) -> io::Result<D
         read => Some(read?),
     };
     check_fit(&log, snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id))?;
-    let sightings = Box::new(SightingsFile::in_directory(directory));
-    Ok(Disk { log: Box::new(log), snapshots: Box::new(file), snapshot, watermark: None, sightings })
+    let observations = Box::new(ObservationsFile::in_directory(directory));
+    Ok(Disk {
+        log: Box::new(log),
+        snapshots: Box::new(file),
+        snapshot,
+        watermark: None,
+        observations,
+    })
 }
 
 /// The application's state in the latest snapshot of a replica's `directory`, if there is one.

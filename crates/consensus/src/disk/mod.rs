@@ -5,10 +5,10 @@ mod directory;
 mod headroom;
 mod inspection;
 mod log_files;
+mod observations_file;
 #[cfg(test)]
 mod power_cuts;
 mod records;
-mod sightings_file;
 mod simulated;
 mod snapshot_file;
 mod store;
@@ -25,7 +25,7 @@ pub use self::directory::read_snapshot;
 pub use self::headroom::{Headroom, allocated_ahead};
 pub use self::simulated::{SimulatedDisk, SimulatedMemory};
 pub(crate) use self::store::{
-    Change, Entries, LogStore, SavedSnapshot, SightingStore, SnapshotStore, Summary, Synced,
+    Change, Entries, LogStore, ObservationStore, SavedSnapshot, SnapshotStore, Summary, Synced,
     WatermarkStore,
 };
 use self::watermark_file::WatermarkFile;
@@ -41,7 +41,7 @@ pub struct Disk {
     /// The snapshot that was read, and checked, when the disk was opened.
     pub(crate) snapshot: Option<SavedSnapshot>,
     pub(crate) watermark: Option<Box<dyn WatermarkStore>>,
-    pub(crate) sightings: Box<dyn SightingStore>,
+    pub(crate) observations: Box<dyn ObservationStore>,
 }
 
 impl Disk {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::contents::Contents;
 use super::{
-    Change, Disk, LogStore, SavedSnapshot, SightingStore, SnapshotStore, Summary, Synced,
+    Change, Disk, LogStore, ObservationStore, SavedSnapshot, SnapshotStore, Summary, Synced,
     WatermarkStore,
 };
 use crate::LogIndex;
@@ -31,7 +31,7 @@ pub struct SimulatedDisk(Arc<Mutex<Device>>);
 struct Device {
     log: Contents,
     snapshot: Option<SavedSnapshot>,
-    sightings: Vec<u8>,
+    observations: Vec<u8>,
     label: u64,
     sync_time: Duration,
     full: bool,
@@ -87,7 +87,7 @@ impl SimulatedDisk {
         let log = CachedLog { disk: self.clone(), cache, unsynced, syncs };
         Disk {
             log: Box::new(log),
-            sightings: Box::new(mount.clone()),
+            observations: Box::new(mount.clone()),
             snapshots: Box::new(mount),
             snapshot: device.snapshot.clone(),
             watermark: None,
@@ -279,13 +279,13 @@ impl SnapshotStore for Mount {
 }
 
 #[async_trait]
-impl SightingStore for Mount {
+impl ObservationStore for Mount {
     fn load(&self) -> Vec<u8> {
-        self.disk.0.lock().sightings.clone()
+        self.disk.0.lock().observations.clone()
     }
 
     async fn save(&self, contents: Vec<u8>) {
-        _ = self.land(|device| device.sightings = contents);
+        _ = self.land(|device| device.observations = contents);
     }
 }
 

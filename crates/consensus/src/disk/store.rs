@@ -70,7 +70,7 @@ pub(crate) trait WatermarkStore: Send {
 
 /// Holds the latest moments that this node has seen of its peers. It may lose them.
 #[async_trait]
-pub(crate) trait SightingStore: Send + Sync {
+pub(crate) trait ObservationStore: Send + Sync {
     /// Contents that were saved earlier, or none.
     fn load(&self) -> Vec<u8>;
     async fn save(&self, contents: Vec<u8>);

@@ -1,11 +1,11 @@
-//! The requests in which peers compare their [sightings](super::sightings).
+//! The requests in which peers compare their [observations](super::observations).
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::PROBE_TIMEOUT;
-use super::sightings::Moments;
+use super::observations::Moments;
 use crate::node::Node;
 use crate::peers::refusal::{Answer, Refusal};
 use crate::peers::wire::Request;
@@ -13,18 +13,18 @@ use crate::{Fatal, Member, Members, NodeId};
 
 /// Answers a peer that compares moments.
 pub(crate) fn answer(node: &Node, from: NodeId, told: Moments) -> Answer<Moments> {
-    let sightings = &node.peers.sightings;
-    sightings.hear(from, told).or(Err(Refusal::Stopped))?;
-    Ok(sightings.tell(from))
+    let observations = &node.peers.observations;
+    observations.hear(from, told).or(Err(Refusal::Stopped))?;
+    Ok(observations.tell(from))
 }
 
 /// Compares moments with those of `peers` that answer in time.
 pub(super) async fn compare(node: &Node, peers: Members) {
     let others = peers.iter().filter(|(id, _)| **id != node.config.id);
     let calls = others.map(async |(&id, contact)| {
-        let request = Request::Compare(node.peers.sightings.tell(id));
+        let request = Request::Compare(node.peers.observations.tell(id));
         if let Ok(told) = node.peers.ask(&Member::new(id, contact), &request, PROBE_TIMEOUT).await {
-            _ = node.peers.sightings.hear(id, told).map_err(|error| node.alarm.raise(error));
+            _ = node.peers.observations.hear(id, told).map_err(|error| node.alarm.raise(error));
         }
     });
     join_all(calls).await;

@@ -11,7 +11,7 @@
 //!   with it know of no later one. They include one of the majority above.
 //! - **An attester** is a node that has merged the tables since it last may have lost its own.
 //! - **The table travels with every membership,** so that new voters know what the old ones did.
-//! - **Every request has a [`Stamp`],** so that a process which was only paused or cut off while
+//! - **Every request has a [`IncarnationPair`],** so that a process which was only paused or cut off while
 //!   its key ran elsewhere is refused.
 //! - **A member signs its incarnation,** so that nobody else can say that it has been superseded.
 
@@ -96,12 +96,12 @@ impl Incarnations {
 
 /// The incarnations of both ends of a request, as one of them knows them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Stamp {
+pub(crate) struct IncarnationPair {
     pub(crate) sender: Incarnation,
     pub(crate) receiver: Incarnation,
 }
 
-impl Stamp {
+impl IncarnationPair {
     /// Whether neither end knows of a later run of the other, given what the receiver knows.
     pub(crate) fn agrees_with(self, known: Self) -> bool {
         self.sender >= known.sender && self.receiver <= known.receiver

@@ -7,7 +7,7 @@
 //! 1. It stays silent, answering only probes, until it has learnt a [`Floor`]: a vote and a log
 //!    position at least as high as anything it may have promised that could still matter.
 //!    - If the disk reaches the [`Watermark`] in the machine's memory, and the others know of no later
-//!      [`incarnation`] of this node and have no later [`sightings`] of it, it has forgotten nothing.
+//!      [`incarnation`] of this node and have no later [`observations`] of it, it has forgotten nothing.
 //!      Otherwise it takes a new incarnation.
 //!    - If there is a leader, the leader commits a fresh entry. It does so without us, so a
 //!      majority of *others* now stands behind that leader and that entry. They are the floor.
@@ -35,9 +35,9 @@ mod mark;
 #[cfg(test)]
 mod model;
 mod moment;
+pub(crate) mod observations;
 pub(crate) mod partial;
 mod roster;
-pub(crate) mod sightings;
 mod survey;
 mod watermark;
 
@@ -55,7 +55,7 @@ use self::floor_eras::FloorEras;
 use self::forgotten::{
     is_floor_outdated, others_are_a_majority, unassured_doubt, under_steady_eras, until,
 };
-pub(crate) use self::incarnation::{Incarnation, Incarnations, Run, Stamp};
+pub(crate) use self::incarnation::{Incarnation, IncarnationPair, Incarnations, Run};
 pub use self::mark::Footnote;
 pub(crate) use self::mark::Mark;
 pub(crate) use self::roster::Roster;

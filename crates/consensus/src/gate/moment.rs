@@ -1,4 +1,4 @@
-//! The order of the promises of a node, by which [sightings](super::sightings) show a restore.
+//! The order of the promises of a node, by which [observations](super::observations) show a restore.
 
 use serde::{Deserialize, Serialize};
 

@@ -10,7 +10,7 @@
 //!
 //! It speaks only for this machine. So it holds the node's [incarnation](super::incarnation), by
 //! which the others can tell that the key has run elsewhere since. If it is restored together with the
-//! disk, their [sightings](super::sightings) show that.
+//! disk, their [observations](super::observations) show that.
 //!
 //! It also holds the last entry that was applied. Raft does not save its commit point, so without
 //! that a restarted node would let a leader overwrite entries which clients have seen: see `fork`.
@@ -157,7 +157,7 @@ impl Watermark {
     }
 
     /// Call it with a moment of this node's that a peer has seen.
-    pub(super) fn note_sighting(&self, sighted: Moment) -> io::Result<()> {
+    pub(super) fn note_observation(&self, sighted: Moment) -> io::Result<()> {
         let mut state = self.0.lock();
         state.is_proven_old |= state.moment().is_behind(sighted);
         if state.moment().has_forgotten(sighted) {
@@ -167,12 +167,12 @@ impl Watermark {
         Ok(())
     }
 
-    /// Whether a sighting has shown that the disk is old, with or without the machine's memory.
+    /// Whether an observation has shown that the disk is old, with or without the machine's memory.
     pub(crate) fn is_proven_old(&self) -> bool {
         self.0.lock().is_proven_old
     }
 
-    /// Whether a sighting has shown that the machine was restored together with its memory.
+    /// Whether an observation has shown that the machine was restored together with its memory.
     pub(crate) fn is_restored(&self) -> bool {
         self.0.lock().is_restored
     }

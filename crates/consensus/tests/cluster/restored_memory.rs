@@ -109,8 +109,8 @@ fn a_voter_cannot_stop_another_with_a_moment_that_it_made_up() {
         let cluster = Cluster::started(3).await;
         let (incarnation, vote, entry, seal) =
             (1_u32, Some((99_u64, 3_u64)), None::<()>, [7_u8; 16]);
-        let sightings = (None::<()>, Some((incarnation, vote, entry, seal)));
-        let request = postcard::to_extend(&sightings, COMPARE.to_vec()).unwrap();
+        let observations = (None::<()>, Some((incarnation, vote, entry, seal)));
+        let request = postcard::to_extend(&observations, COMPARE.to_vec()).unwrap();
         let answer = cluster.replica(1).handle(NodeId(3), request.into()).await;
         assert_eq!(answer[..2], [1, 0], "the request was understood");
         sleep(3 * SECOND).await;

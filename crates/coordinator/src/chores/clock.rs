@@ -13,8 +13,8 @@ use coppice_market::{MonotonicClock, Reading, Space, Span, Stagger, Timestamp, W
 use coppice_protocol::log::Record;
 use tokio::time::{self, Instant, MissedTickBehavior};
 
+use crate::arrivals::frontier;
 use crate::log::{Identity, Log};
-use crate::receipts::watermark;
 use crate::replica::{Replica, space};
 use crate::storage::Storage;
 use crate::strain::Strain;
@@ -96,9 +96,9 @@ impl Timekeeper {
             // Readings would let leases expire on a fork, where no prover can deliver.
             self.replica.until_no_change_is_lacked().await;
             let reading = self.read(clock, booted);
-            let record = Record::Reading(self.identity.seal(reading));
+            let record = Record::Reading(self.identity.sign(reading));
             if let Ok(Ok(_)) = self.log.commit_one(&record, Haste::Urgent).await {
-                return watermark::note_logged(&self.replica, reading.workload);
+                return frontier::note_logged(&self.replica, reading.workload);
             }
             time::sleep(RETRY_PAUSE).await;
         }
@@ -122,7 +122,7 @@ impl Timekeeper {
                 .min(bearable),
             delay: delay.into(),
             space,
-            ..watermark::report(&self.replica, &market, synced)
+            ..frontier::report(&self.replica, &market, synced)
         };
         Reading {
             coordinator,

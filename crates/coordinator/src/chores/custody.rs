@@ -98,7 +98,7 @@ impl Custodian {
         };
         self.replica.look(is_news).await.then_some(())?;
         let verdict = Verdict { coordinator, boot: self.identity.boot, expires_at, received_at };
-        let custody = self.identity.seal(Custody { batch, final_proof, verdict });
+        let custody = self.identity.sign(Custody { batch, final_proof, verdict });
         self.log.commit(&Record::Custody(custody)).await.ok()?;
         self.replica.look(|market| self.owed(market).all(|it| it != batch)).await.then_some(())
     }

@@ -57,7 +57,7 @@ impl Listener {
         if !leases.is_empty() {
             let hint = Hint { coordinator: self.replica.own, leases };
             // A hint that is lost leaves its leases to be raced when they fall due.
-            let _ = self.log.commit(&Record::Hint(self.identity.seal(hint))).await;
+            let _ = self.log.commit(&Record::Hint(self.identity.sign(hint))).await;
         }
     }
 

@@ -62,8 +62,8 @@ impl Writes {
         if let Ok(None) = self.replica.serve(self.screen(&request)).await {
             return Ok(awaited());
         }
-        let receipt = self.replica.answer(self.screen(&request)).await?;
-        Ok(receipt.map_or_else(awaited, Screening::Answered))
+        let arrival = self.replica.answer(self.screen(&request)).await?;
+        Ok(arrival.map_or_else(awaited, Screening::Answered))
     }
 
     /// The account behind a delivery whose proof is wanted, or nothing if it has its answer.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::{DeclarationVote, Instruction, Order, Refusal, Signed};
 use coppice_proof::{Digest, Profile};
-use coppice_protocol::log::{Record, Request, Sealed};
+use coppice_protocol::log::{NodeSigned, Record, Request};
 use coppice_protocol::{ApiError, NetworkId, SignedRequest, codec};
 use coppice_worker::Checkers;
 use futures::StreamExt;
@@ -56,10 +56,10 @@ impl Declarations {
         &self,
         order: &Signed<Order>,
         profile: Profile,
-    ) -> Result<Vec<Sealed<DeclarationVote>>, ApiError> {
+    ) -> Result<Vec<NodeSigned<DeclarationVote>>, ApiError> {
         let question = (order.digest, profile);
         let ask = async |member| {
-            let sealed: Sealed<DeclarationVote> = if member == self.replica.own {
+            let sealed: NodeSigned<DeclarationVote> = if member == self.replica.own {
                 self.vote(question.clone()).await?
             } else {
                 let message = self.peers.message(Topic::Declaration, &question);
@@ -91,9 +91,12 @@ impl Declarations {
         Some(codec::encode(&self.vote(codec::decode(question)?).await?))
     }
 
-    async fn vote(&self, (order, profile): (Digest, Profile)) -> Option<Sealed<DeclarationVote>> {
+    async fn vote(
+        &self,
+        (order, profile): (Digest, Profile),
+    ) -> Option<NodeSigned<DeclarationVote>> {
         let (coordinator, declaration) =
             (self.replica.own, self.checkers.declare(profile.clone()).await.ok()?);
-        Some(self.identity.seal(DeclarationVote { coordinator, order, profile, declaration }))
+        Some(self.identity.sign(DeclarationVote { coordinator, order, profile, declaration }))
     }
 }

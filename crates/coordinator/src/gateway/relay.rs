@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::Writes;
-use crate::receipts::Resends;
+use crate::arrivals::Resends;
 use crate::replica::JournalState;
 
 const INTERVAL: Duration = Duration::from_secs(5);

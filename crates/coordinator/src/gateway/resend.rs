@@ -19,7 +19,7 @@ use coppice_protocol::log::Request;
 use tokio::time::{Instant, sleep};
 
 use super::{Writes, uploads::Original};
-use crate::vetting::{receipt_holders, time_to_last_call};
+use crate::vetting::{arrival_holders, time_to_last_call};
 
 /// The bond is safe meanwhile. The wait ends because the original's gateway may have died.
 const WITH_A_MAJORITY: Duration = Duration::from_secs(3);
@@ -52,7 +52,7 @@ impl Writes {
     }
 
     fn patience(&self, request: &Request, market: &Market) -> Duration {
-        let holders = receipt_holders(request, market);
+        let holders = arrival_holders(request, market);
         if time_to_last_call(request, market).is_zero() {
             Duration::ZERO
         } else if market.membership().quorum().is_met(|member| holders.contains(&member)) {
@@ -65,6 +65,6 @@ impl Writes {
     }
 
     fn has_received(&self, request: &Request) -> bool {
-        self.replica.holdings.lock().docket(request).is_some()
+        self.replica.holdings.lock().check_state(request).is_some()
     }
 }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Writes;
 use crate::machine::ThreadPool;
-use crate::replica::Docket;
+use crate::replica::CheckState;
 use crate::storage::{Body, Content, WorkerHandle};
 use crate::vetting::{Case, Ruling, Turn, has_majority_copies};
 
@@ -167,7 +167,7 @@ impl Writes {
                 Body::Here(identify(bytes, named, held.clone(), &self.quick_pool).await?)
             }
             Arrival::Hashed(body) => {
-                held.iter().for_each(|(docket, time)| _ = docket.receive(*time));
+                held.iter().for_each(|(check_state, time)| _ = check_state.receive(*time));
                 body
             }
         };
@@ -179,7 +179,7 @@ impl Writes {
         // A copy lets go of its own bytes.
         case = place.case.clone();
         // The case may stay in its queue after the caller has given up.
-        held.iter().for_each(|(docket, _)| docket.keep_queued(&case));
+        held.iter().for_each(|(check_state, _)| check_state.keep_queued(&case));
         let is_copy = self.queues.give_way_to_original(&case.request).await;
         let (turn, has_waited) = place.turn().await;
         if (is_copy || has_waited)
@@ -211,8 +211,8 @@ impl Writes {
                 }
             }
         }
-        if let Some(docket) = self.replica.holdings.lock().docket(&case.request) {
-            docket.lacks_majority.store(true, Ordering::Relaxed);
+        if let Some(check_state) = self.replica.holdings.lock().check_state(&case.request) {
+            check_state.lacks_majority.store(true, Ordering::Relaxed);
         }
         // Most likely the others know something that this node has yet to apply.
         self.log.barrier().await?;
@@ -233,42 +233,42 @@ impl Writes {
         })
     }
 
-    /// Charges an upload to its account before it is read. Gives its docket, and the time.
-    /// A punctual delivery holds the watermark at that time, for as long as its `call` lasts.
+    /// Charges an upload to its account before it is read. Gives its check state, and the time.
+    /// A punctual delivery holds the frontier at that time, for as long as its `call` lasts.
     fn charge_account(
         &self,
         request: &Request,
         blob: Blob,
         call: &Arc<()>,
         market: &Market,
-    ) -> Result<Option<(Arc<Docket>, LeaseTime)>, ApiError> {
+    ) -> Result<Option<(Arc<CheckState>, LeaseTime)>, ApiError> {
         // A request that has been applied meanwhile would never be released from the charge.
         let Ok(Preview::Vet(_)) = request.preview(market) else { return Ok(None) };
         let at_its_limit =
             || ApiError::busy("too much that this account sent is still uncommitted");
-        let docket = self.replica.holdings.lock().take_in(request, blob, market);
-        let docket = docket.ok_or_else(at_its_limit)?;
+        let check_state = self.replica.holdings.lock().take_in(request, blob, market);
+        let check_state = check_state.ok_or_else(at_its_limit)?;
         if let Request::Deliver(signed) = request
             && market.make_good_until(signed.request.lease) > Some(market.lease_time())
         {
-            docket.note_queued(market.lease_time(), call);
+            check_state.note_queued(market.lease_time(), call);
         }
-        Ok(Some((docket, market.lease_time())))
+        Ok(Some((check_state, market.lease_time())))
     }
 }
 
-/// Checks that `bytes` are those that were `named`, and notes their arrival on the docket that is
+/// Checks that `bytes` are those that were `named`, and notes their arrival on the check state that is
 /// `held`. Naming a proof in time saves no bond. Bringing it does, even if its caller then gives up.
 async fn identify(
     bytes: Bytes,
     named: Blob,
-    held: Option<(Arc<Docket>, LeaseTime)>,
+    held: Option<(Arc<CheckState>, LeaseTime)>,
     pool: &ThreadPool,
 ) -> Result<Content, ApiError> {
     let is_quick = bytes.len() < QUICK_TO_HASH_BYTES;
     let hash = move || {
         let content = Some(Content::new(bytes)).filter(|content| content.blob() == named)?;
-        held.iter().for_each(|(docket, time)| _ = docket.receive(*time));
+        held.iter().for_each(|(check_state, time)| _ = check_state.receive(*time));
         Some(content)
     };
     let content = if is_quick { hash() } else { pool.run(hash).await };
@@ -295,12 +295,12 @@ mod tests {
     async fn a_proof_s_arrival_is_noted_though_its_call_is_cancelled_and_that_of_junk_is_not() {
         let (proof, pool) = (vec![1; QUICK_TO_HASH_BYTES], ThreadPool::simulated(HASHING));
         for (bytes, first_had) in [(proof.clone(), 1), (vec![2; QUICK_TO_HASH_BYTES], 9)] {
-            let docket = Arc::new(Docket::default());
-            let held = Some((docket.clone(), LeaseTime(1)));
+            let check_state = Arc::new(CheckState::default());
+            let held = Some((check_state.clone(), LeaseTime(1)));
             let call = identify(bytes.into(), Blob::of(&proof), held, &pool);
             assert!(call.now_or_never().is_none());
             tokio::time::sleep(HASHING).await;
-            assert_eq!(docket.receive(LeaseTime(9)), LeaseTime(first_had));
+            assert_eq!(check_state.receive(LeaseTime(9)), LeaseTime(first_had));
         }
     }
 }

@@ -10,37 +10,37 @@ use coppice_proof::{Digest, MachineName};
 use coppice_protocol::{Anchor, Generation, GenesisFile, Promotion, Rollback};
 use parking_lot::Mutex;
 
-/// What the seal on a trust anchor says.
+/// What the stamp on a trust anchor says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Seal {
-    /// The saved anchor has been sealed since the machine booted. No copy of it ever is.
+pub struct Stamp {
+    /// The saved anchor has been stamped since the machine booted. No copy of it ever is.
     pub is_intact: bool,
-    /// The volume could have been rolled back without breaking the seal.
+    /// The volume could have been rolled back without breaking the stamp.
     pub is_on_unknown_volume: bool,
-    /// The anchor or the log has been copied since the seal was made. A restored image of a disk shows no sign of that.
+    /// The anchor or the log has been copied since the stamp was made. A restored image of a disk shows no sign of that.
     pub is_copy: bool,
     /// When the operator made it, unless the node did.
     pub word: Option<Timestamp>,
 }
 
-/// Holds one [`Anchor`], and beside it its seal, at most two [`Promotion`]s, at most one forewarning,
+/// Holds one [`Anchor`], and beside it its stamp, at most two [`Promotion`]s, at most one forewarning,
 /// the node's [`Generation`] and the names of its workers.
 #[async_trait]
 pub trait AnchorStore: Send + Sync {
     /// The anchor that was saved last.
     fn saved(&self) -> Anchor;
 
-    /// Replaces it, atomically and durably. That breaks its seal.
+    /// Replaces it, atomically and durably. That breaks its stamp.
     async fn save(&self, anchor: &Anchor) -> io::Result<()>;
 
-    /// Replaces it and seals it, with no moment between at which a crash would lose the seal.
-    async fn save_sealed(&self, anchor: &Anchor) -> io::Result<()>;
+    /// Replaces it and stamps it, with no moment between at which a crash would lose the stamp.
+    async fn save_stamped(&self, anchor: &Anchor) -> io::Result<()>;
 
-    /// What its seal says.
-    async fn read_seal(&self) -> Seal;
+    /// What its stamp says.
+    async fn read_stamp(&self) -> Stamp;
 
     /// Notes that the saved anchor names the present members, on the operator's `word` of that time or else on the node's own.
-    async fn seal(&self, word: Option<Timestamp>) -> io::Result<()>;
+    async fn stamp(&self, word: Option<Timestamp>) -> io::Result<()>;
 
     /// The digests of the changes that the anchor gave up for rivals, under release 0.3.0.
     fn overruled(&self) -> BTreeSet<Digest> {
@@ -83,7 +83,7 @@ pub trait AnchorStore: Send + Sync {
 /// A store for simulated machines.
 pub struct MemoryAnchors {
     anchor: Mutex<Anchor>,
-    seal: Mutex<Seal>,
+    stamp: Mutex<Stamp>,
     promotions: Mutex<Vec<Promotion>>,
     forewarning: Mutex<Option<Proposal>>,
     generation: Option<Generation>,
@@ -94,10 +94,10 @@ pub struct MemoryAnchors {
 impl MemoryAnchors {
     /// A store that holds only `anchor`.
     pub fn new(anchor: Anchor) -> Self {
-        let (seal, promotions, generation, awaits_entry, workers) = Default::default();
+        let (stamp, promotions, generation, awaits_entry, workers) = Default::default();
         Self {
             anchor: Mutex::new(anchor),
-            seal,
+            stamp,
             promotions,
             forewarning: Mutex::default(),
             generation,
@@ -108,18 +108,18 @@ impl MemoryAnchors {
 
     /// The same, restored file by file.
     pub fn copied(anchor: Anchor) -> Self {
-        Self::new(anchor).with_seal(Seal { is_copy: true, ..Seal::default() })
+        Self::new(anchor).with_stamp(Stamp { is_copy: true, ..Stamp::default() })
     }
 
     /// The store of a founder that has yet to start.
     pub fn founded(genesis: &GenesisFile) -> Self {
-        let seal = Seal { is_intact: true, word: Some(Timestamp::default()), ..Seal::default() };
-        Self::new(Anchor::of_founders(genesis)).with_seal(seal)
+        let stamp = Stamp { is_intact: true, word: Some(Timestamp::default()), ..Stamp::default() };
+        Self::new(Anchor::of_founders(genesis)).with_stamp(stamp)
     }
 
-    /// The same store, with this `seal`.
-    pub fn with_seal(self, seal: Seal) -> Self {
-        Self { seal: seal.into(), ..self }
+    /// The same store, with this `stamp`.
+    pub fn with_stamp(self, stamp: Stamp) -> Self {
+        Self { stamp: stamp.into(), ..self }
     }
 
     /// The same store, once the node has been shown `generation`.
@@ -132,7 +132,7 @@ impl MemoryAnchors {
     /// The same store, once the node's operator has installed `generation`.
     pub fn rolled_back(self, generation: Generation) -> Self {
         let word = Some(Timestamp(generation.serial()));
-        let store = self.with_seal(Seal { is_intact: true, word, ..Seal::default() });
+        let store = self.with_stamp(Stamp { is_intact: true, word, ..Stamp::default() });
         Self { awaits_entry: true.into(), ..store.in_generation(generation) }
     }
 }
@@ -145,21 +145,21 @@ impl AnchorStore for MemoryAnchors {
 
     async fn save(&self, anchor: &Anchor) -> io::Result<()> {
         self.anchor.lock().clone_from(anchor);
-        self.seal.lock().is_intact = false;
+        self.stamp.lock().is_intact = false;
         Ok(())
     }
 
-    async fn save_sealed(&self, anchor: &Anchor) -> io::Result<()> {
+    async fn save_stamped(&self, anchor: &Anchor) -> io::Result<()> {
         self.save(anchor).await?;
-        self.seal(None).await
+        self.stamp(None).await
     }
 
-    async fn read_seal(&self) -> Seal {
-        *self.seal.lock()
+    async fn read_stamp(&self) -> Stamp {
+        *self.stamp.lock()
     }
 
-    async fn seal(&self, word: Option<Timestamp>) -> io::Result<()> {
-        *self.seal.lock() = Seal { is_intact: true, word, ..Seal::default() };
+    async fn stamp(&self, word: Option<Timestamp>) -> io::Result<()> {
+        *self.stamp.lock() = Stamp { is_intact: true, word, ..Stamp::default() };
         Ok(())
     }
 

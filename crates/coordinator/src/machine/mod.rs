@@ -14,7 +14,7 @@ use std::sync::Arc;
 use coppice_market::BootId;
 use tokio::runtime::Handle;
 
-pub use self::anchor_store::{AnchorStore, MemoryAnchors, Seal};
+pub use self::anchor_store::{AnchorStore, MemoryAnchors, Stamp};
 pub use self::disk::Disk;
 pub use self::network::{Lane, Network, Unreachable};
 pub(crate) use self::tasks::Tasks;

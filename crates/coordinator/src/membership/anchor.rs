@@ -131,8 +131,8 @@ impl Reconfigurer {
 
     async fn save_anchor(&self, renewed: &Anchor) -> io::Result<()> {
         let _saving = self.saving_anchor.lock().await;
-        match self.may_seal(renewed) {
-            true => self.anchor.save_sealed(renewed).await,
+        match self.may_stamp(renewed) {
+            true => self.anchor.save_stamped(renewed).await,
             false => self.anchor.save(renewed).await,
         }
     }

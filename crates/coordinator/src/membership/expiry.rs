@@ -15,7 +15,7 @@ use coppice_protocol::log::Record;
 use tokio::time::{Instant, sleep};
 
 use super::{POLL_INTERVAL, Reconfigurer};
-use crate::machine::Seal;
+use crate::machine::Stamp;
 use crate::peers::Assurance;
 use crate::upgrade::Releases;
 
@@ -29,21 +29,21 @@ impl Reconfigurer {
     pub(super) async fn judge_disk(self: Arc<Self>) {
         let (started, served_at) = (Instant::now(), self.last_reading().await);
         while !self.is_past_gate() {
-            let seal = self.anchor.read_seal().await;
-            *self.peers.assurance.write() = self.judge(seal, served_at, started.elapsed().into());
+            let stamp = self.anchor.read_stamp().await;
+            *self.peers.assurance.write() = self.judge(stamp, served_at, started.elapsed().into());
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    fn judge(&self, seal: Seal, served_at: Option<Timestamp>, waited: Span) -> Assurance {
+    fn judge(&self, stamp: Stamp, served_at: Option<Timestamp>, waited: Span) -> Assurance {
         let now = self.replica.wall_time();
         // A founder has its operator's word until it first serves, however long the other founders take.
         // Any other word is for the files that were there when it was given.
-        let holds = |word| served_at.is_none() || check_age(word, now).is_ok() && !seal.is_copy;
-        if seal.is_intact && seal.word.is_some_and(holds) {
+        let holds = |word| served_at.is_none() || check_age(word, now).is_ok() && !stamp.is_copy;
+        if stamp.is_intact && stamp.word.is_some_and(holds) {
             return Assurance::Word;
         }
-        let Some(dated) = served_at.or(seal.word) else {
+        let Some(dated) = served_at.or(stamp.word) else {
             return Assurance::Lacking(Doubt::Expired);
         };
         // A clock that has gone back catches up with any disk in time, so it is judged as of this start.
@@ -53,9 +53,9 @@ impl Reconfigurer {
         match check_age(dated, now) {
             Err(doubt) => Assurance::Lacking(doubt),
             // The previous release served in this process until a moment ago.
-            Ok(()) if Releases::follows_previous() => Assurance::Seal,
-            Ok(()) if seal.is_copy => Assurance::Lacking(Doubt::Copy),
-            Ok(()) if seal.is_intact && !seal.is_on_unknown_volume => Assurance::Seal,
+            Ok(()) if Releases::follows_previous() => Assurance::Stamp,
+            Ok(()) if stamp.is_copy => Assurance::Lacking(Doubt::Copy),
+            Ok(()) if stamp.is_intact && !stamp.is_on_unknown_volume => Assurance::Stamp,
             Ok(()) => Assurance::Youth { small_era: self.shapes.small_era() },
         }
     }

@@ -5,7 +5,7 @@
 //! are to be [informed](super::informed) save the growth's proposal first, while it can still be given up.
 //!
 //! A forewarning proves nothing. It only keeps a start with no leader from going by silence: each
-//! proposed member must answer, or else the start needs an [assurance](super::seal). Its holder shows it
+//! proposed member must answer, or else the start needs an [assurance](super::stamp). Its holder shows it
 //! with its standing. It lapses once the anchor has that change or a later one, such as a cancellation.
 
 use std::sync::Arc;

@@ -13,7 +13,7 @@
 //! its way back, if need be after an [`introduction`]. One that has forgotten a change is stopped by
 //! proof of the [`later_era`], unless a majority has signed for a [`rollback`]. It may have to choose
 //! between [`branches`]. Where nobody may be there to show that proof, its disk's [`expiry`] stops it, or
-//! the lack of a [`seal`]. And a network grows only once enough members are [`informed`], if only by a
+//! the lack of a [`stamp`]. And a network grows only once enough members are [`informed`], if only by a
 //! [`forewarning`].
 
 mod anchor;
@@ -27,7 +27,7 @@ mod later_era;
 mod readiness;
 mod retirement;
 mod rollback;
-mod seal;
+mod stamp;
 mod steer;
 mod waiting;
 

@@ -35,7 +35,7 @@ impl Reconfigurer {
                 && self.anchor.saved().covers(&known);
             if self.replica.is_in_service() && is_news {
                 let record =
-                    Record::Anchored(self.identity.seal(Anchoring { coordinator, serial }));
+                    Record::Anchored(self.identity.sign(Anchoring { coordinator, serial }));
                 let _ = self.log.commit(&record).await;
             }
         }

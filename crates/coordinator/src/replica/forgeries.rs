@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use coppice_market::{Amount, Delivery, LeaseId, LeaseTime, Market, RequestKind, Signed};
 use coppice_proof::{Address, Digest};
 
-use crate::storage::{Watermark, Workers};
+use crate::storage::{Threshold, Workers};
 
 /// About the most history that one forgery leaves beside its own bytes: its slash and the verdicts.
 const HISTORY_BYTES: u64 = 32 << 10;
@@ -59,11 +59,11 @@ impl Forgeries {
         let bytes = HISTORY_BYTES + if is_stored { proof.size } else { 2 * proof.size };
         let (gauge, reserved) =
             (&workers.built_in.gauge, workers.own_part(market.space_reserved()));
-        let spare = gauge.free_above(Watermark::NewWork).saturating_sub(reserved);
+        let spare = gauge.free_above(Threshold::NewWork).saturating_sub(reserved);
         let surcharge = if self.bytes + bytes <= spare {
             Amount::ZERO
         } else {
-            let unneeded = gauge.free_above(Watermark::Blobs).saturating_sub(reserved);
+            let unneeded = gauge.free_above(Threshold::Blobs).saturating_sub(reserved);
             (self.bytes + bytes <= unneeded).then_some(())?;
             market.surcharge_for_forgery(lease, bytes, self.owed_by(prover, market))?
         };

@@ -75,7 +75,7 @@ fn serial(market: &Market, member: Address) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::replica::Docket;
+    use crate::replica::CheckState;
 
     #[tokio::test(start_paused = true)]
     async fn a_request_is_not_dated_late_because_the_machine_was_suspended_after_it_came() {
@@ -83,11 +83,11 @@ mod tests {
         let sample = |second: u64| (Duration::from_secs(20 - second), LeaseTime(1_000 * second));
         let past = Past((0..20).map(sample).collect());
         for reckoned in [100, 2_000] {
-            let docket = Docket::default();
-            docket.reckon(Some(LeaseTime(reckoned)));
-            docket.receive(LeaseTime(0));
+            let check_state = CheckState::default();
+            check_state.reckon(Some(LeaseTime(reckoned)));
+            check_state.receive(LeaseTime(0));
             tokio::time::advance(Duration::from_secs(1)).await;
-            assert_eq!(docket.correct(&past), Some(LeaseTime(reckoned)));
+            assert_eq!(check_state.correct(&past), Some(LeaseTime(reckoned)));
         }
     }
 }

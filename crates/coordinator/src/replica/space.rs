@@ -3,7 +3,7 @@
 use coppice_market::{Blob, Copies, Footprint, Market, Space};
 
 use super::Replica;
-use crate::storage::{Gauge, Watermark, Workers};
+use crate::storage::{Gauge, Threshold, Workers};
 
 /// The bytes that are left for new batches and orders.
 pub(crate) fn spare_bytes(workers: &Workers, market: &Market) -> Footprint {
@@ -13,7 +13,7 @@ pub(crate) fn spare_bytes(workers: &Workers, market: &Market) -> Footprint {
 /// Tells the `workers` what the market expects, and gives the state that this node reports in return.
 pub(crate) fn space(workers: &Workers, market: &Market) -> Space {
     workers.note_reserved(market.space_reserved(), market.space() < Space::Ample);
-    if workers.built_in.gauge.is_below(Watermark::Blobs) {
+    if workers.built_in.gauge.is_below(Threshold::Blobs) {
         Space::Full
     } else if spare_bytes(workers, market).all == 0 {
         Space::Short
@@ -44,7 +44,7 @@ impl Replica {
     /// Whether to leave an entry's history to the others, and copy it from them later. Those who
     /// may do so are named by the market's state at that entry, so they are always a minority.
     pub(super) fn skips_history(&self, gauge: &Gauge, market: &Market) -> bool {
-        gauge.is_below(Watermark::History)
+        gauge.is_below(Threshold::History)
             && self.reported_space(market) == Space::Full
             && market.space() > Space::Full
     }

@@ -13,8 +13,8 @@ use coppice_protocol::durable::is_machine_fault;
 use coppice_protocol::{Anchor, Generation, GenesisFile, Malformed, Promotion, Rollback};
 use parking_lot::Mutex;
 
-use super::seal_file::SealFile;
-use crate::machine::{AnchorStore, Seal, SystemClock, WallClock};
+use super::stamp_file::StampFile;
+use crate::machine::{AnchorStore, Stamp, SystemClock, WallClock};
 use crate::{Config, NodeError};
 
 /// These take the place of the extension in the name of the anchor's file.
@@ -29,7 +29,7 @@ const WORKERS: &str = "workers";
 
 pub(super) struct AnchorFile {
     path: PathBuf,
-    seal: SealFile,
+    stamp: StampFile,
     saved: Mutex<Anchor>,
     overruled: BTreeSet<Digest>,
     promotions: Mutex<Vec<Promotion>>,
@@ -68,10 +68,10 @@ impl AnchorFile {
         match File::create(&draft).and_then(|_| fs::remove_file(&draft)) {
             Err(error) if error.kind() != ErrorKind::StorageFull => Err(failed(&path, error)),
             _ => {
-                let (seal, saved) = (SealFile::of(&path, &config.data_dir), anchor.into());
+                let (stamp, saved) = (StampFile::of(&path, &config.data_dir), anchor.into());
                 Ok(AnchorFile {
                     path,
-                    seal,
+                    stamp,
                     saved,
                     overruled,
                     promotions,
@@ -99,25 +99,25 @@ impl AnchorStore for AnchorFile {
         Ok(())
     }
 
-    async fn save_sealed(&self, anchor: &Anchor) -> io::Result<()> {
-        let (path, seal, text) = (self.path.clone(), self.seal.clone(), anchor.to_toml());
+    async fn save_stamped(&self, anchor: &Anchor) -> io::Result<()> {
+        let (path, stamp, text) = (self.path.clone(), self.stamp.clone(), anchor.to_toml());
         let replace = move || {
             write_draft(&path, &text)?;
-            seal.pass_to(&draft(&path), || put_draft(&path))
+            stamp.pass_to(&draft(&path), || put_draft(&path))
         };
         tokio::task::spawn_blocking(replace).await??;
         self.saved.lock().clone_from(anchor);
         Ok(())
     }
 
-    async fn read_seal(&self) -> Seal {
-        let seal = self.seal.clone();
-        tokio::task::spawn_blocking(move || seal.read()).await.unwrap_or(SealFile::UNREADABLE)
+    async fn read_stamp(&self) -> Stamp {
+        let stamp = self.stamp.clone();
+        tokio::task::spawn_blocking(move || stamp.read()).await.unwrap_or(StampFile::UNREADABLE)
     }
 
-    async fn seal(&self, word: Option<Timestamp>) -> io::Result<()> {
-        let seal = self.seal.clone();
-        tokio::task::spawn_blocking(move || seal.make(word)).await?
+    async fn stamp(&self, word: Option<Timestamp>) -> io::Result<()> {
+        let stamp = self.stamp.clone();
+        tokio::task::spawn_blocking(move || stamp.make(word)).await?
     }
 
     fn overruled(&self) -> BTreeSet<Digest> {
@@ -232,10 +232,10 @@ pub fn set_anchor(config: &Config, anchor: &Anchor) -> Result<PathBuf, NodeError
 
 /// Gives the operator's word that the network has not gone on since the disk of the node with this `config`,
 /// and gives its trust anchor. The word holds for an hour, or until the node serves or the machine reboots.
-pub fn seal_anchor(config: &Config) -> Result<Anchor, NodeError> {
+pub fn stamp_anchor(config: &Config) -> Result<Anchor, NodeError> {
     let (path, anchor) = (locate(config)?, saved_anchor(config)?);
     let now = SystemClock { offset_file: config.clock_offset_file.clone() }.now();
-    SealFile::of(&path, &config.data_dir).make(Some(now)).map_err(|error| failed(&path, error))?;
+    StampFile::of(&path, &config.data_dir).make(Some(now)).map_err(|error| failed(&path, error))?;
     Ok(anchor)
 }
 

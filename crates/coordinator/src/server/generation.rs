@@ -14,8 +14,8 @@ use coppice_proof::Address;
 use coppice_protocol::{Anchor, Backup, Generation, GenesisFile, Rollback};
 
 use super::anchor_file::{AWAITS_ENTRY, GENERATION, ROLLBACK, locate, read_beside, remove, write};
-use super::seal_file::SealFile;
-use super::{data_dir, saved_anchor, seal_anchor};
+use super::stamp_file::StampFile;
+use super::{data_dir, saved_anchor, stamp_anchor};
 use crate::membership::{anchor_of_backup, describe_backup};
 use crate::{Config, NodeError};
 
@@ -61,7 +61,7 @@ impl StoppedNode {
         let path = install(&self.config, generation)?;
         if is_starting {
             save(&locate(&self.config)?.with_extension(AWAITS_ENTRY), "")?;
-            seal_anchor(&self.config)?;
+            stamp_anchor(&self.config)?;
         }
         Ok(path)
     }
@@ -177,7 +177,7 @@ pub async fn trusts_earlier_release(config: &Config, own: Address) -> Result<boo
             .backup()
             .is_newer_than(&Backup { generation: generation.backup().generation, ..own })
     });
-    let is_sealed = SealFile::of(&anchor, &config.data_dir).read().is_intact;
+    let is_stamped = StampFile::of(&anchor, &config.data_dir).read().is_intact;
     remove(&word).map_err(|cause| NodeError::Io { path: word, cause })?;
-    Ok(is_sealed && !is_older)
+    Ok(is_stamped && !is_older)
 }

@@ -17,9 +17,9 @@
 //! unless all others deny having anything (`archive/census`).
 
 mod archive;
+mod artifact;
 mod corroborate;
 mod history;
-mod keepsake;
 pub(crate) mod key_locks;
 mod lookup;
 mod peers;
@@ -45,8 +45,8 @@ pub(crate) use self::workers::Body;
 pub(crate) use self::workers::{Referral, Roll};
 use self::{
     archive::{Losses, Pin},
+    artifact::Artifact,
     history::{Cold, History, first_page},
-    keepsake::Keepsake,
     key_locks::KeyLocks,
     peers::Neighbours,
     repair::{DOWNLOAD_BUDGET, MENDING_BUDGET, Progress, RESTORING_BUDGET},
@@ -63,7 +63,7 @@ pub(crate) use coppice_market::is_long;
 use coppice_worker::blobs::{self, Blobs, WHOLE};
 pub use coppice_worker::blobs::{Content, Stopped};
 use coppice_worker::{Abstention, Backends, Checkers, LocalWorker, Parts, ThreadPool, Worker};
-pub(crate) use coppice_worker::{Gauge, Watermark};
+pub(crate) use coppice_worker::{Gauge, Threshold};
 
 const READS_AT_ONCE: usize = 16;
 
@@ -116,9 +116,9 @@ pub struct Storage {
     blobs: Arc<Blobs>,
     history: History,
     cold: Option<Cold>,
-    pins: Mutex<BTreeMap<Keepsake, Pin>>,
+    pins: Mutex<BTreeMap<Artifact, Pin>>,
     losses: Mutex<Losses>,
-    archiving: KeyLocks<Keepsake>,
+    archiving: KeyLocks<Artifact>,
     fetching: KeyLocks<Digest>,
     downloads: Semaphore,
     mends: Semaphore,
@@ -231,9 +231,9 @@ impl Storage {
     /// Call it for every entry that the market applies, in order, and before anyone can see the
     /// market's new state. Repeating an entry after a restart changes nothing.
     pub fn record(&self, index: u64, now: LeaseTime, chapter: Chapter) {
-        for (keepsake, blobs) in chapter.keepsakes() {
+        for (artifact, blobs) in chapter.artifacts() {
             let pin = Pin { blobs, page: first_page(index), since: now, is_held: false };
-            self.pins.lock().insert(keepsake, pin);
+            self.pins.lock().insert(artifact, pin);
         }
         self.history.append(index, chapter);
     }

@@ -23,9 +23,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     Storage,
     archive::Prefix,
+    artifact::Artifact,
     blobs::clamp,
     history::{Cold, Search},
-    keepsake::Keepsake,
 };
 
 /// A peer that has not answered a short request by now may be frozen, so another is asked as well.
@@ -85,17 +85,17 @@ pub trait Peers: Send + Sync {
 pub(super) enum Request {
     /// A blob's bytes.
     Blob(Digest),
-    /// A keepsake's bytes.
-    Keepsake(Keepsake),
-    /// For each keepsake, its digest if the peer holds it.
-    Holdings(Vec<Keepsake>),
+    /// An artifact's bytes.
+    Artifact(Artifact),
+    /// For each artifact, its digest if the peer holds it.
+    Holdings(Vec<Artifact>),
     /// The hits of a search, if the peer covers this range of pages.
     Search(Search, Range<u64>),
     /// The last few of these pages, newest first. The range ends with a page that is not empty.
     Pages(Range<u64>),
-    /// One keepsake's digest.
-    KeepsakeDigest(Keepsake),
-    /// Nothing, if the peer has all the pages before this one, and their keepsakes, intact.
+    /// One artifact's digest.
+    ArtifactDigest(Artifact),
+    /// Nothing, if the peer has all the pages before this one, and their artifacts, intact.
     WholeBefore(u64),
     /// Nothing, if the peer has these pages and has synced them.
     Synced(Range<u64>),
@@ -103,12 +103,12 @@ pub(super) enum Request {
     Locate(Vec<Blob>),
     /// Those of the prefixes that the peer has.
     Prefixes(Vec<Prefix>),
-    /// What the peer has of a keepsake and of some blobs, if all its reads work.
-    Trace(Option<Keepsake>, Vec<Blob>),
+    /// What the peer has of an artifact and of some blobs, if all its reads work.
+    Trace(Option<Artifact>, Vec<Blob>),
     /// As much of a range as a blob has.
     BlobPiece(Digest, Range<usize>),
-    /// The same of a keepsake.
-    KeepsakePiece(Keepsake, Range<usize>),
+    /// The same of an artifact.
+    ArtifactPiece(Artifact, Range<usize>),
     /// Nothing, if no worker that the peer cannot reach may have a blob that the peer has lost.
     AwaitsNoWorker,
     /// The name of the peer's bucket, if it has one, and whether it has these pages.
@@ -129,8 +129,8 @@ impl Storage {
             Request::BlobPiece(digest, range) => {
                 encode(&self.read_own_range(Blob { digest, size: 0 }, range).await)
             }
-            Request::KeepsakePiece(keepsake, range) => {
-                encode(&self.kept(keepsake).await.ok()?.map(|it| it.slice(clamp(&range, it.len()))))
+            Request::ArtifactPiece(artifact, range) => {
+                encode(&self.kept(artifact).await.ok()?.map(|it| it.slice(clamp(&range, it.len()))))
             }
             Request::AwaitsNoWorker => encode(&(!self.workers.may_get_blobs_back()).then_some(())),
             Request::Bucket(pages) => {
@@ -139,10 +139,10 @@ impl Storage {
             }
             Request::Locate(blobs) => encode(&Some(self.answer_locate(&blobs))),
             Request::Prefixes(prefixes) => encode(&Some(self.own_prefixes(&prefixes).await)),
-            Request::Keepsake(keepsake) => encode(&self.kept(keepsake).await.ok()?),
-            Request::Holdings(keepsakes) => {
+            Request::Artifact(artifact) => encode(&self.kept(artifact).await.ok()?),
+            Request::Holdings(artifacts) => {
                 // The answer claims only what is held. It denies nothing.
-                let digests = self.holdings(&keepsakes).await.into_iter();
+                let digests = self.holdings(&artifacts).await.into_iter();
                 encode(&Some(Vec::from_iter(digests.map(|digest| digest.unwrap_or(None)))))
             }
             Request::Search(search, range) => {
@@ -154,11 +154,11 @@ impl Storage {
                 }
                 encode(&self.search_for_peer(search, &range).await)
             }
-            Request::Trace(keepsake, blobs) => encode(&self.trace(keepsake, &blobs).await.ok()),
+            Request::Trace(artifact, blobs) => encode(&self.trace(artifact, &blobs).await.ok()),
             Request::Pages(range) => encode(&self.pages_back(&range).await),
             Request::Synced(range) => encode(&self.has_synced(&range).await.ok()?.then_some(())),
-            Request::KeepsakeDigest(keepsake) => {
-                encode(&self.holdings(&[keepsake]).await.pop()?.ok()?)
+            Request::ArtifactDigest(artifact) => {
+                encode(&self.holdings(&[artifact]).await.pop()?.ok()?)
             }
             Request::WholeBefore(end) => {
                 let covers = self.reaches(&(0..end)).await.ok()?;

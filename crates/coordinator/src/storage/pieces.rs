@@ -84,7 +84,7 @@ impl Neighbours {
     async fn piece(&self, peer: Address, whole: &Request, range: Range<usize>) -> Option<Bytes> {
         let request = match *whole {
             Request::Blob(digest) => Request::BlobPiece(digest, range),
-            Request::Keepsake(keepsake) => Request::KeepsakePiece(keepsake, range),
+            Request::Artifact(artifact) => Request::ArtifactPiece(artifact, range),
             _ => return None,
         };
         self.ask_for_bytes(peer, &request).await

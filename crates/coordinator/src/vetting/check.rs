@@ -12,7 +12,7 @@ use tokio::sync::{OwnedMutexGuard, oneshot};
 
 use super::Examiner;
 use super::duty_rota::Role;
-use crate::replica::{Docket, Opinion};
+use crate::replica::{CheckState, Opinion};
 use crate::storage::Body;
 
 /// Behind such a queue, a spare check would add to the load and seldom come first.
@@ -25,26 +25,30 @@ impl Examiner {
         &self,
         terms: Terms,
         body: &Body,
-        docket: Arc<Docket>,
+        check_state: Arc<CheckState>,
         role: Role,
     ) -> Option<Opinion> {
-        let turn = docket.turn.clone().lock_owned().await;
+        let turn = check_state.turn.clone().lock_owned().await;
         if let Terms::Batch(task) = &terms {
-            docket.set_batch_task(task);
+            check_state.set_batch_task(task);
         }
-        if let Some(opinion) = docket.opinion() {
+        if let Some(opinion) = check_state.opinion() {
             return Some(opinion);
         }
-        docket.give_way().await?;
-        let backend = self.checkers.backend_for(&terms).inspect(|_| docket.refer_to_backend());
+        check_state.give_way().await?;
+        let backend = self.checkers.backend_for(&terms).inspect(|_| check_state.refer_to_backend());
         let checker = backend.as_ref().unwrap_or(&self.checkers.built_in);
         let backlog = || body.check_backlog();
         let stands_by = role.stands_by || (role.is_off_duty && backlog() >= LONG_BACKLOG);
         let task = match terms {
-            Terms::Proof(_) if stands_by && checker.stand_by(&docket.accepted, backlog).await => {
+            Terms::Proof(_)
+                if stands_by && checker.stand_by(&check_state.accepted, backlog).await =>
+            {
                 return None;
             }
-            Terms::Proof(task) => return self.check_proof(task, body, docket, turn, role).await,
+            Terms::Proof(task) => {
+                return self.check_proof(task, body, check_state, turn, role).await;
+            }
             Terms::Batch(task) => task,
             Terms::NoBytes | Terms::Upload => return None,
         };
@@ -61,7 +65,7 @@ impl Examiner {
         };
         let in_turn = move || {
             let _turn = turn;
-            (!docket.accepted.is_cancelled()).then(|| docket.form_opinion(check))?
+            (!check_state.accepted.is_cancelled()).then(|| check_state.form_opinion(check))?
         };
         Box::pin(checker.run(in_turn)).await
     }
@@ -70,7 +74,7 @@ impl Examiner {
         &self,
         task: Box<Task>,
         body: &Body,
-        docket: Arc<Docket>,
+        check_state: Arc<CheckState>,
         turn: OwnedMutexGuard<()>,
         role: Role,
     ) -> Option<Opinion> {
@@ -78,9 +82,9 @@ impl Examiner {
         let mut check = Box::pin(async move {
             let (_turn, digest) = (turn, task.digest());
             let checked = workers.check(&body, task, role.share);
-            let valid = docket.accepted.run_until_cancelled(checked).await?.ok();
+            let valid = check_state.accepted.run_until_cancelled(checked).await?.ok();
             let finding = valid.map(|valid| Finding::Proof(ProofFinding { task: digest, valid }));
-            docket.form_opinion(|| finding.map(Opinion::Found))
+            check_state.form_opinion(|| finding.map(Opinion::Found))
         });
         // A trivial check needs no task of its own.
         if let Some(opinion) = (&mut check).now_or_never() {

@@ -215,8 +215,8 @@ impl Courier {
         let from = case.worker(workers);
         let push = from.worker.push(case.body.blob(), to, lane);
         let pushed = if has_majority_copies(&case.request) {
-            let docket = replica.holdings.lock().docket(&case.request)?;
-            docket.accepted.run_until_cancelled(push).await?
+            let check_state = replica.holdings.lock().check_state(&case.request)?;
+            check_state.accepted.run_until_cancelled(push).await?
         } else {
             push.await
         };

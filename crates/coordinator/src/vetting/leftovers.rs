@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::duty_rota::Role;
 use super::{Budget, Examiner};
-use crate::receipts::unchecked_proofs;
+use crate::arrivals::unchecked_proofs;
 use crate::storage::{Body, Content};
 
 /// How often it looks for them, and how long it waits for their checks, which are then seen through.
@@ -23,13 +23,13 @@ const AT_ONCE: usize = 8;
 impl Examiner {
     /// Reads this node's memos back, and then checks for ever what they leave open.
     pub(crate) async fn check_leftovers(self: Arc<Self>) {
-        let (journal, memory) = (self.receipts.recall().await, Budget::default());
+        let (journal, memory) = (self.arrivals.recall().await, Budget::default());
         // Only a proof whose check is over is sent round again.
         self.check_unjudged(&memory).await;
         self.replica.holdings.lock().journal = journal;
         loop {
             self.replica.holdings.lock().forget_memos();
-            self.receipts.list_memos();
+            self.arrivals.list_memos();
             sleep(INTERVAL).await;
             self.check_unjudged(&memory).await;
         }
@@ -37,12 +37,12 @@ impl Examiner {
 
     async fn check_unjudged(&self, memory: &Budget) {
         let find = |market: &Market| unchecked_proofs(&self.replica, market);
-        let check = |(task, proof, docket): (_, Blob, _)| async move {
+        let check = |(task, proof, check_state): (_, Blob, _)| async move {
             if let Some(share) = memory.try_take(proof.size)
                 && let Some(bytes) = self.storage.read_own(proof).await
             {
                 let body = Body::Here(Content::new(until_sent(bytes, share)));
-                self.check_once(Terms::Proof(Box::new(task)), &body, docket, Role::SOLE).await;
+                self.check_once(Terms::Proof(Box::new(task)), &body, check_state, Role::SOLE).await;
             }
         };
         let unjudged = stream::iter(self.replica.look(find).await);

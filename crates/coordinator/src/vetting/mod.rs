@@ -23,7 +23,7 @@
 //!
 //! A coordinator that is behind, overloaded or unable to check says nothing. It never says "bad".
 //! Its readings tell the market how much it can check ([`coppice_worker::Checker`]), and which slashes must wait
-//! ([`crate::receipts`]).
+//! ([`crate::arrivals`]).
 
 mod budget;
 mod check;
@@ -45,14 +45,14 @@ mod widening;
 
 use coppice_market::UploadTarget;
 use coppice_protocol::SignedRequest;
-use coppice_protocol::log::{Attestation, Request, Sealed};
+use coppice_protocol::log::{Attestation, NodeSigned, Request};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::budget::Budget;
 pub(crate) use self::examine::Examiner;
 pub(crate) use self::gather::{Gatherer, Ruling};
-pub(crate) use self::queues::{Queues, receipt_holders};
-pub(crate) use self::room::{Rooms, Turn};
+pub(crate) use self::queues::{Queues, arrival_holders};
+pub(crate) use self::room::{Turn, UploadPools};
 pub(crate) use self::widening::time_to_last_call;
 use crate::replica::Opinion;
 use crate::storage::{Body, is_long};
@@ -79,5 +79,5 @@ pub(crate) fn has_majority_copies(request: &Request) -> bool {
 struct Report {
     /// One for each case, in order.
     opinions: Vec<Opinion>,
-    attestation: Sealed<Attestation>,
+    attestation: NodeSigned<Attestation>,
 }

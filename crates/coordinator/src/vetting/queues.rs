@@ -98,7 +98,7 @@ impl Queues {
             Request::Submit(_) => (batches, Vec::new()),
             Request::Upload(_) => (&self.uploads, Vec::new()),
             long if has_majority_copies(long) => {
-                (long_proofs, self.replica.look(|market| receipt_holders(long, market)).await)
+                (long_proofs, self.replica.look(|market| arrival_holders(long, market)).await)
             }
             _ => (proofs, Vec::new()),
         };
@@ -113,10 +113,10 @@ impl Queues {
 
     /// Gives the `reason` for which a case that has come whole finds no room, once it is set aside.
     ///
-    /// The disk may have no space for that. So a punctual proof also holds the watermark until its resend.
+    /// The disk may have no space for that. So a punctual proof also holds the frontier until its resend.
     pub(crate) async fn turn_away(&self, case: Arc<Case>, reason: ApiError) -> ApiError {
-        let docket = self.replica.holdings.lock().docket(&case.request);
-        docket.inspect(|docket| docket.await_resend());
+        let check_state = self.replica.holdings.lock().check_state(&case.request);
+        check_state.inspect(|check_state| check_state.await_resend());
         Box::pin(self.gatherer.set_aside(case)).await;
         reason
     }
@@ -126,11 +126,13 @@ impl Queues {
     /// Clients resend when checks are slow. Sending every copy to every coordinator would slow them
     /// further, and the original will most likely be in the log by the time that it could be vetted.
     pub(crate) async fn give_way_to_original(&self, request: &Request) -> bool {
-        let docket = self.replica.holdings.lock().docket(request);
-        let Some(docket) = docket.filter(|docket| docket.turn.try_lock().is_err()) else {
+        let check_state = self.replica.holdings.lock().check_state(request);
+        let Some(check_state) =
+            check_state.filter(|check_state| check_state.turn.try_lock().is_err())
+        else {
             return false;
         };
-        if timeout(COPY_PATIENCE, async { drop(docket.turn.lock().await) }).await.is_ok() {
+        if timeout(COPY_PATIENCE, async { drop(check_state.turn.lock().await) }).await.is_ok() {
             sleep(COMMIT_PATIENCE).await;
         }
         true
@@ -150,8 +152,8 @@ impl Queues {
     }
 }
 
-/// The members whose receipts for a delivery are in the log.
-pub(crate) fn receipt_holders(request: &Request, market: &Market) -> Vec<Address> {
+/// The members whose arrivals for a delivery are in the log.
+pub(crate) fn arrival_holders(request: &Request, market: &Market) -> Vec<Address> {
     let Request::Deliver(signed) = request else { return Vec::new() };
     let had = |it: &Address| market.received_at(*it, signed.request.lease, signed.digest).is_some();
     market.membership().enrolled().map(|member| member.address).filter(had).collect()

@@ -21,15 +21,15 @@ const ROOM_BYTES: u64 = 512 << 20;
 const SPARE_BELOW_BYTES: u64 = ROOM_BYTES / 4;
 
 #[derive(Default)]
-pub(crate) struct Rooms {
-    batches: Arc<Mutex<Room>>,
-    proofs: Arc<Mutex<Room>>,
+pub(crate) struct UploadPools {
+    batches: Arc<Mutex<UploadPool>>,
+    proofs: Arc<Mutex<UploadPool>>,
     /// For programs and witnesses, so that they crowd out neither batches nor proofs.
-    uploads: Arc<Mutex<Room>>,
+    uploads: Arc<Mutex<UploadPool>>,
 }
 
 #[derive(Default)]
-struct Room {
+struct UploadPool {
     taken: u64,
     accounts: BTreeMap<Address, u64>,
     /// By the digest of the request.
@@ -40,7 +40,7 @@ struct Room {
 pub(crate) struct Place {
     pub(crate) case: Arc<Case>,
     turns: Arc<Semaphore>,
-    room: Arc<Mutex<Room>>,
+    room: Arc<Mutex<UploadPool>>,
 }
 
 /// One copy's right to go round. It outlives a client that gives up.
@@ -50,8 +50,8 @@ pub(crate) struct Turn {
     permit: Option<OwnedSemaphorePermit>,
 }
 
-impl Rooms {
-    /// Room is given to bytes that have come. Promises of bytes could take all of it for nothing.
+impl UploadPools {
+    /// UploadPool is given to bytes that have come. Promises of bytes could take all of it for nothing.
     pub(crate) fn enter(&self, case: Arc<Case>) -> Result<Arc<Place>, ApiError> {
         let shared = match case.request {
             Request::Submit(_) => &self.batches,
@@ -74,7 +74,7 @@ impl Rooms {
     }
 }
 
-impl Room {
+impl UploadPool {
     fn take(&mut self, account: Address, bytes: u64) -> bool {
         let own = self.accounts.get(&account).copied().unwrap_or(0) + bytes;
         let fits = own <= ROOM_BYTES - self.taken;
@@ -137,7 +137,7 @@ mod tests {
 
     #[test]
     fn one_account_leaves_room_for_others() {
-        let (mut room, proof) = (Room::default(), 4 << 20);
+        let (mut room, proof) = (UploadPool::default(), 4 << 20);
         let [greedy, honest] = [1, 2].map(|number| Address([number; 20]));
         let taken = (0..1_000).take_while(|_| room.take(greedy, proof)).count();
         assert_eq!(taken, 64);

@@ -1,9 +1,9 @@
-//! A proof's receipts wait for no check.
+//! A proof's arrivals wait for no check.
 //!
 //! Vetting keeps a proof in memory until it is decided, so slow checks use up every room on its way. A
-//! proof that finds none is *set aside*: each member syncs it unchecked, and so logs a receipt for it.
+//! proof that finds none is *set aside*: each member syncs it unchecked, and so logs an arrival for it.
 //! From there on it is like one that a restart has left. It is [checked](super::leftovers) from the disk,
-//! which voids the receipts of junk, and its prover or its holders send it round again.
+//! which voids the arrivals of junk, and its prover or its holders send it round again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::gather::PATIENCE;
 use super::group::{Carriage, Parcel};
-use super::{Case, Examiner, Gatherer, receipt_holders};
+use super::{Case, Examiner, Gatherer, arrival_holders};
 use crate::machine::Lane;
 use crate::peers::Topic;
 use crate::storage::WorkerHandle;
@@ -27,7 +27,7 @@ const DISK_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Examiner {
     /// Sets a proof aside, and then does what is to be done `afterwards`. Both are seen through even
-    /// if the caller gives up, since junk whose bytes were dropped would keep its receipt.
+    /// if the caller gives up, since junk whose bytes were dropped would keep its arrival.
     async fn set_aside(
         self: &Arc<Self>,
         case: Arc<Case>,
@@ -71,14 +71,14 @@ impl Gatherer {
         self.examiner.set_aside(case, pass_on).await;
     }
 
-    /// Names a proof that this node has stored to each member whose receipt the log lacks.
+    /// Names a proof that this node has stored to each member whose arrival the log lacks.
     pub(super) async fn ask_all_to_set_aside(
         self: Arc<Self>,
         sealed: SignedRequest,
         request: Request,
     ) {
         let Some(at) = request.blob().and_then(|blob| self.workers.holder(blob)) else { return };
-        let holders = self.replica.look(|market| receipt_holders(&request, market)).await;
+        let holders = self.replica.look(|market| arrival_holders(&request, market)).await;
         let others = self.replica.colleagues().into_iter().filter(|it| !holders.contains(it));
         let ask = |peer| self.ask_to_set_aside(peer, vec![(sealed.clone(), at.clone())]);
         _ = timeout(PATIENCE, join_all(others.map(ask))).await;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use coppice_market::{Amount, Quorum};
 use coppice_proof::Address;
-use coppice_protocol::log::{Attestation, Finding, Sealed};
+use coppice_protocol::log::{Attestation, Finding, NodeSigned};
 
 use super::Report;
 use crate::replica::Opinion;
@@ -79,7 +79,7 @@ impl Tally {
         self.is_quorate() && !self.quorum.is_met(may_have_space)
     }
 
-    pub(super) fn attestations(&self) -> Vec<Sealed<Attestation>> {
+    pub(super) fn attestations(&self) -> Vec<NodeSigned<Attestation>> {
         self.reports.values().map(|report| report.attestation.clone()).collect()
     }
 
@@ -114,7 +114,10 @@ mod tests {
             expires_at: LeaseTime(0),
             subjects: Vec::new(),
         };
-        Report { opinions, attestation: Sealed::new(&key, NetworkId(Digest::ZERO), attestation) }
+        Report {
+            opinions,
+            attestation: NodeSigned::new(&key, NetworkId(Digest::ZERO), attestation),
+        }
     }
 
     #[test]

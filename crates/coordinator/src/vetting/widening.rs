@@ -26,7 +26,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::Case;
-use crate::replica::Docket;
+use crate::replica::CheckState;
 
 /// A proof that is undecided this close to its lease's expiry is offered to every member.
 const LAST_CALL: Span = Span::seconds(5);
@@ -39,7 +39,7 @@ const FIRST_USUAL: Duration = Duration::from_millis(20);
 const BYTES_PER_MILLISECOND: u64 = 20_000;
 /// How often a holder looks for proofs to offer. A proof's own gateway has at least this long.
 pub(super) const INTERVAL: Duration = Duration::from_millis(250);
-/// A last call that has failed is made again after this long. The receipts of one that has not come sooner.
+/// A last call that has failed is made again after this long. The arrivals of one that has not come sooner.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
 /// How long `request` may still wait before every member must be offered it.
@@ -52,11 +52,11 @@ pub(crate) fn time_to_last_call(request: &Request, market: &Market) -> Duration 
     }
 }
 
-/// Whether this is a delivery that lacks a majority's receipts, and can still get them.
-fn needs_receipts(request: &Request, market: &Market) -> bool {
+/// Whether this is a delivery that lacks a majority's arrivals, and can still get them.
+fn needs_arrivals(request: &Request, market: &Market) -> bool {
     let Request::Deliver(signed) = request else { return false };
     market.make_good_until(signed.request.lease) > Some(market.lease_time())
-        && !market.has_majority_of_receipts(signed.request.lease, signed.digest)
+        && !market.has_majority_of_arrivals(signed.request.lease, signed.digest)
 }
 
 /// How long a healthy link takes over so many `bytes`, at the most.
@@ -122,7 +122,7 @@ pub(super) enum Occasion {
 
 struct Held {
     request: (SignedRequest, Request),
-    docket: Weak<Docket>,
+    check_state: Weak<CheckState>,
     since: Instant,
     /// When this node last offered the proof to every member, and that round while it lasts.
     offered: Option<(Instant, Weak<()>)>,
@@ -135,13 +135,13 @@ impl Undecided {
     pub(super) fn note(
         &self,
         Case { sealed, request, .. }: &Case,
-        docket: &Arc<Docket>,
+        check_state: &Arc<CheckState>,
         occasion: Occasion,
     ) {
         self.0.lock().entry((request.digest(), occasion)).or_insert_with(|| Held {
             request: (sealed.clone(), request.clone()),
             offered: None,
-            docket: Arc::downgrade(docket),
+            check_state: Arc::downgrade(check_state),
             since: Instant::now(),
         });
     }
@@ -153,10 +153,13 @@ impl Undecided {
     pub(super) fn take_due(&self, market: &Market) -> Vec<Due> {
         let mut due = Vec::new();
         self.0.lock().retain(|&(_, occasion), held| {
-            let docket = held.docket.upgrade().filter(|docket| !docket.accepted.is_cancelled());
-            let Some(docket) = docket else { return false };
+            let check_state = held
+                .check_state
+                .upgrade()
+                .filter(|check_state| !check_state.accepted.is_cancelled());
+            let Some(check_state) = check_state else { return false };
             let (sealed, request) = &held.request;
-            let is_forged = docket.validity() == Some(false);
+            let is_forged = check_state.validity() == Some(false);
             let is_due = match (occasion, &held.offered) {
                 (Occasion::FoundForged, offered) => is_forged && offered.is_none(),
                 (Occasion::LastCall, _) if is_forged => false,
@@ -166,7 +169,7 @@ impl Undecided {
                 (Occasion::LastCall, Some((at, round))) => {
                     at.elapsed() >= REPEAT_AFTER
                         && round.strong_count() == 0
-                        && needs_receipts(request, market)
+                        && needs_arrivals(request, market)
                 }
             };
             if is_due {

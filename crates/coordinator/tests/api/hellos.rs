@@ -5,8 +5,8 @@ use coppice_client::Signer;
 use coppice_market::{Instruction, RefusalCode, Span};
 use coppice_protocol::{Hello, Key, Notice};
 
-use crate::errands::Line;
 use crate::scene::{Scene, transactions};
+use crate::stream_calls::Line;
 
 fn hello(serial: u64) -> Hello {
     Hello { serial, ..Hello::default() }

@@ -5,7 +5,6 @@
 mod abandoning;
 mod bad_input;
 mod certificates;
-mod errands;
 mod every_call;
 mod failover;
 mod fence;
@@ -20,4 +19,5 @@ mod releases;
 mod repeats;
 mod scene;
 mod signing_blind;
+mod stream_calls;
 mod trickery;

@@ -209,7 +209,7 @@ async fn newcomers_that_never_come_stop_neither_a_lone_node_nor_its_restart() {
     world.prove().await;
     cluster.kill(0);
     // With no watermark it needs this, unless the test's volume is one that a seal can name.
-    coppice_coordinator::seal_anchor(cluster.config(0)).unwrap();
+    coppice_coordinator::stamp_anchor(cluster.config(0)).unwrap();
     cluster.restart(0);
     world.prove().await;
 

@@ -75,9 +75,9 @@ async fn workers_follow_their_coordinator_whether_they_ran_during_its_move_or_no
     cluster.restart_worker(down);
     cluster.listed(down).await;
 
-    // Off the roll, as after a drain, it is not summoned again.
+    // Off the roll, as after a drain, it is not redirected again.
     let note = cluster.worker_config(down).data_dir.join("summons");
-    eventually("the summons to be saved", async || note.exists().then_some(())).await;
+    eventually("the redirect to be saved", async || note.exists().then_some(())).await;
     cluster.kill_worker(down);
     cluster.stop(0);
     fs::remove_file(&roll).unwrap();

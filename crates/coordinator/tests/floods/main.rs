@@ -135,8 +135,8 @@ async fn announcements_without_end_from_one_stake() {
 }
 
 #[tokio::test]
-async fn errands_without_end() {
-    withstand(Attack::Errands, 4).await;
+async fn stream_calls_without_end() {
+    withstand(Attack::StreamCalls, 4).await;
 }
 
 /// Eight of the largest batches once took all of a gateway's room, with a byte of each sent.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_coordinator::NodeError;
-use coppice_coordinator::machine::{MemoryAnchors, Seal, WallClock};
+use coppice_coordinator::machine::{MemoryAnchors, Stamp, WallClock};
 use futures::FutureExt;
 use tokio::time::{advance, sleep};
 
@@ -19,7 +19,7 @@ impl Stage {
     /// Does as `coppice coordinator resume` does.
     pub(crate) fn give_word(&self, nodes: &[usize]) {
         for &node in nodes {
-            self.anchors[node].seal(Some(self.clocks[node].now())).now_or_never();
+            self.anchors[node].stamp(Some(self.clocks[node].now())).now_or_never();
         }
     }
 
@@ -105,9 +105,9 @@ async fn a_word_is_not_for_files_that_were_restored_after_it() {
     stage.stay_down(&ALL, MINUTE).await;
     for node in ALL {
         let word = Some(stage.clocks[node].now());
-        let seal = Seal { is_intact: true, is_copy: true, word, ..Seal::default() };
+        let stamp = Stamp { is_intact: true, is_copy: true, word, ..Stamp::default() };
         let anchors = MemoryAnchors::new(stage.anchors[node].saved());
-        stage.anchors[node] = Arc::new(anchors.with_seal(seal));
+        stage.anchors[node] = Arc::new(anchors.with_stamp(stamp));
     }
     stage.restart_processes(&ALL).await;
     stage.assert_waiting(&ALL, "its files are copies").await;

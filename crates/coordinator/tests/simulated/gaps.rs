@@ -106,9 +106,9 @@ async fn from_a_hot_key(stage: &Stage, prover: &Key, held: &Assignment) -> Proof
     ProofUpload { request, proof }
 }
 
-/// Both followers have the proof. One loses its disk, and the other can log its receipt only under a new leader.
+/// Both followers have the proof. One loses its disk, and the other can log its arrival only under a new leader.
 #[tokio::test(start_paused = true)]
-async fn a_proof_is_not_slashed_if_a_holder_loses_its_disk_and_the_leader_keeps_its_receipts_out() {
+async fn a_proof_is_not_slashed_if_a_holder_loses_its_disk_and_the_leader_keeps_its_arrivals_out() {
     for has_backup in [false, true] {
         let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
         let (leader, upload) = (stage.leader(), guise(&stage, &prover, &held, 0));
@@ -308,7 +308,7 @@ async fn junk_that_was_neither_checked_nor_stored_saves_no_bond_though_all_reboo
     );
 }
 
-/// The holder checks its second piece of junk only after it has given a receipt. It deletes both
+/// The holder checks its second piece of junk only after it has given an arrival. It deletes both
 /// when its verdicts have expired.
 async fn is_swept_junk_slashed(reboots_again: bool) -> bool {
     let edit = |rules: &mut Rules| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coppice_market::{Amount, LeaseOutcome, Reading, Span, Workload};
 use coppice_proof::Digest;
-use coppice_protocol::log::{Record, Sealed};
+use coppice_protocol::log::{NodeSigned, Record};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::copies::holders;
@@ -17,7 +17,7 @@ use crate::stage::{Stage, key};
 const SECOND: Duration = Duration::from_secs(1);
 const CHECK_TIME: Duration = Duration::from_secs(90);
 
-/// Logs readings with the `liar`'s key through an `honest` node. Their watermarks keep up with the clock.
+/// Logs readings with the `liar`'s key through an `honest` node. Their frontiers keep up with the clock.
 async fn deny_every_request(stage: &Stage, liar: usize, honest: usize) -> ! {
     let (node, key) = (&stage.nodes[honest], key(liar));
     let coordinator = key.address();
@@ -37,7 +37,9 @@ async fn deny_every_request(stage: &Stage, liar: usize, honest: usize) -> ! {
             }
         });
         // A reading may be lost to an election. The next one says the same.
-        _ = node.commit(&Record::Reading(Sealed::new(&key, node.genesis().id(), reading))).await;
+        _ = node
+            .commit(&Record::Reading(NodeSigned::new(&key, node.genesis().id(), reading)))
+            .await;
         sleep(SECOND / 4).await;
     }
 }
@@ -49,7 +51,7 @@ async fn outcome_with_a_liar(place: usize, manner: Manner) -> LeaseOutcome {
     let (prover, leases) = stage.lease_leaves("prover").await;
     let (held, upload) = (&leases[0], guise(&stage, &prover, &leases[0], 0));
     let mut delivery = Box::pin(stage.nodes[0].writes.deliver(upload.clone()));
-    // No receipt is due yet.
+    // No arrival is due yet.
     timeout(SECOND / 20, &mut delivery).await.unwrap_err();
     let holders = holders(&stage, &upload.proof);
     assert!(matches!(holders[..], [0, _, _]), "{holders:?}");
@@ -62,11 +64,11 @@ async fn outcome_with_a_liar(place: usize, manner: Manner) -> LeaseOutcome {
         sleep(SECOND).await;
         stage.nodes[honest].inspect(|market, _| {
             let request = Digest::of(&upload.request.payload);
-            let receipt = |node| market.received_at(key(node).address(), held.lease, request);
-            let watermark = market.coordinator(key(liar).address()).unwrap().workload.cleared_until;
+            let arrival = |node| market.received_at(key(node).address(), held.lease, request);
+            let frontier = market.coordinator(key(liar).address()).unwrap().workload.cleared_until;
             assert_eq!(market.expiry(held.lease), held.expires_at, "the proof is undecided");
-            assert!(receipt(honest).is_some() && receipt(liar).is_none());
-            assert!(Some(watermark) > held.expires_at, "the liar has denied nothing");
+            assert!(arrival(honest).is_some() && arrival(liar).is_none());
+            assert!(Some(frontier) > held.expires_at, "the liar has denied nothing");
         });
         outcome(&stage, honest, held).await
     };

@@ -354,7 +354,7 @@ async fn a_proof_that_the_coordinators_hold_is_paid_after_its_first_receipts_hav
     let (prover, leases) = stage.lease_leaves("prover").await;
     strand(&stage, |_| guise(&stage, &prover, &leases[0], 0)).await;
     (0..3).for_each(|node| stage.behave(node, Manner::MissesProofs));
-    sleep(Duration::from(leases[0].time_allowed + RequestReceipt::LIFETIME) + 20 * SECOND).await;
+    sleep(Duration::from(leases[0].time_allowed + Arrival::LIFETIME) + 20 * SECOND).await;
 
     (0..3).for_each(|node| stage.behave(node, Manner::Sound));
     sleep(10 * SECOND).await;
@@ -432,7 +432,7 @@ async fn a_proof_is_not_slashed_if_one_holder_loses_its_disk_and_then_the_other_
     let (status, now) = (stage.nodes[1].status(), stage.nodes[1].inspect(|it, _| it.lease_time()));
     assert!(status.ready && Some(now) < leases[0].expires_at, "{status:?}");
     stage.behave(2, Manner::CutOff);
-    sleep(Duration::from(leases[0].time_allowed + RequestReceipt::LIFETIME) + 10 * SECOND).await;
+    sleep(Duration::from(leases[0].time_allowed + Arrival::LIFETIME) + 10 * SECOND).await;
 
     assert!(!is_slashed(&stage, &leases[0]).await, "a punctual proof was slashed");
 }

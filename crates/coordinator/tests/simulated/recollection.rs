@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    Assignment, Blob, Claim, FailureCause, GiveBack, Instruction, LeaseOutcome, Order,
-    RequestReceipt, Rules, Span,
+    Arrival, Assignment, Blob, Claim, FailureCause, GiveBack, Instruction, LeaseOutcome, Order,
+    Rules, Span,
 };
 use coppice_protocol::log::Request;
 use coppice_protocol::{AttemptsQuery, Key, Opener, ProofUpload, SignedRequest};
@@ -138,7 +138,7 @@ async fn a_process_that_restarts_can_deny_a_proof_unless_its_disk_has_lost_a_mem
 }
 
 /// These nodes are `cut_off` just before the expiry. The first is sent the proof so long `after` that.
-/// Says whether its receipt for the proof stands in the end.
+/// Says whether its arrival for the proof stands in the end.
 async fn deliver_in_a_stall(cut_off: &[usize], after: Duration) -> (Stage, Assignment, bool) {
     let (stage, prover, held) = one_lease(3, Duration::ZERO).await;
     let cut_off = Vec::from_iter(cut_off.iter().map(|it| (stage.follower() + it) % 3));
@@ -149,24 +149,24 @@ async fn deliver_in_a_stall(cut_off: &[usize], after: Duration) -> (Stage, Assig
     sleep(after).await;
     let _ = timeout(SECOND / 10, node.writes.deliver(upload)).await;
     (0..3).for_each(|node| stage.behave(node, Manner::MissesProofs));
-    let (lease, request, mut has_receipt) = (held.lease, request.digest(), false);
+    let (lease, request, mut has_arrival) = (held.lease, request.digest(), false);
     for _ in 0..100 {
         sleep(SECOND / 20).await;
         node.inspect(|market, _| {
             if market.expiry(lease).is_some() {
-                has_receipt = market.received_at(node.address(), lease, request).is_some();
+                has_arrival = market.received_at(node.address(), lease, request).is_some();
             }
         });
     }
-    (stage, held, has_receipt)
+    (stage, held, has_arrival)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_has_stalled_does_not_vouch_for_a_late_proof() {
     for after_ms in [900, 1_800] {
-        let (stage, held, has_receipt) =
+        let (stage, held, has_arrival) =
             deliver_in_a_stall(&[0], Duration::from_millis(after_ms)).await;
-        assert!(!has_receipt, "it went by its stale lease clock");
+        assert!(!has_arrival, "it went by its stale lease clock");
         assert_eq!(outcome(&stage, 0, &held).await, slash_of(&held));
     }
 }
@@ -328,7 +328,7 @@ async fn a_proof_is_paid_though_the_members_that_named_it_have_left_and_a_stalle
         sleep(SECOND).await;
 
         replace_two(&mut stage).await;
-        sleep(Duration::from(RequestReceipt::LIFETIME) / 5).await;
+        sleep(Duration::from(Arrival::LIFETIME) / 5).await;
         (2..5).for_each(|node| stage.behave(node, Manner::Sound));
 
         assert_eq!(has_won(&stage.nodes[2].writes.deliver(upload).await), is_proved);

@@ -239,7 +239,7 @@ async fn a_log_that_lacks_the_anchor_s_era_serves_only_after_a_rollback_which_fi
     stage.put_back(backups.into()).await;
     stage.restart_processes(&FOUNDERS).await;
     for store in &stage.anchors {
-        store.seal(Some(stage.clocks[0].true_time())).await.unwrap();
+        store.stamp(Some(stage.clocks[0].true_time())).await.unwrap();
     }
     stage.assert_stopped(&FOUNDERS).await;
     let why = stage.nodes[0].readiness().unwrap_err();

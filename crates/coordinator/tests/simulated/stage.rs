@@ -226,14 +226,14 @@ impl Stage {
         self.nodes.push(node);
     }
 
-    /// The nodes lose what they had not synced, and start again. No seal outlasts that. Only in a
-    /// small era do the operators give their word, at once, and only for an anchor that had a seal.
+    /// The nodes lose what they had not synced, and start again. No stamp outlasts that. Only in a
+    /// small era do the operators give their word, at once, and only for an anchor that had a stamp.
     pub(crate) async fn cut_power(&mut self, numbers: &[usize]) {
         numbers.iter().for_each(|number| self.memories[*number] = SimulatedMemory::default());
         self.crash(numbers).await;
         for &number in numbers {
             let store = &self.anchors[number];
-            let gets_word = store.read_seal().await.is_intact && self.is_in_small_era(number);
+            let gets_word = store.read_stamp().await.is_intact && self.is_in_small_era(number);
             store.save(&store.saved()).await.unwrap();
             if gets_word {
                 self.give_word(&[number]);
@@ -242,7 +242,7 @@ impl Stage {
         self.boot_each(numbers).await;
     }
 
-    /// The same, but their machines keep their watermarks and their seals.
+    /// The same, but their machines keep their watermarks and their stamps.
     pub(crate) async fn restart_processes(&mut self, numbers: &[usize]) {
         self.crash(numbers).await;
         self.boot_each(numbers).await;

@@ -9,7 +9,7 @@ use coppice_proof::{
     BatchId, Depth, GuestProgram, Plan, Sequence, Settings, StandInSettings, Work,
 };
 use coppice_protocol::Key;
-use coppice_worker::Watermark;
+use coppice_worker::Threshold;
 use tokio::time::{sleep, timeout};
 
 use crate::daemon::Line;
@@ -20,7 +20,7 @@ use crate::worker_host::WorkerHost;
 use crate::workers::Farm;
 
 const MIB: u64 = 1 << 20;
-/// Three quarters of it lie above the watermark for new work.
+/// Three quarters of it lie above the threshold for new work.
 const DISK: u64 = 512 * MIB;
 
 /// One coordinator, which has so much `free` for new work, and a worker that has no limit.
@@ -126,5 +126,5 @@ async fn the_blobs_of_an_absent_worker_leave_what_open_batches_need_of_the_coord
     sleep(Duration::from_secs(10)).await;
     let own = &node.workers().built_in;
     assert_eq!(own.blobs.doubtful(&proofs).len(), proofs.len());
-    assert!(own.gauge.free_above(Watermark::Blobs) > PROOF_BYTES.into(), "one would have fitted");
+    assert!(own.gauge.free_above(Threshold::Blobs) > PROOF_BYTES.into(), "one would have fitted");
 }

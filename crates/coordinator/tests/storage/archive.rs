@@ -42,7 +42,7 @@ async fn blobs_go_a_retention_after_finality() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_archive_keeps_up_with_far_more_keepsakes_than_the_disk_has_syncs() {
+async fn the_archive_keeps_up_with_far_more_artifacts_than_the_disk_has_syncs() {
     let (mut world, batch) = (World::of(1).await, Batch::prove(0));
     let mut slashes = Vec::new();
     for seed in 0..1000 {

@@ -290,7 +290,7 @@ impl Peers for Link {
             }
             Conduct::Counterfeits => {
                 let (proof, digest) = (COMMAND, Digest::of(&COMMAND));
-                // By the number of the request: a keepsake, the holdings, or one keepsake's digest.
+                // By the number of the request: an artifact, the holdings, or one artifact's digest.
                 let answer = match request[0] {
                     1 => postcard::to_stdvec(&Some(proof)),
                     2 => postcard::to_stdvec(&Some(vec![Some(digest)])),

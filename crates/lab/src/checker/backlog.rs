@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use coppice_market::{BatchChange, RefusalCode};
 use coppice_proof::{RollupName, Sequence};
 
-use super::readers_agree::Watermark;
+use super::readers_agree::RunningMax;
 use super::{Findings, Promise};
 use crate::history::story::Story;
 use crate::history::{Fact, Observation, Submitted};
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    finalized: BTreeMap<RollupName, Watermark<Sequence>>,
+    finalized: BTreeMap<RollupName, RunningMax<Sequence>>,
     /// How many batches each reader of each rollup has seen final.
     readers: BTreeMap<(RollupName, u32), Sequence>,
 }

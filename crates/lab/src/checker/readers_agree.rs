@@ -23,15 +23,15 @@ struct Known {
     /// The digest of the event at each cursor.
     events: BTreeMap<u64, Digest>,
     /// An abandon lowers the count of accepted batches, and raises the epoch.
-    accepted: Watermark<(Epoch, Sequence)>,
-    finalized: Watermark<Sequence>,
+    accepted: RunningMax<(Epoch, Sequence)>,
+    finalized: RunningMax<Sequence>,
 }
 
 /// A count that only grows, with the time at which some client first knew of each value.
 #[derive(Default)]
-pub(super) struct Watermark<T>(Vec<(Duration, T)>);
+pub(super) struct RunningMax<T>(Vec<(Duration, T)>);
 
-impl<T: Copy + Default + Ord> Watermark<T> {
+impl<T: Copy + Default + Ord> RunningMax<T> {
     pub(super) fn reached(&mut self, at: Duration, count: T) {
         if self.0.last().is_none_or(|&(_, known)| known < count) {
             self.0.push((at, count));

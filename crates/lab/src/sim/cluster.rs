@@ -23,7 +23,7 @@ pub(super) struct Node {
     pub(super) spell: u32,
     life: Life,
     has_empty_disk: bool,
-    /// Whether its watermark will show at its next start that its disk is current.
+    /// Whether its frontier will show at its next start that its disk is current.
     is_vouched_for: bool,
 }
 

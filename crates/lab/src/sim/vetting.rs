@@ -1,25 +1,25 @@
-//! The proofs that coordinators have in hand, and what their receipts and readings say of them.
+//! The proofs that coordinators have in hand, and what their arrivals and readings say of them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use coppice_market::{
-    Command, LeaseId, LeaseRequest, LeaseTime, MAX_CLOCK_SKEW, ReceiptBatch, RequestKind,
-    RequestReceipt, Span, Workload,
+    Arrival, ArrivalBatch, Command, LeaseId, LeaseRequest, LeaseTime, MAX_CLOCK_SKEW, RequestKind,
+    Span, Workload,
 };
 use coppice_proof::Digest;
 
 use super::{TIMELINE, World};
 
-/// A coordinator gives a proof 250 ms to be decided, and then logs its receipt with the next batch.
-const RECEIPT_DELAY: Duration = Duration::from_millis(350);
+/// A coordinator gives a proof 250 ms to be decided, and then logs its arrival with the next batch.
+const ARRIVAL_DELAY: Duration = Duration::from_millis(350);
 
 /// What the coordinators remember of each open lease's proof, so that a resend is neither late
 /// nor checked again.
-pub(super) type Dockets = BTreeMap<LeaseId, Docket>;
+pub(super) type CheckStates = BTreeMap<LeaseId, CheckState>;
 
 #[derive(Clone, Copy)]
-pub(super) struct Docket {
+pub(super) struct CheckState {
     /// When a majority had the bytes.
     pub(super) received: Duration,
     /// When they will have checked them.
@@ -27,16 +27,16 @@ pub(super) struct Docket {
     /// The lease's expiry, if the proof came before it.
     beats: Option<LeaseTime>,
     is_valid: bool,
-    /// Its receipt, if it came in time.
-    receipt: Option<RequestReceipt>,
-    /// A bit for each node whose receipt stands in the log.
+    /// Its arrival, if it came in time.
+    arrival: Option<Arrival>,
+    /// A bit for each node whose arrival stands in the log.
     logged_by: u64,
 }
 
-impl Docket {
-    /// The receipt that every node should have in the log by `now`.
-    fn standing_receipt(&self, now: Duration) -> Option<RequestReceipt> {
-        self.receipt.filter(|_| self.is_valid || now < self.checked)
+impl CheckState {
+    /// The arrival that every node should have in the log by `now`.
+    fn standing_arrival(&self, now: Duration) -> Option<Arrival> {
+        self.arrival.filter(|_| self.is_valid || now < self.checked)
     }
 }
 
@@ -53,9 +53,9 @@ impl World<'_> {
     }
 
     /// Sends the coordinators a proof that takes `storing` to reach their disks.
-    pub(super) fn vet(&mut self, lease: LeaseId, storing: Duration, is_valid: bool) -> Docket {
+    pub(super) fn vet(&mut self, lease: LeaseId, storing: Duration, is_valid: bool) -> CheckState {
         let bytes = if self.market.is_tight(lease.job.batch) { self.proof_bytes() } else { 0 };
-        *self.dockets.entry(lease).or_insert_with(|| {
+        *self.check_states.entry(lease).or_insert_with(|| {
             let received_at = Some(self.market.lease_time() + Span::from(storing));
             let held = self
                 .market
@@ -64,45 +64,44 @@ impl World<'_> {
             let (kind, digest) = (RequestKind::Delivery, Digest::ZERO);
             let request = |account| LeaseRequest { lease, kind, digest, account, signer: account };
             let checking = self.delays.check(self.now, self.cluster.quorum_workers(), bytes);
-            Docket {
+            CheckState {
                 received: self.now + storing,
                 checked: self.now + storing + checking,
                 beats: self.market.assignment(lease).and_then(|held| held.expires_at),
                 is_valid,
-                receipt: held
-                    .map(|it| RequestReceipt { request: request(it.prover()), received_at }),
+                arrival: held.map(|it| Arrival { request: request(it.prover()), received_at }),
                 logged_by: 0,
             }
         })
     }
 
-    /// Logs the receipts that `node` has to give or to withdraw, and returns its watermark.
+    /// Logs the arrivals that `node` has to give or to withdraw, and returns its frontier.
     /// No node has gaps here, so that waits for an unlogged proof only at its lease's expiry.
-    fn log_receipts(&mut self, node: usize) -> LeaseTime {
+    fn log_arrivals(&mut self, node: usize) -> LeaseTime {
         let (signed_at, bit) = (self.market.lease_time(), 1 << node);
-        let (mut receipts, mut watermark) = (Vec::new(), signed_at);
-        for docket in self.dockets.values_mut() {
-            let received_at = docket.standing_receipt(self.now).and_then(|it| it.received_at);
-            if self.now < docket.received + RECEIPT_DELAY {
-                watermark = docket.beats.map_or(watermark, |at| at.min(watermark));
-            } else if received_at.is_some() != (docket.logged_by & bit != 0) {
-                docket.logged_by ^= bit;
-                receipts.extend(docket.receipt.map(|it| RequestReceipt { received_at, ..it }));
+        let (mut arrivals, mut frontier) = (Vec::new(), signed_at);
+        for check_state in self.check_states.values_mut() {
+            let received_at = check_state.standing_arrival(self.now).and_then(|it| it.received_at);
+            if self.now < check_state.received + ARRIVAL_DELAY {
+                frontier = check_state.beats.map_or(frontier, |at| at.min(frontier));
+            } else if received_at.is_some() != (check_state.logged_by & bit != 0) {
+                check_state.logged_by ^= bit;
+                arrivals.extend(check_state.arrival.map(|it| Arrival { received_at, ..it }));
             }
         }
-        if !receipts.is_empty() {
+        if !arrivals.is_empty() {
             let coordinator = self.cluster.nodes[node].address;
-            let batch = ReceiptBatch { coordinator, signed_at, receipts };
-            self.apply(Command::Receipts(batch)).expect("every node is in the genesis");
+            let batch = ArrivalBatch { coordinator, signed_at, arrivals };
+            self.apply(Command::Arrivals(batch)).expect("every node is in the genesis");
         }
-        watermark
+        frontier
     }
 
     pub(super) fn workload(&mut self, node: usize) -> Workload {
-        let cleared_until = self.log_receipts(node);
+        let cleared_until = self.log_arrivals(node);
         let rules = self.market.rules();
         let lifetime: Duration = rules.verdict_lifetime.into();
-        self.dockets.retain(|_, docket| self.now < docket.checked + lifetime);
+        self.check_states.retain(|_, check_state| self.now < check_state.checked + lifetime);
         let backlog_limit = rules.check_backlog_limit().into();
         Workload {
             cleared_until,

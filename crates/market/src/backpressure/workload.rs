@@ -17,10 +17,10 @@ const NO_ANSWER: Span = Span(u64::MAX);
 /// How one coordinator's vetting stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Workload {
-    /// Its watermark: the log has a receipt for every undecided request that it received before this.
+    /// Its frontier: the log has an arrival for every undecided request that it received before this.
     /// That is about the past, so it stays true when its coordinator stops.
     pub cleared_until: LeaseTime,
-    /// Set in the first reading that moves the watermark after a start, if the journal may be incomplete.
+    /// Set in the first reading that moves the frontier after a start, if the journal may be incomplete.
     pub journal_loss: Option<JournalLoss>,
     /// How far its copy of the log is synced. Only its own next run reads this, to tell an old disk.
     pub synced: u64,

@@ -53,7 +53,7 @@ pub enum Command {
     /// A coordinator signs for a stage of the change whose proposal has this digest.
     Endorse(Digest, Endorsement),
     /// A coordinator says which undecided deliveries and give-backs it received in time.
-    Receipts(ReceiptBatch),
+    Arrivals(ArrivalBatch),
     /// An order gives a rollup a backend's profile, and coordinators vote on its declaration.
     Declared(Signed<Order>, Vec<DeclarationVote>),
     /// An operator uploads a program or a witness, which a majority has stored.

@@ -54,29 +54,29 @@ pub struct Checkup {
 
 /// A coordinator's word that it received a delivery or a give-back, with all its bytes, before the deadline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestReceipt<R = LeaseRequest> {
+pub struct Arrival<R = LeaseRequest> {
     /// The prover's request. In the log it has the prover's signature.
     pub request: R,
-    /// When it first came. No time withdraws the receipt for good: the request was late after all, the
+    /// When it first came. No time withdraws the arrival for good: the request was late after all, the
     /// proof is bad, or a give-back's key is revoked.
     pub received_at: Option<LeaseTime>,
 }
 
-impl RequestReceipt {
-    /// For how long receipts keep an expired lease open. A coordinator that still works on the request
-    /// renews its receipt before then. It outlasts a reboot, and a few elections.
+impl Arrival {
+    /// For how long arrivals keep an expired lease open. A coordinator that still works on the request
+    /// renews its arrival before then. It outlasts a reboot, and a few elections.
     pub const LIFETIME: Span = Span::seconds(150);
 }
 
-/// Many receipts under one coordinator's signature.
+/// Many arrivals under one coordinator's signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReceiptBatch<R = LeaseRequest> {
+pub struct ArrivalBatch<R = LeaseRequest> {
     /// Who signed.
     pub coordinator: Address,
     /// The lease clock when it signed, so that a replay renews nothing.
     pub signed_at: LeaseTime,
-    /// The receipts that it gives, renews or withdraws.
-    pub receipts: Vec<RequestReceipt<R>>,
+    /// The arrivals that it gives, renews or withdraws.
+    pub arrivals: Vec<Arrival<R>>,
 }
 
 /// One proof that a coordinator could not check.

@@ -6,6 +6,7 @@
 
 mod abandon;
 mod announce;
+mod arrivals;
 mod checkup;
 mod claim;
 pub(crate) mod consents;
@@ -16,7 +17,6 @@ mod hint;
 pub(crate) mod missing_inputs;
 mod orders;
 mod reading;
-mod receipts;
 mod submit;
 mod upload;
 

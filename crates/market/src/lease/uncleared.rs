@@ -10,9 +10,7 @@ use coppice_scheduler::{Ending, LeaseEvent};
 use serde::{Deserialize, Serialize};
 
 use super::{Cause, Lease, State};
-use crate::{
-    GiveBack, LeaseId, LeaseTime, Market, Receipt, Refusal, RequestReceipt, Rules, Signed,
-};
+use crate::{Arrival, GiveBack, LeaseId, LeaseTime, Market, Receipt, Refusal, Rules, Signed};
 
 /// A coordinator's signed word that it clears a give-back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,18 +21,18 @@ pub struct ClearanceVote {
     pub request: Digest,
     /// It starts no check under the lease until then. So a vote cannot be saved up for a later forgery.
     pub expires_at: LeaseTime,
-    /// When it first had the give-back, if it holds that for a receipt. The votes mostly reach the log before the receipts.
+    /// When it first had the give-back, if it holds that for an arrival. The votes mostly reach the log before the arrivals.
     pub received_at: Option<LeaseTime>,
 }
 
 impl Lease {
     /// Until when a forgery may come to light, if it has taken no proof `since` then. Any proof under a
-    /// check has a receipt within `slash_delay`.
+    /// check has an arrival within `slash_delay`.
     pub(super) fn awaits_verdicts_until(&self, since: LeaseTime, rules: &Rules) -> LeaseTime {
         let mut wait = rules.slash_delay;
-        if self.receipts.mention_a_delivery() {
-            let renewed_after = self.receipts.renewed_at - since;
-            wait = (renewed_after + RequestReceipt::LIFETIME).min(rules.longest_slash_delay());
+        if self.arrivals.mention_a_delivery() {
+            let renewed_after = self.arrivals.renewed_at - since;
+            wait = (renewed_after + Arrival::LIFETIME).min(rules.longest_slash_delay());
         }
         since + wait
     }

@@ -10,7 +10,7 @@ use super::{Cause, Lease, State};
 use crate::{Event, LeaseId, Market};
 
 /// The most withdrawn offers that one job keeps, since no bond bounds them. Beyond that the oldest ends.
-/// It keeps as many older ones besides, if receipts speak of their proofs.
+/// It keeps as many older ones besides, if arrivals speak of their proofs.
 const MAX_WITHDRAWN: usize = 64;
 
 impl Market {
@@ -37,7 +37,7 @@ impl Market {
         let leases = self.rollups.contest_mut(id.job).leases.iter().rev();
         let withdrawn = leases.filter(|it| matches!(it.state, State::Withdrawn { .. }));
         let older =
-            withdrawn.skip(MAX_WITHDRAWN).map(|it| (it.attempt, it.receipts.mention_a_delivery()));
+            withdrawn.skip(MAX_WITHDRAWN).map(|it| (it.attempt, it.arrivals.mention_a_delivery()));
         let (with_proofs, idle): (Vec<_>, Vec<_>) = older.partition(|&(_, has_proof)| has_proof);
         for (attempt, _) in with_proofs.into_iter().skip(MAX_WITHDRAWN).chain(idle) {
             self.end_lease(LeaseId { attempt, ..id }, Cause::Lapsed);

@@ -162,7 +162,7 @@ fn a_withdrawn_offer_is_never_leased_or_paid_and_ends_for_nothing() {
         end(&mut world, &offer);
         assert_eq!(world.claim(&offer), Ok(Receipt::NotNeeded));
         assert_eq!(refused(send(&mut world, &offer, true)), RefusalCode::NotClaimed);
-        world.wait(RequestReceipt::LIFETIME + Span::seconds(1));
+        world.wait(Arrival::LIFETIME + Span::seconds(1));
         assert_eq!(
             (world.outcome(&offer), world.market.account(ADA).stake),
             (Some(outcome), STAKE)
@@ -266,7 +266,7 @@ fn a_forger_is_slashed_however_slow_the_check_and_however_often_it_changes_its_k
     world.wait(Span::seconds(5));
     for key in [None, Some(BEN), None] {
         world.order(ADA, Instruction::Authorize(key)).unwrap();
-        world.wait(RequestReceipt::LIFETIME + Span::seconds(1));
+        world.wait(Arrival::LIFETIME + Span::seconds(1));
     }
     let expires_at = world.verdicts()[0].expires_at;
     forgery.verdicts.iter_mut().for_each(|verdict| verdict.expires_at = expires_at);

@@ -4,6 +4,7 @@
 
 mod abandoning;
 mod amendments;
+mod arrivals;
 mod batches;
 mod bounds;
 mod check_queue;
@@ -39,7 +40,6 @@ mod prices;
 mod programs;
 mod punctual;
 mod quotes;
-mod receipts;
 mod renewals;
 mod reputation;
 mod sabotage;

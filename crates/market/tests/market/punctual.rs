@@ -16,16 +16,16 @@ fn two_expired_leases() -> (World, Assignment, Assignment) {
     (world, ada, ben)
 }
 
-/// The coordinator gives a receipt, or with no time withdraws it.
+/// The coordinator gives an arrival, or with no time withdraws it.
 pub(crate) fn give(
     world: &mut World,
     coordinator: Address,
     request: LeaseRequest,
     received_at: Option<LeaseTime>,
 ) {
-    let receipts = vec![RequestReceipt { request, received_at }];
-    let batch = ReceiptBatch { coordinator, signed_at: world.market.lease_time(), receipts };
-    world.apply(Command::Receipts(batch)).unwrap();
+    let arrivals = vec![Arrival { request, received_at }];
+    let batch = ArrivalBatch { coordinator, signed_at: world.market.lease_time(), arrivals };
+    world.apply(Command::Arrivals(batch)).unwrap();
 }
 
 fn delivery(lease: &Assignment, digest: Digest) -> LeaseRequest {
@@ -59,7 +59,7 @@ fn a_request_that_a_majority_received_saves_its_own_lease_and_holds_up_no_other(
 }
 
 #[test]
-fn a_request_with_receipts_is_paid_though_the_coordinators_have_forgotten_when_it_came() {
+fn a_request_with_arrivals_is_paid_though_the_coordinators_have_forgotten_when_it_came() {
     let (mut world, ada, _) = two_expired_leases();
     receive_delivery(&mut world, 3, &ada);
     world.wait(Span::seconds(120));
@@ -67,7 +67,7 @@ fn a_request_with_receipts_is_paid_though_the_coordinators_have_forgotten_when_i
 }
 
 #[test]
-fn neither_a_minority_s_receipts_nor_a_different_request_at_each_coordinator_saves_a_lease() {
+fn neither_a_minority_s_arrivals_nor_a_different_request_at_each_coordinator_saves_a_lease() {
     let (mut world, ada, ben) = two_expired_leases();
     receive_delivery(&mut world, 2, &ada);
     COORDINATORS.into_iter().for_each(|by| receive(&mut world, by, &ben, Digest::of(&by.0)));
@@ -186,7 +186,7 @@ fn a_lease_stays_open_while_a_coordinator_still_works_on_its_proof() {
 }
 
 #[test]
-fn a_receipt_that_is_withdrawn_saves_no_lease_though_it_is_replayed() {
+fn a_arrival_that_is_withdrawn_saves_no_lease_though_it_is_replayed() {
     let (mut world, ada, _) = two_expired_leases();
     receive_delivery(&mut world, 5, &ada);
     let request = world.delivery(&ada, true).signed.digest;
@@ -343,7 +343,7 @@ fn a_slash_waits_for_a_majority_s_word_on_the_grace_and_only_a_majority_saves_a_
 }
 
 #[test]
-fn a_receipt_needs_no_more_care_once_its_lease_has_been_given_back() {
+fn a_arrival_needs_no_more_care_once_its_lease_has_been_given_back() {
     let (mut world, ada, _) = two_expired_leases();
     let Command::GiveBack(report) =
         receive_give_back(&mut world, 3, &ada, ada.time_allowed - Span(1))
@@ -366,7 +366,7 @@ fn a_restart_after_a_coordinator_has_cleared_an_expiry_excuses_nobody() {
 }
 
 #[test]
-fn a_late_proof_with_one_receipt_costs_its_bond_though_most_have_restarted() {
+fn a_late_proof_with_one_arrival_costs_its_bond_though_most_have_restarted() {
     let mut world = World::new(Policy::Timeout, 1);
     world.join(ADA, 1);
     world.submit(kestrel(0)).unwrap();
@@ -398,7 +398,7 @@ fn a_give_back_costs_no_bond_if_a_majority_had_a_proof_first() {
     assert!(is_slashed(&world, &ada));
 
     let (mut world, ada) = given_back_after_a_proof(3);
-    world.wait(RequestReceipt::LIFETIME);
+    world.wait(Arrival::LIFETIME);
     assert_eq!(world.outcome(&ada), Some(LeaseOutcome::GivenBack));
 }
 

@@ -10,7 +10,7 @@ use coppice_market::{Evidence, ProofFinding};
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
 
-use super::{Attestation, Finding, MAX_GROUP, Sealed};
+use super::{Attestation, Finding, MAX_GROUP, NodeSigned};
 use crate::{NetworkId, SignedRequest, SlashReport, codec};
 
 const PREFIX: &[u8] = &[1, 1];
@@ -22,7 +22,7 @@ const OF_A_PROOF: u8 = 1;
 pub struct Accusation {
     failures: Vec<Failure>,
     /// Each covers any number of the failures.
-    attestations: Vec<Sealed<Attestation>>,
+    attestations: Vec<NodeSigned<Attestation>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ impl Accusation {
     /// Keeps those of `findings` which say that a proof is forged.
     pub fn new(
         findings: Vec<(SignedRequest, Finding)>,
-        attestations: Vec<Sealed<Attestation>>,
+        attestations: Vec<NodeSigned<Attestation>>,
     ) -> Accusation {
         let failures = findings.into_iter().filter_map(|(delivery, finding)| match finding {
             Finding::Proof(finding) if finding.valid.is_none() => {

@@ -13,7 +13,7 @@ pub use self::endorsement::endorse;
 pub use self::evidence::{Accusation, accusers};
 pub use self::record::Record;
 pub use self::request::{Request, Terms};
-pub use self::sealed::{Attestation, Finding, Sealed, Testimony};
+pub use self::sealed::{Attestation, Finding, NodeSigned, Testimony};
 
-/// The most requests that are vetted together, and the most receipts in one record.
+/// The most requests that are vetted together, and the most arrivals in one record.
 pub const MAX_GROUP: usize = 128;

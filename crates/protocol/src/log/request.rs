@@ -151,7 +151,7 @@ impl Request {
         fn map<T>(preview: Preview<T>, terms: impl FnOnce(T) -> Terms) -> Preview<Terms> {
             match preview {
                 Preview::Vet(found) => Preview::Vet(terms(found)),
-                Preview::Answered(receipt) => Preview::Answered(receipt),
+                Preview::Answered(arrival) => Preview::Answered(arrival),
             }
         }
         let no_bytes = |()| Terms::NoBytes;

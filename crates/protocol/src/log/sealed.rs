@@ -1,8 +1,8 @@
 //! What coordinators sign.
 
 use coppice_market::{
-    Anchoring, BatchFinding, BootId, Checkup, ClearanceVote, Custody, DeclarationVote, Hint,
-    LeaseTime, ProofFinding, Readiness, Reading, ReceiptBatch, Verdict,
+    Anchoring, ArrivalBatch, BatchFinding, BootId, Checkup, ClearanceVote, Custody,
+    DeclarationVote, Hint, LeaseTime, ProofFinding, Readiness, Reading, Verdict,
 };
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
@@ -22,16 +22,16 @@ pub trait Testimony: Serialize {
 
 /// Testimony with its signature. The only way to the contents is to check it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sealed<T> {
+pub struct NodeSigned<T> {
     testimony: T,
     signature: Signature,
 }
 
-impl<T: Testimony> Sealed<T> {
+impl<T: Testimony> NodeSigned<T> {
     /// Signs `testimony` for this `network` alone.
-    pub fn new(key: &Key, network: NetworkId, testimony: T) -> Sealed<T> {
+    pub fn new(key: &Key, network: NetworkId, testimony: T) -> NodeSigned<T> {
         let signature = key.sign(T::PURPOSE, network, &codec::encode(&testimony));
-        Sealed { testimony, signature }
+        NodeSigned { testimony, signature }
     }
 
     /// The testimony, if whoever it names signed it. Whether that is a coordinator at all is for
@@ -40,7 +40,7 @@ impl<T: Testimony> Sealed<T> {
         self.open_among(&FrequentSigners::default(), network)
     }
 
-    /// The same as [`Sealed::open`], and quicker for a coordinator that the `opener` often meets.
+    /// The same as [`NodeSigned::open`], and quicker for a coordinator that the `opener` often meets.
     pub(super) fn open_with(self, opener: &Opener) -> Option<T> {
         self.open_among(&opener.signers, opener.network())
     }
@@ -101,7 +101,7 @@ impl Testimony for Custody {
     }
 }
 
-impl Testimony for ReceiptBatch<SignedRequest> {
+impl Testimony for ArrivalBatch<SignedRequest> {
     const PURPOSE: Purpose = Purpose("Coppice receipts v1\n");
 
     fn coordinator(&self) -> Address {
@@ -165,7 +165,7 @@ impl Attestation {
     }
 }
 
-impl Sealed<Attestation> {
+impl NodeSigned<Attestation> {
     /// Whether it is short enough. One that was padded would make its record too large for the log, and sink the others.
     pub fn fits_a_record(&self) -> bool {
         self.testimony.subjects.len() <= MAX_GROUP

@@ -33,7 +33,7 @@ async fn a_lease_that_was_won_after_the_backup_is_proved_again() -> Result<()> {
     daemon.allow(1);
     assert_eq!(daemon.sees(Seen::Won).await, root);
     // An unanswered delivery would be sent again, and win with no second proof.
-    daemon.until_receipts(3).await;
+    daemon.until_arrivals(3).await;
 
     (0..NODES).for_each(|node| stage.cluster.wipe(node));
     for node in 0..NODES {

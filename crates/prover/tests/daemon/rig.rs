@@ -172,7 +172,7 @@ impl Running {
     }
 
     /// Waits until so many deliveries have been answered. A notice can tell of a win sooner.
-    pub(crate) async fn until_receipts(&self, count: usize) {
+    pub(crate) async fn until_arrivals(&self, count: usize) {
         let has_all = async || (self.hand.receipts.load(SeqCst) >= count).then_some(());
         eventually("the receipts", has_all).await;
     }

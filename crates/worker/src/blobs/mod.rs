@@ -39,7 +39,7 @@ use self::{
 };
 pub use self::{load::DiskLoad, lookup::Lookup};
 use crate::disk::{DiskFailure, Segments};
-use crate::{Gauge, Watermark};
+use crate::{Gauge, Threshold};
 
 /// Longer blobs have a writer of their own, so that no proof waits for a batch to reach the disk.
 const LONGEST_SHORT_BYTES: usize = 1 << 20;
@@ -300,7 +300,7 @@ impl Blobs {
     /// Deletes what is neither needed nor promised for longer, and gives the space back.
     pub async fn sweep(&self, needs: &Needs, gauge: &Gauge) -> Result<(), DiskFailure> {
         let reserved = gauge.duty().map_or(0, |duty| duty.reserved);
-        let spare_bytes = gauge.free_above(Watermark::NewWork).saturating_sub(reserved);
+        let spare_bytes = gauge.free_above(Threshold::NewWork).saturating_sub(reserved);
         let litter = self.index.lock().sweep(needs, spare_bytes);
         litter.forgotten.iter().for_each(|digest| self.cache.lock().remove(digest));
         for segment in litter.empty_segments {
@@ -313,7 +313,7 @@ impl Blobs {
         }
         let move_to_new_segment = |digest| async move {
             if let Lookup::Held(bytes) = self.read_from_disk(digest, WHOLE).await
-                && let Some(_claim) = gauge.claim(bytes.len() as u64, Watermark::Blobs)
+                && let Some(_claim) = gauge.claim(bytes.len() as u64, Threshold::Blobs)
             {
                 // A writer that fails says so itself, and the blob stays where it was.
                 let content = Content::with_digest(digest, bytes);

@@ -81,9 +81,9 @@ struct Gift {
 }
 
 /// One write's part of `writing`.
-struct Room<'a>(&'a AtomicU64, u64);
+struct Reservation<'a>(&'a AtomicU64, u64);
 
-impl Drop for Room<'_> {
+impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(self.1, Relaxed);
     }
@@ -246,7 +246,7 @@ impl Ballast {
 impl Headroom for Ballast {
     fn make(&self, bytes: u64) -> Option<Box<dyn Send + '_>> {
         let needed = self.writing.fetch_add(bytes, Relaxed) + bytes + SLACK_BYTES;
-        let room = Box::new(Room(&self.writing, bytes));
+        let room = Box::new(Reservation(&self.writing, bytes));
         // If this fails then the write may too, and that one says so.
         let Ok((_, unused)) = self.measure() else { return Some(room) };
         let mut stock = self.stock();

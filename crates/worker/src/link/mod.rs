@@ -9,8 +9,8 @@
 mod coordinator_end;
 mod framing;
 mod peers;
+mod redirect;
 mod rpc;
-mod summons;
 mod worker_end;
 
 use std::io;
@@ -28,7 +28,7 @@ use tonic::Status;
 
 pub use self::coordinator_end::accept;
 pub use self::peers::{Dial, MAX_WORKERS, PeerName, Peers};
-pub use self::summons::{Home, places_since_a_move, summon};
+pub use self::redirect::{Home, places_since_a_move, redirect};
 pub use self::worker_end::Uplink;
 use crate::blobs::Content;
 use crate::{Answer, Lane, Origin, Source, Sweep, WorkerStatus};

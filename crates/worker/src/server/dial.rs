@@ -13,14 +13,14 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use crate::Source;
-use crate::link::{Dial, PeerName, summon};
+use crate::link::{Dial, PeerName, redirect};
 
 /// The server name by which a worker asks its coordinator's peer port for a link.
 pub const LINK_NAME: &str = "link.coordinator.coppice.invalid";
 /// The server name by which a worker asks to push and get.
 pub const PEER_NAME: &str = "peer.worker.coppice.invalid";
 /// The server name by which a coordinator tells its worker where it has moved to.
-pub(super) const SUMMONS_NAME: &str = "summons.worker.coppice.invalid";
+pub(super) const REDIRECT_NAME: &str = "summons.worker.coppice.invalid";
 
 /// Dials as the owner of a certificate.
 #[derive(Clone)]
@@ -35,8 +35,8 @@ type Stream = TlsStream<ReadAhead<TcpStream>>;
 
 impl Dialler {
     /// Tells a `worker` of this coordinator's to look for it at these `places`.
-    pub async fn summon(&self, worker: &Source, places: &[String]) -> io::Result<()> {
-        summon(self.connect(worker, SUMMONS_NAME), places).await
+    pub async fn redirect(&self, worker: &Source, places: &[String]) -> io::Result<()> {
+        redirect(self.connect(worker, REDIRECT_NAME), places).await
     }
 
     pub(super) async fn connect(&self, peer: &Source, name: &'static str) -> io::Result<Stream> {

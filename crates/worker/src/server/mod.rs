@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::config::Config;
-use self::dial::SUMMONS_NAME;
+use self::dial::REDIRECT_NAME;
 pub use self::dial::{Dialler, LINK_NAME, PEER_NAME, peer_name, seat};
 pub use self::error::WorkerError;
 use crate::disk::{
@@ -86,12 +86,14 @@ async fn run_once(
 
     let transfers = heavy.handle().clone();
     let home = Arc::new(Home::new(config.coordinator.clone(), config.data_dir.join("summons")));
-    let summoned = home.clone();
+    let redirected = home.clone();
     let for_peers = move |visitor, stream: Secured| async move {
         let session = stream.get_ref().1;
         let caller = peer_name(session.peer_certificates())?;
         match session.server_name() {
-            Some(SUMMONS_NAME) if caller == (coordinator, None) => summoned.hear(stream).await.ok(),
+            Some(REDIRECT_NAME) if caller == (coordinator, None) => {
+                redirected.hear(stream).await.ok()
+            }
             _ => serve_peer(peers, worker, transfers, visitor, caller, stream).await,
         }
     };

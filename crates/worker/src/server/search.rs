@@ -1,6 +1,6 @@
 //! A worker with no link asks the network whether its coordinator has moved.
 //!
-//! A coordinator summons only the workers on its roll. That lacks any that have drained, and a new
+//! A coordinator redirect only the workers on its roll. That lacks any that have drained, and a new
 //! machine may have no roll.
 
 use std::convert::Infallible;

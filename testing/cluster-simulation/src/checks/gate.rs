@@ -1,7 +1,7 @@
 //! A node that was given an old or empty disk passes its boot gate only with all that it had.
 //!
 //! A gate that opens too early does harm only if the right partition and election follow, which few
-//! seeds have. This sees it at once. It also sees a watermark that has failed, though the peers' sightings
+//! seeds have. This sees it at once. It also sees a watermark that has failed, though the peers' observations
 //! would mostly make up for that.
 
 use std::collections::BTreeMap;

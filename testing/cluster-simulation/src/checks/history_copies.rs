@@ -1,4 +1,4 @@
-//! A node that says that it is whole has every page of history and every keepsake: in its table, or in
+//! A node that says that it is whole has every page of history and every artifact: in its table, or in
 //! an intact object to which its catalog leads.
 //!
 //! What there must be is learnt by watching all the tables. What a node has is read from its disk and
@@ -19,9 +19,9 @@ use crate::log_watch;
 use crate::world::World;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
-/// A keepsake counts as missing once two surveys, 2 s apart, have not found it.
+/// An artifact counts as missing once two surveys, 2 s apart, have not found it.
 const LOOKS_OF_GRACE: usize = 12;
-/// The first byte of a row's key, which is frozen: a page, a keepsake's bytes, and the catalog.
+/// The first byte of a row's key, which is frozen: a page, an artifact's bytes, and the catalog.
 const PAGE: u8 = 1;
 const KEPT: u8 = 5;
 const CATALOG: u8 = 10;
@@ -95,12 +95,12 @@ impl HistoryCopies {
             None => BTreeMap::new(),
         };
         for (key, (row, _)) in self.rows.iter().filter(|(_, (_, applied))| *applied <= due) {
-            let kind = if key[0] == PAGE { "page" } else { "keepsake" };
+            let kind = if key[0] == PAGE { "page" } else { "artifact" };
             let has_it = table.get(key) == Some(row) || stored.get(key) == Some(row);
             ensure!(has_it, "node {} is whole, but lacks the {kind} {key:02x?}", host.number);
         }
         if stored.keys().any(|key| key[0] == KEPT && !table.contains_key(key)) {
-            log_watch::count("history store: counted a keepsake that is only there".into());
+            log_watch::count("history store: counted an artifact that is only there".into());
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! A proof that is undecided near its lease's expiry is offered to every member.
 //!
-//! So no lease expires while only a minority has receipts for its proof, if one of those holders has been
+//! So no lease expires while only a minority has arrivals for its proof, if one of those holders has been
 //! in a sound majority throughout the last call.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -107,7 +107,7 @@ impl Held {
                 log_watch::count("last call: a sound holder had an undecided proof".into());
             }
             ensure!(
-                now < expiry || !is_owed || market.has_majority_of_receipts(lease, digest),
+                now < expiry || !is_owed || market.has_majority_of_arrivals(lease, digest),
                 "{lease} has expired, and a sound holder kept its proof from a majority"
             );
             Ok(now < expiry)

@@ -5,6 +5,7 @@
 
 mod agreement;
 mod amnesties;
+mod arrivals;
 mod confirmation;
 mod custody;
 mod durability;
@@ -14,7 +15,6 @@ mod history_copies;
 mod last_call;
 mod liveness;
 mod own_copies;
-mod receipts;
 mod recovery;
 mod redundancy;
 mod service;
@@ -27,6 +27,7 @@ use coppice_lab::report::Violation;
 
 pub(crate) use self::agreement::Agreement;
 use self::amnesties::Amnesties;
+use self::arrivals::Arrivals;
 use self::confirmation::Confirmations;
 use self::custody::Custodies;
 use self::forks::Forks;
@@ -35,7 +36,6 @@ use self::history_copies::HistoryCopies;
 use self::last_call::LastCalls;
 use self::liveness::Liveness;
 use self::own_copies::OwnCopies;
-use self::receipts::Receipts;
 pub(crate) use self::recovery::{Recovery, complaint};
 use self::redundancy::Redundancy;
 use self::service::Service;
@@ -58,7 +58,7 @@ pub(crate) struct Inspector {
     last_calls: LastCalls,
     liveness: Liveness,
     own_copies: OwnCopies,
-    receipts: Receipts,
+    arrivals: Arrivals,
     redundancy: Redundancy,
     service: Service,
     short_disks: ShortDisks,
@@ -79,10 +79,10 @@ impl Inspector {
                 self.early_gate.get_or_insert(broke("gate_holds")(evidence));
             }
             durability::inspect(&world.host(number), &node).map_err(broke("whole_is_durable"))?;
-            self.receipts
+            self.arrivals
                 .inspect_gaps(&world.host(number), &node)
                 .map_err(broke("gaps_are_told"))?;
-            let watermark = self.receipts.inspect_watermark(&world.host(number), &node);
+            let watermark = self.arrivals.inspect_frontier(&world.host(number), &node);
             watermark.map_err(broke("watermarks_are_true"))?;
             let copies = self.own_copies.inspect(world, &world.host(number), &node);
             copies.map_err(broke("keeps_its_copies"))?;

@@ -9,7 +9,7 @@ use super::strike::DISTURBANCE;
 
 /// A margin is then 1 MiB, which is more than all the history of a run.
 const DISK_BYTES: u64 = 16 << 20;
-/// From below the lowest watermark to just above the highest, where only a few batches fit.
+/// From below the lowest threshold to just above the highest, where only a few batches fit.
 const FREE_BYTES: Range<u64> = 600 << 10..4_600 << 10;
 
 pub(super) async fn inflict(mut strike: Strike<'_>) {

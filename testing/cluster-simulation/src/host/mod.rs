@@ -298,7 +298,7 @@ impl Host {
     pub(crate) fn give_word(&self, now: Duration) {
         let skew = self.skew.load(Ordering::Relaxed);
         let time = Timestamp(TIMELINE.timestamp(now).0.saturating_add_signed(skew));
-        self.anchor.seal(Some(time)).now_or_never();
+        self.anchor.stamp(Some(time)).now_or_never();
     }
 
     pub(crate) fn step_clock(&mut self, milliseconds: i64) {
@@ -318,7 +318,7 @@ impl Host {
 
     pub(crate) fn cut_power(&mut self) {
         self.end_process();
-        // No seal outlasts a reboot.
+        // No stamp outlasts a reboot.
         self.anchor.save(&self.anchor.saved()).now_or_never();
         self.disks.log.cut_power();
         self.disks.storage.with(|disk| disk.cut_power());

@@ -195,7 +195,7 @@ impl Operators<'_> {
             for mut host in present().filter(|it| it.node().is_some_and(|it| !it.is_past_gate())) {
                 let (own, anchor) = (world.plot.address(host.number), host.anchor.clone());
                 let has_word = anchor.awaits_entry()
-                    && anchor.read_seal().now_or_never().is_some_and(|it| it.is_intact);
+                    && anchor.read_stamp().now_or_never().is_some_and(|it| it.is_intact);
                 if host.generation() != generation.serial() {
                     if !generation.binds(own, &anchor.saved(), sender) {
                         tracing::info!("an operator brings a member into the generation");

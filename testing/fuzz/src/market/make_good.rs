@@ -103,8 +103,8 @@ pub(super) struct Boots {
     restarted_at: Option<LeaseTime>,
     /// The end of its latest gap: a restart after which it reported a loss of its journal.
     pub(super) gap_end: Option<LeaseTime>,
-    watermark: LeaseTime,
-    /// Each gap, from the watermark before it.
+    frontier: LeaseTime,
+    /// Each gap, from the frontier before it.
     pub(super) gaps: Vec<RangeInclusive<LeaseTime>>,
 }
 
@@ -115,9 +115,9 @@ impl Boots {
         }
         if reading.workload.journal_loss.is_some() {
             self.gap_end = self.restarted_at;
-            self.gaps.extend(self.gap_end.map(|end| self.watermark..=end));
+            self.gaps.extend(self.gap_end.map(|end| self.frontier..=end));
         }
-        self.watermark = reading.workload.cleared_until.min(now);
+        self.frontier = reading.workload.cleared_until.min(now);
     }
 
     /// Whether it had a gap at this `time` that ended `since` then. The market joins all but the last three.

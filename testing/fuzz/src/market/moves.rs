@@ -402,7 +402,7 @@ impl Clients {
 
     fn hint(&mut self, dice: &mut Dice) {
         let offers = Vec::from_iter((0..3).filter_map(|_| self.any_offer(dice)));
-        offers.iter().take(1).for_each(|offer| self.give_receipts(offer));
+        offers.iter().take(1).for_each(|offer| self.give_arrivals(offer));
         let leases = offers.iter().map(|offer| offer.lease).collect();
         let coordinator =
             if dice.one_in(16) { account(0) } else { dice.pick(&self.coordinators()) };
@@ -425,18 +425,17 @@ impl Clients {
     }
 
     /// Some coordinators give or withdraw receipts for a request. The time chooses, so that no die is spent.
-    fn give_receipts(&mut self, offer: &Assignment) {
+    fn give_arrivals(&mut self, offer: &Assignment) {
         let (lease, prover, signed_at) = (offer.lease, offer.prover(), self.market().lease_time());
         let choice = Digest::of_value("receipt", &(lease, signed_at)).as_bytes().map(usize::from);
         let kind = [RequestKind::Delivery, RequestKind::GiveBack][choice[0] % 2];
         let signer = [prover, prover, account(choice[1] % ACCOUNTS)][choice[2] % 3];
         let digest = Digest::of_value("request", &(lease, kind, signer));
         let request = LeaseRequest { lease, kind, digest, account: prover, signer };
-        let receipt =
-            RequestReceipt { request, received_at: (choice[4] >= 48).then_some(signed_at) };
+        let receipt = Arrival { request, received_at: (choice[4] >= 48).then_some(signed_at) };
         for coordinator in self.coordinators().into_iter().skip(choice[3] % 3) {
-            let batch = ReceiptBatch { coordinator, signed_at, receipts: vec![receipt] };
-            self.referee.apply(Command::Receipts(batch));
+            let batch = ArrivalBatch { coordinator, signed_at, arrivals: vec![receipt] };
+            self.referee.apply(Command::Arrivals(batch));
         }
     }
 }

@@ -88,7 +88,7 @@ impl Referee {
                     Command::Hint(_)
                         | Command::Checkup(_)
                         | Command::Custody(_)
-                        | Command::Receipts(_)
+                        | Command::Arrivals(_)
                         | Command::Ready(_)
                         | Command::Reading(_)
                 ) {

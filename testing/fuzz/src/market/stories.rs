@@ -11,7 +11,7 @@ const KINDS: [RequestKind; 3] =
     [RequestKind::Delivery, RequestKind::GiveBack, RequestKind::OutOfTime];
 
 /// For each kind and signer of a lease's requests, whose receipts stand and whose are withdrawn.
-type Receipts = BTreeMap<(RequestKind, Address), BTreeMap<Address, bool>>;
+type Arrivals = BTreeMap<(RequestKind, Address), BTreeMap<Address, bool>>;
 
 #[derive(Default)]
 pub(super) struct Stories {
@@ -21,7 +21,7 @@ pub(super) struct Stories {
     open: BTreeMap<LeaseId, Assignment>,
     paid: BTreeSet<JobId>,
     abstained_on: BTreeSet<LeaseId>,
-    receipts: BTreeMap<LeaseId, Receipts>,
+    arrivals: BTreeMap<LeaseId, Arrivals>,
     claimed_at: BTreeMap<LeaseId, LeaseTime>,
     times: TimesToMakeGood,
     /// The leases whose delivery was their claim. No expiry of these is slashed.
@@ -66,7 +66,7 @@ impl Stories {
         if let Command::Reading(reading) = command {
             self.boots.entry(reading.coordinator).or_default().note(reading, market.lease_time());
         }
-        if let Command::Receipts(batch) = command {
+        if let Command::Arrivals(batch) = command {
             self.received(batch, market);
         }
         // An abandon withdraws a batch's offers before it tells the readers.
@@ -221,11 +221,11 @@ impl Stories {
         self.offers.push(offer.clone());
     }
 
-    fn received(&mut self, batch: &ReceiptBatch, market: &Market) {
-        for &RequestReceipt { request, received_at } in &batch.receipts {
+    fn received(&mut self, batch: &ArrivalBatch, market: &Market) {
+        for &Arrival { request, received_at } in &batch.arrivals {
             let LeaseRequest { lease, kind, digest, signer, .. } = request;
             let stands = market.received_at(batch.coordinator, lease, digest).is_some();
-            let all = self.receipts.entry(lease).or_default().entry((kind, signer)).or_default();
+            let all = self.arrivals.entry(lease).or_default().entry((kind, signer)).or_default();
             let was_withdrawn = all.get(&batch.coordinator) == Some(&false);
             assert!(!stands || received_at.is_some() && !was_withdrawn, "a withdrawal was undone");
             if stands || all.contains_key(&batch.coordinator) {
@@ -236,7 +236,7 @@ impl Stories {
 
     /// For each request of this `kind`, the members whose receipts stand.
     fn holders(&self, lease: LeaseId, kind: RequestKind) -> impl Iterator<Item = Vec<Address>> {
-        let requests = self.receipts.get(&lease).into_iter().flatten();
+        let requests = self.arrivals.get(&lease).into_iter().flatten();
         let requests = requests.filter(move |((it, _), _)| *it == kind);
         requests.map(|(_, all)| all.iter().filter(|it| *it.1).map(|it| *it.0).collect())
     }

@@ -227,7 +227,7 @@ impl Cluster {
 
     /// Gives the operator's word for a stopped node's data, as `coppice coordinator resume` does.
     pub fn resume(&mut self, node: usize) {
-        _ = coppice_coordinator::seal_anchor(self.config(node)).expect("the anchor can be sealed");
+        _ = coppice_coordinator::stamp_anchor(self.config(node)).expect("the anchor can be sealed");
     }
 
     /// Starts a node that is down, without waiting for it to serve.

@@ -12,7 +12,7 @@ use coppice_proof::{
     BatchId, Depth, Digest, JobId, Position, Sequence, StandInSettings, State, Transactions, Work,
 };
 use coppice_protocol::{
-    Action, BatchPiece, Call, Errand, Hello, Key, LedgerQuery, MAX_ERRAND_PROOF_BYTES, Member,
+    Action, BatchPiece, Call, Errand, Hello, Key, LedgerQuery, MAX_STREAM_CALL_PROOF_BYTES, Member,
     ProofUpload, SignedRequest, Wire, WorkReport, proto,
 };
 use futures::future::try_join_all;
@@ -72,11 +72,11 @@ pub(super) async fn announce_with_stake(plot: &Plot, victim: &Member) -> Result<
 }
 
 /// It sends as fast as the node will read, whatever its welcome allowed.
-pub(super) async fn pour_errands(plot: &Plot, victim: &Member) -> Result<()> {
+pub(super) async fn pour_stream_calls(plot: &Plot, victim: &Member) -> Result<()> {
     let line = Line::open(victim, WINDOW).await?;
     let (response, mut reports) = line.begin("Work", hello(plot, &plot.insider)).await?;
     let read = read_on(response.await?.into_body());
-    let junk = junk_upload(plot, &plot.insider, MAX_ERRAND_PROOF_BYTES);
+    let junk = junk_upload(plot, &plot.insider, MAX_STREAM_CALL_PROOF_BYTES);
     let pour = async {
         loop {
             let number = plot.blow();

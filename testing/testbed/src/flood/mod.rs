@@ -51,7 +51,7 @@ pub enum Attack {
     /// Stakes once, and then announces without end.
     StakedSpam,
     /// Stakes once, and pours announcements and junk proofs down its work stream.
-    Errands,
+    StreamCalls,
     /// Registers a rollup, declares batches of the largest size, and trickles them in.
     Hoard,
     /// Never ends the head of an HTTP/1.1 request.
@@ -97,7 +97,7 @@ impl Attack {
             Attack::FreeKeys => calls::announce_free_keys(plot, victim).await,
             Attack::Faucet => calls::drain_faucet(plot, victim).await,
             Attack::Replay => calls::replay(plot, victim).await,
-            Attack::Errands => calls::pour_errands(plot, victim).await,
+            Attack::StreamCalls => calls::pour_stream_calls(plot, victim).await,
             Attack::Rewind => calls::rewind(plot, victim).await,
             Attack::Unpaid => calls::submit_unpaid(plot, victim).await,
             Attack::Bloat => calls::bloat(plot, victim).await,

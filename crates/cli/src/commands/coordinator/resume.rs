@@ -27,7 +27,7 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run(Arguments { node }: Arguments, output: Output) -> Outcome {
     let (config, _) = node.load()?;
-    let anchor = coppice_coordinator::seal_anchor(&config)?;
+    let anchor = coppice_coordinator::stamp_anchor(&config)?;
     let (change, members) = (anchor.present().serial, anchor.present().addresses());
     let text = format!(
         "For an hour, this node may start on its disk's word, with these for the present members.\n{}",

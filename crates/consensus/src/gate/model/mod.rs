@@ -128,7 +128,7 @@ impl Model for Cluster {
             Step::Move(step) => next.take_move_step(step, self.design)?,
         }
         if self.design == Design::RestoredInSight {
-            next.note_sightings(step);
+            next.note_observations(step);
         }
         next.hold_back(world);
         next.open_gates();

@@ -18,14 +18,14 @@ impl Node {
         (self.vote, (self.log[usize::from(length) - 1].leader, length))
     }
 
-    fn has_forgotten_a_sighting(&self) -> bool {
+    fn has_forgotten_an_observation(&self) -> bool {
         self.sighted.is_some_and(|it| moment(self.synced()).has_forgotten(moment(it)))
     }
 }
 
 impl World {
     /// Both ends of a call see each other's moments. A node that has lost nothing must never seem to.
-    pub(super) fn note_sightings(&mut self, step: Step) {
+    pub(super) fn note_observations(&mut self, step: Step) {
         let ends = match step {
             Step::Raft(RaftStep::Vote { by, candidate }) => vec![by, candidate],
             Step::Raft(RaftStep::Replicate { leader, to }) => vec![leader, to],
@@ -34,7 +34,7 @@ impl World {
         for (id, node) in self.nodes.iter_mut().enumerate() {
             if node.phase != Phase::Open {
                 node.sighted = None;
-            } else if node.has_forgotten_a_sighting() {
+            } else if node.has_forgotten_an_observation() {
                 self.violated = true;
             } else if ends.contains(&id) || node.sighted.is_none() {
                 node.sighted = Some(node.synced());
@@ -68,7 +68,7 @@ impl World {
         }
         let disk = position(&self.nodes[id]);
         let is_unnoticed =
-            design == Design::RestoredInSight && !self.nodes[id].has_forgotten_a_sighting();
+            design == Design::RestoredInSight && !self.nodes[id].has_forgotten_an_observation();
         if design == Design::WatermarkRestoredWithDisk || is_unnoticed {
             watermark = disk;
         }
@@ -96,7 +96,7 @@ fn each_weaker_watermark_loses_a_committed_entry() {
 }
 
 #[test]
-fn sightings_catch_every_restore_that_matters_and_no_plain_restart() {
+fn observations_catch_every_restore_that_matters_and_no_plain_restart() {
     for budget in [RESTART, Budget { campaigns: 2, restarts: 2, ..RESTART }] {
         assert_eq!(explore(Design::RestoredInSight, THREE, budget), None);
     }

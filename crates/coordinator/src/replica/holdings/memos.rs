@@ -1,4 +1,4 @@
-//! Which memos the [journal](crate::receipts) has written, and what a node that starts has read back from it.
+//! Which memos the [journal](crate::arrivals) has written, and what a node that starts has read back from it.
 //!
 //! Memos are numbered, and the boot gate's watermark says which of them the next run must find.
 

@@ -1,4 +1,4 @@
-//! The deliveries and give-backs that this node received in time. [`crate::receipts`] tells the log of them.
+//! The deliveries and give-backs that this node received in time. [`crate::arrivals`] tells the log of them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use coppice_protocol::log::Request;
 use tokio::time::Instant;
 
 use super::{Holding, Holdings};
-use crate::replica::{Clearance, Docket, Replica};
+use crate::replica::{CheckState, Clearance, Replica};
 
 /// A request that was here before its deadline, or seemed so when it came.
 pub(crate) struct Received {
@@ -28,7 +28,7 @@ pub(crate) struct Received {
     pub(crate) received_at: LeaseTime,
     /// When it last came, from its prover or from a coordinator that relays it.
     pub(crate) seen_at: LeaseTime,
-    pub(crate) docket: Arc<Docket>,
+    pub(crate) check_state: Arc<CheckState>,
     /// The blob from which the next run would learn of it, and that memo's serial.
     pub(super) memo: Option<(Digest, u64)>,
     /// Whether an earlier run received it.
@@ -38,17 +38,17 @@ pub(crate) struct Received {
 /// A backend's check of a proof whose lease has been given back meanwhile.
 pub(super) struct Orphan {
     abstention: Abstention,
-    docket: Arc<Docket>,
+    check_state: Arc<CheckState>,
     pub(super) expires_at: LeaseTime,
 }
 
 impl Received {
     /// Whether it came in time and is not known to be a forgery.
     pub(super) fn may_save_bond(&self) -> bool {
-        self.received_at < self.deadline && self.docket.validity() != Some(false)
+        self.received_at < self.deadline && self.check_state.validity() != Some(false)
     }
 
-    /// Whether it deserves a receipt: it may save the bond, and the market still awaits it.
+    /// Whether it deserves an arrival: it may save the bond, and the market still awaits it.
     ///
     /// A revocation voids a give-back, even if the key is authorized again. Otherwise a prover could
     /// park an early give-back behind a revocation, stall, and then have it count.
@@ -71,14 +71,14 @@ impl Holding {
     ) {
         let seen_at = market.lease_time();
         if let Some(it) = &mut self.received {
-            (it.received_at, it.seen_at) = (self.docket.receive(seen_at), seen_at);
+            (it.received_at, it.seen_at) = (self.check_state.receive(seen_at), seen_at);
             return;
         }
         // The log remembers what a lost disk has forgotten, and a late resend must not undo that.
         if let Some(logged) = market.received_at(own, request.lease, request.digest) {
-            self.docket.recall(logged);
+            self.check_state.recall(logged);
         }
-        let received_at = self.docket.receive(seen_at);
+        let received_at = self.check_state.receive(seen_at);
         let deadline = market.awaits(request.lease, request.kind).filter(|it| received_at < *it);
         self.received = deadline.map(|deadline| Received {
             request,
@@ -88,7 +88,7 @@ impl Holding {
             expires_at: market.expiry(request.lease).unwrap_or(deadline),
             received_at,
             seen_at,
-            docket: self.docket.clone(),
+            check_state: self.check_state.clone(),
             memo: None,
             is_recalled: false,
         });
@@ -107,7 +107,7 @@ impl Replica {
         let mut holdings = self.holdings.lock();
         let all = holdings.accounts.values_mut().flat_map(|account| account.holdings.values_mut());
         for it in all.filter_map(|held| held.received.as_mut()) {
-            it.received_at = it.docket.correct(&past).unwrap_or(it.received_at);
+            it.received_at = it.check_state.correct(&past).unwrap_or(it.received_at);
         }
     }
 }
@@ -136,7 +136,7 @@ impl Holdings {
             let requests = account.deliveries.get(&lease).into_iter().flat_map(|it| &it.all);
             let proofs = requests.filter_map(|it| account.holdings.get(it));
             let held = proofs.filter(|it| it.arrived.is_some() && it.expires_at >= now);
-            held.map(|it| it.docket.clearance()).max()
+            held.map(|it| it.check_state.clearance()).max()
         });
         let clearance = strictest.unwrap_or(Clearance::Given);
         self.cleared
@@ -158,15 +158,17 @@ impl Holdings {
         recalled.filter_map(|it| it.proof).filter(|proof| is_long(*proof))
     }
 
-    /// Those that deserve a receipt, which the log lacks.
+    /// Those that deserve an arrival, which the log lacks.
     pub(crate) fn unlogged(&self, market: &Market) -> impl Iterator<Item = &Received> {
         self.received()
-            .filter(|it| market.lacks_receipt(self.own, &it.request) && it.counts(market))
+            .filter(|it| market.lacks_arrival(self.own, &it.request) && it.counts(market))
     }
 
     /// The date of each delivery that this gateway has in its queues, and has yet to admit.
     pub(crate) fn queued_since(&self) -> impl Iterator<Item = LeaseTime> {
-        self.all().filter(|held| held.received.is_none()).filter_map(|it| it.docket.queued_since())
+        self.all()
+            .filter(|held| held.received.is_none())
+            .filter_map(|it| it.check_state.queued_since())
     }
 
     /// The punctual proofs that a backend has not been able to check.
@@ -175,9 +177,9 @@ impl Holdings {
             let it = held.saves()?;
             let abstention = Abstention { lease: it.request.lease, proof: it.proof?.digest };
             let due_at = if it.received_at < it.expires_at { it.expires_at } else { it.deadline };
-            held.docket.is_unchecked(due_at <= now).then_some(abstention)
+            held.check_state.is_unchecked(due_at <= now).then_some(abstention)
         });
-        let failed = self.orphans.iter().filter(|it| it.docket.is_unchecked(false));
+        let failed = self.orphans.iter().filter(|it| it.check_state.is_unchecked(false));
         held.chain(failed.map(|it| it.abstention))
     }
 
@@ -190,8 +192,9 @@ impl Holdings {
         let orphan = |held: &Holding| {
             let abstention = Abstention { lease: ended.lease, proof: held.arrived? };
             let expires_at = ended.ended_at + Rules::ABSTENTION_WAIT;
-            let docket = held.docket.is_unchecked(true).then(|| held.docket.clone())?;
-            Some(Orphan { abstention, docket, expires_at })
+            let check_state =
+                held.check_state.is_unchecked(true).then(|| held.check_state.clone())?;
+            Some(Orphan { abstention, check_state, expires_at })
         };
         self.orphans.extend(requests.filter_map(|it| account.holdings.get(it)).filter_map(orphan));
     }
@@ -202,19 +205,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_dated_upload_holds_the_watermark_until_it_is_admitted_or_dropped() {
+    fn a_dated_upload_holds_the_frontier_until_it_is_admitted_or_dropped() {
         let mut holdings = Holdings::with_limit(Address([2; 20]), 1);
         let account = holdings.accounts.entry(Address([1; 20])).or_default();
-        let docket = account.add(Digest::ZERO, Holding::new(1, LeaseTime(60)), 1).unwrap();
+        let check_state = account.add(Digest::ZERO, Holding::new(1, LeaseTime(60)), 1).unwrap();
         let [call, case, resend] = [(); 3].map(Arc::new);
-        docket.note_queued(LeaseTime(1), &call);
-        docket.keep_queued(&case);
-        docket.note_queued(LeaseTime(2), &resend);
+        check_state.note_queued(LeaseTime(1), &call);
+        check_state.keep_queued(&case);
+        check_state.note_queued(LeaseTime(2), &resend);
         drop(call);
         assert!(holdings.queued_since().eq([LeaseTime(1)]), "its case outlives its caller");
         drop(case);
         assert!(holdings.queued_since().eq([LeaseTime(2)]));
-        docket.note_dequeued();
+        check_state.note_dequeued();
         assert_eq!(holdings.queued_since().count(), 0);
     }
 
@@ -224,9 +227,9 @@ mod tests {
         let mut holdings = Holdings::with_limit(Address([2; 20]), 1);
         let account = holdings.accounts.entry(prover).or_default();
         let held = Holding { arrived: Some(Digest::ZERO), ..Holding::new(1, LeaseTime(60)) };
-        let docket = account.add(Digest::ZERO, held, 1).unwrap();
+        let check_state = account.add(Digest::ZERO, held, 1).unwrap();
         account.deliveries.entry(lease).or_default().all.push(Digest::ZERO);
-        docket.refer_to_backend();
+        check_state.refer_to_backend();
 
         let now = LeaseTime(1);
         holdings.keep_orphans(&LeaseRecord {
@@ -241,7 +244,7 @@ mod tests {
         });
         holdings.release_lease(prover, lease);
         assert_eq!(holdings.unchecked(now).count(), 0, "its check may yet succeed");
-        docket.form_opinion(|| None);
+        check_state.form_opinion(|| None);
         assert!(holdings.unchecked(now).eq([Abstention { lease, proof: Digest::ZERO }]));
     }
 }

@@ -8,7 +8,9 @@ use coppice_admission::http::{Handler, Intake, Outbox, PREFIX_BYTES, SMALL_MESSA
 use coppice_admission::{Class, Role, Visitor};
 use coppice_market::Span;
 use coppice_protocol::proto::coordinator_server::CoordinatorServer;
-use coppice_protocol::{ApiError, MAX_ERRAND_PROOF_BYTES, Malformed, SignedRequest, tick_header};
+use coppice_protocol::{
+    ApiError, MAX_STREAM_CALL_PROOF_BYTES, Malformed, SignedRequest, tick_header,
+};
 use futures::FutureExt;
 use hyper::body::Incoming;
 use hyper::{Request, Response};
@@ -106,7 +108,7 @@ async fn route(
         Some("Work") => {
             let leases = rules.max_slots as usize * LEASE_BYTES;
             (
-                SMALL_MESSAGE_BYTES + leases.max(MAX_ERRAND_PROOF_BYTES),
+                SMALL_MESSAGE_BYTES + leases.max(MAX_STREAM_CALL_PROOF_BYTES),
                 Intake::endless(body, visitor),
             )
         }

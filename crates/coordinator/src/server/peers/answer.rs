@@ -31,7 +31,7 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::line::{Line, PING_TIMEOUT};
-use super::room::{Room, Rooms};
+use super::room::{PeerQuota, PeerQuotas};
 use super::{
     FRAME_BYTES, HEAVY_NAME, LISTENS_AT, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, introduction,
     read_message,
@@ -79,7 +79,7 @@ pub(in crate::server) async fn serve(
     // Any key may bring an introduction, so `attend` is where strangers are turned away.
     let verifier = Verifier::for_anybody();
     let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
-    let rooms = Arc::new(Rooms::default());
+    let rooms = Arc::new(PeerQuotas::default());
     let talk = move |stream, sender, visitor| {
         converse(stream, node.clone(), sender, visitor, rooms.of(sender))
     };
@@ -184,7 +184,7 @@ async fn converse(
     node: Arc<Node>,
     sender: Address,
     visitor: Arc<Visitor>,
-    room: Room,
+    room: PeerQuota,
 ) -> Option<()> {
     let (source, first) = (stream.get_ref().0.get_ref().peer_addr().ok()?.ip(), Once::new());
     let service = service_fn(|call| {
@@ -226,7 +226,7 @@ async fn answer(
     node: Arc<Node>,
     sender: Address,
     visitor: Arc<Visitor>,
-    room: Room,
+    room: PeerQuota,
     call: Request<Incoming>,
 ) -> Result<Response<Full<Bytes>>, hyper::http::Error> {
     let most = if node.core.peers.id_of(sender).is_some() {
@@ -247,7 +247,7 @@ async fn answer(
 async fn exchange<Answer: Future<Output = Result<Bytes, Unreachable>>>(
     body: impl Body<Data = Bytes> + Unpin,
     most: usize,
-    room: &Room,
+    room: &PeerQuota,
     answer: impl FnOnce(Bytes) -> Answer,
 ) -> Result<Bytes, Unreachable> {
     let unfit = || Unreachable("the message was cut short, or is too long".into());
@@ -284,7 +284,7 @@ mod tests {
     /// A member makes call after call, and neither reads its answers nor lets the calls end.
     #[tokio::test]
     async fn one_member_s_calls_and_unread_answers_take_a_bounded_amount_of_memory() {
-        let (rooms, [rogue, honest]) = (Rooms::default(), [1, 2].map(|it| Address([it; 20])));
+        let (rooms, [rogue, honest]) = (PeerQuotas::default(), [1, 2].map(|it| Address([it; 20])));
         let (short, long) = (Bytes::from_static(b"vote"), Bytes::from(vec![0; 1 << 20]));
         let ask = async |member, message: &Bytes, answer: Option<&Bytes>| {
             let answer = async |_| match answer {

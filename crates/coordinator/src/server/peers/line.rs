@@ -21,7 +21,7 @@ pub(super) const PING_TIMEOUT: Duration = Duration::from_hours(24);
 /// An empty HTTP/2 frame of an unassigned type, which every release ignores: RFC 9113, section 5.5.
 const RECEIPT: [u8; 9] = [0, 0, 0, 0xf0, 0, 0, 0, 0, 0];
 /// Several fit into the shortest patience of any lane.
-const RECEIPT_INTERVAL: Duration = Duration::from_millis(250);
+const ARRIVAL_INTERVAL: Duration = Duration::from_millis(250);
 /// An honest end sends no more than its window, and the heads of its frames.
 const MOST_READ_AHEAD_BYTES: usize = WINDOW_BYTES as usize + (1 << 20);
 
@@ -99,7 +99,7 @@ impl<Socket: AsyncBufRead + AsyncWrite + Unpin> Line<Socket> {
     fn hear(&mut self, context: &mut Context) -> io::Result<()> {
         let now = Instant::now();
         (self.heard_at, self.pinged_at) = (now, None);
-        if now >= *self.owed_since.get_or_insert(now) + RECEIPT_INTERVAL && self.is_flushed {
+        if now >= *self.owed_since.get_or_insert(now) + ARRIVAL_INTERVAL && self.is_flushed {
             self.owed_since = None;
             _ = Pin::new(&mut self.stream).poll_write(context, &RECEIPT)?;
             self.is_flushed = Pin::new(&mut self.stream).poll_flush(context)?.is_ready();

@@ -26,7 +26,7 @@ pub(super) use self::dial::Dialler;
 const HEAVY_NAME: &str = "heavy.coordinator.coppice.invalid";
 /// The header in which a caller gives the address that its own peer port is bound to.
 const LISTENS_AT: &str = "coppice-listens-at";
-/// Room for the largest batch that any genesis file allows, and the rest of its group.
+/// PeerQuota for the largest batch that any genesis file allows, and the rest of its group.
 const MAX_MESSAGE_BYTES: usize = MAX_RESPONSE_BYTES + (8 << 20);
 /// Enough to keep a fast link between distant sites full.
 const WINDOW_BYTES: u32 = 16 << 20;

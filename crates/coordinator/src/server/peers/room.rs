@@ -21,24 +21,24 @@ const _: () = assert!(ROOM_BYTES >= 3 * MAX_MESSAGE_BYTES);
 const UNCOUNTED_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
-pub(super) struct Rooms(Mutex<BTreeMap<Address, Weak<Semaphore>>>);
+pub(super) struct PeerQuotas(Mutex<BTreeMap<Address, Weak<Semaphore>>>);
 
-impl Rooms {
+impl PeerQuotas {
     /// The room that all the connections of `sender` share.
-    pub(super) fn of(&self, sender: Address) -> Room {
+    pub(super) fn of(&self, sender: Address) -> PeerQuota {
         let mut rooms = self.0.lock();
         rooms.retain(|_, room| room.strong_count() > 0);
         let known = rooms.get(&sender).and_then(Weak::upgrade);
         let room = known.unwrap_or_else(|| Semaphore::new(ROOM_BYTES).into());
         rooms.insert(sender, Arc::downgrade(&room));
-        Room(room)
+        PeerQuota(room)
     }
 }
 
 #[derive(Clone)]
-pub(super) struct Room(Arc<Semaphore>);
+pub(super) struct PeerQuota(Arc<Semaphore>);
 
-impl Room {
+impl PeerQuota {
     /// Takes so many `bytes`, until the permit is dropped.
     pub(super) fn take(&self, bytes: u64) -> Result<OwnedSemaphorePermit, Unreachable> {
         let counted =

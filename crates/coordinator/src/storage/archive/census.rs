@@ -1,4 +1,4 @@
-//! Asking every member what it has of a keepsake, or of blobs, that this node has failed to get.
+//! Asking every member what it has of an artifact, or of blobs, that this node has failed to get.
 //!
 //! A member answers only if all its reads worked, so a failed read, like silence, leaves the census
 //! incomplete. Nothing follows from an incomplete census but that something has been found.
@@ -15,14 +15,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::assemble::{MAX_PREFIXES, PARTS_READ_AT_ONCE};
-use super::{Keepsake, OBTAINED_AT_ONCE};
+use super::{Artifact, OBTAINED_AT_ONCE};
 use crate::storage::lookup::Unknown;
 use crate::storage::{Storage, peers::Request};
 
 /// A member may have to read every part of a batch back.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// What one member has of a keepsake.
+/// What one member has of an artifact.
 #[derive(Serialize, Deserialize)]
 pub(in crate::storage) struct Trace {
     /// The digest of its whole copy.
@@ -38,7 +38,7 @@ struct Findings {
     is_complete: bool,
 }
 
-/// What the members have of a keepsake between them.
+/// What the members have of an artifact between them.
 pub(super) struct Census {
     copies: BTreeSet<Digest>,
     /// Whether they have the blobs from which it can be made again.
@@ -79,19 +79,19 @@ impl Storage {
         leavers: BTreeSet<Address>,
         silent: &BTreeSet<Address>,
     ) -> bool {
-        let (blobs, keepsakes, leavers) = {
+        let (blobs, artifacts, leavers) = {
             let mut losses = self.losses.lock();
-            let (blobs, keepsakes) = (losses.blobs(), BTreeSet::from_iter(losses.keepsakes()));
+            let (blobs, artifacts) = (losses.blobs(), BTreeSet::from_iter(losses.artifacts()));
             losses.denied.retain(|leaver, denied| {
                 leavers.contains(leaver)
                     && blobs.is_subset(&denied.0)
-                    && keepsakes.is_subset(&denied.1)
+                    && artifacts.is_subset(&denied.1)
             });
             let mut asked = &leavers - &losses.dead_leavers;
             asked.retain(|it| !(silent.contains(it) && losses.denied.contains_key(it)));
-            (Vec::from_iter(blobs), keepsakes, asked)
+            (Vec::from_iter(blobs), artifacts, asked)
         };
-        if leavers.is_empty() || blobs.is_empty() && keepsakes.is_empty() {
+        if leavers.is_empty() || blobs.is_empty() && artifacts.is_empty() {
             return true;
         }
         for &leaver in &leavers {
@@ -103,24 +103,24 @@ impl Storage {
             }
         }
         // In this order, a worker that has just come back is not missed.
-        let is_lost = |keepsake| async move {
-            let Ok(proved) = self.origin(keepsake).await else { return false };
-            self.census_without(silent, keepsake, proved.as_ref()).await.shows_loss()
+        let is_lost = |artifact| async move {
+            let Ok(proved) = self.origin(artifact).await else { return false };
+            self.census_without(silent, artifact, proved.as_ref()).await.shows_loss()
         };
         let censuses =
-            stream::iter(keepsakes.clone()).map(is_lost).buffer_unordered(OBTAINED_AT_ONCE);
+            stream::iter(artifacts.clone()).map(is_lost).buffer_unordered(OBTAINED_AT_ONCE);
         let are_denied = self.are_somewhere(silent, &blobs).await.iter().all(|it| *it == Ok(false))
             && censuses.all(ready).await;
         for leaver in leavers.difference(silent).filter(|_| are_denied) {
-            let denied = (blobs.iter().copied().collect(), keepsakes.clone());
+            let denied = (blobs.iter().copied().collect(), artifacts.clone());
             self.losses.lock().denied.insert(*leaver, denied);
         }
         are_denied
     }
 
     /// A final proof comes with what its batch had `proved`.
-    pub(super) async fn census(&self, keepsake: Keepsake, proved: Option<&ProvedBatch>) -> Census {
-        self.census_without(&self.dead_leavers(), keepsake, proved).await
+    pub(super) async fn census(&self, artifact: Artifact, proved: Option<&ProvedBatch>) -> Census {
+        self.census_without(&self.dead_leavers(), artifact, proved).await
     }
 
     pub(super) fn dead_leavers(&self) -> BTreeSet<Address> {
@@ -130,11 +130,11 @@ impl Storage {
     async fn census_without(
         &self,
         excused: &BTreeSet<Address>,
-        keepsake: Keepsake,
+        artifact: Artifact,
         proved: Option<&ProvedBatch>,
     ) -> Census {
-        let (whole, parts) = match (keepsake, proved) {
-            (Keepsake::Forgery(proof), _) => (Some(proof), Vec::new()),
+        let (whole, parts) = match (artifact, proved) {
+            (Artifact::Forgery(proof), _) => (Some(proof), Vec::new()),
             (_, proved) => (
                 proved.and_then(|it| it.final_proof),
                 Vec::from_iter(proved.iter().flat_map(|it| self.parts_of(it)).map(|it| it.0)),
@@ -142,7 +142,7 @@ impl Storage {
         };
         let blobs = Vec::from_iter(parts.iter().copied().chain(whole));
         let Findings { copies, is_somewhere, is_complete } =
-            self.canvass(excused, Some(keepsake), &blobs).await;
+            self.canvass(excused, Some(artifact), &blobs).await;
         let (of_parts, of_whole) = is_somewhere.split_at(parts.len());
         // Of a final proof whose system is unknown here, nothing can be said.
         let is_complete = is_complete && !blobs.is_empty();
@@ -169,16 +169,16 @@ impl Storage {
     async fn canvass(
         &self,
         excused: &BTreeSet<Address>,
-        keepsake: Option<Keepsake>,
+        artifact: Option<Artifact>,
         blobs: &[Blob],
     ) -> Findings {
         // A market that is out of date may name other members.
         let (is_current, mut peers) = (self.has_caught_up(), self.peers.all());
         peers.retain(|peer| !excused.contains(peer));
-        let request = &Request::Trace(keepsake, blobs.to_vec());
+        let request = &Request::Trace(artifact, blobs.to_vec());
         let ask = |peer| timeout(PATIENCE, self.peers.ask::<Trace>(peer, request));
         let (own, others) =
-            futures::join!(self.trace(keepsake, blobs), join_all(peers.into_iter().map(ask)));
+            futures::join!(self.trace(artifact, blobs), join_all(peers.into_iter().map(ask)));
         let traces = others.into_iter().map(|it| it.ok().flatten()).chain([own.ok()]);
         let is_somewhere = vec![false; blobs.len()];
         let mut all = Findings { copies: BTreeSet::new(), is_somewhere, is_complete: is_current };
@@ -194,7 +194,7 @@ impl Storage {
     /// The blobs are looked for first, since they are pruned once there is a copy.
     pub(in crate::storage) async fn trace(
         &self,
-        keepsake: Option<Keepsake>,
+        artifact: Option<Artifact>,
         blobs: &[Blob],
     ) -> Result<Trace, Unknown> {
         let has = |blob: Blob| async move {
@@ -210,7 +210,7 @@ impl Storage {
         };
         let blobs = stream::iter(blobs.to_vec()).take(MAX_PREFIXES).map(has);
         let blobs = blobs.buffered(PARTS_READ_AT_ONCE).try_collect().await?;
-        let Some(keepsake) = keepsake else { return Ok(Trace { copy: None, blobs }) };
-        Ok(Trace { copy: self.kept(keepsake).await?.map(|bytes| Digest::of(&bytes)), blobs })
+        let Some(artifact) = artifact else { return Ok(Trace { copy: None, blobs }) };
+        Ok(Trace { copy: self.kept(artifact).await?.map(|bytes| Digest::of(&bytes)), blobs })
     }
 }

@@ -1,7 +1,7 @@
-//! Writing off a keepsake of which no copy is left, and taking one that turns up after all.
+//! Writing off an artifact of which no copy is left, and taking one that turns up after all.
 //!
 //! That takes more than the faults allowed for, or a batch that an earlier release made final. A node
-//! writes a keepsake off when two [censuses](super::census), some time apart, show that nobody has it
+//! writes an artifact off when two [censuses](super::census), some time apart, show that nobody has it
 //! or its makings. It then says what is lost, and no longer waits for it: not to be whole, to seal
 //! history, or to change members. Nothing is deleted. The pending row stays, with a mark, and so do the
 //! parts that are left. A blob of open work is written off likewise, but only until a restart.
@@ -16,20 +16,20 @@ use coppice_worker::blobs::Lookup;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::{Keepsake, OBTAINED_AT_ONCE};
+use super::{Artifact, OBTAINED_AT_ONCE};
 use crate::machine::disk::Change;
 use crate::storage::history::{Key, blobs_of};
 use crate::storage::lookup::Unknown;
 use crate::storage::{Stopped, Storage, Unavailable};
 
-/// The value of the pending row of a keepsake that is written off.
+/// The value of the pending row of an artifact that is written off.
 pub(super) const MARK: Bytes = Bytes::from_static(&[1]);
 /// The least time between the two censuses. It outlasts a restart of workers, and any copy on its way.
 const SECOND_LOOK: Duration = Duration::from_secs(20);
 /// How long a blob of open work must be nowhere before it is written off. Its
 /// batch is shown as failing after as long.
 const LONG_ABSENCE: Duration = Duration::from_secs(60);
-/// A few of the keepsakes that are written off are looked for so often.
+/// A few of the artifacts that are written off are looked for so often.
 const SEARCH_PAUSE: Duration = Duration::from_secs(5);
 /// How many of them a node's status names. Its log names all.
 const MOST_NAMED: usize = 8;
@@ -37,14 +37,14 @@ const MOST_NAMED: usize = 8;
 #[derive(Default)]
 pub(in crate::storage) struct Losses {
     /// When a census first showed each to be lost, if none has doubted that since.
-    suspected: BTreeMap<Keepsake, Instant>,
+    suspected: BTreeMap<Artifact, Instant>,
     /// Each with the blobs that must stay, in case the rest come back.
-    written_off: BTreeMap<Keepsake, Vec<Blob>>,
+    written_off: BTreeMap<Artifact, Vec<Blob>>,
     /// The blobs of open work that are nowhere.
     blobs: BTreeMap<Blob, Absence>,
     pub(super) dead_leavers: BTreeSet<Address>,
     /// For each leaver, what it last denied having while all of its workers were sound.
-    pub(super) denied: BTreeMap<Address, (BTreeSet<Blob>, BTreeSet<Keepsake>)>,
+    pub(super) denied: BTreeMap<Address, (BTreeSet<Blob>, BTreeSet<Artifact>)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,13 +60,13 @@ impl Losses {
         self.blobs.iter().filter(|(_, it)| **it == Absence::WrittenOff).map(|it| *it.0).collect()
     }
 
-    /// The keepsakes that are written off.
-    pub(super) fn keepsakes(&self) -> Vec<Keepsake> {
+    /// The artifacts that are written off.
+    pub(super) fn artifacts(&self) -> Vec<Artifact> {
         self.written_off.keys().copied().collect()
     }
 
-    pub(in crate::storage) fn is_written_off(&self, keepsake: Keepsake) -> bool {
-        self.written_off.contains_key(&keepsake)
+    pub(in crate::storage) fn is_written_off(&self, artifact: Artifact) -> bool {
+        self.written_off.contains_key(&artifact)
     }
 
     pub(in crate::storage) fn remains(&self) -> impl Iterator<Item = &Blob> {
@@ -74,9 +74,9 @@ impl Losses {
     }
 
     /// Says whether it was written off.
-    pub(super) fn note_found(&mut self, keepsake: Keepsake) -> bool {
-        self.suspected.remove(&keepsake);
-        self.written_off.remove(&keepsake).is_some()
+    pub(super) fn note_found(&mut self, artifact: Artifact) -> bool {
+        self.suspected.remove(&artifact);
+        self.written_off.remove(&artifact).is_some()
     }
 }
 
@@ -85,7 +85,7 @@ impl Storage {
     pub fn lost(&self) -> Option<String> {
         let losses = self.losses.lock();
         let (lost, blobs) = (&losses.written_off, losses.blobs().len());
-        let mut names = Vec::from_iter(lost.keys().take(MOST_NAMED).map(Keepsake::to_string));
+        let mut names = Vec::from_iter(lost.keys().take(MOST_NAMED).map(Artifact::to_string));
         names
             .extend((lost.len() > MOST_NAMED).then(|| format!("{} more", lost.len() - MOST_NAMED)));
         names.extend((blobs > 0).then(|| format!("{blobs} blobs of open batches")));
@@ -95,55 +95,55 @@ impl Storage {
     /// What a final proof's batch had proved. A forgery has nothing of the kind.
     pub(super) async fn origin(
         &self,
-        keepsake: Keepsake,
+        artifact: Artifact,
     ) -> Result<Option<ProvedBatch>, Unavailable> {
-        let Keepsake::FinalProof(batch) = keepsake else { return Ok(None) };
+        let Artifact::FinalProof(batch) = artifact else { return Ok(None) };
         Ok(Some(self.finality(batch).await?.ok_or(Unavailable::History)?.0))
     }
 
-    /// To be called whenever nobody gives a keepsake. Says whether it is written off.
+    /// To be called whenever nobody gives an artifact. Says whether it is written off.
     pub(in crate::storage) async fn is_lost(
         &self,
-        keepsake: Keepsake,
+        artifact: Artifact,
         proved: Option<&ProvedBatch>,
     ) -> Result<bool, Stopped> {
         let (is_written_off, since) = {
             let losses = self.losses.lock();
-            (losses.is_written_off(keepsake), losses.suspected.get(&keepsake).copied())
+            (losses.is_written_off(artifact), losses.suspected.get(&artifact).copied())
         };
         if is_written_off || since.is_some_and(|since| since.elapsed() < SECOND_LOOK) {
             return Ok(is_written_off);
         }
-        match (self.census(keepsake, proved).await.shows_loss(), since) {
-            (false, _) => _ = self.losses.lock().suspected.remove(&keepsake),
-            (true, None) => _ = self.losses.lock().suspected.insert(keepsake, Instant::now()),
+        match (self.census(artifact, proved).await.shows_loss(), since) {
+            (false, _) => _ = self.losses.lock().suspected.remove(&artifact),
+            (true, None) => _ = self.losses.lock().suspected.insert(artifact, Instant::now()),
             (true, Some(_)) => {
-                let mark = Change::Put(Key::Pending(keepsake).encode(), MARK);
+                let mark = Change::Put(Key::Pending(artifact).encode(), MARK);
                 self.history.view().await?.change(vec![mark]).await?;
                 self.history.sync().await?;
-                self.write_off(keepsake, proved).await;
+                self.write_off(artifact, proved).await;
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    pub(super) async fn write_off(&self, keepsake: Keepsake, proved: Option<&ProvedBatch>) {
-        let remains = match (keepsake, proved) {
-            (Keepsake::Forgery(proof), _) => vec![proof],
+    pub(super) async fn write_off(&self, artifact: Artifact, proved: Option<&ProvedBatch>) {
+        let remains = match (artifact, proved) {
+            (Artifact::Forgery(proof), _) => vec![proof],
             // Inner proofs are pruned with their batch's data, and thousands of batches may be lost.
             (_, Some(it)) if matches!(self.blobs.verify(it.data.digest).await, Lookup::Absent) => {
                 it.proofs.last().map(|root| root.blob).into_iter().chain(it.final_proof).collect()
             }
             (_, proved) => proved.map(blobs_of).unwrap_or_default(),
         };
-        tracing::error!(%keepsake, "no member has this proof or its parts, so it is written off");
+        tracing::error!(%artifact, "no member has this proof or its parts, so it is written off");
         // A sweep reads the pins first, and so finds the blobs in one place or the other.
         let mut losses = self.losses.lock();
-        losses.suspected.remove(&keepsake);
-        losses.written_off.insert(keepsake, remains);
+        losses.suspected.remove(&artifact);
+        losses.written_off.insert(artifact, remains);
         drop(losses);
-        self.pins.lock().remove(&keepsake);
+        self.pins.lock().remove(&artifact);
     }
 
     /// Writes off the blobs of open work that nobody has had for a long time. Only their batch's operator
@@ -173,17 +173,17 @@ impl Storage {
 
     /// Keeps looking for what is written off.
     pub(in crate::storage) async fn search_for_lost(&self) -> Result<(), Stopped> {
-        let if_found = async |keepsake: Keepsake| {
-            let proved = self.origin(keepsake).await.ok()?;
-            let is_found = self.salvage(keepsake, proved.as_ref()).await.is_some()
-                || self.census(keepsake, proved.as_ref()).await.has_found_it();
-            is_found.then_some(keepsake)
+        let if_found = async |artifact: Artifact| {
+            let proved = self.origin(artifact).await.ok()?;
+            let is_found = self.salvage(artifact, proved.as_ref()).await.is_some()
+                || self.census(artifact, proved.as_ref()).await.has_found_it();
+            is_found.then_some(artifact)
         };
         loop {
             sleep(SEARCH_PAUSE).await;
-            let lost = self.losses.lock().keepsakes();
-            for keepsakes in lost.chunks(OBTAINED_AT_ONCE) {
-                let found = join_all(keepsakes.iter().copied().map(if_found)).await;
+            let lost = self.losses.lock().artifacts();
+            for artifacts in lost.chunks(OBTAINED_AT_ONCE) {
+                let found = join_all(artifacts.iter().copied().map(if_found)).await;
                 let found = Vec::from_iter(found.into_iter().flatten());
                 if found.is_empty() {
                     sleep(SEARCH_PAUSE).await;

@@ -1,4 +1,4 @@
-//! Coming by a keepsake: from its blobs, or from the peers that already have it.
+//! Coming by an artifact: from its blobs, or from the peers that already have it.
 
 use std::sync::Arc;
 
@@ -7,43 +7,43 @@ use coppice_market::{AcceptedProof, BatchRecord, Blob, ProvedBatch, is_long};
 use coppice_proof::{BatchId, Digest, ProofSystem};
 use tokio::time::timeout;
 
-use super::{Keepsake, POLL_PATIENCE};
+use super::{Artifact, POLL_PATIENCE};
 use crate::storage::{Content, Storage, Unavailable, history::blobs_of, peers::Request};
 
 impl Storage {
-    /// A keepsake's bytes, which this node then keeps if it has space. A batch that is not final has none.
+    /// An artifact's bytes, which this node then keeps if it has space. A batch that is not final has none.
     pub(in crate::storage) async fn obtain(
         &self,
-        keepsake: Keepsake,
+        artifact: Artifact,
     ) -> Result<Option<Bytes>, Unavailable> {
-        let _turn = self.archiving.lock(keepsake).await;
-        if let Ok(Some(bytes)) = self.kept(keepsake).await {
+        let _turn = self.archiving.lock(artifact).await;
+        if let Ok(Some(bytes)) = self.kept(artifact).await {
             return Ok(Some(bytes));
         }
-        let made = match keepsake {
-            Keepsake::FinalProof(batch) => self.make_final_proof(batch).await,
-            Keepsake::Forgery(proof) => self.find_named(keepsake, proof).await.map(Some),
+        let made = match artifact {
+            Artifact::FinalProof(batch) => self.make_final_proof(batch).await,
+            Artifact::Forgery(proof) => self.find_named(artifact, proof).await.map(Some),
         };
         let made = match made {
             Err(failure @ Unavailable::Blob(_)) if self.cold.is_some() => {
-                let proved = self.origin(keepsake).await?;
-                Some(self.salvage(keepsake, proved.as_ref()).await.ok_or(failure)?)
+                let proved = self.origin(artifact).await?;
+                Some(self.salvage(artifact, proved.as_ref()).await.ok_or(failure)?)
             }
             made => made?,
         };
         if let Some(bytes) = &made {
-            self.shelve(keepsake, bytes.clone()).await?;
+            self.shelve(artifact, bytes.clone()).await?;
         }
         Ok(made)
     }
 
-    /// The peers are asked for the blob and the keepsake at once. They may have only either, and
+    /// The peers are asked for the blob and the artifact at once. They may have only either, and
     /// to learn that nobody has a thing means waiting out any peer that is dead.
-    async fn find_named(&self, keepsake: Keepsake, proof: Blob) -> Result<Bytes, Unavailable> {
+    async fn find_named(&self, artifact: Artifact, proof: Blob) -> Result<Bytes, Unavailable> {
         if let Some(bytes) = self.read_own(proof).await {
             return Ok(bytes);
         }
-        let request = Request::Keepsake(keepsake);
+        let request = Request::Artifact(artifact);
         tokio::select! {
             biased;
             Ok(bytes) = self.read(proof) => Ok(bytes),
@@ -65,7 +65,7 @@ impl Storage {
     async fn make_final_proof(&self, batch: BatchId) -> Result<Option<Bytes>, Unavailable> {
         let Some((proved, record)) = self.finality(batch).await? else { return Ok(None) };
         if let Some(named) = proved.final_proof {
-            return match self.find_named(Keepsake::FinalProof(batch), named).await {
+            return match self.find_named(Artifact::FinalProof(batch), named).await {
                 Ok(proof) => Ok(Some(proof)),
                 Err(failure) => {
                     let proof = self.assemble(proved, record).await?;
@@ -79,7 +79,7 @@ impl Storage {
         let (all, mut everywhere) = (blobs_of(&proved), blobs_of(&proved));
         everywhere.retain(|blob| *blob == proved.data || !is_long(*blob));
         let lacks_most = lacks_most_of(&all) && lacks_most_of(&everywhere);
-        let request = Request::KeepsakeDigest(Keepsake::FinalProof(batch));
+        let request = Request::ArtifactDigest(Artifact::FinalProof(batch));
         if lacks_most
             && let Ok(Some(_)) =
                 timeout(POLL_PATIENCE, self.peers.ask_any::<Digest>(&request)).await
@@ -122,16 +122,16 @@ impl Storage {
     /// as its reader will. But history has its digest, or that of each part.
     pub(in crate::storage) async fn copy(&self, proved: &ProvedBatch) -> Option<Bytes> {
         let system = self.systems().get(proved.profile.system).ok()?.clone();
-        let (keepsake, size) = (Keepsake::FinalProof(proved.batch), self.final_proof_bytes(proved));
-        let (peers, request) = (self.peers.all(), Request::Keepsake(keepsake));
+        let (artifact, size) = (Artifact::FinalProof(proved.batch), self.final_proof_bytes(proved));
+        let (peers, request) = (self.peers.all(), Request::Artifact(artifact));
         if let Some(named) = proved.final_proof {
             return self.download(peers, &request, named).await.map(Content::into_bytes);
         }
         if system.seal_bytes() > 0 && system.padding(proved.proofs.first()?.id, 0).is_none() {
             // The digest of a proof says nothing of its seal alone.
-            let digest = match self.peers.corroborate(&Request::KeepsakeDigest(keepsake)).await {
+            let digest = match self.peers.corroborate(&Request::ArtifactDigest(artifact)).await {
                 Some(digest) => digest,
-                None => self.census(keepsake, Some(proved)).await.sole_copy()?,
+                None => self.census(artifact, Some(proved)).await.sole_copy()?,
             };
             return self
                 .download(peers, &request, Blob { digest, size })

@@ -1,6 +1,6 @@
-//! This node's own copies of keepsakes.
+//! This node's own copies of artifacts.
 //!
-//! **For each keepsake that a page in the table calls for, the table has a copy or a pending row.** A
+//! **For each artifact that a page in the table calls for, the table has a copy or a pending row.** A
 //! copy in the history store does not stand in for those. So a node may lose its store or give it up,
 //! and its gaps and pending rows then name all that it lacks.
 
@@ -12,29 +12,29 @@ use coppice_protocol::codec::{decode, encode};
 use futures::future::{join_all, ready};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{KEEPSAKES_PER_POLL, Keepsake, OBTAINED_AT_ONCE};
+use super::{ARTIFACTS_PER_POLL, Artifact, OBTAINED_AT_ONCE};
 use crate::machine::disk::Change;
 use crate::storage::history::{Cold, Key, View};
 use crate::storage::lookup::{Lookup, Unknown};
-use crate::storage::{Stopped, Storage, Watermark};
+use crate::storage::{Stopped, Storage, Threshold};
 
 impl Storage {
-    /// A keepsake's bytes, if the table or the store has them intact.
-    pub(in crate::storage) async fn kept(&self, keepsake: Keepsake) -> Lookup<Bytes> {
-        let own = self.history.view().await?.kept(keepsake).await;
+    /// An artifact's bytes, if the table or the store has them intact.
+    pub(in crate::storage) async fn kept(&self, artifact: Artifact) -> Lookup<Bytes> {
+        let own = self.history.view().await?.kept(artifact).await;
         let own = own.map(|own| own.map(|(bytes, _)| bytes));
-        self.or_in_store(own, |cold| cold.kept(keepsake)).await
+        self.or_in_store(own, |cold| cold.kept(artifact)).await
     }
 
-    /// For each keepsake, its digest if this node's copy would survive a power cut.
-    pub(in crate::storage) async fn holdings(&self, keepsakes: &[Keepsake]) -> Vec<Lookup<Digest>> {
-        let keepsakes = &keepsakes[..keepsakes.len().min(KEEPSAKES_PER_POLL)];
+    /// For each artifact, its digest if this node's copy would survive a power cut.
+    pub(in crate::storage) async fn holdings(&self, artifacts: &[Artifact]) -> Vec<Lookup<Digest>> {
+        let artifacts = &artifacts[..artifacts.len().min(ARTIFACTS_PER_POLL)];
         let own = match self.history.view().await {
-            Ok(view) => join_all(keepsakes.iter().map(|keepsake| view.holding(*keepsake))).await,
-            Err(Stopped) => vec![Err(Unknown); keepsakes.len()],
+            Ok(view) => join_all(artifacts.iter().map(|artifact| view.holding(*artifact))).await,
+            Err(Stopped) => vec![Err(Unknown); artifacts.len()],
         };
-        let complete = |(own, &keepsake)| self.or_in_store(own, move |cold| cold.holding(keepsake));
-        join_all(own.into_iter().zip(keepsakes).map(complete)).await
+        let complete = |(own, &artifact)| self.or_in_store(own, move |cold| cold.holding(artifact));
+        join_all(own.into_iter().zip(artifacts).map(complete)).await
     }
 
     /// Completes the table's `own` answer. The table is read first, since copies leave it for the store.
@@ -56,19 +56,19 @@ impl Storage {
         }
     }
 
-    /// Without space it keeps nothing, and the keepsake stays pending.
-    pub(super) async fn shelve(&self, keepsake: Keepsake, bytes: Bytes) -> Result<(), Stopped> {
-        let Some(_claim) = self.gauge.claim(bytes.len() as u64, Watermark::History) else {
+    /// Without space it keeps nothing, and the artifact stays pending.
+    pub(super) async fn shelve(&self, artifact: Artifact, bytes: Bytes) -> Result<(), Stopped> {
+        let Some(_claim) = self.gauge.claim(bytes.len() as u64, Threshold::History) else {
             return Ok(());
         };
         self.history.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        let digest = Change::Put(Key::Shelved(keepsake).encode(), encode(&Digest::of(&bytes)));
-        let put = Change::Put(Key::Kept(keepsake).encode(), bytes);
+        let digest = Change::Put(Key::Shelved(artifact).encode(), encode(&Digest::of(&bytes)));
+        let put = Change::Put(Key::Kept(artifact).encode(), bytes);
         let view = self.history.view().await?;
-        // Only the eviction of its page deletes a keepsake, so one without a page would stay for good.
+        // Only the eviction of its page deletes an artifact, so one without a page would stay for good.
         if self.cold.is_some()
-            && view.get(Key::Pending(keepsake)).await == Ok(None)
-            && view.holding(keepsake).await == Ok(None)
+            && view.get(Key::Pending(artifact)).await == Ok(None)
+            && view.holding(artifact).await == Ok(None)
         {
             return Ok(());
         }
@@ -77,12 +77,12 @@ impl Storage {
 
     /// Syncs this node's copies, all at once, and only then tells peers that it holds them. Returns
     /// those of which it had a copy, if the disk had room.
-    pub(super) async fn vouch(&self, keepsakes: Vec<Keepsake>) -> Result<Vec<Keepsake>, Stopped> {
+    pub(super) async fn vouch(&self, artifacts: Vec<Artifact>) -> Result<Vec<Artifact>, Stopped> {
         let view = &self.history.view_without_evictions().await?;
-        let rows = stream::iter(keepsakes).map(|keepsake| async move {
-            let (_, digest) = view.kept(keepsake).await.ok()??;
-            let held = Change::Put(Key::Held(keepsake).encode(), encode(&digest));
-            Some((keepsake, [held, Change::Delete(Key::Shelved(keepsake).encode())]))
+        let rows = stream::iter(artifacts).map(|artifact| async move {
+            let (_, digest) = view.kept(artifact).await.ok()??;
+            let held = Change::Put(Key::Held(artifact).encode(), encode(&digest));
+            Some((artifact, [held, Change::Delete(Key::Shelved(artifact).encode())]))
         });
         let (held, rows): (Vec<_>, Vec<_>) =
             rows.buffered(OBTAINED_AT_ONCE).filter_map(ready).unzip().await;
@@ -92,17 +92,17 @@ impl Storage {
         view.change(rows.into_flattened()).await.map(|()| held)
     }
 
-    /// Deletes the pending rows of those keepsakes that the table holds. Returns those, and any that
+    /// Deletes the pending rows of those artifacts that the table holds. Returns those, and any that
     /// have gone to the store with their pages.
-    pub(super) async fn settle(&self, keepsakes: Vec<Keepsake>) -> Result<Vec<Keepsake>, Stopped> {
-        let mut settled = self.recall_from_store(&keepsakes).await?;
+    pub(super) async fn settle(&self, artifacts: Vec<Artifact>) -> Result<Vec<Artifact>, Stopped> {
+        let mut settled = self.recall_from_store(&artifacts).await?;
         let view = self.history.view_without_evictions().await?;
-        let digests = join_all(keepsakes.iter().map(|keepsake| view.holding(*keepsake))).await;
+        let digests = join_all(artifacts.iter().map(|artifact| view.holding(*artifact))).await;
         let mut deletions = Vec::new();
-        for (keepsake, digest) in keepsakes.into_iter().zip(digests) {
+        for (artifact, digest) in artifacts.into_iter().zip(digests) {
             if let Ok(Some(_)) = digest {
-                deletions.push(Change::Delete(Key::Pending(keepsake).encode()));
-                settled.push(keepsake);
+                deletions.push(Change::Delete(Key::Pending(artifact).encode()));
+                settled.push(artifact);
             }
         }
         if !deletions.is_empty() {
@@ -111,47 +111,47 @@ impl Storage {
         Ok(settled)
     }
 
-    /// Copies to the table those of the keepsakes that it has as pending and only the store holds.
+    /// Copies to the table those of the artifacts that it has as pending and only the store holds.
     /// Returns those that the store holds and the table does not call for.
-    async fn recall_from_store(&self, keepsakes: &[Keepsake]) -> Result<Vec<Keepsake>, Stopped> {
+    async fn recall_from_store(&self, artifacts: &[Artifact]) -> Result<Vec<Artifact>, Stopped> {
         let Some(cold) = &self.cold else { return Ok(Vec::new()) };
         let (mut wanted, mut evicted) = (Vec::new(), Vec::new());
-        for &keepsake in keepsakes {
+        for &artifact in artifacts {
             let view = self.history.view().await?;
-            if view.holding(keepsake).await == Ok(None) {
-                let pending = view.get(Key::Pending(keepsake)).await;
-                if pending == Ok(None) { &mut evicted } else { &mut wanted }.push(keepsake);
+            if view.holding(artifact).await == Ok(None) {
+                let pending = view.get(Key::Pending(artifact)).await;
+                if pending == Ok(None) { &mut evicted } else { &mut wanted }.push(artifact);
             }
         }
-        let recall = |keepsake| async move {
-            let Ok(Some(bytes)) = cold.kept(keepsake).await else { return Ok(()) };
-            self.shelve(keepsake, bytes).await
+        let recall = |artifact| async move {
+            let Ok(Some(bytes)) = cold.kept(artifact).await else { return Ok(()) };
+            self.shelve(artifact, bytes).await
         };
         let recalls = stream::iter(wanted.clone()).map(recall);
         recalls.buffered(OBTAINED_AT_ONCE).try_collect::<()>().await?;
         self.vouch(wanted).await?;
-        let stored = join_all(evicted.iter().map(|keepsake| cold.holding(*keepsake))).await;
+        let stored = join_all(evicted.iter().map(|artifact| cold.holding(*artifact))).await;
         let evicted = evicted.into_iter().zip(stored).filter(|(_, it)| matches!(it, Ok(Some(_))));
-        Ok(evicted.map(|(keepsake, _)| keepsake).collect())
+        Ok(evicted.map(|(artifact, _)| artifact).collect())
     }
 }
 
 impl View<'_> {
     /// A copy that does not match its digest counts as none, and so is made again.
-    pub(in crate::storage) async fn kept(&self, keepsake: Keepsake) -> Lookup<(Bytes, Digest)> {
-        let Some(bytes) = self.get(Key::Kept(keepsake)).await? else { return Ok(None) };
-        let noted = match self.get(Key::Shelved(keepsake)).await? {
+    pub(in crate::storage) async fn kept(&self, artifact: Artifact) -> Lookup<(Bytes, Digest)> {
+        let Some(bytes) = self.get(Key::Kept(artifact)).await? else { return Ok(None) };
+        let noted = match self.get(Key::Shelved(artifact)).await? {
             Some(noted) => decode(&noted),
-            None => self.holding(keepsake).await?,
+            None => self.holding(artifact).await?,
         };
         let digest = Digest::of(&bytes);
         if noted.is_some_and(|noted| noted != digest) {
-            tracing::warn!(?keepsake, "an archived proof does not match its digest");
+            tracing::warn!(?artifact, "an archived proof does not match its digest");
         }
         Ok((noted == Some(digest)).then_some((bytes, digest)))
     }
 
-    async fn holding(&self, keepsake: Keepsake) -> Lookup<Digest> {
-        Ok(self.get(Key::Held(keepsake)).await?.and_then(|row| decode(&row)))
+    async fn holding(&self, artifact: Artifact) -> Lookup<Digest> {
+        Ok(self.get(Key::Held(artifact)).await?.and_then(|row| decode(&row)))
     }
 }

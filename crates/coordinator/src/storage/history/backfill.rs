@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::{Key, View};
 use crate::machine::disk::Change;
-use crate::storage::{Stopped, Storage, Watermark};
+use crate::storage::{Stopped, Storage, Threshold};
 
 /// 200,000 rows a second at most, in writes that hold up the log's own for a few milliseconds.
 const ROWS_PER_STEP: usize = 2_000;
@@ -18,7 +18,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(5);
 impl Storage {
     pub(in crate::storage) async fn backfill_mirrors(&self) -> Result<(), Stopped> {
         loop {
-            let has_space = !self.gauge.is_below(Watermark::NewWork);
+            let has_space = !self.gauge.is_below(Threshold::NewWork);
             let view = self.history.view_without_evictions().await?;
             let pause = match view.next_mirrors().await {
                 Some(changes) if changes.is_empty() => return Ok(()),

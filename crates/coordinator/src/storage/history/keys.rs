@@ -7,7 +7,7 @@ use coppice_proof::{Address, BatchId, Epoch, JobId, RollupName, Sequence};
 use coppice_protocol::codec;
 use serde::{Deserialize, Serialize};
 
-use crate::storage::keepsake::Keepsake;
+use crate::storage::artifact::Artifact;
 
 /// What a reader can ask about. The first three are series, numbered by serial or cursor, and so are
 /// those that say so. Each of the others is in one page, at position 0.
@@ -53,16 +53,16 @@ pub(in crate::storage) enum Key {
     Page(#[serde(with = "postcard::fixint::be")] u64),
     /// A pointer to the page whose last record on a topic has this position.
     Pointer(Topic, #[serde(with = "postcard::fixint::be")] u64),
-    /// Nothing. The row is there until this node and a majority are known to hold the keepsake.
-    Pending(Keepsake),
-    /// The keepsake's digest, written once its bytes have been synced.
-    Held(Keepsake),
-    /// The keepsake's bytes.
-    Kept(Keepsake),
+    /// Nothing. The row is there until this node and a majority are known to hold the artifact.
+    Pending(Artifact),
+    /// The artifact's digest, written once its bytes have been synced.
+    Held(Artifact),
+    /// The artifact's bytes.
+    Kept(Artifact),
     /// The link that [ends](super::Link::end) at this number, if a gap opened after it.
     Edge(u64),
-    /// The keepsake's digest, written with its bytes. [`Key::Held`] takes its place.
-    Shelved(Keepsake),
+    /// The artifact's digest, written with its bytes. [`Key::Held`] takes its place.
+    Shelved(Artifact),
     /// Nothing. The row says that the same [`Key::Pointer`] exists. Release 0.1 wrote none.
     Mirror(Topic, #[serde(with = "postcard::fixint::be")] u64),
     /// A key before which every pointer has its mirror.

@@ -85,7 +85,7 @@ pub(super) struct History {
     evictions: Mutex<u64>,
     /// An eviction takes this exclusively. See [`History::view_without_evictions`].
     evicting: RwLock<()>,
-    /// About how much the pages and keepsakes of this run take.
+    /// About how much the pages and artifacts of this run take.
     pub(super) written_bytes: AtomicU64,
 }
 

@@ -13,7 +13,7 @@ use super::{
     keys::{Key, Topic},
     record::Record,
 };
-use crate::{machine::disk::Change, storage::keepsake::Keepsake};
+use crate::{machine::disk::Change, storage::artifact::Artifact};
 
 const MOST_RECORDS: usize = 64;
 /// A longer record has a page to itself.
@@ -72,15 +72,15 @@ impl Chapter {
 
 impl Page {
     /// What it calls for.
-    pub(super) fn keepsakes(&self) -> BTreeSet<Keepsake> {
-        self.records.iter().filter_map(Record::keepsake).map(|(keepsake, _)| keepsake).collect()
+    pub(super) fn artifacts(&self) -> BTreeSet<Artifact> {
+        self.records.iter().filter_map(Record::artifact).map(|(artifact, _)| artifact).collect()
     }
 
     /// A [`Key::Caller`] for each of its forgeries. A final proof needs none, since it has one page.
     pub(super) fn callers(&self, number: u64) -> impl Iterator<Item = Key> + use<> {
-        self.keepsakes().into_iter().filter_map(move |keepsake| match keepsake {
-            Keepsake::Forgery(proof) => Some(Key::Caller(proof, number)),
-            Keepsake::FinalProof(_) => None,
+        self.artifacts().into_iter().filter_map(move |artifact| match artifact {
+            Artifact::Forgery(proof) => Some(Key::Caller(proof, number)),
+            Artifact::FinalProof(_) => None,
         })
     }
 
@@ -107,14 +107,14 @@ impl EncodedPage {
         Link::to(self.number, &self.row)
     }
 
-    /// The page's own row, its pointers and their mirrors, and a row for each keepsake that it calls for.
+    /// The page's own row, its pointers and their mirrors, and a row for each artifact that it calls for.
     pub(super) fn rows(self, changes: &mut Vec<Change>) {
         changes.push(Change::Put(Key::Page(self.number).encode(), self.row));
         for (topic, (position, pointer)) in self.page.pointers(self.number) {
             changes.push(Change::Put(Key::Pointer(topic, position).encode(), encode(&pointer)));
             changes.push(Change::Put(Key::Mirror(topic, position).encode(), Bytes::new()));
         }
-        let pending = self.page.keepsakes().into_iter().map(Key::Pending);
+        let pending = self.page.artifacts().into_iter().map(Key::Pending);
         for key in pending.chain(self.page.callers(self.number)) {
             changes.push(Change::Put(key.encode(), Bytes::new()));
         }

@@ -10,7 +10,7 @@ use super::stored::{
     AbandonReceiptV1, BatchRecordV1, BatchViewV1, EntryV1, LeaseRecordV1, ObjectionSummaryV1,
     OrderRecordV1, ProvedBatchV1, RollupEventV1, SlashV1, Stored,
 };
-use crate::storage::keepsake::Keepsake;
+use crate::storage::artifact::Artifact;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Record {
@@ -149,13 +149,13 @@ impl Record {
     }
 
     /// What must now be kept for good, with the blobs from which it is made.
-    pub(super) fn keepsake(&self) -> Option<(Keepsake, Vec<Blob>)> {
+    pub(super) fn artifact(&self) -> Option<(Artifact, Vec<Blob>)> {
         match self {
             Record::Slash { slash, .. } => match slash.evidence {
-                Evidence::Forgery { proof, .. } => Some((Keepsake::Forgery(proof), vec![proof])),
+                Evidence::Forgery { proof, .. } => Some((Artifact::Forgery(proof), vec![proof])),
                 Evidence::Expiry { .. } => None,
             },
-            _ => self.proved().map(|it| (Keepsake::FinalProof(it.batch), blobs_of(&it))),
+            _ => self.proved().map(|it| (Artifact::FinalProof(it.batch), blobs_of(&it))),
         }
     }
 }

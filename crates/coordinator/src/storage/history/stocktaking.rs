@@ -1,6 +1,6 @@
-//! Finds the keepsakes that release 0.2 left only in a history store, in one pass that survives restarts.
+//! Finds the artifacts that release 0.2 left only in a history store, in one pass that survives restarts.
 //!
-//! That release let a copy in the store stand for one in the table, and so kept pages whose keepsakes
+//! That release let a copy in the store stand for one in the table, and so kept pages whose artifacts
 //! were neither there nor pending. The pass makes those pending again, and gives each page with a
 //! forgery its [`Key::Caller`].
 
@@ -11,7 +11,7 @@ use coppice_protocol::codec::{decode, encode};
 
 use super::{Key, View, page::Page};
 use crate::machine::disk::Change;
-use crate::storage::{Stopped, Storage, Watermark, lookup::Unknown};
+use crate::storage::{Stopped, Storage, Threshold, lookup::Unknown};
 
 /// A step holds up evictions, and has this many pages in memory: 8 MB, if none is unusually long.
 const PAGES_PER_STEP: usize = 256;
@@ -25,7 +25,7 @@ impl Storage {
             let from = match view.stocktaking_resumes_at(self.cold.is_some()).await {
                 Ok(END) => return Ok(true),
                 // A node that is not in service may yet hand its table to the earlier release.
-                Ok(from) if self.has_caught_up() && !self.gauge.is_below(Watermark::History) => {
+                Ok(from) if self.has_caught_up() && !self.gauge.is_below(Threshold::History) => {
                     from
                 }
                 Ok(_) | Err(Unknown) => return Ok(false),
@@ -53,21 +53,21 @@ impl View<'_> {
     async fn take_stock(&self, from: u64) -> Result<Vec<Change>, Unknown> {
         let keys = Key::Page(from).encode()..Key::Page(END).encode();
         let rows = self.read(|table| table.scan(keys, PAGES_PER_STEP)).await?;
-        let (mut changes, mut keepsakes, mut next) = (Vec::new(), BTreeSet::new(), END);
+        let (mut changes, mut artifacts, mut next) = (Vec::new(), BTreeSet::new(), END);
         let mark = |key: Key| Change::Put(key.encode(), Bytes::new());
         for (key, row) in rows {
             let Some((Key::Page(number), page)) = decode(&key).zip(decode::<Page>(&row)) else {
                 return self.damaged("a page does not decode").ok_or(Unknown);
             };
             changes.extend(page.callers(number).map(mark));
-            keepsakes.extend(page.keepsakes());
+            artifacts.extend(page.artifacts());
             next = number + 1;
         }
-        for keepsake in keepsakes {
-            if self.kept(keepsake).await?.is_none() {
-                changes.push(Change::Delete(Key::Held(keepsake).encode()));
-                if self.get(Key::Pending(keepsake)).await?.is_none() {
-                    changes.push(mark(Key::Pending(keepsake)));
+        for artifact in artifacts {
+            if self.kept(artifact).await?.is_none() {
+                changes.push(Change::Delete(Key::Held(artifact).encode()));
+                if self.get(Key::Pending(artifact)).await?.is_none() {
+                    changes.push(mark(Key::Pending(artifact)));
                 }
             }
         }

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::survey::MENDED_AT_ONCE;
 use crate::storage::{
-    Content, Storage, Unavailable, Watermark,
+    Content, Storage, Threshold, Unavailable,
     archive::MAX_PREFIX_BYTES,
     blobs::{Lookup, WHOLE, clamp},
     peers::Request,
@@ -128,7 +128,7 @@ impl Storage {
         let _turn = self.fetching.lock(blob.digest).await;
         let mended = || u64::from(MENDING_BUDGET) - self.mends.available_permits() as u64;
         let has_space = || {
-            blob.size <= self.gauge.free_above(Watermark::Blobs)
+            blob.size <= self.gauge.free_above(Threshold::Blobs)
                 && blob.size.max(mended()) <= room()
         };
         let is_here = self.blobs.verify(blob.digest).await.is_held()

@@ -16,26 +16,26 @@ pub struct Health {
     /// Log entries whose history it has yet to copy.
     pub missing_chapters: u64,
     /// Final proofs and forgeries from recent entries. Older ones count as reconciling.
-    pub missing_keepsakes: usize,
+    pub missing_artifacts: usize,
 }
 
 impl Health {
     /// Whether this node has its own copy of everything that it has not written off.
     pub fn is_whole(&self) -> bool {
         !(self.is_reconciling || self.is_damaged || self.is_unreadable)
-            && self.missing_blobs + self.missing_keepsakes == 0
+            && self.missing_blobs + self.missing_artifacts == 0
     }
 }
 
 impl fmt::Display for Health {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Health { missing_blobs, missing_chapters, missing_keepsakes, .. } = *self;
+        let Health { missing_blobs, missing_chapters, missing_artifacts, .. } = *self;
         let lacks = [
             (self.is_damaged, "damaged history".into()),
             (self.is_unreadable, "history that the disk cannot read".into()),
             (missing_chapters > 0, format!("the history of {missing_chapters} log entries")),
             (missing_blobs > 0, format!("{missing_blobs} blobs of open batches")),
-            (missing_keepsakes > 0, format!("{missing_keepsakes} recent final proofs")),
+            (missing_artifacts > 0, format!("{missing_artifacts} recent final proofs")),
             (self.is_reconciling, "whatever it missed while it was away".into()),
         ];
         let lacks: Vec<_> =

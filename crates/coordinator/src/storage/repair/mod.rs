@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 pub(super) use self::fetch::{DOWNLOAD_BUDGET, MENDING_BUDGET};
 pub use self::health::Health;
 pub(super) use self::placed::RESTORING_BUDGET;
-use super::{Storage, history::Cold, keepsake::Keepsake};
+use super::{Storage, artifact::Artifact, history::Cold};
 use crate::machine::disk::DiskFailure;
 
 /// What the market needs of this node, read from one and the same state.
@@ -58,12 +58,12 @@ pub(super) struct Progress {
     /// Counts the times it lost track, so that a pass begun before one cannot finish after it.
     skips: u64,
     /// What the latest survey did not find, if there has been one.
-    absences: Option<(BTreeSet<Blob>, BTreeSet<Keepsake>)>,
+    absences: Option<(BTreeSet<Blob>, BTreeSet<Artifact>)>,
     missing_blobs: Vec<Blob>,
     /// The absent blobs that may go to any worker, and the blobs that must leave a draining worker.
     to_place: BTreeSet<Blob>,
     surveyed_at: LeaseTime,
-    missing_keepsakes: usize,
+    missing_artifacts: usize,
     missing_chapters: u64,
     /// The latest read of the history's scrub failed.
     is_unreadable: bool,
@@ -86,7 +86,7 @@ impl Storage {
             is_unreadable: repair.is_unreadable,
             missing_blobs,
             missing_chapters: repair.missing_chapters,
-            missing_keepsakes: repair.missing_keepsakes,
+            missing_artifacts: repair.missing_artifacts,
         }
     }
 

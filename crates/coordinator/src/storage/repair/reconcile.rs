@@ -1,4 +1,4 @@
-//! Making history whole: its gaps, the keepsakes that they call for, and a damaged table.
+//! Making history whole: its gaps, the artifacts that they call for, and a damaged table.
 
 use std::{ops::Range, time::Duration};
 
@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::Stage;
 use crate::storage::{
-    Stopped, Storage, Watermark,
+    Stopped, Storage, Threshold,
     history::{Cold, Excerpt, Link},
     peers::Request,
 };
@@ -29,7 +29,7 @@ impl Storage {
                 self.check_lineage().await?;
                 let has_no_gaps = (self.fill_gaps().await? & self.settle_doubts().await?)
                     && self.check_lineage().await?;
-                if !has_no_gaps && self.gauge.is_below(Watermark::History) {
+                if !has_no_gaps && self.gauge.is_below(Threshold::History) {
                     sleep(ROUND).await;
                     continue;
                 }
@@ -53,7 +53,7 @@ impl Storage {
                 self.finish_filling();
             }
             self.repair.lock().missing_chapters = coverage.missing();
-            if self.gauge.is_below(Watermark::History) || !self.may_fill() {
+            if self.gauge.is_below(Threshold::History) || !self.may_fill() {
                 return Ok(coverage.gaps.is_empty());
             }
             let mut has_progressed = false;

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 
 use super::Needs;
-use crate::storage::{Storage, Watermark, peers::Request};
+use crate::storage::{Storage, Threshold, peers::Request};
 
 /// Time for the peers to apply and archive as much as this node has seen.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -26,7 +26,7 @@ pub(super) struct Surplus {
 impl Storage {
     /// The surplus, if this node is full and a majority is whole without it.
     pub(super) async fn find_surplus(&self, needs: &impl Fn() -> Option<Needs>) -> Option<Surplus> {
-        self.gauge.is_below(Watermark::History).then_some(())?;
+        self.gauge.is_below(Threshold::History).then_some(())?;
         // In this order, whatever made a blob unneeded is in the history that is asked about.
         let mut blobs = self.blobs.digests();
         let Needs { blobs: needed, placed, vouched, .. } = needs()?;
@@ -42,7 +42,7 @@ impl Storage {
         (timeout(PATIENCE, whole).await == Ok(majority)).then_some(Surplus { before, blobs })
     }
 
-    /// Lets the next sweep take it. Keepsakes that lose their pins are copied later, as backlog.
+    /// Lets the next sweep take it. Artifacts that lose their pins are copied later, as backlog.
     pub(super) fn give_up(&self, Surplus { before, blobs }: Surplus) {
         let unpinned = self.pins.lock().extract_if(.., |_, pin| pin.page < before).count();
         if unpinned > 0 {

@@ -3,7 +3,7 @@
 //! The workers' space adds up, but only for placed blobs. All else needs the coordinator's own disk.
 
 use coppice_market::Footprint;
-use coppice_worker::{Duty, Watermark};
+use coppice_worker::{Duty, Threshold};
 
 use super::{Body, Workers};
 
@@ -36,7 +36,7 @@ impl Workers {
     /// move back, so they must leave what the open batches can store nowhere else.
     pub(crate) fn room_for_placed(&self) -> u64 {
         let needed = self.pool.lock().reserved.own;
-        self.built_in.gauge.free_above(Watermark::Blobs).saturating_sub(needed)
+        self.built_in.gauge.free_above(Threshold::Blobs).saturating_sub(needed)
     }
 
     /// Whether a new placed `body` would take more than that. A coordinator that has had no worker has

@@ -7,7 +7,7 @@ use coppice_coordinator::machine::Lane;
 use coppice_market::ProofFinding;
 use coppice_proof::{Digest, MachineName, ProofId};
 use coppice_protocol::SignedRequest;
-use coppice_protocol::log::{Attestation, Finding, Sealed};
+use coppice_protocol::log::{Attestation, Finding, NodeSigned};
 use serde::{Deserialize, Serialize};
 
 use super::{Rogue, Seat, trial};
@@ -17,7 +17,7 @@ struct FalseVerdicts(Arc<Seat>);
 
 /// The vetting messages, as far as a rogue needs to understand them.
 type Parcel = (u64, Vec<(SignedRequest, Carriage)>);
-type Report = (Vec<Opinion>, Sealed<Attestation>);
+type Report = (Vec<Opinion>, NodeSigned<Attestation>);
 
 #[derive(Serialize, Deserialize)]
 enum Carriage {

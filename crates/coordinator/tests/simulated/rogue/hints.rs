@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use coppice_market::{Hint, LeaseId};
 use coppice_proof::Depth;
-use coppice_protocol::log::{Record, Sealed};
+use coppice_protocol::log::{NodeSigned, Record};
 
 use super::trial::DEPTH;
 use super::{Rogue, Seat, trial};
@@ -28,7 +28,7 @@ impl Rogue for HintsAtEveryone {
         let leases = jobs.flat_map(|job| (0..32).map(move |attempt| LeaseId { job, attempt }));
         let leases = leases.collect();
         let hint = Hint { coordinator: seat.key.address(), leases };
-        seat.propose(Record::Hint(Sealed::new(&seat.key, network, hint))).await;
+        seat.propose(Record::Hint(NodeSigned::new(&seat.key, network, hint))).await;
     }
 }
 

@@ -46,7 +46,7 @@ impl InventedCommands {
         });
         let stranger = Key::from_seed(b"stranger");
         let unknown = Attestation { coordinator: stranger.address(), ..own.clone() };
-        let unknown = coppice_protocol::log::Sealed::new(&stranger, seat.network(), unknown);
+        let unknown = coppice_protocol::log::NodeSigned::new(&stranger, seat.network(), unknown);
         let attestations = as_others.chain([seat.seal(own.clone()), unknown]).collect();
         let findings = vec![(request.clone(), Finding::Proof(finding))];
         seat.propose(Record::Vetted { findings, attestations }).await;

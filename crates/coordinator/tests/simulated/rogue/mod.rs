@@ -19,7 +19,7 @@ use async_trait::async_trait;
 use coppice_coordinator::Node;
 use coppice_market::{BootId, LeaseTime, ProofFinding};
 use coppice_proof::Digest;
-use coppice_protocol::log::{Attestation, Finding, Record, Sealed};
+use coppice_protocol::log::{Attestation, Finding, NodeSigned, Record};
 use coppice_protocol::{Key, NetworkId, SignedRequest};
 use parking_lot::Mutex;
 
@@ -74,7 +74,7 @@ impl Seat {
         }
     }
 
-    fn seal(&self, attestation: Attestation) -> Sealed<Attestation> {
-        Sealed::new(&self.key, self.network(), attestation)
+    fn seal(&self, attestation: Attestation) -> NodeSigned<Attestation> {
+        NodeSigned::new(&self.key, self.network(), attestation)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use coppice_market::{LeaseTime, MonotonicTime, Reading, Refusal, Timestamp, Workload};
-use coppice_protocol::log::{Record, Sealed};
+use coppice_protocol::log::{NodeSigned, Record};
 
 use super::{Rogue, Seat, trial};
 use crate::network::Tamper;
@@ -39,7 +39,7 @@ impl Rogue for WildClock {
             workload,
         };
         loop {
-            let record = Record::Reading(Sealed::new(key, self.seat.network(), reading));
+            let record = Record::Reading(NodeSigned::new(key, self.seat.network(), reading));
             match node.commit(&record).await.unwrap().remove(0) {
                 Err(Refusal::StaleReading { expected }) => reading.serial = expected,
                 outcome => return assert!(outcome.is_ok(), "{outcome:?}"),

@@ -47,7 +47,7 @@ impl Scene {
 #[tokio::test(start_paused = true)]
 async fn repaired_nodes_that_give_up_their_stores_lose_no_final_proof() {
     let mut scene = Scene::of(3, 3, 20).await;
-    // The log brings back pages whose keepsakes are in the store already.
+    // The log brings back pages whose artifacts are in the store already.
     for node in 0..3 {
         scene.world.cut_power(node).await;
         scene.world.disks[node] = MemoryDisk::default();

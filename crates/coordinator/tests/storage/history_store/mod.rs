@@ -256,7 +256,7 @@ async fn a_compaction_deletes_the_stubs_that_no_restart_needs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn history_is_sealed_past_a_lost_keepsake_also_by_a_wiped_node() {
+async fn history_is_sealed_past_a_lost_artifact_also_by_a_wiped_node() {
     let (mut scene, lost) = (Scene::of(3, 3, 0).await, crate::story::Batch::prove(1_000));
     // The forgery was never stored.
     scene.world.commit(vec![Event::Slashed(Box::new(lost.forgery(lost.proofs[0].1.blob)))]);
@@ -328,7 +328,7 @@ async fn a_node_that_was_wiped_while_a_final_proof_was_written_off_fetches_it_on
 }
 
 #[tokio::test(start_paused = true)]
-async fn keepsakes_that_turn_up_go_to_every_store_and_leave_the_disk() {
+async fn artifacts_that_turn_up_go_to_every_store_and_leave_the_disk() {
     for nodes in [1, 3] {
         let (mut scene, lost) = (Scene::of(nodes, nodes, 0).await, crate::story::Batch::prove(0));
         let (forgery, world) = (noise(7, 500), &mut scene.world);

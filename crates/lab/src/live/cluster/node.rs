@@ -37,7 +37,7 @@ impl Node {
 
     /// Gives the operator's word for its disk. Every member is in one directory, so none is older than the rest.
     pub(crate) fn vouch(&self) -> Result<()> {
-        Ok(coppice_coordinator::seal_anchor(&self.config).map(drop)?)
+        Ok(coppice_coordinator::stamp_anchor(&self.config).map(drop)?)
     }
 
     /// Paths are written as they were before loading, so that the directory can be moved.

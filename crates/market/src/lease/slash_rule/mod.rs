@@ -2,12 +2,12 @@
 //!
 //! A lease is slashed for expiry only when:
 //!
-//! 1. a majority has [watermarks](crate::clock) past its deadline, with their gaps covered; and
-//! 2. a majority denies each request for which a receipt stands.
+//! 1. a majority has [frontiers](crate::clock) past its deadline, with their gaps covered; and
+//! 2. a majority denies each request for which an arrival stands.
 //!
 //! It is never slashed if a majority has lost data at one time since the claim.
 //!
-//! A member denies a request by passing the deadline without a receipt, unless the request could have
+//! A member denies a request by passing the deadline without an arrival, unless the request could have
 //! arrived in one of its gaps. Each set of members since the claim must agree, for its own period.
 //!
 //! `model/` checks this rule against lost disks, a liar, a censor and a change of members.
@@ -17,8 +17,8 @@ mod model;
 
 use coppice_proof::{Address, Digest};
 
-use super::receipts::ReceivedRequest;
-use crate::clock::{Gap, Watermarks};
+use super::arrivals::ReceivedRequest;
+use crate::clock::{Frontiers, Gap};
 use crate::{JournalLoss, LeaseTime, Quorum};
 
 /// The rule, as it applies to one lease.
@@ -26,7 +26,7 @@ use crate::{JournalLoss, LeaseTime, Quorum};
 pub(crate) struct SlashRule<'a> {
     pub claimed_at: LeaseTime,
     pub quorum: &'a Quorum,
-    pub watermarks: &'a Watermarks,
+    pub frontiers: &'a Frontiers,
     /// The members that hold a proof which they could not check. They deny nothing.
     pub abstainers: &'a [(Address, Digest)],
 }
@@ -34,11 +34,11 @@ pub(crate) struct SlashRule<'a> {
 impl<'a> SlashRule<'a> {
     /// Each quorum since the claim. A change of members does not undo what a majority has said.
     pub(crate) fn quorums(self) -> impl Iterator<Item = &'a Quorum> {
-        let former = self.watermarks.former_quorums(self.claimed_at);
+        let former = self.frontiers.former_quorums(self.claimed_at);
         former.map(|(quorum, _)| quorum).chain([self.quorum])
     }
 
-    /// By when a majority had the `request`, going by the receipts that stand.
+    /// By when a majority had the `request`, going by the arrivals that stand.
     pub(crate) fn received_by_majority_at(self, request: &ReceivedRequest) -> Option<LeaseTime> {
         let earliness = |member| request.received_at(member).map(std::cmp::Reverse);
         self.quorums().filter_map(|quorum| quorum.reached(earliness)).map(|it| it.0).min()
@@ -50,18 +50,18 @@ impl<'a> SlashRule<'a> {
         end: LeaseTime,
         agrees: impl Fn(Address, LeaseTime) -> bool,
     ) -> bool {
-        let mut former = self.watermarks.former_quorums(self.claimed_at);
+        let mut former = self.frontiers.former_quorums(self.claimed_at);
         self.quorum.is_met(|member| agrees(member, end))
             && former.all(|(quorum, until)| quorum.is_met(|it| agrees(it, end.min(*until))))
     }
 
-    /// Whether each request that `member` received by `end` has a receipt, from it or from another holder.
+    /// Whether each request that `member` received by `end` has an arrival, from it or from another holder.
     pub(crate) fn has_reported(self, member: Address, end: LeaseTime) -> bool {
-        self.watermarks.of(member) > end && self.gaps(member, end).all(|gap| gap.is_covered)
+        self.frontiers.of(member) > end && self.gaps(member, end).all(|gap| gap.is_covered)
     }
 
-    /// The first condition: any request that a majority received by the `deadline` has a receipt.
-    pub(crate) fn are_receipts_complete(self, deadline: LeaseTime) -> bool {
+    /// The first condition: any request that a majority received by the `deadline` has an arrival.
+    pub(crate) fn are_arrivals_complete(self, deadline: LeaseTime) -> bool {
         self.is_agreed(deadline, |member, end| self.can_deny(member, end))
     }
 
@@ -98,6 +98,6 @@ impl<'a> SlashRule<'a> {
     /// The gaps of `member` that overlap the time from the claim until `end`.
     fn gaps(self, member: Address, end: LeaseTime) -> impl Iterator<Item = &'a Gap> {
         let overlaps = move |gap: &&Gap| gap.from <= end && gap.until >= self.claimed_at;
-        self.watermarks.gaps(member).filter(overlaps)
+        self.frontiers.gaps(member).filter(overlaps)
     }
 }

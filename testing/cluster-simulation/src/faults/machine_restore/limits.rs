@@ -25,13 +25,13 @@ const LAST_GUARD: Duration = CHAOS.saturating_add(Duration::from_secs(10));
 
 /// Which peers are sure to have seen each node at a later moment than its backup.
 #[derive(Default)]
-pub(super) struct Sightings {
+pub(super) struct Observations {
     /// Each is of a node, and then a peer.
     in_touch_since: BTreeMap<(usize, usize), Duration>,
     sure: BTreeSet<(usize, usize)>,
 }
 
-impl Sightings {
+impl Observations {
     /// Call it when `node` is backed up again.
     pub(super) fn forget(&mut self, node: usize) {
         self.in_touch_since.retain(|(seen, _), _| *seen != node);
@@ -62,7 +62,7 @@ pub(super) struct Informers<'a> {
     pub(super) world: &'a World,
     /// A client that has confirmed the latest change.
     pub(super) monitor: Option<Monitor>,
-    pub(super) sightings: Sightings,
+    pub(super) observations: Observations,
 }
 
 impl Informers<'_> {
@@ -102,7 +102,7 @@ impl Informers<'_> {
     }
 
     fn is_in_sight(&self, node: usize) -> bool {
-        let mut peers = self.sightings.sure.iter().filter(|it| it.0 == node).map(|it| it.1);
+        let mut peers = self.observations.sure.iter().filter(|it| it.0 == node).map(|it| it.1);
         peers.any(|it| self.reaches(node, it) && self.world.host(it).memory != Memory::Lost)
     }
 

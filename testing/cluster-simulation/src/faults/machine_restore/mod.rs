@@ -116,7 +116,7 @@ async fn restore(mut strike: Strike<'_>, mut past: Past<'_>, monitor: Option<Mon
         tracing::info!("nobody can tell restored machines of the change");
         cut_off_from(&strike, &unaware, world.places());
     }
-    let informers = Informers { world, monitor, sightings: past.sightings };
+    let informers = Informers { world, monitor, observations: past.observations };
     let guards = restored.iter().map(|&(node, has_memory)| informers.guard(node, has_memory));
     let mending = async {
         world.sleep(if is_alone { ALONE } else { Duration::ZERO }).await;

@@ -7,7 +7,7 @@ use coppice_lab::cast::Draws;
 use coppice_market::Stage;
 use rand::Rng;
 
-use super::limits::Sightings;
+use super::limits::Observations;
 use crate::host::{Backup, Host};
 use crate::world::World;
 
@@ -15,7 +15,7 @@ use crate::world::World;
 pub(super) struct Past<'a> {
     world: &'a World,
     pub(super) backups: BTreeMap<usize, Backup>,
-    pub(super) sightings: Sightings,
+    pub(super) observations: Observations,
     /// The step of a change at which each node was last seen, and how many it has been through.
     steps: BTreeMap<usize, (Step, u32)>,
     /// Without these, every backup is from the start.
@@ -36,14 +36,20 @@ fn step_of(host: &Host) -> Option<Step> {
 impl<'a> Past<'a> {
     pub(super) fn back_up(world: &'a World, draws: Option<Draws>) -> Self {
         let backups = world.hosts().map(|host| (host.number, host.back_up())).collect();
-        Self { world, backups, sightings: Sightings::default(), steps: BTreeMap::new(), draws }
+        Self {
+            world,
+            backups,
+            observations: Observations::default(),
+            steps: BTreeMap::new(),
+            draws,
+        }
     }
 
     pub(super) async fn wait(&mut self, longest: Duration, is_over: impl Fn() -> bool) {
         let (world, end) = (self.world, self.world.now() + longest);
         let watch = || {
             self.back_up_at_new_steps();
-            self.sightings.update(world, &self.backups);
+            self.observations.update(world, &self.backups);
             is_over() || world.now() >= end
         };
         world.until(watch).await;
@@ -61,7 +67,7 @@ impl<'a> Past<'a> {
                 self.steps.insert(host.number, (step, count));
                 if draws.random_ratio(1, count) {
                     self.backups.insert(host.number, host.back_up());
-                    self.sightings.forget(host.number);
+                    self.observations.forget(host.number);
                 }
             }
         }

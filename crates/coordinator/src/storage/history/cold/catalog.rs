@@ -40,7 +40,7 @@ impl Root {
 /// The description of a volume, or of a group.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Part {
-    /// It has every page in this range, and every keepsake that those call for, unless that was written off.
+    /// It has every page in this range, and every artifact that those call for, unless that was written off.
     pub(super) pages: Range<u64>,
     /// These stand for all of history before the range's start, and before its end.
     pub(super) before: Link,

@@ -25,7 +25,7 @@ use crate::storage::{Storage, peers::Request};
 
 /// One write of this many deletions holds up the log's own writes for a few milliseconds.
 const ROWS_PER_STEP: usize = 2_000;
-/// How long the peers may take to name their buckets. Nothing is sealed meanwhile.
+/// How long the peers may take to name their buckets. Nothing is packed meanwhile.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Storage {
@@ -107,14 +107,14 @@ impl Storage {
             pages: start..volume.pages.end,
             before,
             keys: Vec::new(),
-            keepsakes: BTreeSet::new(),
+            artifacts: BTreeSet::new(),
         };
-        let stored = found.keepsakes.iter().filter(|(_, bytes)| bytes.is_some());
-        let stored = BTreeSet::from_iter(stored.map(|(keepsake, _)| *keepsake));
+        let stored = found.artifacts.iter().filter(|(_, bytes)| bytes.is_some());
+        let stored = BTreeSet::from_iter(stored.map(|(artifact, _)| *artifact));
         let mut step = step_from(volume.pages.start, volume.before);
         for (number, row) in found.pages {
             let page: Page = decode(&row).ok_or(Fault::UnknownFormat)?;
-            if step.keys.len() + 4 * step.keepsakes.len() >= ROWS_PER_STEP {
+            if step.keys.len() + 4 * step.artifacts.len() >= ROWS_PER_STEP {
                 step.pages.end = number;
                 self.history
                     .evict(mem::replace(&mut step, step_from(number, page.previous)))
@@ -124,7 +124,7 @@ impl Storage {
             for (topic, (position, _)) in page.pointers(number) {
                 step.keys.extend([Key::Pointer(topic, position), Key::Mirror(topic, position)]);
             }
-            step.keepsakes.extend(page.keepsakes().intersection(&stored));
+            step.artifacts.extend(page.artifacts().intersection(&stored));
         }
         if volume.last != volume.before {
             step.keys.push(Key::Edge(volume.last.end()));

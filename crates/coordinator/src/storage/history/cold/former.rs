@@ -15,7 +15,7 @@ use super::catalog::{Catalog, Direction, Part};
 use super::{Cold, Fault, adopt::LONG_PATIENCE, objects::Root, summary::Places};
 use crate::storage::history::page::{Page, Pointer};
 use crate::storage::history::{Excerpt, Key, Link, keys::Topic};
-use crate::storage::{Storage, keepsake::Keepsake};
+use crate::storage::{Storage, artifact::Artifact};
 
 impl Cold {
     /// Keeps what was found in the catalog's place, which may be the only way to objects that its successor leaves out.
@@ -79,18 +79,18 @@ impl Cold {
         volumes
     }
 
-    /// A former `volume`'s copy of a keepsake. This node has signed for a final proof beside the record of
+    /// A former `volume`'s copy of an artifact. This node has signed for a final proof beside the record of
     /// its batch, so the proof is the true one if that record is what was `proved`.
     async fn copy_in(
         &self,
         volume: &Part,
-        keepsake: Keepsake,
+        artifact: Artifact,
         proved: Option<&ProvedBatch>,
     ) -> Option<Bytes> {
-        let bytes = self.objects.row(volume, Key::Kept(keepsake)).await.ok()??;
-        let is_true = match keepsake {
-            Keepsake::Forgery(proof) => Blob::of(&bytes) == proof,
-            Keepsake::FinalProof(batch) => {
+        let bytes = self.objects.row(volume, Key::Kept(artifact)).await.ok()??;
+        let is_true = match artifact {
+            Artifact::Forgery(proof) => Blob::of(&bytes) == proof,
+            Artifact::FinalProof(batch) => {
                 let pointer = self.objects.row(volume, Key::Pointer(Topic::Proofs(batch), 0));
                 let pointer: Pointer = decode(&pointer.await.ok()??)?;
                 let page = self.objects.row(volume, Key::Page(pointer.page)).await.ok()??;
@@ -121,15 +121,15 @@ impl Cold {
 }
 
 impl Storage {
-    /// A keepsake's bytes, if a former volume has them. A final proof comes with what its batch had `proved`.
+    /// An artifact's bytes, if a former volume has them. A final proof comes with what its batch had `proved`.
     pub(in crate::storage) async fn salvage(
         &self,
-        keepsake: Keepsake,
+        artifact: Artifact,
         proved: Option<&ProvedBatch>,
     ) -> Option<Bytes> {
-        let (cold, places) = (self.cold.as_ref()?, Places::of_keepsake(keepsake));
+        let (cold, places) = (self.cold.as_ref()?, Places::of_artifact(artifact));
         for volume in cold.former_volumes(move |part| part.summary.may_have(places)).await {
-            if let Some(bytes) = cold.copy_in(&volume, keepsake, proved).await {
+            if let Some(bytes) = cold.copy_in(&volume, artifact, proved).await {
                 return Some(bytes);
             }
         }

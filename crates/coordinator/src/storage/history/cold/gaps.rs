@@ -9,7 +9,7 @@ use crate::storage::history::{Coverage, Excerpt, Key, Link, lineage::Edges};
 use crate::storage::lookup::{Lookup, Unknown};
 use crate::storage::{Stopped, Storage};
 
-/// Repair fills the table with one part in so many of the local bound. The rest of a gap is only sealed.
+/// Repair fills the table with one part in so many of the local bound. The rest of a gap is only packed.
 const FILLS_PER_BOUND: u64 = 8;
 
 impl Storage {
@@ -43,7 +43,7 @@ impl Storage {
         })
     }
 
-    /// Copies `excerpt` to the table, unless it and its keepsakes are too much for the bound.
+    /// Copies `excerpt` to the table, unless it and its artifacts are too much for the bound.
     pub(in crate::storage) async fn fill(&self, excerpt: Excerpt) -> Result<(), Stopped> {
         if let Some((cold, newest)) = self.cold.as_ref().zip(excerpt.pages.first()) {
             let bytes = excerpt.pages.iter().map(|page| self.weigh(page)).sum();

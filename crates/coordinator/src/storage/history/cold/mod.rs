@@ -1,8 +1,8 @@
-//! Cold history: the pages and keepsakes that a node has moved to an object store.
+//! Cold history: the pages and artifacts that a node has moved to an object store.
 //!
 //! | object | holds | is checked against |
 //! |---|---|---|
-//! | a [`volume`] | a range of pages, their pointers and their keepsakes | a digest in its group, or in the catalog |
+//! | a [`volume`] | a range of pages, their pointers and their artifacts | a digest in its group, or in the catalog |
 //! | a group | the descriptions of a few neighbouring volumes or groups | the same |
 //! | the [`catalog`] | the descriptions that are in no group yet | this node's signature, and the chain of pages |
 //! | the list of [`former`] parts | the descriptions that have left the catalog | the same |
@@ -16,7 +16,7 @@
 //!    Then make good those of the volumes' [`omissions`] that have turned up.
 //! 2. [`inventory`], after a start or a doubt: see that the store has all that the catalog names.
 //! 3. [`mend`]: replace an object that has failed its check.
-//! 4. [`seal`]: write a volume, from the table or from peers, and then a catalog that names it.
+//! 4. [`pack`]: write a volume, from the table or from peers, and then a catalog that names it.
 //! 5. [`evict`]: read an old volume back, see that it has a copy outside the bucket, and delete its rows from the table.
 //!
 //! An evicted range is a gap in the table's [coverage](super::Coverage). So whatever goes wrong with the store, a
@@ -31,8 +31,8 @@ mod inventory;
 mod mend;
 mod objects;
 mod omissions;
+mod pack;
 mod reads;
-mod seal;
 mod summary;
 mod volume;
 
@@ -58,7 +58,7 @@ use tokio::{
 
 use self::{catalog::Catalog, inventory::Inventory, objects::Objects};
 use crate::machine::disk::HistoryStore;
-use crate::storage::{Stopped, Storage, keepsake::Keepsake};
+use crate::storage::{Stopped, Storage, artifact::Artifact};
 
 /// The wait when there is nothing to do.
 const ROUND: Duration = Duration::from_secs(1);
@@ -113,8 +113,8 @@ pub(in crate::storage) struct Cold {
     signed: Mutex<Bytes>,
     /// See [`former`].
     former: Mutex<Catalog>,
-    /// The keepsakes that have turned up, until a volume is seen to have them.
-    latecomers: Mutex<BTreeSet<Keepsake>>,
+    /// The artifacts that have turned up, until a volume is seen to have them.
+    latecomers: Mutex<BTreeSet<Artifact>>,
     groups: Mutex<LruCache<Digest, Catalog>>,
     /// Whether the first attempt at adoption has ended. Until then no gap is filled.
     has_looked: AtomicBool,
@@ -207,7 +207,7 @@ impl Storage {
 
     async fn move_history(&self, cold: &Cold) -> Stopped {
         // An earlier run may have left a volume's worth unsealed, and deletions uncompacted.
-        let (mut sealed_at, mut evicted_bytes) = (None, u64::MAX);
+        let (mut packed_at, mut evicted_bytes) = (None, u64::MAX);
         let (mut adopted_at, mut saved_doubt, mut is_disowned) = (None::<Instant>, None, false);
         while !self.load_catalog(cold).await {
             cold.has_looked.store(true, Relaxed);
@@ -245,7 +245,7 @@ impl Storage {
             steps.push(self.save_doubt(cold, &mut saved_doubt).await.map_err(Fault::from));
             if cold.is_adopted.load(Relaxed) {
                 steps.push(self.mend_next(cold).await);
-                steps.push(self.seal_next(cold, &mut sealed_at).await);
+                steps.push(self.pack_next(cold, &mut packed_at).await);
                 steps.push(self.evict_old(cold, &mut evicted_bytes).await);
             }
             let is_busy = steps.iter().any(|step| matches!(step, Ok(true)));

@@ -1,4 +1,4 @@
-//! The keepsakes that volumes lack, because they were written off when their pages were sealed.
+//! The artifacts that volumes lack, because they were written off when their pages were packed.
 //!
 //! **Each volume lists its own omissions, and the table has a copy or a pending row for each.** So the
 //! archive goes on looking for them, whatever becomes of the disk. A volume is made again with those
@@ -12,30 +12,30 @@ use coppice_protocol::codec::decode;
 use super::catalog::{Direction, Part};
 use super::{Cold, Fault, volume::Contents};
 use crate::machine::disk::Change;
-use crate::storage::{Storage, history::Key, keepsake::Keepsake};
+use crate::storage::{Storage, artifact::Artifact, history::Key};
 
 impl Cold {
-    /// Notes that the table has a copy of a `keepsake` that was written off.
-    pub(in crate::storage) fn note_latecomer(&self, keepsake: Keepsake) {
-        self.latecomers.lock().insert(keepsake);
+    /// Notes that the table has a copy of a `artifact` that was written off.
+    pub(in crate::storage) fn note_latecomer(&self, artifact: Artifact) {
+        self.latecomers.lock().insert(artifact);
     }
 
-    /// Each volume that lacks keepsakes, with their names.
-    async fn omissions(&self) -> Result<Vec<(Arc<Part>, BTreeSet<Keepsake>)>, Fault> {
+    /// Each volume that lacks artifacts, with their names.
+    async fn omissions(&self) -> Result<Vec<(Arc<Part>, BTreeSet<Artifact>)>, Fault> {
         let (catalog, mut all) = (self.catalog().await, Vec::new());
         let mut volumes = self.walk(catalog, Direction::Forwards, Part::may_have_omissions);
         while let Some(volume) = volumes.next().await? {
             // Pending rows have no value, so one scan gives them all.
             let rows =
                 self.objects.scan(&volume, Key::all_pending(), Direction::Forwards, usize::MAX);
-            let mut keepsakes = BTreeSet::new();
+            let mut artifacts = BTreeSet::new();
             for (key, _) in self.blame(&volume, rows.await)? {
-                let Some(Key::Pending(keepsake)) = decode(&key) else {
+                let Some(Key::Pending(artifact)) = decode(&key) else {
                     return Err(Fault::UnknownFormat);
                 };
-                keepsakes.insert(keepsake);
+                artifacts.insert(artifact);
             }
-            all.push((volume, keepsakes));
+            all.push((volume, artifacts));
         }
         Ok(all)
     }
@@ -44,13 +44,13 @@ impl Cold {
 impl Storage {
     /// Makes pending each omission that the table knows nothing of.
     pub(super) async fn call_for_omissions(&self, cold: &Cold) -> Result<(), Fault> {
-        for (_, keepsakes) in cold.omissions().await? {
+        for (_, artifacts) in cold.omissions().await? {
             let (view, mut rows) = (self.history.view().await?, Vec::new());
-            for keepsake in keepsakes {
-                let pending = view.get(Key::Pending(keepsake)).await.or(Err(Fault::Table))?;
-                let held = view.get(Key::Held(keepsake)).await.or(Err(Fault::Table))?;
+            for artifact in artifacts {
+                let pending = view.get(Key::Pending(artifact)).await.or(Err(Fault::Table))?;
+                let held = view.get(Key::Held(artifact)).await.or(Err(Fault::Table))?;
                 if pending.or(held).is_none() {
-                    rows.push(Change::Put(Key::Pending(keepsake).encode(), Bytes::new()));
+                    rows.push(Change::Put(Key::Pending(artifact).encode(), Bytes::new()));
                 }
             }
             if !rows.is_empty() {
@@ -63,11 +63,11 @@ impl Storage {
 
     /// Makes each volume again that lacks something which the table has.
     pub(super) async fn fill_omissions(&self, cold: &Cold) -> Result<bool, Fault> {
-        for (volume, keepsakes) in cold.omissions().await? {
-            for keepsake in keepsakes {
-                if self.kept_in_table(keepsake).await.is_some() {
+        for (volume, artifacts) in cold.omissions().await? {
+            for artifact in artifacts {
+                if self.kept_in_table(artifact).await.is_some() {
                     self.complete_volume(cold, volume.pages.start).await?;
-                    cold.note_latecomer(keepsake);
+                    cold.note_latecomer(artifact);
                     break;
                 }
             }
@@ -75,8 +75,8 @@ impl Storage {
         self.evict_latecomers(cold).await.map(|()| false)
     }
 
-    async fn kept_in_table(&self, keepsake: Keepsake) -> Option<Bytes> {
-        Some(self.history.view().await.ok()?.kept(keepsake).await.ok()??.0)
+    async fn kept_in_table(&self, artifact: Artifact) -> Option<Bytes> {
+        Some(self.history.view().await.ok()?.kept(artifact).await.ok()??.0)
     }
 
     /// Replaces the volume that begins with this `page`.
@@ -84,9 +84,9 @@ impl Storage {
         let Some((old, bytes)) = self.read_back_or_mend(cold, page).await? else { return Ok(()) };
         let contents = self.pool.run(move || Contents::of(&old, &bytes)).await;
         let mut contents = contents.ok_or(Fault::UnknownFormat)?;
-        for (keepsake, bytes) in &mut contents.keepsakes {
+        for (artifact, bytes) in &mut contents.artifacts {
             if bytes.is_none() {
-                *bytes = self.kept_in_table(*keepsake).await;
+                *bytes = self.kept_in_table(*artifact).await;
             }
         }
         let (volume, bytes) = self.pool.run(move || contents.bind()).await;
@@ -108,8 +108,8 @@ impl Storage {
     /// Deletes the table's copies of what has turned up and is in a volume, if their pages have gone before them.
     async fn evict_latecomers(&self, cold: &Cold) -> Result<(), Fault> {
         let (latecomers, mut done) = (cold.latecomers.lock().clone(), BTreeSet::new());
-        for keepsake in latecomers {
-            let Ok(Some((volume, _))) = cold.keepsake_row(keepsake, Key::Held).await else {
+        for artifact in latecomers {
+            let Ok(Some((volume, _))) = cold.artifact_row(artifact, Key::Held).await else {
                 continue;
             };
             let is_evicted = self.history.coverage().await?.first_in(&volume.pages).is_none();
@@ -117,7 +117,7 @@ impl Storage {
                 let Some(_) = self.evict_volume(cold, volume.pages.start).await? else { break };
                 done.insert(volume.object);
             }
-            cold.latecomers.lock().remove(&keepsake);
+            cold.latecomers.lock().remove(&artifact);
         }
         Ok(())
     }

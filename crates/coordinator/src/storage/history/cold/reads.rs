@@ -10,10 +10,10 @@ use futures::{TryStreamExt, future::try_join_all, stream::FuturesOrdered};
 
 use super::catalog::{Catalog, Direction, Part};
 use super::{Cold, Fault, summary::Places};
+use crate::storage::artifact::Artifact;
 use crate::storage::history::keys::{Key, Topic};
 use crate::storage::history::page::{Page, Pointer};
 use crate::storage::history::search::{Hits, Search};
-use crate::storage::keepsake::Keepsake;
 use crate::storage::lookup::{Lookup, Unknown};
 
 /// A rare topic has one record in each volume, and each takes two requests in turn.
@@ -73,14 +73,14 @@ impl Cold {
         self.row(&volume, Key::Page(number)).await.or(Err(Unknown))
     }
 
-    /// A keepsake's bytes, if a volume has them intact.
-    pub(in crate::storage) async fn kept(&self, keepsake: Keepsake) -> Lookup<Bytes> {
-        Ok(self.keepsake_row(keepsake, Key::Kept).await?.map(|(_, row)| row))
+    /// An artifact's bytes, if a volume has them intact.
+    pub(in crate::storage) async fn kept(&self, artifact: Artifact) -> Lookup<Bytes> {
+        Ok(self.artifact_row(artifact, Key::Kept).await?.map(|(_, row)| row))
     }
 
-    /// A keepsake's digest, if a volume has the keepsake.
-    pub(in crate::storage) async fn holding(&self, keepsake: Keepsake) -> Lookup<Digest> {
-        let row = self.keepsake_row(keepsake, Key::Held).await?;
+    /// An artifact's digest, if a volume has the artifact.
+    pub(in crate::storage) async fn holding(&self, artifact: Artifact) -> Lookup<Digest> {
+        let row = self.artifact_row(artifact, Key::Held).await?;
         row.map(|(_, row)| decode(&row).ok_or(Unknown)).transpose()
     }
 
@@ -88,22 +88,22 @@ impl Cold {
         self.blame(volume, self.objects.row(volume, key).await)
     }
 
-    /// A row about a keepsake, and the volume that has it.
-    pub(super) async fn keepsake_row(
+    /// A row about an artifact, and the volume that has it.
+    pub(super) async fn artifact_row(
         &self,
-        keepsake: Keepsake,
-        key: fn(Keepsake) -> Key,
+        artifact: Artifact,
+        key: fn(Artifact) -> Key,
     ) -> Lookup<(Arc<Part>, Bytes)> {
         // Until then the store may have volumes that this node's catalog does not name.
         let mut lack = if self.is_adopted.load(Relaxed) { Ok(None) } else { Err(Unknown) };
-        let places = Places::of_keepsake(keepsake);
+        let places = Places::of_artifact(artifact);
         let is_wanted = move |part: &Part| part.summary.may_have(places);
         let mut volumes = self.walk(self.catalog().await, Direction::Forwards, is_wanted);
         // Several volumes may have a forgery, so one that fails does not end the search.
         while let Some(volume) = volumes.next().await.transpose() {
             let read = async {
                 let volume = volume?;
-                Ok::<_, Fault>(self.row(&volume, key(keepsake)).await?.map(|row| (volume, row)))
+                Ok::<_, Fault>(self.row(&volume, key(artifact)).await?.map(|row| (volume, row)))
             };
             match read.await {
                 Ok(Some(row)) => return Ok(Some(row)),

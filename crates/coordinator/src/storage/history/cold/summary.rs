@@ -11,7 +11,7 @@ use coppice_proof::{BatchId, Digest, JobId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::storage::{history::keys::Topic, keepsake::Keepsake};
+use crate::storage::{artifact::Artifact, history::keys::Topic};
 
 /// Some places in one subject. Two subjects with the same number only cost needless reads.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,14 +44,14 @@ impl Places {
         }
     }
 
-    pub(super) fn of_keepsake(keepsake: Keepsake) -> Self {
-        match keepsake {
-            Keepsake::FinalProof(batch) => Self::of_topic(Topic::Proofs(batch), 0..=0),
-            Keepsake::Forgery(proof) => Self::one("forgery", &proof.digest, 0),
+    pub(super) fn of_artifact(artifact: Artifact) -> Self {
+        match artifact {
+            Artifact::FinalProof(batch) => Self::of_topic(Topic::Proofs(batch), 0..=0),
+            Artifact::Forgery(proof) => Self::one("forgery", &proof.digest, 0),
         }
     }
 
-    /// Only a volume that lacks a keepsake has this subject.
+    /// Only a volume that lacks an artifact has this subject.
     pub(super) fn of_omissions() -> Self {
         Self::one("omissions", &(), 0)
     }

@@ -6,8 +6,8 @@
 //! index:   a list of (first key, last key, the block's place and digest)
 //! ```
 //!
-//! It has pages, pointers, and keepsakes with their digests. The digests make mirrors needless.
-//! In the place of a keepsake that was written off, it has a pending row.
+//! It has pages, pointers, and artifacts with their digests. The digests make mirrors needless.
+//! In the place of an artifact that was written off, it has a pending row.
 
 use std::{ops::Range, sync::Arc};
 
@@ -21,8 +21,8 @@ use super::objects::{Extent, Objects};
 use super::summary::{Places, Summary};
 use super::{Cold, Fault};
 use crate::machine::disk::Row;
+use crate::storage::artifact::Artifact;
 use crate::storage::history::{Key, Link, page::Page};
-use crate::storage::keepsake::Keepsake;
 
 /// About what a store sends in the time that it takes to begin an answer. A longer row has its own block.
 const BLOCK_BYTES: usize = 64 << 10;
@@ -40,7 +40,7 @@ pub(super) struct Contents {
     /// Each page's number and row, which the chain has vouched for.
     pub(super) pages: Vec<(u64, Bytes)>,
     /// All that those call for, with their bytes unless they are written off.
-    pub(super) keepsakes: Vec<(Keepsake, Option<Bytes>)>,
+    pub(super) artifacts: Vec<(Artifact, Option<Bytes>)>,
 }
 
 impl Contents {
@@ -55,15 +55,15 @@ impl Contents {
             }
             rows.push((Key::Page(number).encode(), row));
         }
-        for (keepsake, bytes) in self.keepsakes {
+        for (artifact, bytes) in self.artifacts {
             let Some(bytes) = bytes else {
                 places.push(Places::of_omissions());
-                rows.push((Key::Pending(keepsake).encode(), Bytes::new()));
+                rows.push((Key::Pending(artifact).encode(), Bytes::new()));
                 continue;
             };
-            places.push(Places::of_keepsake(keepsake));
-            rows.push((Key::Held(keepsake).encode(), encode(&Digest::of(&bytes))));
-            rows.push((Key::Kept(keepsake).encode(), bytes));
+            places.push(Places::of_artifact(artifact));
+            rows.push((Key::Held(artifact).encode(), encode(&Digest::of(&bytes))));
+            rows.push((Key::Kept(artifact).encode(), bytes));
         }
         let summary = Summary::from_iter(places);
         let (bytes, index) = lay_out(rows);
@@ -78,7 +78,7 @@ impl Contents {
                 .get(range.start as usize..range.end as usize)
                 .filter(|it| Digest::of(it) == *digest)
         };
-        let (mut pages, mut keepsakes, mut link) = (Vec::new(), Vec::new(), volume.before);
+        let (mut pages, mut artifacts, mut link) = (Vec::new(), Vec::new(), volume.before);
         for (_, _, extent) in decode::<Index>(cut(&volume.index)?)? {
             for (key, row) in decode::<Block>(cut(&extent)?)? {
                 match decode(key)? {
@@ -87,14 +87,14 @@ impl Contents {
                         link = Link::to(number, row);
                         pages.push((number, bytes.slice_ref(row)));
                     }
-                    Key::Kept(keepsake) => keepsakes.push((keepsake, Some(bytes.slice_ref(row)))),
-                    Key::Pending(keepsake) => keepsakes.push((keepsake, None)),
+                    Key::Kept(artifact) => artifacts.push((artifact, Some(bytes.slice_ref(row)))),
+                    Key::Pending(artifact) => artifacts.push((artifact, None)),
                     _ => {}
                 }
             }
         }
         let (range, before, last) = (volume.pages.clone(), volume.before, volume.last);
-        (link == last).then_some(Self { range, before, last, pages, keepsakes })
+        (link == last).then_some(Self { range, before, last, pages, artifacts })
     }
 }
 

@@ -1,11 +1,11 @@
-//! A model of receipts, watermarks and gaps, explored whole by stateright.
+//! A model of arrivals, frontiers and gaps, explored whole by stateright.
 //!
-//! One lease has one valid request. The model tries every order of its arrivals, of receipts and
+//! One lease has one valid request. The model tries every order of its arrivals, of arrivals and
 //! readings reaching the log, and of a bounded number of faults. The log is judged by the real
-//! [`SlashRule`], [`Watermarks`] and [`Receipts`]. Each weaker design must be seen to fail.
+//! [`SlashRule`], [`Frontiers`] and [`Arrivals`]. Each weaker design must be seen to fail.
 //!
-//! - A *censor* needs no step of its own: a receipt may stay out of the log for any time, while readings get in.
-//! - The *liar* gives no receipt, and says that it has passed every moment.
+//! - A *censor* needs no step of its own: an arrival may stay out of the log for any time, while readings get in.
+//! - The *liar* gives no arrival, and says that it has passed every moment.
 //! - While some member has lost the request and has not recovered, only a minority has failed.
 //!   At other times any number may be down.
 //!
@@ -24,13 +24,13 @@ const SLASHES: &str = "a request that only a minority received is slashed";
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Design {
     Real,
-    WatermarkPassesUnloggedReceipts,
+    FrontierPassesUnloggedArrivals,
     /// A process that restarts forgets its requests, and reports no gap.
     NoJournal,
     NoGapAfterReboot,
     /// A lost disk is reported as a mere reboot.
     NoCertainLoss,
-    /// A gap is covered after a fixed time, whatever the watermarks say.
+    /// A gap is covered after a fixed time, whatever the frontiers say.
     GapsTimeOut,
     NoFormerQuorums,
     NoHandOver,
@@ -78,7 +78,7 @@ impl Model for Network {
                 it.design != Design::Real || !world.is_plain_stall(it) || world.is_slashed(it)
             }),
             Property::sometimes(SLASHES, |it, world: &World| {
-                world.has_receipt() && world.is_slashed(it)
+                world.has_arrival() && world.is_slashed(it)
             }),
         ]
     }
@@ -140,7 +140,7 @@ fn the_rule_holds_while_a_liar_endorses_a_change_of_members() {
 #[test]
 fn every_weaker_rule_slashes_a_punctual_proof() {
     for (design, network) in [
-        (Design::WatermarkPassesUnloggedReceipts, THREE),
+        (Design::FrontierPassesUnloggedArrivals, THREE),
         (Design::NoJournal, THREE),
         (Design::NoGapAfterReboot, THREE),
         (Design::NoCertainLoss, THREE),

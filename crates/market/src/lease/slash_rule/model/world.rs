@@ -3,13 +3,13 @@
 use coppice_proof::{Address, Digest};
 
 use super::{Design, Network};
-use crate::clock::Watermarks;
-use crate::lease::receipts::Receipts;
+use crate::clock::Frontiers;
+use crate::lease::arrivals::Arrivals;
 use crate::lease::slash_rule::SlashRule;
 use crate::{JournalLoss, LeaseTime, Quorum, RequestKind, Span};
 
 /// A node that is down at one tick counts as failed.
-const TICK: Span = Watermarks::FAILURE_TIMEOUT;
+const TICK: Span = Frontiers::FAILURE_TIMEOUT;
 /// The lease is claimed at zero. Two moments come before its deadline, and two after.
 const DEADLINE: LeaseTime = LeaseTime(TICK.0 * 3 / 2);
 const END: LeaseTime = LeaseTime(TICK.0 * 3);
@@ -18,7 +18,7 @@ const END: LeaseTime = LeaseTime(TICK.0 * 3);
 pub(super) enum Step {
     Tick,
     Receive(u8),
-    LogReceipt(u8),
+    LogArrival(u8),
     LogReading(u8),
     Stop(u8, Stop),
     Start(u8),
@@ -40,7 +40,7 @@ impl Step {
     pub(super) fn all(network: &Network) -> impl Iterator<Item = Step> {
         let of_node = |&id: &u8| {
             let stops = [Stop::Process, Stop::Reboot, Stop::RebootOnOlderDisk, Stop::Wipe];
-            let others = [Step::Receive, Step::LogReceipt, Step::LogReading, Step::Start];
+            let others = [Step::Receive, Step::LogArrival, Step::LogReading, Step::Start];
             others.map(|step| step(id)).into_iter().chain(stops.map(|how| Step::Stop(id, how)))
         };
         let of_network = [Step::Tick, Step::GoJoint, Step::EndChange, Step::ChangeKey];
@@ -76,14 +76,14 @@ enum Change {
 pub(super) struct World {
     now: LeaseTime,
     nodes: [Node; 6],
-    watermarks: Watermarks,
-    receipts: Receipts,
+    frontiers: Frontiers,
+    arrivals: Arrivals,
     change: Change,
     quorum: Quorum,
     stops: u8,
     key_changes: u8,
     last_revoked_at: Option<LeaseTime>,
-    /// Whether a quorum of honest members has had the request at one moment, in memos or receipts.
+    /// Whether a quorum of honest members has had the request at one moment, in memos or arrivals.
     was_held_by_quorum: bool,
     /// Whether such a quorum has received it, perhaps each after another had lost it.
     was_received_by_quorum: bool,
@@ -102,8 +102,8 @@ impl World {
         let mut world = World {
             now: LeaseTime(0),
             nodes: Default::default(),
-            watermarks: Watermarks::default(),
-            receipts: Receipts::default(),
+            frontiers: Frontiers::default(),
+            arrivals: Arrivals::default(),
             change: Change::NotBegun,
             quorum: quorum([network.members]),
             stops: 0,
@@ -129,18 +129,18 @@ impl World {
     /// Whether the promise covers the request. It cannot cover one whose holders each fail before the
     /// next gets it and before they tell the log, since nobody could tell that from a stall.
     pub(super) fn is_protected(&self) -> bool {
-        self.was_held_by_quorum || self.was_received_by_quorum && self.has_receipt()
+        self.was_held_by_quorum || self.was_received_by_quorum && self.has_arrival()
     }
 
-    pub(super) fn has_receipt(&self) -> bool {
-        self.receipts.standing().next().is_some()
+    pub(super) fn has_arrival(&self) -> bool {
+        self.arrivals.standing().next().is_some()
     }
 
     /// Whether nobody got the request, a majority is up and has passed every gap, and the rest count as failed.
     pub(super) fn is_plain_stall(&self, network: &Network) -> bool {
         let is_through = |id| {
-            self.watermarks.of(address(id)) == END
-                && self.watermarks.gaps(address(id)).all(|gap| gap.until < END)
+            self.frontiers.of(address(id)) == END
+                && self.frontiers.gaps(address(id)).all(|gap| gap.until < END)
         };
         self.nodes.iter().all(|node| !node.has_received && node.is_down == node.is_silent)
             && self.running(network).all(is_through)
@@ -148,12 +148,12 @@ impl World {
     }
 
     pub(super) fn is_slashed(&self, network: &Network) -> bool {
-        let (quorum, watermarks) = (&self.quorum, &self.watermarks);
-        let rule = SlashRule { claimed_at: LeaseTime(0), quorum, watermarks, abstainers: &[] };
+        let (quorum, frontiers) = (&self.quorum, &self.frontiers);
+        let rule = SlashRule { claimed_at: LeaseTime(0), quorum, frontiers, abstainers: &[] };
         let counts = self.is_revoked() || network.design == Design::RevocationIsFinal;
         let end = self.last_revoked_at.filter(|_| counts).map_or(DEADLINE, |at| at.min(DEADLINE));
-        rule.are_receipts_complete(DEADLINE)
-            && self.receipts.standing().all(|request| rule.is_denied(request, end))
+        rule.are_arrivals_complete(DEADLINE)
+            && self.arrivals.standing().all(|request| rule.is_denied(request, end))
     }
 
     fn node(&self, member: Address) -> &Node {
@@ -165,12 +165,12 @@ impl World {
     }
 
     fn has_logged(&self, member: Address) -> bool {
-        !self.receipts.has_place_for(member, Digest::ZERO)
+        !self.arrivals.has_place_for(member, Digest::ZERO)
     }
 
     fn has_failed(&self, member: Address) -> bool {
         let node = self.node(member);
-        node.is_down || node.loss.is_some() || self.watermarks.has_uncovered_gap(member)
+        node.is_down || node.loss.is_some() || self.frontiers.has_uncovered_gap(member)
     }
 
     fn is_enrolled(&self, id: u8, network: &Network) -> bool {
@@ -192,7 +192,7 @@ impl World {
             Step::Receive(id) => {
                 is_running(id) && !has_memo(id) && self.now < DEADLINE && !self.is_revoked()
             }
-            Step::LogReceipt(id) => is_running(id) && has_memo(id) && !self.has_logged(address(id)),
+            Step::LogArrival(id) => is_running(id) && has_memo(id) && !self.has_logged(address(id)),
             Step::LogReading(id) => is_running(id),
             Step::Stop(id, _) => {
                 // Any other stop comes too late to cause an unjust slash.
@@ -220,21 +220,21 @@ impl World {
                 let node = &mut self.nodes[usize::from(id)];
                 (node.memo, node.has_received) = (Some(self.now), true);
             }
-            Step::LogReceipt(id) => {
+            Step::LogArrival(id) => {
                 let request = (Digest::ZERO, address(u8::MAX), RequestKind::Delivery);
-                self.receipts.note(address(id), request, self.node(address(id)).memo);
+                self.arrivals.note(address(id), request, self.node(address(id)).memo);
             }
             Step::LogReading(id) => self.log_reading(id, network.design),
             Step::Stop(id, how) => self.stop(id, how, network.design),
             Step::Start(id) => {
                 let node = &mut self.nodes[usize::from(id)];
                 (node.is_down, node.is_silent) = (false, false);
-                self.watermarks.note_restart(address(id), self.now);
-                self.repeat_watermark(id);
+                self.frontiers.note_restart(address(id), self.now);
+                self.repeat_frontier(id);
             }
             Step::GoJoint => {
                 if network.design != Design::NoFormerQuorums {
-                    self.watermarks.retire(self.quorum.clone(), self.now);
+                    self.frontiers.retire(self.quorum.clone(), self.now);
                 }
                 self.change = Change::Joint;
                 self.quorum = quorum(network.next_members.into_iter().chain([network.members]));
@@ -254,22 +254,22 @@ impl World {
     fn hear_everybody(&mut self, network: &Network) {
         for id in Vec::from_iter(self.running(network)) {
             match network.holders.contains(&id) {
-                true => self.repeat_watermark(id),
+                true => self.repeat_frontier(id),
                 false => self.log_reading(id, network.design),
             }
         }
     }
 
-    fn repeat_watermark(&mut self, id: u8) {
-        self.watermarks.note_reading(address(id), self.watermarks.of(address(id)), None, self.now);
+    fn repeat_frontier(&mut self, id: u8) {
+        self.frontiers.note_reading(address(id), self.frontiers.of(address(id)), None, self.now);
     }
 
     fn log_reading(&mut self, id: u8, design: Design) {
         let waits =
-            !self.has_logged(address(id)) && design != Design::WatermarkPassesUnloggedReceipts;
+            !self.has_logged(address(id)) && design != Design::FrontierPassesUnloggedArrivals;
         let node = &mut self.nodes[usize::from(id)];
-        let watermark = node.memo.filter(|_| waits).unwrap_or(self.now);
-        self.watermarks.note_reading(address(id), watermark, node.loss.take(), self.now);
+        let frontier = node.memo.filter(|_| waits).unwrap_or(self.now);
+        self.frontiers.note_reading(address(id), frontier, node.loss.take(), self.now);
     }
 
     fn stop(&mut self, id: u8, how: Stop, design: Design) {
@@ -294,7 +294,7 @@ impl World {
     /// What follows from any step without delay.
     fn take_stock(&mut self, network: &Network) {
         let timeout = if network.design == Design::GapsTimeOut { TICK } else { Span(u64::MAX) };
-        self.watermarks.cover_gaps(&self.quorum, self.now, timeout);
+        self.frontiers.cover_gaps(&self.quorum, self.now, timeout);
         for id in Vec::from_iter(self.running(network)) {
             let (endorses, has_failed) = (self.endorses(id, network), self.has_failed(address(id)));
             let node = &mut self.nodes[usize::from(id)];
@@ -307,14 +307,14 @@ impl World {
     }
 
     fn endorses(&self, id: u8, network: &Network) -> bool {
-        let joint_since = || self.watermarks.former_quorums(LeaseTime(0)).next().map(|it| it.1);
+        let joint_since = || self.frontiers.former_quorums(LeaseTime(0)).next().map(|it| it.1);
         self.change == Change::Joint
             && match network.design {
                 Design::NoHandOver => true,
                 Design::HandOverWithUncoveredGap => {
-                    Some(self.watermarks.of(address(id))) > joint_since()
+                    Some(self.frontiers.of(address(id))) > joint_since()
                 }
-                _ => network.liar == Some(id) || self.watermarks.has_handed_over(address(id)),
+                _ => network.liar == Some(id) || self.frontiers.has_handed_over(address(id)),
             }
     }
 }

@@ -1,7 +1,7 @@
-//! A *summons* tells a worker that has no link where its coordinator has moved to.
+//! A *redirect* tells a worker that has no link where its coordinator has moved to.
 //!
 //! The coordinator repeats it for as long as a worker on its roll is away. A drain takes a worker off the roll,
-//! so the worker saves the summons for its next start. A wrong place costs only time, since whoever answers there must prove the coordinator's key.
+//! so the worker saves the redirect for its next start. A wrong place costs only time, since whoever answers there must prove the coordinator's key.
 
 use std::path::PathBuf;
 use std::{fs, io};
@@ -19,12 +19,12 @@ use super::{CONNECT_TIMEOUT, COORDINATOR_TIMEOUT, hear, say};
 /// Where a worker looks for its coordinator's peer port.
 pub struct Home {
     places: Mutex<Places>,
-    /// The file that has the latest summons.
+    /// The file that has the latest redirect.
     note: PathBuf,
 }
 
 struct Places {
-    /// The first is from the worker's settings, and the others are from the latest summons, or hints since.
+    /// The first is from the worker's settings, and the others are from the latest redirect, or hints since.
     all: Vec<String>,
     /// Counts the attempts, so that the places take turns.
     turn: usize,
@@ -53,7 +53,7 @@ impl Home {
         all.extend(places);
     }
 
-    /// Takes in a summons. The other end of `stream` must have proved to be this worker's coordinator.
+    /// Takes in a redirect. The other end of `stream` must have proved to be this worker's coordinator.
     pub async fn hear(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
         let places: Option<Vec<String>> = timeout(COORDINATOR_TIMEOUT, hear(&mut stream)).await??;
         let places = places.unwrap_or_default();
@@ -65,7 +65,7 @@ impl Home {
 }
 
 /// Tells the worker at the other end that its coordinator is at one of these `places`.
-pub async fn summon<Stream: AsyncRead + AsyncWrite + Unpin>(
+pub async fn redirect<Stream: AsyncRead + AsyncWrite + Unpin>(
     connecting: impl Future<Output = io::Result<Stream>>,
     places: &[String],
 ) -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! Which receipts the market takes, and what a coordinator with a gap can still deny.
+//! Which arrivals the market takes, and what a coordinator with a gap can still deny.
 
 use coppice_market::*;
 use coppice_proof::Address;
@@ -25,8 +25,8 @@ fn reboot(world: &mut World, coordinator: Address, loss: JournalLoss) {
     world.apply(Command::Reading(reading)).unwrap();
 }
 
-/// Their readings go on, and their watermarks stand still.
-fn hold_watermarks(world: &mut World, coordinators: &[Address]) {
+/// Their readings go on, and their frontiers stand still.
+fn hold_frontiers(world: &mut World, coordinators: &[Address]) {
     let workload = Workload::idle(world.market.lease_time());
     world.workloads.extend(coordinators.iter().map(|&it| (it, workload)));
 }
@@ -36,7 +36,7 @@ fn wait_for_the_slash(world: &mut World, lease: &Assignment) {
 }
 
 #[test]
-fn a_receipt_counts_only_for_a_request_that_the_lease_s_prover_has_signed() {
+fn a_arrival_counts_only_for_a_request_that_the_lease_s_prover_has_signed() {
     let (mut world, ada, _) = two_leases();
     let genuine = LeaseRequest::from(&world.delivery(&ada, true).signed);
     let mut is_taken = |request| {
@@ -50,7 +50,7 @@ fn a_receipt_counts_only_for_a_request_that_the_lease_s_prover_has_signed() {
 }
 
 #[test]
-fn after_changes_of_its_hot_key_only_the_keys_that_worked_for_a_lease_get_receipts() {
+fn after_changes_of_its_hot_key_only_the_keys_that_worked_for_a_lease_get_arrivals() {
     let [before, first, second, never] = [0xa0, 0xa1, 0xa2, 0xa3].map(|it| [it; 20].into());
     let mut world = World::new(Policy::Timeout, 1);
     world.join(ADA, 1);
@@ -67,7 +67,7 @@ fn after_changes_of_its_hot_key_only_the_keys_that_worked_for_a_lease_get_receip
 
     let request = LeaseRequest::from(&world.delivery(&ada, true).signed);
     let counts =
-        |signer| world.market.lacks_receipt(COORDINATORS[0], &LeaseRequest { signer, ..request });
+        |signer| world.market.lacks_arrival(COORDINATORS[0], &LeaseRequest { signer, ..request });
     assert_eq!([ADA, first, second, BEN].map(counts), [true; 4]);
     assert_eq!([before, never].map(counts), [false; 2], "any key's signature counted");
 }
@@ -78,8 +78,8 @@ fn a_coordinator_that_has_rebooted_does_not_deny_what_others_had() {
     receive_delivery(&mut world, 2, &ada);
     reboot(&mut world, COORDINATORS[2], JournalLoss::Possible);
     wait_for_the_slash(&mut world, &ben);
-    assert!(is_slashed(&world, &ben), "a gap saved a lease without a receipt");
-    world.wait(RequestReceipt::LIFETIME);
+    assert!(is_slashed(&world, &ben), "a gap saved a lease without an arrival");
+    world.wait(Arrival::LIFETIME);
     assert_eq!(world.outcome(&ada), Some(LeaseOutcome::Excused));
 }
 
@@ -89,7 +89,7 @@ fn a_gap_saves_a_lease_only_until_a_majority_can_deny_without_that_coordinator()
     receive_delivery(&mut world, 1, &ada);
     reboot(&mut world, COORDINATORS[2], JournalLoss::Certain);
     world.wait(Span::seconds(2));
-    hold_watermarks(&mut world, &COORDINATORS[4..]);
+    hold_frontiers(&mut world, &COORDINATORS[4..]);
     wait_for_the_slash(&mut world, &ben);
     assert!(is_slashed(&world, &ben) && world.ended(&ada).is_none());
 
@@ -114,7 +114,7 @@ fn only_a_known_loss_keeps_a_coordinator_from_denying_what_others_got_later() {
 }
 
 #[test]
-fn a_coordinator_with_a_gap_denies_a_request_whose_receipt_it_has_withdrawn() {
+fn a_coordinator_with_a_gap_denies_a_request_whose_arrival_it_has_withdrawn() {
     let (mut world, ada, _) = two_leases();
     receive_delivery(&mut world, 3, &ada);
     reboot(&mut world, COORDINATORS[2], JournalLoss::Certain);
@@ -125,9 +125,9 @@ fn a_coordinator_with_a_gap_denies_a_request_whose_receipt_it_has_withdrawn() {
 }
 
 #[test]
-fn a_gap_waits_for_the_receipts_of_every_live_member() {
+fn a_gap_waits_for_the_arrivals_of_every_live_member() {
     let (mut world, ada, ben) = two_leases();
-    hold_watermarks(&mut world, &COORDINATORS[..2]);
+    hold_frontiers(&mut world, &COORDINATORS[..2]);
     reboot(&mut world, COORDINATORS[2], JournalLoss::Certain);
     world.wait(ada.time_allowed + Span::seconds(60));
     assert!(world.market.has_uncovered_gap(COORDINATORS[2]) && world.ended(&ada).is_none());
@@ -153,9 +153,9 @@ fn a_staller_is_slashed_on_time_though_one_coordinator_has_lost_its_disk_and_two
 }
 
 #[test]
-fn watermarks_that_stand_still_delay_a_slash_behind_a_gap_and_do_not_prevent_it() {
+fn frontiers_that_stand_still_delay_a_slash_behind_a_gap_and_do_not_prevent_it() {
     let (mut world, ada, _) = two_leases();
-    hold_watermarks(&mut world, &COORDINATORS[..2]);
+    hold_frontiers(&mut world, &COORDINATORS[..2]);
     reboot(&mut world, COORDINATORS[2], JournalLoss::Certain);
     world.wait(world.market.rules().longest_slash_delay());
     assert!(is_slashed(&world, &ada));

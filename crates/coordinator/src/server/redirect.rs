@@ -13,20 +13,20 @@ use tokio::time::sleep;
 use crate::Node;
 
 /// The pause between two rounds. A worker that has restarted goes for about this long without a link.
-const SUMMONS_INTERVAL: Duration = Duration::from_secs(1);
+const REDIRECT_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) async fn summon_absent_workers(node: &Node, certificate: Certificate) -> Infallible {
+pub(super) async fn redirect_absent_workers(node: &Node, certificate: Certificate) -> Infallible {
     let (dialler, coordinator) = (Dialler { certificate, routes: [].into() }, node.address());
     loop {
-        sleep(SUMMONS_INTERVAL).await;
+        sleep(REDIRECT_INTERVAL).await;
         let places = places_since_a_move(&node.core.replica.membership.lock(), coordinator);
         let Some(places) = places else { continue };
-        let summon = async |(name, address)| {
+        let redirect = async |(name, address)| {
             let worker = Source { coordinator, worker: Some(name), address };
-            if let Err(error) = dialler.summon(&worker, &places).await {
-                tracing::debug!(%name, %error, "an absent worker took no summons");
+            if let Err(error) = dialler.redirect(&worker, &places).await {
+                tracing::debug!(%name, %error, "an absent worker took no redirect");
             }
         };
-        join_all(node.workers().absent().into_iter().map(&summon)).await;
+        join_all(node.workers().absent().into_iter().map(&redirect)).await;
     }
 }

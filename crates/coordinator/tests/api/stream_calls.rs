@@ -101,7 +101,7 @@ async fn a_long_proof_ends_the_stream() -> Result<()> {
     let mut scene = Scene::start().await?;
     let mut line = Line::open(&scene).await?;
     scene.operator.submit(&transactions("first")).await?;
-    let proof = vec![0; MAX_ERRAND_PROOF_BYTES + 1].into();
+    let proof = vec![0; MAX_STREAM_CALL_PROOF_BYTES + 1].into();
     let claim = (&scene.offer().await?).into();
 
     let error = line.run(1, delivery(&scene, claim, proof).await?).await.unwrap_err();

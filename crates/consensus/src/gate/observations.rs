@@ -1,4 +1,4 @@
-//! Sightings: how a node learns that its machine was restored together with its memory.
+//! Observations: how a node learns that its machine was restored together with its memory.
 //!
 //! Such a restore takes back the disk, the [watermark](super::watermark) and the incarnation, and
 //! perhaps the running process. Nothing on the machine shows the loss, so the peers remember for it.
@@ -22,19 +22,19 @@ use tokio::time::sleep;
 
 use super::Watermark;
 use super::moment::Moment;
-use crate::disk::SightingStore;
+use crate::disk::ObservationStore;
 use crate::{NodeId, Transport};
 
 /// Far more peers than a cluster has in its life.
 const MAX_PEERS: usize = 1 << 10;
-/// A crash forgets the sightings of about this long. Each save is one small write, and no sync.
+/// A crash forgets the observations of about this long. Each save is one small write, and no sync.
 const SAVING_PAUSE: Duration = Duration::from_millis(100);
 /// The node's signature of this statement is the secret behind its seals, and is never sent.
 const SECRET_STATEMENT: &[u8] = b"the secret that seals this node's moments";
 
 /// A moment, with a keyed hash that only its node can make or check.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct SealedMoment {
+struct KeyedMoment {
     moment: Moment,
     seal: [u8; 16],
 }
@@ -43,9 +43,9 @@ struct SealedMoment {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Moments {
     /// The sender's present moment. A node has none until it has caught up.
-    own: Option<SealedMoment>,
+    own: Option<KeyedMoment>,
     /// The latest moment that the sender has seen of the receiver.
-    sighted: Option<SealedMoment>,
+    sighted: Option<KeyedMoment>,
 }
 
 impl Moments {
@@ -56,16 +56,16 @@ impl Moments {
 }
 
 /// The latest moment that this node has seen of each peer.
-pub(crate) struct Sightings {
-    latest: Mutex<BTreeMap<NodeId, SealedMoment>>,
-    store: Box<dyn SightingStore>,
+pub(crate) struct Observations {
+    latest: Mutex<BTreeMap<NodeId, KeyedMoment>>,
+    store: Box<dyn ObservationStore>,
     watermark: Watermark,
     secret: [u8; blake3::KEY_LEN],
 }
 
-impl Sightings {
+impl Observations {
     pub(crate) fn new(
-        store: Box<dyn SightingStore>,
+        store: Box<dyn ObservationStore>,
         watermark: Watermark,
         transport: &dyn Transport,
     ) -> Self {
@@ -88,16 +88,16 @@ impl Sightings {
             }
         }
         let genuine = told.sighted.filter(|it| self.seal(it.moment).seal == it.seal);
-        genuine.map_or(Ok(()), |it| self.watermark.note_sighting(it.moment))
+        genuine.map_or(Ok(()), |it| self.watermark.note_observation(it.moment))
     }
 
-    fn seal(&self, moment: Moment) -> SealedMoment {
+    fn seal(&self, moment: Moment) -> KeyedMoment {
         let encoded = postcard::to_extend(&moment, Vec::new()).expect("a moment serialises");
         let hash = blake3::keyed_hash(&self.secret, &encoded);
-        SealedMoment { moment, seal: *hash.as_bytes().first_chunk().expect("a hash is longer") }
+        KeyedMoment { moment, seal: *hash.as_bytes().first_chunk().expect("a hash is longer") }
     }
 
-    /// Keeps the sightings for this node's next process.
+    /// Keeps the observations for this node's next process.
     pub(crate) async fn keep_saving(&self) -> Infallible {
         let mut saved = Vec::new();
         loop {

@@ -10,11 +10,11 @@ use coppice_proof::{Address, Digest};
 use crate::host::Host;
 
 #[derive(Default)]
-pub(super) struct Receipts(BTreeMap<usize, Watched>);
+pub(super) struct Arrivals(BTreeMap<usize, Watched>);
 
 #[derive(Default)]
 struct Watched {
-    /// The requests that the node holds and has no receipt for, with its lease clock when each was first seen.
+    /// The requests that the node holds and has no arrival for, with its lease clock when each was first seen.
     unlogged: BTreeMap<Digest, LeaseTime>,
     reboots: u64,
     /// When one of those came that a reboot may have lost, and when the node was first seen to serve again.
@@ -22,23 +22,23 @@ struct Watched {
     back_at: Option<LeaseTime>,
 }
 
-impl Receipts {
-    /// A watermark never passes a request whose receipt the log lacks.
-    pub(super) fn inspect_watermark(&mut self, host: &Host, node: &Node) -> Result<()> {
+impl Arrivals {
+    /// A frontier never passes a request whose arrival the log lacks.
+    pub(super) fn inspect_frontier(&mut self, host: &Host, node: &Node) -> Result<()> {
         let watched = self.0.entry(host.number).or_default();
-        let (now, watermark) =
-            node.inspect(|market, _| (market.lease_time(), watermark(market, node.address())));
+        let (now, frontier) =
+            node.inspect(|market, _| (market.lease_time(), frontier(market, node.address())));
         let earlier = std::mem::take(&mut watched.unlogged);
         for request in node.unlogged_requests() {
             let seen_at = earlier.get(&request.digest).copied().unwrap_or(now);
             let (number, lease) = (host.number, request.lease);
-            ensure!(watermark <= seen_at, "node {number} has passed its request for {lease}");
+            ensure!(frontier <= seen_at, "node {number} has passed its request for {lease}");
             watched.unlogged.insert(request.digest, seen_at);
         }
         Ok(())
     }
 
-    /// A watermark moves on after a reboot only with a gap for what that may have lost. Call this first.
+    /// A frontier moves on after a reboot only with a gap for what that may have lost. Call this first.
     pub(super) fn inspect_gaps(&mut self, host: &Host, node: &Node) -> Result<()> {
         let watched = self.0.entry(host.number).or_default();
         if std::mem::replace(&mut watched.reboots, host.reboots) != host.reboots {
@@ -50,7 +50,7 @@ impl Receipts {
         };
         node.inspect(|market, _| {
             let back_at = *watched.back_at.get_or_insert(market.lease_time().max(lost_at));
-            if watermark(market, node.address()) > back_at {
+            if frontier(market, node.address()) > back_at {
                 let has_gap = market.last_gap_end(node.address()) >= watched.lost_at.take();
                 ensure!(has_gap, "node {} denies what it had at {lost_at:?}", host.number);
             }
@@ -59,6 +59,6 @@ impl Receipts {
     }
 }
 
-fn watermark(market: &Market, member: Address) -> LeaseTime {
+fn frontier(market: &Market, member: Address) -> LeaseTime {
     market.coordinator(member).unwrap_or_default().workload.cleared_until
 }

@@ -1,4 +1,4 @@
-//! The trust anchor's seal, as a file that no backup can bring back.
+//! The trust anchor's stamp, as a file that no backup can bring back.
 //!
 //! It holds a digest of the anchor's text, and of three things that a copy lacks:
 //!
@@ -7,10 +7,10 @@
 //! - the inode and the time of birth of the anchor's file, which a restore of files changes, as does
 //!   each save. A restore that writes into the existing file keeps those, and changes the text.
 //!
-//! Only ext4 and XFS have such a number, and only where sysfs can be read. On any other volume the seal
+//! Only ext4 and XFS have such a number, and only where sysfs can be read. On any other volume the stamp
 //! may survive a rollback, and says so.
 //!
-//! Its second line names the seal's own inode and time of birth, and the third those of the log's folder. A reboot
+//! Its second line names the stamp's own inode and time of birth, and the third those of the log's folder. A reboot
 //! keeps them, so a false line shows that files have been copied. A last line dates an operator's word.
 //! Release 0.3 reads and writes only the first two.
 
@@ -24,34 +24,38 @@ use coppice_proof::Digest;
 use nix::sys::stat::{major, minor};
 use tempfile::NamedTempFile;
 
-use crate::machine::Seal;
+use crate::machine::Stamp;
 
 /// It takes the place of the extension in the name of the anchor's file.
-const SEAL: &str = "seal";
+const STAMP: &str = "seal";
 const KERNEL_BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const SYSFS: &str = "/sys";
 
 #[derive(Clone)]
-pub(super) struct SealFile {
+pub(super) struct StampFile {
     anchor: PathBuf,
     path: PathBuf,
     log: PathBuf,
 }
 
-impl SealFile {
-    /// What a seal counts as while it cannot be read.
-    pub(super) const UNREADABLE: Seal =
-        Seal { is_intact: false, is_on_unknown_volume: true, is_copy: true, word: None };
+impl StampFile {
+    /// What a stamp counts as while it cannot be read.
+    pub(super) const UNREADABLE: Stamp =
+        Stamp { is_intact: false, is_on_unknown_volume: true, is_copy: true, word: None };
 
     pub(super) fn of(anchor: &Path, data_dir: &Path) -> Self {
-        Self { anchor: anchor.into(), path: anchor.with_extension(SEAL), log: data_dir.join("log") }
+        Self {
+            anchor: anchor.into(),
+            path: anchor.with_extension(STAMP),
+            log: data_dir.join("log"),
+        }
     }
 
     pub(super) fn make(&self, word: Option<Timestamp>) -> io::Result<()> {
         self.write(&[imprint(&self.anchor)?], word)
     }
 
-    /// Seals `draft`, and has it `put` in the anchor's place. A seal that is intact stays so throughout.
+    /// Stamps `draft`, and has it `put` in the anchor's place. A stamp that is intact stays so throughout.
     pub(super) fn pass_to(
         &self,
         draft: &Path,
@@ -77,21 +81,21 @@ impl SealFile {
         File::open(folder)?.sync_all()
     }
 
-    pub(super) fn read(&self) -> Seal {
+    pub(super) fn read(&self) -> Stamp {
         match fs::read(&self.path).and_then(|text| self.judge(&String::from_utf8_lossy(&text))) {
-            Ok(seal) => seal,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Seal::default(),
+            Ok(stamp) => stamp,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Stamp::default(),
             Err(_) => Self::UNREADABLE,
         }
     }
 
     /// A crash of release 0.3 may cut the second line short, and that is no sign of a copy.
-    fn judge(&self, text: &str) -> io::Result<Seal> {
+    fn judge(&self, text: &str) -> io::Result<Stamp> {
         let lines =
             Vec::from_iter(text.split_inclusive('\n').map_while(|it| it.strip_suffix('\n')));
         let origins = [origin(&self.path)?, origin(&self.log)?];
         let device = fs::metadata(&self.anchor)?.dev();
-        Ok(Seal {
+        Ok(Stamp {
             is_intact: text.contains(&imprint(&self.anchor)?.to_string()),
             is_on_unknown_volume: mounting(SYSFS.as_ref(), device).is_none(),
             is_copy: lines.iter().skip(1).zip(origins).any(|(line, due)| *line != due),
@@ -115,7 +119,7 @@ fn imprint(anchor: &Path) -> io::Result<Digest> {
     let (mut file, mut text) = (File::open(anchor)?, Vec::new());
     file.read_to_end(&mut text)?;
     let facts = file.metadata()?;
-    // Where a file has no time of birth, a change of its owner breaks the seal too.
+    // Where a file has no time of birth, a change of its owner breaks the stamp too.
     let birth = facts.created().map_err(|_| (facts.ctime(), facts.ctime_nsec()));
     let (boot, mounting) = (fs::read(KERNEL_BOOT_ID)?, mounting(SYSFS.as_ref(), facts.dev()));
     Ok(Digest::of_value("seal", &(boot, mounting, facts.ino(), birth, text)))
@@ -137,102 +141,102 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_seal_holds_for_one_file_and_for_no_copy_of_it() {
+    fn a_stamp_holds_for_one_file_and_for_no_copy_of_it() {
         let folder = tempfile::tempdir().unwrap();
         let [anchor, copy] = ["anchor.toml", "copy"].map(|name| folder.path().join(name));
-        let seal = SealFile::of(&anchor, folder.path());
+        let stamp = StampFile::of(&anchor, folder.path());
         fs::write(&anchor, "era 0").unwrap();
-        assert!(!seal.read().is_intact);
-        seal.make(None).unwrap();
-        assert!(seal.read().is_intact);
+        assert!(!stamp.read().is_intact);
+        stamp.make(None).unwrap();
+        assert!(stamp.read().is_intact);
 
         fs::copy(&anchor, &copy).unwrap();
         fs::rename(&copy, &anchor).unwrap();
-        assert!(!seal.read().is_intact, "the file was restored");
+        assert!(!stamp.read().is_intact, "the file was restored");
 
         fs::write(&anchor, "era 1").unwrap();
-        seal.make(None).unwrap();
+        stamp.make(None).unwrap();
         fs::write(&anchor, "era 0").unwrap();
-        assert!(!seal.read().is_intact, "its text was restored");
+        assert!(!stamp.read().is_intact, "its text was restored");
     }
 
     #[test]
-    fn a_seal_shows_that_it_was_restored_as_a_new_file_or_into_a_later_one() {
+    fn a_stamp_shows_that_it_was_restored_as_a_new_file_or_into_a_later_one() {
         let folder = tempfile::tempdir().unwrap();
         let [anchor, file, backup] =
             ["anchor.toml", "anchor.seal", "backup"].map(|name| folder.path().join(name));
-        let seal = SealFile::of(&anchor, folder.path());
+        let stamp = StampFile::of(&anchor, folder.path());
         fs::write(&anchor, "era 0").unwrap();
-        assert!(!seal.read().is_copy);
-        seal.make(None).unwrap();
+        assert!(!stamp.read().is_copy);
+        stamp.make(None).unwrap();
         fs::copy(&file, &backup).unwrap();
         durable::replace(&anchor, b"era 1").unwrap();
-        assert!(!seal.read().is_copy, "the seal is only broken");
+        assert!(!stamp.read().is_copy, "the stamp is only broken");
 
-        seal.make(None).unwrap();
+        stamp.make(None).unwrap();
         fs::copy(&backup, &file).unwrap();
-        assert!(seal.read().is_copy);
+        assert!(stamp.read().is_copy);
         fs::rename(&backup, &file).unwrap();
-        assert!(seal.read().is_copy);
-        seal.make(None).unwrap();
-        assert!(!seal.read().is_copy);
+        assert!(stamp.read().is_copy);
+        stamp.make(None).unwrap();
+        assert!(!stamp.read().is_copy);
     }
 
     #[test]
-    fn a_seal_shows_that_the_log_alone_was_restored() {
+    fn a_stamp_shows_that_the_log_alone_was_restored() {
         let folder = tempfile::tempdir().unwrap();
         let [anchor, log, backup] =
             ["anchor.toml", "log", "backup"].map(|name| folder.path().join(name));
-        let seal = SealFile::of(&anchor, folder.path());
+        let stamp = StampFile::of(&anchor, folder.path());
         fs::write(&anchor, "era 0").unwrap();
         [&log, &backup].into_iter().for_each(|it| fs::create_dir(it).unwrap());
-        seal.make(None).unwrap();
+        stamp.make(None).unwrap();
         fs::write(log.join("entries"), "").unwrap();
-        assert!(!seal.read().is_copy);
+        assert!(!stamp.read().is_copy);
         fs::remove_dir_all(&log).unwrap();
         fs::rename(&backup, &log).unwrap();
-        assert!(seal.read().is_copy);
+        assert!(stamp.read().is_copy);
     }
 
     #[test]
-    fn a_seal_that_is_cut_short_is_no_copy_and_has_no_other_word() {
+    fn a_stamp_that_is_cut_short_is_no_copy_and_has_no_other_word() {
         let folder = tempfile::tempdir().unwrap();
         let anchor = folder.path().join("anchor.toml");
-        let (seal, word) = (SealFile::of(&anchor, folder.path()), Some(Timestamp(1_234)));
+        let (stamp, word) = (StampFile::of(&anchor, folder.path()), Some(Timestamp(1_234)));
         fs::write(&anchor, "era 0").unwrap();
-        seal.make(word).unwrap();
-        assert_eq!(seal.read().word, word);
-        let file = File::options().write(true).open(&seal.path).unwrap();
+        stamp.make(word).unwrap();
+        assert_eq!(stamp.read().word, word);
+        let file = File::options().write(true).open(&stamp.path).unwrap();
         for length in (0..file.metadata().unwrap().len()).rev() {
             file.set_len(length).unwrap();
-            assert!(matches!(seal.read(), Seal { is_copy: false, word: None, .. }), "{length}");
+            assert!(matches!(stamp.read(), Stamp { is_copy: false, word: None, .. }), "{length}");
         }
     }
 
     #[test]
-    fn a_seal_on_a_volume_with_no_number_says_so() {
+    fn a_stamp_on_a_volume_with_no_number_says_so() {
         let folder = tempfile::tempdir_in("/dev/shm").unwrap();
         let anchor = folder.path().join("anchor.toml");
-        let seal = SealFile::of(&anchor, folder.path());
+        let stamp = StampFile::of(&anchor, folder.path());
         fs::write(&anchor, "era 0").unwrap();
-        seal.make(None).unwrap();
-        assert!(seal.read().is_on_unknown_volume);
+        stamp.make(None).unwrap();
+        assert!(stamp.read().is_on_unknown_volume);
     }
 
     #[test]
-    fn a_seal_holds_at_every_step_of_a_renewal() {
+    fn a_stamp_holds_at_every_step_of_a_renewal() {
         let folder = tempfile::tempdir().unwrap();
         let [anchor, draft] = ["anchor.toml", "draft"].map(|name| folder.path().join(name));
-        let seal = SealFile::of(&anchor, folder.path());
+        let stamp = StampFile::of(&anchor, folder.path());
         fs::write(&anchor, "era 0").unwrap();
         fs::write(&draft, "era 1").unwrap();
-        seal.make(None).unwrap();
+        stamp.make(None).unwrap();
         let put = || {
-            assert!(seal.read().is_intact);
+            assert!(stamp.read().is_intact);
             fs::rename(&draft, &anchor)
         };
-        seal.pass_to(&draft, put).unwrap();
-        assert!(seal.read().is_intact);
+        stamp.pass_to(&draft, put).unwrap();
+        assert!(stamp.read().is_intact);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The journal: keeps a receipt on this coordinator's disk until the log has it.
+//! The journal: keeps an arrival on this coordinator's disk until the log has it.
 //!
 //! Each coordinator syncs a *memo* of when it had a request, beside the proof, and reads its memos back
 //! after a restart. The boot gate's watermark lists them, so a process that restarts knows whether its
@@ -56,7 +56,7 @@ impl Memo {
 }
 
 #[derive(Clone)]
-pub(crate) struct ReceiptJournal {
+pub(crate) struct ArrivalJournal {
     pub(crate) identity: Arc<Identity>,
     pub(crate) opener: Arc<Opener>,
     pub(crate) peers: Arc<Peers>,
@@ -66,7 +66,7 @@ pub(crate) struct ReceiptJournal {
     pub(crate) tasks: Tasks,
 }
 
-impl ReceiptJournal {
+impl ArrivalJournal {
     /// Syncs a memo of a request that was held at `held_at`, if it came in time and there is space.
     pub(crate) async fn write_memo(&self, request: &Request, held_at: LeaseTime) {
         let make = |lease, envelope: &Bytes, received_at, serial| {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use coppice_market::{Blob, BootId, LeaseRequest, Market, Span};
 use coppice_proof::Task;
 
-use crate::replica::{Docket, Received, Replica};
+use crate::replica::{CheckState, Received, Replica};
 
 /// For this long after the expiry, the proof's own gateway may still be gathering verdicts.
 const GATHER_TIMEOUT: Span = Span::seconds(30);
@@ -22,7 +22,7 @@ impl Resends {
     /// The signed requests to send now, with their proofs:
     ///
     /// - each give-back;
-    /// - each delivery that has a majority's receipts, once its gateway has had its time or its key is revoked;
+    /// - each delivery that has a majority's arrivals, once its gateway has had its time or its key is revoked;
     /// - each delivery once after any member has started, since that member may have lost it.
     pub(crate) fn due(&mut self, replica: &Replica, market: &Market) -> Vec<(Bytes, Option<Blob>)> {
         let members = market.membership().quorum().members().into_iter();
@@ -35,8 +35,8 @@ impl Resends {
             let is_forsaken = it.expires_at.max(it.received_at) + timeout <= market.lease_time()
                 || market.may_work(account, signer).is_err();
             let is_wanted =
-                has_member_started || is_forsaken && market.has_majority_of_receipts(lease, digest);
-            (it.proof.is_none() || is_wanted && it.docket.is_idle())
+                has_member_started || is_forsaken && market.has_majority_of_arrivals(lease, digest);
+            (it.proof.is_none() || is_wanted && it.check_state.is_idle())
                 && it.counts(market)
                 && market.expiry(lease).is_some()
         };
@@ -49,11 +49,11 @@ impl Resends {
 pub(crate) fn unchecked_proofs(
     replica: &Replica,
     market: &Market,
-) -> Vec<(Task, Blob, Arc<Docket>)> {
+) -> Vec<(Task, Blob, Arc<CheckState>)> {
     let unchecked = |it: &Received| {
-        (it.docket.is_idle() && it.docket.validity().is_none() && it.counts(market))
+        (it.check_state.is_idle() && it.check_state.validity().is_none() && it.counts(market))
             .then_some(())?;
-        Some((market.task(it.request.lease)?, it.proof?, it.docket.clone()))
+        Some((market.task(it.request.lease)?, it.proof?, it.check_state.clone()))
     };
     replica.holdings.lock().received().filter_map(unchecked).collect()
 }

@@ -1,4 +1,4 @@
-//! What receipts cost.
+//! What arrivals cost.
 
 use std::time::Duration;
 
@@ -21,11 +21,11 @@ async fn log_bytes_per_proof(check_time: Duration) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_slow_check_costs_the_log_one_receipt_from_each_holder() {
+async fn a_slow_check_costs_the_log_one_arrival_from_each_holder() {
     let quick = log_bytes_per_proof(Duration::ZERO).await;
     let slow = log_bytes_per_proof(Duration::from_millis(300)).await;
     println!("{quick} bytes a proof with quick checks, and {slow} with slow ones");
-    // Three receipts go to two followers each, and two of them to the leader first.
-    let receipt_bytes = (slow - quick) / 8;
-    assert!((100..400).contains(&receipt_bytes), "{quick}, {slow}");
+    // Three arrivals go to two followers each, and two of them to the leader first.
+    let arrival_bytes = (slow - quick) / 8;
+    assert!((100..400).contains(&arrival_bytes), "{quick}, {slow}");
 }

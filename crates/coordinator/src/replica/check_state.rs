@@ -53,7 +53,7 @@ pub(crate) enum Clearance {
 
 /// What this node remembers of a request that may be sent to it again.
 #[derive(Debug, Default)]
-pub(crate) struct Docket {
+pub(crate) struct CheckState {
     arrival: Mutex<Arrival>,
     /// Clients resend when answers are slow. If that cost another check, a network that was short
     /// of CPU would spend it all on repeats.
@@ -102,28 +102,28 @@ impl Default for Arrival {
     }
 }
 
-impl Docket {
+impl CheckState {
     /// Notes that the bytes were here at `time`, and says when they first were.
     pub(crate) fn receive(&self, time: LeaseTime) -> LeaseTime {
         let first = &mut self.arrival.lock().time;
         *first.insert(first.map_or(time, |first| first.min(time)))
     }
 
-    /// Holds the watermark at the `time` with which an `upload` is dated, until that is admitted or dropped.
+    /// Holds the frontier at the `time` with which an `upload` is dated, until that is admitted or dropped.
     pub(crate) fn note_queued(&self, time: LeaseTime, upload: &Arc<impl Send + Sync + 'static>) {
         let (queued, upload) = (&mut self.arrival.lock().queued, Arc::downgrade(upload));
         queued.retain(|(_, earlier)| earlier.strong_count() > 0);
         queued.push((time, upload));
     }
 
-    /// Lets a queued upload hold the watermark for as long as its `case` lasts too.
+    /// Lets a queued upload hold the frontier for as long as its `case` lasts too.
     pub(crate) fn keep_queued(&self, case: &Arc<impl Send + Sync + 'static>) {
         if let Some(time) = self.queued_since() {
             self.note_queued(time, case);
         }
     }
 
-    /// Lets a queued upload that is being turned away hold the watermark for [`RESEND_PATIENCE`].
+    /// Lets a queued upload that is being turned away hold the frontier for [`RESEND_PATIENCE`].
     pub(crate) fn await_resend(&self) {
         let since = self.queued_since();
         self.arrival.lock().turned_away = since.map(|time| (time, Instant::now()));
@@ -231,11 +231,11 @@ mod tests {
 
     #[test]
     fn a_resend_is_checked_again_only_if_the_checker_could_not_tell() {
-        let docket = Docket::default();
+        let check_state = CheckState::default();
         let opinion = Some(Opinion::Unprovable("truncated".into()));
-        assert_eq!(docket.form_opinion(|| None), None);
-        assert_eq!(docket.form_opinion(|| opinion.clone()), opinion);
-        assert_eq!(docket.form_opinion(|| panic!("checked twice")), opinion);
-        assert_eq!(docket.opinion(), opinion);
+        assert_eq!(check_state.form_opinion(|| None), None);
+        assert_eq!(check_state.form_opinion(|| opinion.clone()), opinion);
+        assert_eq!(check_state.form_opinion(|| panic!("checked twice")), opinion);
+        assert_eq!(check_state.opinion(), opinion);
     }
 }

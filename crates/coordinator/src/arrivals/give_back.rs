@@ -6,7 +6,7 @@
 //! any that comes later. Two majorities share a member, so no forgery that a majority had first is lost.
 //! One that has found a forgery never clears it, but falls silent once its verdict has had a head start.
 //!
-//! Each coordinator gives a receipt either way, so the wait makes no give-back late. Silence holds none up
+//! Each coordinator gives an arrival either way, so the wait makes no give-back late. Silence holds none up
 //! for longer than [`PATIENCE`]. Its record has the votes, and without a majority's the market keeps the lease open.
 
 use std::collections::BTreeMap;
@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{ClearanceVote, LeaseTime, Market, Preview, Span};
-use coppice_protocol::log::{Record, Request, Sealed};
+use coppice_protocol::log::{NodeSigned, Record, Request};
 use coppice_protocol::{ApiError, SignedRequest, codec};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::ReceiptJournal;
+use super::ArrivalJournal;
 use crate::peers::Topic;
 use crate::replica::Clearance;
 
@@ -33,9 +33,9 @@ const MOST_ROUNDS: usize = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A coordinator's vote, or nothing if it holds the give-back up.
-type Answer = Option<Sealed<ClearanceVote>>;
+type Answer = Option<NodeSigned<ClearanceVote>>;
 
-impl ReceiptJournal {
+impl ArrivalJournal {
     /// Passes a give-back on, and makes its record. Fails if it has to wait long for a check.
     pub(crate) async fn pass_on(
         &self,
@@ -55,18 +55,18 @@ impl ReceiptJournal {
         &self,
         sealed: &SignedRequest,
         request: &Request,
-    ) -> Option<Vec<Sealed<ClearanceVote>>> {
+    ) -> Option<Vec<NodeSigned<ClearanceVote>>> {
         let message = self.peers.message(Topic::GiveBack, &(self.replica.applied(), sealed));
         let members = [vec![self.replica.own], self.replica.colleagues()].concat();
         let (sender, mut answers) = mpsc::channel(members.len());
         for member in members {
-            let (receipts, request) = (self.clone(), request.clone());
+            let (arrivals, request) = (self.clone(), request.clone());
             let (message, sender) = (message.clone(), sender.clone());
-            // The receipts must not depend on the caller's patience.
+            // The arrivals must not depend on the caller's patience.
             self.tasks.spawn(async move {
-                let answer = match member == receipts.replica.own {
-                    true => receipts.take_give_back(request).await,
-                    false => receipts.peers.ask(member, message, PATIENCE).await,
+                let answer = match member == arrivals.replica.own {
+                    true => arrivals.take_give_back(request).await,
+                    false => arrivals.peers.ask(member, message, PATIENCE).await,
                 };
                 _ = sender.send((member, answer)).await;
             });
@@ -93,20 +93,21 @@ impl ReceiptJournal {
         Some(codec::encode(&self.take_give_back(request).await?))
     }
 
-    /// Holds a give-back for the sake of its receipt, and says whether this node clears it.
+    /// Holds a give-back for the sake of its arrival, and says whether this node clears it.
     async fn take_give_back(&self, request: Request) -> Option<Answer> {
         let Request::GiveBack(signed) = &request else { return None };
         let (coordinator, digest) = (self.replica.own, signed.digest);
         let vote = |expires_at, received_at| {
             let vote = ClearanceVote { coordinator, request: digest, expires_at, received_at };
-            Some(self.identity.seal(vote))
+            Some(self.identity.sign(vote))
         };
         let admit = |market: &Market| {
             matches!(request.preview(market), Ok(Preview::Vet(_))).then(|| {
                 let is_held = self.replica.is_in_service()
                     && self.replica.holdings.lock().admit_give_back(signed, market);
-                let docket = self.replica.holdings.lock().docket(&request).filter(|_| is_held);
-                (docket.map(|it| it.receive(market.lease_time())), market.lease_time())
+                let check_state =
+                    self.replica.holdings.lock().check_state(&request).filter(|_| is_held);
+                (check_state.map(|it| it.receive(market.lease_time())), market.lease_time())
             })
         };
         // The log will refuse it, or has it already. If that changes, this vote must count for nothing.
@@ -115,8 +116,8 @@ impl ReceiptJournal {
         };
         let (prover, lease) = (signed.account, signed.request.lease);
         if received_at.is_some() {
-            let receipts = self.clone();
-            self.tasks.spawn(async move { receipts.write_memo(&request, now).await });
+            let arrivals = self.clone();
+            self.tasks.spawn(async move { arrivals.write_memo(&request, now).await });
         }
         let give_up_at = Instant::now() + CHECK_PATIENCE;
         loop {

@@ -8,18 +8,18 @@ use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
 
-use super::{SightingStore, blocking};
+use super::{ObservationStore, blocking};
 
-pub(super) struct SightingsFile(PathBuf);
+pub(super) struct ObservationsFile(PathBuf);
 
-impl SightingsFile {
+impl ObservationsFile {
     pub(super) fn in_directory(directory: &Path) -> Self {
         Self(directory.join("sightings"))
     }
 }
 
 #[async_trait]
-impl SightingStore for SightingsFile {
+impl ObservationStore for ObservationsFile {
     fn load(&self) -> Vec<u8> {
         let file = fs::read(&self.0).unwrap_or_default();
         let checked = postcard::from_bytes::<([u8; blake3::OUT_LEN], Vec<u8>)>(&file).ok();
@@ -49,7 +49,7 @@ mod tests {
     #[tokio::test]
     async fn the_last_contents_are_loaded_unless_they_are_damaged() {
         let directory = tempfile::tempdir().unwrap();
-        let file = SightingsFile::in_directory(directory.path());
+        let file = ObservationsFile::in_directory(directory.path());
         assert!(file.load().is_empty());
         file.save(vec![1; 9]).await;
         file.save(vec![2; 3]).await;

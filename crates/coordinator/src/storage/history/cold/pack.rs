@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 
 use super::{Cold, Fault, catalog::Part, volume::Contents};
 use crate::storage::history::{Link, page::EncodedPage, record::Record};
-use crate::storage::{Storage, keepsake::Keepsake};
+use crate::storage::{Storage, artifact::Artifact};
 
 /// A volume is made in memory, and a wiped node copies up to this much from its peers.
 const VOLUME_BYTES: u64 = 16 << 20;
@@ -20,7 +20,7 @@ const CATALOGS_PER_VOLUME: u64 = 8;
 const VOLUMES_PER_BOUND: u64 = 32;
 /// About what a record's pointers take.
 const POINTER_BYTES: u64 = 48;
-const KEEPSAKES_AT_ONCE: usize = 8;
+const ARTIFACTS_AT_ONCE: usize = 8;
 
 impl Cold {
     pub(super) fn volume_bytes(&self) -> u64 {
@@ -30,12 +30,12 @@ impl Cold {
 }
 
 impl Storage {
-    /// Seals one volume, if any is due. `sealed_at` is how much had been written to the table when the
-    /// newest pages were last sealed.
-    pub(super) async fn seal_next(
+    /// Packs one volume, if any is due. `packed_at` is how much had been written to the table when the
+    /// newest pages were last packed.
+    pub(super) async fn pack_next(
         &self,
         cold: &Cold,
-        sealed_at: &mut Option<u64>,
+        packed_at: &mut Option<u64>,
     ) -> Result<bool, Fault> {
         cold.objects.outage().map_or(Ok(()), Err)?;
         let (written, volume_bytes) =
@@ -43,10 +43,10 @@ impl Storage {
         let (coverage, catalog) = (self.history.coverage().await?, cold.catalog().await);
         let mut stretches = catalog.lacking(&(0..coverage.next));
         let newest = stretches.pop_if(|stretch| stretch.end == coverage.next).filter(|newest| {
-            let is_full = sealed_at.is_none_or(|sealed_at| written - sealed_at >= volume_bytes);
+            let is_full = packed_at.is_none_or(|packed_at| written - packed_at >= volume_bytes);
             (is_full && coverage.head.end() > newest.start) || !coverage.covers(newest)
         });
-        // Sealing the newest pages may leave a stretch behind, so they go first only while few are left.
+        // Packing the newest pages may leave a stretch behind, so they go first only while few are left.
         let place = if stretches.len() > 1 { 1 } else { stretches.len() };
         stretches.splice(place..place, newest);
 
@@ -68,7 +68,7 @@ impl Storage {
                     catalog.insert(volume);
                     self.publish(cold, catalog).await?;
                     if stretch.end == coverage.next {
-                        *sealed_at = Some(written);
+                        *packed_at = Some(written);
                     }
                     return Ok(has_more);
                 }
@@ -95,34 +95,34 @@ impl Storage {
             {
                 if bytes <= most_bytes {
                     (before, bytes) = (page.page.previous, bytes + self.weigh(&page));
-                    let call = |record: Record| Some((record.keepsake()?.0, record));
+                    let call = |record: Record| Some((record.artifact()?.0, record));
                     calls.extend(page.page.records.into_iter().filter_map(call));
                     pages.push((page.number, page.row));
                 }
             }
         }
-        let keepsakes = stream::iter(calls).map(|(keepsake, record)| self.gather(keepsake, record));
+        let artifacts = stream::iter(calls).map(|(artifact, record)| self.gather(artifact, record));
         // One that fails does not end the search for the others, so that all losses are found at once.
-        let keepsakes: Vec<_> = keepsakes.buffered(KEEPSAKES_AT_ONCE).collect().await;
-        let keepsakes = keepsakes.into_iter().collect::<Result<_, _>>()?;
+        let artifacts: Vec<_> = artifacts.buffered(ARTIFACTS_AT_ONCE).collect().await;
+        let artifacts = artifacts.into_iter().collect::<Result<_, _>>()?;
         let range = before.end().max(stretch.start)..stretch.end;
-        let contents = Contents { range, before, last, pages, keepsakes };
+        let contents = Contents { range, before, last, pages, artifacts };
         let (volume, bytes) = self.pool.run(move || contents.bind()).await;
         cold.objects.put(volume.object, bytes).await?;
         Ok(volume)
     }
 
-    /// The bytes of the `keepsake` that `record` calls for, unless it is written off.
+    /// The bytes of the `artifact` that `record` calls for, unless it is written off.
     async fn gather(
         &self,
-        keepsake: Keepsake,
+        artifact: Artifact,
         record: Record,
-    ) -> Result<(Keepsake, Option<Bytes>), Fault> {
-        let (proved, is_pinned) = (record.proved(), self.pins.lock().contains_key(&keepsake));
+    ) -> Result<(Artifact, Option<Bytes>), Fault> {
+        let (proved, is_pinned) = (record.proved(), self.pins.lock().contains_key(&artifact));
         let doubt = self.doubt().await?;
         let mut bytes = match proved.is_none() || is_pinned {
-            true => self.obtain(keepsake).await.ok().flatten(),
-            false => self.kept(keepsake).await.unwrap_or(None),
+            true => self.obtain(artifact).await.ok().flatten(),
+            false => self.kept(artifact).await.unwrap_or(None),
         };
         if let Some(proved) = proved.as_ref().filter(|_| doubt.is_of_final_proofs) {
             bytes = bytes.filter(|bytes| self.is_final_proof_of(proved, bytes));
@@ -132,21 +132,21 @@ impl Storage {
             bytes = self.copy(proved).await;
         }
         if bytes.is_none() {
-            bytes = self.salvage(keepsake, proved.as_ref()).await;
+            bytes = self.salvage(artifact, proved.as_ref()).await;
         }
-        if bytes.is_none() && !self.is_lost(keepsake, proved.as_ref()).await? {
+        if bytes.is_none() && !self.is_lost(artifact, proved.as_ref()).await? {
             return Err(Fault::NoSource);
         }
-        Ok((keepsake, bytes))
+        Ok((artifact, bytes))
     }
 
-    /// About how many bytes a page takes, with its pointers and its keepsakes.
+    /// About how many bytes a page takes, with its pointers and its artifacts.
     pub(super) fn weigh(&self, page: &EncodedPage) -> u64 {
-        let keepsake_bytes = |record: &Record| match record.proved() {
+        let artifact_bytes = |record: &Record| match record.proved() {
             Some(proved) => self.final_proof_bytes(&proved),
-            None => record.keepsake().map_or(0, |(_, blobs)| blobs.iter().map(|it| it.size).sum()),
+            None => record.artifact().map_or(0, |(_, blobs)| blobs.iter().map(|it| it.size).sum()),
         };
-        page.bytes() + page.page.records.iter().map(keepsake_bytes).sum::<u64>()
+        page.bytes() + page.page.records.iter().map(artifact_bytes).sum::<u64>()
     }
 }
 

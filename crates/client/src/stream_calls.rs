@@ -24,11 +24,11 @@ type Answer = Result<Receipt, ApiError>;
 
 /// Leads to whichever connection a work stream is on now.
 #[derive(Debug, Default)]
-pub(crate) struct Shortcut(Mutex<Weak<Mutex<Errands>>>);
+pub(crate) struct Shortcut(Mutex<Weak<Mutex<StreamCalls>>>);
 
-/// The errands of one connection's stream. Dropping this fails them all.
+/// The stream calls of one connection's stream. Dropping this fails them all.
 #[derive(Debug)]
-pub(crate) struct Errands {
+pub(crate) struct StreamCalls {
     coordinator: Index,
     outbox: mpsc::Sender<Errand>,
     /// One whose caller has gone stays here, since the coordinator still counts it.
@@ -37,21 +37,22 @@ pub(crate) struct Errands {
     next_number: u64,
 }
 
-/// Bounds the errands of a stream, whatever its coordinator would allow.
-const MOST_ERRANDS: usize = 256;
+/// Bounds the stream calls of a stream, whatever its coordinator would allow.
+const MOST_STREAM_CALLS: usize = 256;
 
 impl Shortcut {
-    /// Sends calls to `errands` from now on, `most` at a time.
-    pub(crate) fn lead_to(&self, errands: &Arc<Mutex<Errands>>, most: u32) {
-        errands.lock().most = MOST_ERRANDS.min(most as usize);
-        *self.0.lock() = Arc::downgrade(errands);
+    /// Sends calls to `stream_calls` from now on, `most` at a time.
+    pub(crate) fn lead_to(&self, stream_calls: &Arc<Mutex<StreamCalls>>, most: u32) {
+        stream_calls.lock().most = MOST_STREAM_CALLS.min(most as usize);
+        *self.0.lock() = Arc::downgrade(stream_calls);
     }
 
     /// Makes `call` until it is answered.
     pub(crate) async fn call(&self, client: &Client, call: Call) -> Result<Receipt, Error> {
         let attempt = |index, stub, _| {
-            let errands = self.0.lock().upgrade();
-            let reply = errands.and_then(|errands| errands.lock().start(index, &call));
+            let stream_calls = self.0.lock().upgrade();
+            let reply =
+                stream_calls.and_then(|stream_calls| stream_calls.lock().start(index, &call));
             let call = &call;
             async move {
                 match reply {
@@ -74,12 +75,12 @@ async fn call_alone(mut stub: Stub, call: Call) -> Answer {
     decode(response?.into_inner())
 }
 
-impl Errands {
+impl StreamCalls {
     /// For a stream to `coordinator`, which is to carry whatever the receiver gives.
     pub(crate) fn new(coordinator: Index) -> (Self, mpsc::Receiver<Errand>) {
-        let (outbox, errands) = mpsc::channel(MOST_ERRANDS);
+        let (outbox, stream_calls) = mpsc::channel(MOST_STREAM_CALLS);
         let unanswered = BTreeMap::new();
-        (Self { coordinator, outbox, unanswered, most: 0, next_number: 0 }, errands)
+        (Self { coordinator, outbox, unanswered, most: 0, next_number: 0 }, stream_calls)
     }
 
     fn start(&mut self, coordinator: Index, call: &Call) -> Option<oneshot::Receiver<Answer>> {

@@ -1,9 +1,9 @@
-//! How far each coordinator has logged its receipts, and for which periods it cannot tell.
+//! How far each coordinator has logged its arrivals, and for which periods it cannot tell.
 //!
-//! - A *watermark* says that every undecided request that the member received before it has a receipt in the log.
-//! - A *gap* runs from a member's last watermark to its next boot, if that boot may have lost part of the journal.
-//! - A gap is *covered* once every live member's watermark has passed it. If a majority had a request and only a
-//!   minority has failed, the log then has a receipt for it.
+//! - A *frontier* says that every undecided request that the member received before it has an arrival in the log.
+//! - A *gap* runs from a member's last frontier to its next boot, if that boot may have lost part of the journal.
+//! - A gap is *covered* once every live member's frontier has passed it. If a majority had a request and only a
+//!   minority has failed, the log then has an arrival for it.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ use crate::{LeaseTime, Quorum, Span};
 /// Beyond this many, a member's two oldest gaps are merged. That can only prevent a slash.
 const MAX_GAPS: usize = 4;
 
-/// What a coordinator that has started again may have lost since its last watermark.
+/// What a coordinator that has started again may have lost since its last frontier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum JournalLoss {
     /// Its machine has rebooted, so its disk may be a moment old.
@@ -35,7 +35,7 @@ pub(crate) struct Gap {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Progress {
-    watermark: LeaseTime,
+    frontier: LeaseTime,
     /// The lease clock at the member's latest reading.
     heard_at: LeaseTime,
     /// The lease clock at the first reading after a restart, until that restart has a gap.
@@ -45,18 +45,18 @@ struct Progress {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Watermarks {
+pub(crate) struct Frontiers {
     members: BTreeMap<Address, Progress>,
     /// Each earlier set of members, and when it stopped being a quorum by itself. Oldest first.
     former_quorums: Vec<(Quorum, LeaseTime)>,
 }
 
-impl Watermarks {
+impl Frontiers {
     /// A member without a reading for this long has failed, and no gap waits for it.
     pub(crate) const FAILURE_TIMEOUT: Span = Span::seconds(10);
 
     pub(crate) fn of(&self, member: Address) -> LeaseTime {
-        self.members.get(&member).map(|it| it.watermark).unwrap_or_default()
+        self.members.get(&member).map(|it| it.frontier).unwrap_or_default()
     }
 
     pub(crate) fn heard_at(&self, member: Address) -> LeaseTime {
@@ -95,11 +95,11 @@ impl Watermarks {
         self.members.entry(member).or_default().restarted_at = Some(now);
     }
 
-    /// One reading both reports a `loss` and first moves the watermark past it, so no gap goes unrecorded.
+    /// One reading both reports a `loss` and first moves the frontier past it, so no gap goes unrecorded.
     pub(crate) fn note_reading(
         &mut self,
         member: Address,
-        watermark: LeaseTime,
+        frontier: LeaseTime,
         loss: Option<JournalLoss>,
         now: LeaseTime,
     ) {
@@ -107,26 +107,26 @@ impl Watermarks {
         if let Some(loss) = loss
             && let Some(until) = it.restarted_at.take()
         {
-            it.gaps.push(Gap { from: it.watermark, until, loss, is_covered: false });
+            it.gaps.push(Gap { from: it.frontier, until, loss, is_covered: false });
         }
         if it.gaps.len() > MAX_GAPS {
             let oldest = it.gaps.remove(0);
             let next = &mut it.gaps[0];
             (next.from, next.loss) = (oldest.from.min(next.from), oldest.loss.max(next.loss));
         }
-        (it.watermark, it.heard_at) = (watermark, now);
+        (it.frontier, it.heard_at) = (frontier, now);
     }
 
-    /// A liar's watermark may stand still, so no gap waits for longer than the `timeout`.
+    /// A liar's frontier may stand still, so no gap waits for longer than the `timeout`.
     pub(crate) fn cover_gaps(&mut self, quorum: &Quorum, now: LeaseTime, timeout: Span) {
         if self.members.values().flat_map(|it| &it.gaps).all(|gap| gap.is_covered) {
             return;
         }
         let members = quorum.members().into_iter().filter_map(|it| self.members.get(&it));
         let live = members.filter(|it| now - it.heard_at < Self::FAILURE_TIMEOUT);
-        let lowest_watermark = live.map(|it| it.watermark).min();
+        let lowest_frontier = live.map(|it| it.frontier).min();
         for gap in self.members.values_mut().flat_map(|it| &mut it.gaps) {
-            gap.is_covered |= lowest_watermark > Some(gap.until) || now - gap.until >= timeout;
+            gap.is_covered |= lowest_frontier > Some(gap.until) || now - gap.until >= timeout;
         }
     }
 }

@@ -1,6 +1,6 @@
-//! The receipts that the log holds for one lease.
+//! The arrivals that the log holds for one lease.
 //!
-//! A receipt is for a request, and not for a proof. A prover can sign for one proof in many ways, and
+//! An arrival is for a request, and not for a proof. A prover can sign for one proof in many ways, and
 //! give each coordinator another, so that all have its proof and no majority can vouch for it.
 
 use coppice_proof::{Address, Digest};
@@ -8,14 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LeaseTime, Quorum, RequestKind};
 
-/// How many receipts one coordinator may give for a lease. An honest prover signs one request, or
+/// How many arrivals one coordinator may give for a lease. An honest prover signs one request, or
 /// another after a restart.
-const MAX_RECEIPTS_PER_MEMBER: usize = 4;
+const MAX_ARRIVALS_PER_MEMBER: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Receipts {
+pub(crate) struct Arrivals {
     requests: Vec<ReceivedRequest>,
-    /// When a coordinator last gave or renewed a receipt.
+    /// When a coordinator last gave or renewed an arrival.
     pub renewed_at: LeaseTime,
 }
 
@@ -25,36 +25,36 @@ pub(crate) struct ReceivedRequest {
     pub digest: Digest,
     pub signer: Address,
     pub kind: RequestKind,
-    /// When each member received it. A withdrawn receipt stays, with no time, so that it cannot be replayed.
-    receipts: Vec<(Address, Option<LeaseTime>)>,
+    /// When each member received it. A withdrawn arrival stays, with no time, so that it cannot be replayed.
+    arrivals: Vec<(Address, Option<LeaseTime>)>,
 }
 
 impl ReceivedRequest {
-    /// The time on `member`'s receipt, if that stands.
+    /// The time on `member`'s arrival, if that stands.
     pub(crate) fn received_at(&self, member: Address) -> Option<LeaseTime> {
-        self.receipts.iter().find(|(by, _)| *by == member)?.1
+        self.arrivals.iter().find(|(by, _)| *by == member)?.1
     }
 
-    /// The earliest time on any receipt that stands.
+    /// The earliest time on any arrival that stands.
     pub(crate) fn first_received_at(&self) -> Option<LeaseTime> {
-        self.receipts.iter().filter_map(|&(_, at)| at).min()
+        self.arrivals.iter().filter_map(|&(_, at)| at).min()
     }
 
     pub(crate) fn is_withdrawn_by(&self, member: Address) -> bool {
-        self.receipts.contains(&(member, None))
+        self.arrivals.contains(&(member, None))
     }
 
     fn mentions(&self, member: Address) -> bool {
-        self.receipts.iter().any(|(by, _)| *by == member)
+        self.arrivals.iter().any(|(by, _)| *by == member)
     }
 }
 
-impl Receipts {
+impl Arrivals {
     pub(crate) fn find(&self, request: Digest) -> Option<&ReceivedRequest> {
         self.requests.iter().find(|it| it.digest == request)
     }
 
-    /// Whether a member has spoken of a proof, if only to withdraw its receipt.
+    /// Whether a member has spoken of a proof, if only to withdraw its arrival.
     pub(crate) fn mention_a_delivery(&self) -> bool {
         self.requests.iter().any(|it| it.kind == RequestKind::Delivery)
     }
@@ -65,7 +65,7 @@ impl Receipts {
         deliveries.any(|it| quorum.is_met(|member| it.mentions(member)))
     }
 
-    /// The requests for which some receipt stands.
+    /// The requests for which some arrival stands.
     pub(crate) fn standing(&self) -> impl Iterator<Item = &ReceivedRequest> {
         self.requests.iter().filter(|it| it.first_received_at().is_some())
     }
@@ -73,10 +73,10 @@ impl Receipts {
     /// Whether `member` has yet to speak of this `request`, and still may.
     pub(crate) fn has_place_for(&self, member: Address, request: Digest) -> bool {
         let given = || self.requests.iter().filter(|it| it.mentions(member));
-        given().count() < MAX_RECEIPTS_PER_MEMBER && given().all(|it| it.digest != request)
+        given().count() < MAX_ARRIVALS_PER_MEMBER && given().all(|it| it.digest != request)
     }
 
-    /// Takes `member`'s receipt, or with no time its withdrawal. A repeat changes nothing.
+    /// Takes `member`'s arrival, or with no time its withdrawal. A repeat changes nothing.
     pub(crate) fn note(
         &mut self,
         member: Address,
@@ -85,12 +85,12 @@ impl Receipts {
     ) {
         let is_new = self.has_place_for(member, digest);
         if is_new && self.find(digest).is_none() {
-            self.requests.push(ReceivedRequest { digest, signer, kind, receipts: Vec::new() });
+            self.requests.push(ReceivedRequest { digest, signer, kind, arrivals: Vec::new() });
         }
         let Some(request) = self.requests.iter_mut().find(|it| it.digest == digest) else { return };
-        match request.receipts.binary_search_by_key(&member, |&(by, _)| by) {
-            Err(place) if is_new => request.receipts.insert(place, (member, received_at)),
-            Ok(place) if received_at.is_none() => request.receipts[place].1 = None,
+        match request.arrivals.binary_search_by_key(&member, |&(by, _)| by) {
+            Err(place) if is_new => request.arrivals.insert(place, (member, received_at)),
+            Ok(place) if received_at.is_none() => request.arrivals[place].1 = None,
             Ok(_) | Err(_) => {}
         }
     }

@@ -7,16 +7,16 @@ use coppice_proof::BatchId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Keepsake {
+pub(super) enum Artifact {
     FinalProof(BatchId),
     Forgery(Blob),
 }
 
-impl fmt::Display for Keepsake {
+impl fmt::Display for Artifact {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Keepsake::FinalProof(batch) => write!(formatter, "the final proof of {batch}"),
-            Keepsake::Forgery(proof) => write!(formatter, "the forgery {}", proof.digest),
+            Artifact::FinalProof(batch) => write!(formatter, "the final proof of {batch}"),
+            Artifact::Forgery(proof) => write!(formatter, "the forgery {}", proof.digest),
         }
     }
 }

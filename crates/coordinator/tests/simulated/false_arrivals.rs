@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use coppice_market::{Assignment, Blob, Claim, LeaseOutcome, ReceiptBatch, RequestReceipt};
-use coppice_protocol::log::{Record, Sealed};
+use coppice_market::{Arrival, ArrivalBatch, Assignment, Blob, Claim, LeaseOutcome};
+use coppice_protocol::log::{NodeSigned, Record};
 use coppice_protocol::{Key, SignedRequest};
 use coppice_testbed::eventually;
 use tokio::time::sleep;
@@ -47,19 +47,19 @@ impl Evidence {
     }
 }
 
-async fn log_a_receipt(stage: &Stage, request: SignedRequest) {
+async fn log_an_arrival(stage: &Stage, request: SignedRequest) {
     let liar = &stage.nodes[LIAR];
     let signed_at = liar.inspect(|market, _| market.lease_time());
-    let receipts = vec![RequestReceipt { request, received_at: Some(signed_at) }];
-    let batch = ReceiptBatch { coordinator: liar.address(), signed_at, receipts };
-    let record = Record::Receipts(Sealed::new(&key(LIAR), liar.genesis().id(), batch));
+    let arrivals = vec![Arrival { request, received_at: Some(signed_at) }];
+    let batch = ArrivalBatch { coordinator: liar.address(), signed_at, arrivals };
+    let record = Record::Arrivals(NodeSigned::new(&key(LIAR), liar.genesis().id(), batch));
     liar.commit(&record).await.unwrap();
 }
 
 async fn assert_that_a_staller_is_slashed(occasion: Occasion, lie: Option<Evidence>) {
     let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
     if let Some(evidence) = lie {
-        log_a_receipt(&stage, evidence.make(&stage, &prover, &held)).await;
+        log_an_arrival(&stage, evidence.make(&stage, &prover, &held)).await;
     }
     match occasion {
         Occasion::Reboot => {
@@ -95,7 +95,7 @@ async fn a_staller_is_slashed_though_a_coordinator_falls_silent_after_a_reboot_o
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_staller_is_slashed_though_a_coordinator_gives_a_receipt_for_a_request_that_it_has_made_up()
+async fn a_staller_is_slashed_though_a_coordinator_gives_an_arrival_for_a_request_that_it_has_made_up()
  {
     use Occasion::*;
     for occasion in [Reboot, LostDisk, LostDiskAtOnce, Newcomer] {
@@ -111,7 +111,7 @@ async fn a_staller_is_slashed_though_it_signs_for_a_coordinator_that_lies_while_
 }
 
 // Known issue: a limit, since the others see the same if the liar is honest and short of space, and node 1 has lost a valid proof.
-// It also shows that the receipts above are well formed.
+// It also shows that the arrivals above are well formed.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "one coordinator's word saved a bond")]
 async fn a_staller_is_slashed_though_it_signs_for_a_coordinator_that_lies_after_a_reboot() {

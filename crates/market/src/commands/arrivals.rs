@@ -4,8 +4,7 @@ use coppice_proof::{Address, Digest};
 use coppice_scheduler::LeaseEvent;
 
 use crate::{
-    LeaseId, LeaseRequest, LeaseTime, Market, Receipt, ReceiptBatch, Refusal, RequestKind,
-    RequestReceipt,
+    Arrival, ArrivalBatch, LeaseId, LeaseRequest, LeaseTime, Market, Receipt, Refusal, RequestKind,
 };
 
 impl Market {
@@ -19,13 +18,13 @@ impl Market {
             .then(|| deadline.unwrap_or(self.clock.lease_time() + lease.terms.time_allowed))
     }
 
-    /// Whether `coordinator`'s receipt for this `request` would be taken, and has not been.
-    pub fn lacks_receipt(&self, coordinator: Address, request: &LeaseRequest) -> bool {
+    /// Whether `coordinator`'s arrival for this `request` would be taken, and has not been.
+    pub fn lacks_arrival(&self, coordinator: Address, request: &LeaseRequest) -> bool {
         let Ok((_, lease)) = self.rollups.find_lease(request.lease) else { return false };
-        lease.receipts.has_place_for(coordinator, request.digest) && self.takes_receipts(request)
+        lease.arrivals.has_place_for(coordinator, request.digest) && self.takes_arrivals(request)
     }
 
-    /// The time on `coordinator`'s receipt for this `request`, if that stands and still matters.
+    /// The time on `coordinator`'s arrival for this `request`, if that stands and still matters.
     pub fn received_at(
         &self,
         coordinator: Address,
@@ -35,66 +34,61 @@ impl Market {
         self.rollups.find_lease(id).ok()?.1.awaited_request(request)?.received_at(coordinator)
     }
 
-    /// When a receipt for an open lease was last given or renewed.
-    pub fn receipts_renewed_at(&self, id: LeaseId) -> Option<LeaseTime> {
-        Some(self.rollups.find_lease(id).ok()?.1.receipts.renewed_at)
+    /// When an arrival for an open lease was last given or renewed.
+    pub fn arrivals_renewed_at(&self, id: LeaseId) -> Option<LeaseTime> {
+        Some(self.rollups.find_lease(id).ok()?.1.arrivals.renewed_at)
     }
 
     /// Whether a majority received this `request` in time, and its lease is still open.
-    pub fn has_majority_of_receipts(&self, id: LeaseId, request: Digest) -> bool {
+    pub fn has_majority_of_arrivals(&self, id: LeaseId, request: Digest) -> bool {
         let Ok((_, lease)) = self.rollups.find_lease(id) else { return false };
         lease.received_by_majority_at(request, &self.clock).is_some()
     }
 
-    /// Whether `coordinator` may have lost a request for which the others have yet to log their receipts.
+    /// Whether `coordinator` may have lost a request for which the others have yet to log their arrivals.
     pub fn has_uncovered_gap(&self, coordinator: Address) -> bool {
-        self.clock.watermarks().has_uncovered_gap(coordinator)
+        self.clock.frontiers().has_uncovered_gap(coordinator)
     }
 
     /// The end of the latest period for which `coordinator` cannot say what it received.
     pub fn last_gap_end(&self, coordinator: Address) -> Option<LeaseTime> {
-        self.clock.watermarks().gaps(coordinator).last().map(|gap| gap.until)
+        self.clock.frontiers().gaps(coordinator).last().map(|gap| gap.until)
     }
 
     /// Whether the log has all that `coordinator` had received when the latest change of members became joint.
     pub fn has_handed_over(&self, coordinator: Address) -> bool {
-        self.clock.watermarks().has_handed_over(coordinator)
+        self.clock.frontiers().has_handed_over(coordinator)
     }
 
-    /// A receipt takes the vote of each member with a gap, so it counts only for a request that the prover has signed.
-    fn takes_receipts(&self, request: &LeaseRequest) -> bool {
+    /// An arrival takes the vote of each member with a gap, so it counts only for a request that the prover has signed.
+    fn takes_arrivals(&self, request: &LeaseRequest) -> bool {
         let Ok((_, lease)) = self.rollups.find_lease(request.lease) else { return false };
         lease.takes(request.kind)
             && request.account == lease.prover
             && self.accounts.may_have_worked(lease.prover, request.signer, lease.terms.offered_at)
     }
 
-    pub(crate) fn note_receipts(&mut self, batch: ReceiptBatch) -> Result<Receipt, Refusal> {
-        let ReceiptBatch { coordinator, signed_at, receipts } = batch;
+    pub(crate) fn note_arrivals(&mut self, batch: ArrivalBatch) -> Result<Receipt, Refusal> {
+        let ArrivalBatch { coordinator, signed_at, arrivals } = batch;
         self.check_enrolled(coordinator)?;
         let signed_at = signed_at.min(self.clock.lease_time());
-        // A lease may well have ended while its receipt was on the way.
-        for receipt in receipts {
-            if self.takes_receipts(&receipt.request) {
-                self.note_receipt(coordinator, receipt, signed_at);
+        // A lease may well have ended while its arrival was on the way.
+        for arrival in arrivals {
+            if self.takes_arrivals(&arrival.request) {
+                self.note_arrival(coordinator, arrival, signed_at);
             }
         }
         Ok(Receipt::Applied)
     }
 
-    fn note_receipt(
-        &mut self,
-        coordinator: Address,
-        receipt: RequestReceipt,
-        signed_at: LeaseTime,
-    ) {
-        let LeaseRequest { lease: id, digest, signer, kind, .. } = receipt.request;
+    fn note_arrival(&mut self, coordinator: Address, arrival: Arrival, signed_at: LeaseTime) {
+        let LeaseRequest { lease: id, digest, signer, kind, .. } = arrival.request;
         let (lease, now) = (self.rollups.lease_mut(id), self.clock.lease_time());
         let before = lease.received_by_majority_at(digest, &self.clock);
-        let receipts = &mut lease.receipts;
-        receipts.note(coordinator, (digest, signer, kind), receipt.received_at);
-        if receipts.find(digest).is_some_and(|it| it.received_at(coordinator).is_some()) {
-            receipts.renewed_at = receipts.renewed_at.max(signed_at);
+        let arrivals = &mut lease.arrivals;
+        arrivals.note(coordinator, (digest, signer, kind), arrival.received_at);
+        if arrivals.find(digest).is_some_and(|it| it.received_at(coordinator).is_some()) {
+            arrivals.renewed_at = arrivals.renewed_at.max(signed_at);
         }
         let event = match (kind, before, lease.received_by_majority_at(digest, &self.clock)) {
             // A liar's date may lie in the future, where no verdict would overtake it.

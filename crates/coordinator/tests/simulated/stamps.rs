@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_consensus::SimulatedDisk;
-use coppice_coordinator::machine::{MemoryAnchors, Seal};
+use coppice_coordinator::machine::{MemoryAnchors, Stamp};
 use coppice_market::{Consent, RefusalCode};
 use coppice_protocol::Anchor;
 use coppice_telemetry::Monitored;
@@ -64,8 +64,8 @@ async fn a_small_network_that_may_grow_goes_on_after_a_reboot_on_the_word_of_one
         assert!(stage.waits_for(0, "coppice coordinator resume"));
         stage.give_word(&[0]);
         stage.assert_paid(all, payee).await;
-        eventually("a seal", async || {
-            stage.anchors[all.len() - 1].read_seal().await.is_intact.then_some(())
+        eventually("a stamp", async || {
+            stage.anchors[all.len() - 1].read_stamp().await.is_intact.then_some(())
         })
         .await;
     }
@@ -85,18 +85,18 @@ async fn no_operator_is_needed_beside_a_running_member_or_where_no_minority_coul
 
 /// The newcomers can go on without the founder from its endorsement on, whether or not its anchor is renewed.
 #[tokio::test(start_paused = true)]
-async fn a_founder_s_anchor_has_no_seal_once_it_has_endorsed_a_change() {
+async fn a_founder_s_anchor_has_no_stamp_once_it_has_endorsed_a_change() {
     let mut stage = Stage::released(1).await;
     stage.start(1).await;
     stage.start(2).await;
     stage.agree_by(&[0], &[0, 1, 2]).await;
-    assert!(stage.anchors[0].read_seal().await.is_intact);
+    assert!(stage.anchors[0].read_stamp().await.is_intact);
     let is_promoted = || stage.nodes[0].inspect(|market, _| market.membership().is_promoted());
     while !is_promoted() {
         sleep(Duration::from_millis(1)).await;
     }
     assert_eq!(stage.anchors[0].saved().latest().serial, 0);
-    assert!(!stage.anchors[0].read_seal().await.is_intact);
+    assert!(!stage.anchors[0].read_stamp().await.is_intact);
 }
 
 /// Only node 2 still has the payment. The founder's operator wrongly gives its word, so only the proof
@@ -236,18 +236,18 @@ async fn copies_of_a_minority_need_no_operator_after_a_power_cut() {
 
 /// A container that is killed then has no watermark, and must not need a person.
 #[tokio::test(start_paused = true)]
-async fn a_founder_s_anchor_has_its_seal_from_the_moment_that_it_has_the_change() {
+async fn a_founder_s_anchor_has_its_stamp_from_the_moment_that_it_has_the_change() {
     let stage = Stage::released(1).await;
     stage.agree_by(&[0], &[0]).await;
     while stage.anchors[0].saved().present().serial == 0 {
         sleep(Duration::from_millis(1)).await;
         let lacks_change = stage.anchors[0].saved().latest().serial == 0;
-        assert!(lacks_change || stage.anchors[0].read_seal().await.is_intact);
+        assert!(lacks_change || stage.anchors[0].read_stamp().await.is_intact);
     }
 }
 
-/// A sole founder grows to three, and is then as it was before, `seal` and all, out of the others' reach.
-async fn bring_back(seal: Seal, has_watermark: bool, age: Duration) {
+/// A sole founder grows to three, and is then as it was before, `stamp` and all, out of the others' reach.
+async fn bring_back(stamp: Stamp, has_watermark: bool, age: Duration) {
     let mut stage = Stage::released(1).await;
     let (disk, memory) = (stage.back_up(0), stage.memories[0].backup());
     stage.change_to(&[0], &[0, 1, 2]).await;
@@ -256,13 +256,13 @@ async fn bring_back(seal: Seal, has_watermark: bool, age: Duration) {
     stage.clocks[0].set_skew(age.as_millis() as i64);
     stage.memories[0] = if has_watermark { memory } else { Default::default() };
     let founders = Anchor::of_founders(stage.nodes[0].genesis());
-    stage.anchors[0] = Arc::new(MemoryAnchors::new(founders).with_seal(seal));
+    stage.anchors[0] = Arc::new(MemoryAnchors::new(founders).with_stamp(stamp));
     stage.restart_on(0, Some(disk)).await;
     stage.assert_stopped(&[0]).await;
 }
 
-const INTACT: Seal =
-    Seal { is_intact: true, is_on_unknown_volume: false, is_copy: false, word: None };
+const INTACT: Stamp =
+    Stamp { is_intact: true, is_on_unknown_volume: false, is_copy: false, word: None };
 
 #[tokio::test(start_paused = true)]
 async fn a_sole_founder_that_is_restored_with_its_memory_after_an_hour_serves_nothing() {
@@ -277,6 +277,6 @@ async fn nor_does_one_that_is_restored_with_its_memory_within_the_hour() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sole_founder_whose_volume_is_rolled_back_with_its_seal_serves_nothing() {
-    bring_back(Seal { is_on_unknown_volume: true, ..INTACT }, false, Duration::ZERO).await;
+async fn a_sole_founder_whose_volume_is_rolled_back_with_its_stamp_serves_nothing() {
+    bring_back(Stamp { is_on_unknown_volume: true, ..INTACT }, false, Duration::ZERO).await;
 }
