@@ -72,6 +72,7 @@ impl Market {
             machine: holder.machine(index).name,
             input_bytes: Some(children.iter().map(|it| it.blob.size).sum()),
             input_digest: Some(Task::digest_of_children(digests)),
+            span: None,
         };
         Some((notice, Inputs::Merge(Box::new(children))))
     }

@@ -16,6 +16,7 @@ const NAMES: &[(Capabilities, &str)] = &[
     (Capabilities::WITNESSES, "witnesses"),
     (Capabilities::PROGRAMS, "programs"),
     (Capabilities::NOTICES, "notices"),
+    (Capabilities::SPANS, "spans"),
 ];
 
 impl Capabilities {
@@ -33,6 +34,9 @@ impl Capabilities {
 
     /// Starting a merge on its notice, before its offer. No job needs this.
     pub const NOTICES: Self = Self(8);
+
+    /// Leases of [several jobs](crate::JobSpan). No job needs this.
+    pub const SPANS: Self = Self(16);
 
     /// Every capability that this release knows.
     pub const ALL: Self = Self((1 << NAMES.len()) - 1);

@@ -193,6 +193,7 @@ fn vectors() -> Result<Value> {
         machine: None,
         input_bytes: None,
         input_digest: None,
+        span: None,
     };
     let sealed_at = Timestamp(1_800_000_000_000);
     let cause = FailureCause::OutOfMemory;

@@ -129,7 +129,10 @@ async fn anyone_can_check_that_a_slash_was_deserved() -> Result<()> {
     let proof = report.proof.expect("the evidence includes the proof");
 
     assert_eq!(signed.signer, scene.prover.account());
-    assert_eq!(signed.request, Delivery { lease, terms: None, proof: Blob::of(&proof) });
+    assert_eq!(
+        signed.request,
+        Delivery { lease, terms: None, proof: Blob::of(&proof), children: None }
+    );
     assert!(genesis.systems().get(task.profile.system)?.check(&task, &proof).is_err());
     Ok(())
 }

@@ -98,8 +98,10 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
         transcript.add(&scene, Request::Plain(by_prover(Claim::from(lease).into()).await?)).await?;
         transcript.replay(&scene).await?;
 
-        let delivery =
-            by_prover(Delivery { lease, terms: None, proof: Blob::of(&proof) }.into()).await?;
+        let delivery = by_prover(
+            Delivery { lease, terms: None, proof: Blob::of(&proof), children: None }.into(),
+        )
+        .await?;
         let receipt = transcript.add(&scene, Request::Proof(delivery, proof)).await?;
         let Receipt::Delivered(LeaseOutcome::Won { reward }) = receipt else { panic!("it wins") };
         rewards += reward;
@@ -142,8 +144,10 @@ async fn a_forgery_sent_twice_is_slashed_once() -> Result<()> {
     scene.prover.claim(lease).await?;
 
     let garbage = Bytes::from("garbage");
-    let delivery =
-        scene.prover.sign(Delivery { lease, terms: None, proof: Blob::of(&garbage) }).await?;
+    let delivery = scene
+        .prover
+        .sign(Delivery { lease, terms: None, proof: Blob::of(&garbage), children: None })
+        .await?;
     let mut transcript = Transcript::default();
     let receipt = transcript.add(&scene, Request::Proof(delivery, garbage)).await?;
     transcript.replay(&scene).await?;

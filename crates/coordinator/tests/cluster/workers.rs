@@ -308,7 +308,8 @@ async fn a_worker_serves_only_stake_and_passes_on_what_its_coordinator_would_say
     assert!(names_era(&refusal) && ApiError::from(refusal) == era_header::refusal());
 
     let (lease, named) = (LeaseId { job: short, attempt: 0 }, Blob::of(b"proof"));
-    let request = prover.sign(Delivery { lease, terms: None, proof: named }).await.unwrap();
+    let request =
+        prover.sign(Delivery { lease, terms: None, proof: named, children: None }).await.unwrap();
     let junk = ProofUpload { request, proof: "other".into() };
     let refusal = port.deliver(Request::new(junk.to_wire())).await.unwrap_err();
     assert_eq!(ApiError::from(refusal), ApiError::digest_mismatch(named));
@@ -333,7 +334,8 @@ async fn a_worker_says_whether_a_proof_has_come_by_another_way() {
     let offer = eventually("an offer", offer).await;
     let proof = system.solve(&offer.task, &|| false).unwrap();
     prover.claim(offer.lease).await.unwrap();
-    let delivery = Delivery { lease: offer.lease, terms: None, proof: Blob::of(&proof) };
+    let delivery =
+        Delivery { lease: offer.lease, terms: None, proof: Blob::of(&proof), children: None };
     let request = prover.sign(delivery).await.unwrap();
     let receipt = prover.client().deliver(&request, proof).await.unwrap();
 

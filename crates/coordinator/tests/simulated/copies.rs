@@ -154,7 +154,12 @@ async fn ask(
     prover: &Key,
     held: &Assignment,
 ) -> Result<Receipt, ApiError> {
-    let delivery = Delivery { lease: held.lease, terms: None, proof: Blob::of(&proof_for(held)) };
+    let delivery = Delivery {
+        lease: held.lease,
+        terms: None,
+        proof: Blob::of(&proof_for(held)),
+        children: None,
+    };
     let request = stage.sign(prover, delivery);
     stage.nodes[node].writes.deliver(ProofUpload { request, proof: Bytes::new() }).await
 }

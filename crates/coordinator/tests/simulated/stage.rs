@@ -455,7 +455,8 @@ impl Stage {
         lease: LeaseId,
         proof: Bytes,
     ) -> Result<Receipt, ApiError> {
-        let request = self.sign(prover, Delivery { lease, terms: None, proof: Blob::of(&proof) });
+        let request = self
+            .sign(prover, Delivery { lease, terms: None, proof: Blob::of(&proof), children: None });
         self.nodes[node].writes.deliver(ProofUpload { request, proof }).await
     }
 

@@ -74,7 +74,8 @@ impl Stage {
         lease: LeaseId,
         proof: Bytes,
     ) -> Result<Receipt, ApiError> {
-        let request = self.sign(prover, Delivery { lease, terms: None, proof: Blob::of(&proof) });
+        let request = self
+            .sign(prover, Delivery { lease, terms: None, proof: Blob::of(&proof), children: None });
         let _staged = host.worker.stage(Content::new(proof));
         self.nodes[host.node].writes.deliver_at(request, host.attachment.handle()).await
     }

@@ -1,6 +1,6 @@
 //! What a prover says about its machines and its leases.
 
-use coppice_proof::{Address, Capabilities, Digest, MachineName, SystemName};
+use coppice_proof::{Address, Capabilities, Digest, MachineName, ProofId, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::{Blob, Conditions, LeaseId, Objection, Signed};
@@ -88,6 +88,9 @@ pub struct Delivery {
     pub terms: Option<Digest>,
     /// The proof's bytes.
     pub proof: Blob,
+    /// For a span, the ids of the two proofs that its top merges. They complete the task that is checked,
+    /// and they are signed, or a gateway could have an honest prover slashed.
+    pub children: Option<[ProofId; 2]>,
 }
 
 /// The requests by which a prover answers for a lease.

@@ -1,6 +1,6 @@
 //! A lease as its prover sees it: what it is given to do, for how long, and how that ends.
 
-use coppice_proof::{Address, Digest, MachineName, Task, Work};
+use coppice_proof::{Address, Digest, JobSpan, MachineName, Position, Task, Work};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
@@ -11,9 +11,9 @@ use crate::{Amount, LeaseId, LeaseTime, Span};
 pub struct Assignment {
     /// Its name.
     pub lease: LeaseId,
-    /// What to prove. It names the prover.
+    /// What to prove. It names the prover. For a span it is the top's, and names no children yet.
     pub task: Task,
-    /// How long the reference prover would take.
+    /// How long the reference prover would take, on the [slots](Assignment::slots) that it holds.
     pub work: Work,
     /// What winning pays.
     pub reward: Amount,
@@ -31,6 +31,49 @@ pub struct Assignment {
     pub input_bytes: Option<u64>,
     /// The digest of its inputs, by which they can be checked before the claim.
     pub input_digest: Option<Digest>,
+    /// Set if it covers more than one job.
+    pub span: Option<SpanTerms>,
+}
+
+/// What a lease of several jobs covers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpanTerms {
+    /// How many of its machine's slots it holds: at least one, and at most one for each job of its row.
+    pub slots: u32,
+    /// In the order of [`JobSpan::jobs`].
+    pub jobs: Vec<SpanJob>,
+}
+
+/// One job of a span.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpanJob {
+    /// Above the row it names no children. The prover fills in the ids of its own proofs.
+    pub task: Task,
+    /// How long the reference prover would take.
+    pub work: Work,
+    /// As for a single job. Only the jobs of the row have these two.
+    pub input_bytes: Option<u64>,
+    /// See [`SpanJob::input_bytes`].
+    pub input_digest: Option<Digest>,
+}
+
+impl SpanJob {
+    /// Its place in the tree.
+    pub fn position(&self) -> Position {
+        self.task.statement.job.position
+    }
+}
+
+impl SpanTerms {
+    /// The jobs whose inputs come from the network.
+    pub fn row(&self) -> impl Iterator<Item = &SpanJob> + Clone {
+        self.jobs.iter().take(self.jobs.len().div_ceil(2))
+    }
+
+    /// The [input digest](Assignment::input_digest) of a span whose row has these.
+    pub fn input_digest(row: impl IntoIterator<Item = Digest>) -> Digest {
+        Digest::of_value("row", &Vec::from_iter(row))
+    }
 }
 
 impl Assignment {
@@ -39,13 +82,27 @@ impl Assignment {
         self.task.prover
     }
 
+    /// The jobs that it covers.
+    pub fn job_span(&self) -> JobSpan {
+        let top = self.lease.job.position;
+        let lowest = self.span.as_ref().and_then(|it| it.jobs.first());
+        let row_level = lowest.map_or(top.level, |job| job.position().level);
+        JobSpan { top, height: top.level.saturating_sub(row_level) }
+    }
+
+    /// How many of its machine's slots it holds.
+    pub fn slots(&self) -> u32 {
+        self.span.as_ref().map_or(1, |it| it.slots)
+    }
+
     /// Commits to everything but the expiry, which the claim sets, the machine, and what it says of
-    /// the inputs.
+    /// the inputs. A span's terms include its jobs, whole.
     pub fn terms(&self) -> Digest {
         let Assignment { lease, task, work, reward, bond, offered_at, time_allowed, .. } = self;
         let expires_at = None::<LeaseTime>;
         let terms = (lease, task, work, reward, bond, offered_at, time_allowed, expires_at);
-        Digest::of_value("terms", &terms)
+        let terms = Digest::of_value("terms", &terms);
+        self.span.as_ref().map_or(terms, |span| Digest::of_value("span terms", &(terms, span)))
     }
 }
 

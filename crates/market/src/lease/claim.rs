@@ -33,7 +33,7 @@ impl Claim {
 
     /// The delivery of `proof` under the same lease and terms.
     pub fn deliver(self, proof: Blob) -> Delivery {
-        Delivery { lease: self.lease, terms: self.terms, proof }
+        Delivery { lease: self.lease, terms: self.terms, proof, children: None }
     }
 
     /// The terms for a delivery that is its claim too. They name only the `task`, so the delivery can

@@ -35,6 +35,7 @@ pub(crate) fn offer(index: u16) -> Box<Assignment> {
         machine: None,
         input_bytes: None,
         input_digest: None,
+        span: None,
     })
 }
 

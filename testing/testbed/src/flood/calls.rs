@@ -118,8 +118,12 @@ pub(super) async fn replay(plot: &Plot, victim: &Member) -> Result<()> {
 fn junk_upload(plot: &Plot, key: &Key, size: usize) -> ProofUpload {
     let batch = BatchId::new(plot.rollup, Sequence(0));
     let lease = LeaseId { job: JobId { batch, position: Position::leaf(0) }, attempt: 0 };
-    let delivery =
-        Delivery { lease, terms: None, proof: Blob { digest: Digest::ZERO, size: size as u64 } };
+    let delivery = Delivery {
+        lease,
+        terms: None,
+        proof: Blob { digest: Digest::ZERO, size: size as u64 },
+        children: None,
+    };
     ProofUpload { request: sign(plot, key, delivery), proof: vec![JUNK; size].into() }
 }
 
