@@ -42,7 +42,8 @@ impl Cast {
             .flat_map(|group| std::iter::repeat_n(Arc::new(group.clone()), group.count as usize))
             .flat_map(|group| (0..group.machines).map(move |place| (place, Arc::clone(&group))));
         let provers = (0..).zip(machines);
-        let provers = provers.map(|(number, (place, it))| Prover::draw(seed, number, place, it));
+        let provers =
+            provers.map(|(number, (place, it))| Prover::draw(scenario, number, place, it));
         Self { seed, rollups: rollups.collect(), provers: provers.collect() }
     }
 

@@ -9,7 +9,7 @@ use rand_distr::Exp1;
 use serde::{Deserialize, Serialize};
 
 use super::{Draws, Seed};
-use crate::scenario::ProverGroup;
+use crate::scenario::{ProverGroup, Scenario, Site};
 
 /// One machine of a prover. [`crate::adversary::Character`] decides what it does with a lease.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Prover {
     pub group: Arc<ProverGroup>,
     /// How many times faster it is than the reference prover.
     pub speed: f64,
+    /// Where it is.
+    pub site: Site,
     seed: Seed,
 }
 
@@ -35,10 +37,17 @@ pub struct Visit {
 }
 
 impl Prover {
-    pub(super) fn draw(seed: Seed, number: u32, place: u16, group: Arc<ProverGroup>) -> Self {
+    pub(super) fn draw(
+        scenario: &Scenario,
+        number: u32,
+        place: u16,
+        group: Arc<ProverGroup>,
+    ) -> Self {
+        let seed = Seed(scenario.seed);
+        let site = scenario.network.site_of_member(group.site.as_ref(), number as usize);
         let [slowest, fastest] = group.speed;
         let speed = seed.draws("speed", number.into()).random_range(slowest..=fastest);
-        Self { number, owner: number - u32::from(place), group, speed, seed }
+        Self { number, owner: number - u32::from(place), group, speed, site, seed }
     }
 
     /// Its place among its account's machines.

@@ -13,7 +13,7 @@ use rand_distr::LogNormal;
 use serde::{Deserialize, Serialize};
 
 use super::Seed;
-use crate::scenario::{RollupGroup, Scenario};
+use crate::scenario::{RollupGroup, Scenario, Site};
 
 /// A transaction that starts with this poisons its leaf: the cast's provers fail it.
 const POISON: &[u8] = b"no prover can prove this";
@@ -34,6 +34,8 @@ pub struct Rollup {
     pub leaf: Duration,
     /// A merge's mean proving time at speed 1, with the rollup's weight.
     pub merge: Duration,
+    /// Where its operator is.
+    pub site: Site,
     leaf_spread: f64,
     proof_bytes: u32,
     first_seal: Duration,
@@ -55,6 +57,7 @@ impl Rollup {
                 group: group.clone(),
                 leaf: scenario.work.leaf.mul_f64(group.weight),
                 merge: scenario.work.merge.mul_f64(group.weight),
+                site: scenario.network.site_of_member(group.site.as_ref(), index as usize),
                 leaf_spread: scenario.work.leaf_spread,
                 proof_bytes: scenario.work.proof_bytes,
                 first_seal: group.start + group.every * turn / group.count,

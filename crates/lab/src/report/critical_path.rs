@@ -36,7 +36,7 @@ impl CriticalPaths {
         let (_, submitted) = story.batches.get(&job.id.batch)?.accepted.as_ref()?;
         let (accepted, winner) = job.first_win().filter(|_| !job.reopened)?;
         let (scenario, proving) = (&story.run.scenario, job.winning_proving()?);
-        let received = proving.end + scenario.network.rtt;
+        let received = proving.end + scenario.network.longest_route().rtt;
         let since_seal = |moment: Duration| Span::from(moment.saturating_sub(submitted.sealed));
         let times = StepTimes {
             offered: since_seal(winner.offered.map_or(proving.start, |at| at.min(proving.start))),
@@ -79,7 +79,7 @@ impl CriticalPaths {
     fn split(&self, batch: &BatchStory, story: &Story) -> Option<TimeSplit> {
         let (answered, submitted) = batch.accepted.as_ref()?;
         let since_seal = |moment: Duration| Span::from(moment.saturating_sub(submitted.sealed));
-        let received = since_seal(submitted.sent + story.run.scenario.network.rtt);
+        let received = since_seal(submitted.sent + story.run.scenario.network.longest_route().rtt);
         let accepted = since_seal(batch.seen_admitted.map_or(*answered, |it| it.min(*answered)));
         let submission =
             StepTimes::of_submission(since_seal(submitted.sent), received, received, accepted);

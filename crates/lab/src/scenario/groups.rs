@@ -58,6 +58,9 @@ pub struct RollupGroup {
     /// The proof system. Only a drill that is given its backend can play any but the stand-in.
     #[serde(default = "stand_in")]
     pub system: SystemName,
+    /// Where its operators are. If none, they are spread over the sites.
+    #[serde(default)]
+    pub site: Option<String>,
     /// Puts all the work of a batch's leaves into so many of them. Only an attack sets this.
     #[serde(skip)]
     pub huge_leaves: Option<u16>,
@@ -155,6 +158,9 @@ pub struct ProverGroup {
     /// The chance per lease of delivering a bad proof.
     #[serde(default)]
     pub forge: f64,
+    /// The chance that one job inside a span hangs, until its daemon tries it again.
+    #[serde(default)]
+    pub stall_inner: f64,
     /// When misbehaviour begins.
     #[serde(default, with = "humantime_serde")]
     pub from: Duration,
@@ -179,6 +185,9 @@ pub struct ProverGroup {
     /// The rollups whose program is too large for its memory, so that it objects to their leaves.
     #[serde(default)]
     pub object: Vec<RollupName>,
+    /// Where its machines are. If none, they are spread over the sites.
+    #[serde(default)]
+    pub site: Option<String>,
 }
 
 impl ProverGroup {

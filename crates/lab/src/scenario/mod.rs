@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use fault::{Fault, FaultKind, Offset, Role, Target};
 pub(crate) use groups::stand_in;
 pub use groups::{Leaves, ProverGroup, RollupGroup};
-pub use network::Network;
+pub use network::{Network, Route, Site, Tcp};
 
 /// Why a scenario cannot be run. A command that meets one exits with code 2.
 #[derive(Debug, thiserror::Error)]

@@ -11,10 +11,10 @@ const RETRANSMISSION_FLOOR: Duration = Duration::from_millis(200);
 const RETRANSMISSION_CEILING: Duration = Duration::from_mins(2);
 
 /// The `[network]` table.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Network {
-    /// The least round trip.
+    /// The least round trip between any two processes, where there are no `rtts`.
     #[serde(with = "humantime_serde")]
     pub rtt: Duration,
     /// A round trip takes up to this much longer.
@@ -22,9 +22,67 @@ pub struct Network {
     pub jitter: Duration,
     /// The chance that a message has to be retransmitted.
     pub loss: f64,
+    /// The names of the sites. Without any, everybody is at one.
+    pub sites: Vec<String>,
+    /// The least round trip from each site to each, its own included. Ask [`Network::route`].
+    pub rtts: Vec<Vec<humantime_serde::Serde<Duration>>>,
+    /// What each host's line carries each way, in Mbit/s.
+    pub mbit: Option<u32>,
+    /// The hosts' settings, if a drill is to use real TCP between network namespaces.
+    pub tcp: Option<Tcp>,
+}
+
+/// The settings of every host's TCP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tcp {
+    /// As Linux comes: CUBIC, which starts slowly again after each pause.
+    Stock,
+    /// As `deploy/sysctl/` sets it.
+    Tuned,
+}
+
+/// A site, by its place in [`Network::sites`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Site(pub usize);
+
+/// What lies between two processes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Route {
+    /// The least round trip.
+    pub rtt: Duration,
+    /// A round trip takes up to this much longer.
+    pub jitter: Duration,
+    /// The chance that a message has to be retransmitted.
+    pub loss: f64,
 }
 
 impl Network {
+    /// What lies between a process at one site, and a process at another or the same.
+    pub fn route(&self, one: Site, other: Site) -> Route {
+        let rtt = self.rtts.get(one.0).map_or(self.rtt, |row| *row[other.0]);
+        Route { rtt, jitter: self.jitter, loss: self.loss }
+    }
+
+    /// The route with the longest round trip.
+    pub fn longest_route(&self) -> Route {
+        let rtt = self.rtts.iter().flatten().map(|rtt| **rtt).max().unwrap_or(self.rtt);
+        Route { rtt, jitter: self.jitter, loss: self.loss }
+    }
+
+    /// Where a coordinator and its workers are. The sites get runs of neighbouring numbers.
+    pub fn site_of_node(&self, node: usize, coordinators: usize) -> Site {
+        Site(node * self.sites.len() / coordinators)
+    }
+
+    /// Where the `number`th rollup or machine is. A group that names no `site` has them in turn.
+    pub(crate) fn site_of_member(&self, site: Option<&String>, number: usize) -> Site {
+        let named = self.sites.iter().position(|name| Some(name) == site);
+        Site(named.unwrap_or(number % self.sites.len().max(1)))
+    }
+}
+
+impl Route {
     /// Draws one message's delay in one direction. Each loss costs a retransmission timeout.
     pub fn one_way(&self, draws: &mut impl Rng) -> Duration {
         let jitter = self.jitter.as_nanos() as f64 * draws.random::<f64>();

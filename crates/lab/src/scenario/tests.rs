@@ -77,6 +77,15 @@ fn every_complaint_names_its_key() {
         (format!("{rollup}leaves = [1, 2, 3]"), "[min, max]"),
         (format!("{rollup}leaves = [9, 3]"), "`rollups[1].leaves`"),
         (format!("{rollup}leaves = 4\ndepth = 2"), "`rollups[1].leaves`"),
+        ("stall_inner = 1.5".to_owned(), "`provers[0].stall_inner`"),
+        ("site = 'moon'".to_owned(), "`provers[0].site`"),
+        (format!("{rollup}site = 'moon'"), "`rollups[1].site`"),
+        ("[network]\nmbit = 0".to_owned(), "`network.mbit`"),
+        ("[network]\ntcp = 'quic'".to_owned(), "tcp"),
+        ("[network]\nsites = ['a', 'a']".to_owned(), "`network.sites`"),
+        ("[network]\nsites = ['a', 'b']".to_owned(), "a row and a column"),
+        ("[network]\nsites = ['a']\nrtts = [['1s']]\nrtt = '1s'".to_owned(), "in place of `rtt`"),
+        ("[network]\nsites = ['a', 'b']\nrtts = [['0s', '1s'], ['2s', '0s']]".to_owned(), "ways"),
         ("[expect]\nontime = 1".to_owned(), "`ontime`"),
         (format!("{fault}kind = 'kill'"), "`faults[0].target`"),
         (format!("{fault}kind = 'kill'\ntarget = 'boss'"), "`target`"),
@@ -100,4 +109,17 @@ fn targets_follow_the_leader_and_offsets_may_be_negative() {
     assert_eq!(skew("'follower'").nodes(4, 5), [0]);
     assert_eq!(skew("'minority'").nodes(4, 5), [4, 0]);
     assert_eq!(skew("[1, 3]").nodes(4, 5), [1, 3]);
+}
+
+#[test]
+fn everybody_has_a_site_and_every_two_sites_a_route() {
+    let scenario = minimal(
+        "count = 3\n[[provers]]\nname = 'far'\ncount = 2\nsite = 'b'\nlacks = ['spans']\n\
+         [network]\nsites = ['a', 'b']\nrtts = [['2ms', '90ms'], ['90ms', '4ms']]",
+    );
+    let (network, cast) = (&scenario.network, crate::cast::Cast::draw(&scenario));
+    assert_eq!(Vec::from_iter(cast.provers.iter().map(|it| it.site.0)), [0, 1, 0, 1, 1]);
+    assert_eq!([0, 1, 2, 3, 4].map(|node| network.site_of_node(node, 5).0), [0, 0, 0, 1, 1]);
+    let rtt = |(one, other)| network.route(Site(one), Site(other)).rtt.as_millis();
+    assert_eq!([(0, 0), (0, 1), (1, 0), (1, 1)].map(rtt), [2, 90, 90, 4]);
 }

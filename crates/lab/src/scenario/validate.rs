@@ -10,7 +10,7 @@ use coppice_proof::{Capabilities, Depth, Digest, MAX_WITNESS_BYTES, StandIn, Sys
 use coppice_protocol::GenesisFile;
 
 use super::room::MOST_TRANSACTIONS;
-use super::{Fault, FaultKind, ProverGroup, RollupGroup, Scenario, ScenarioError, Target};
+use super::{Fault, FaultKind, Network, ProverGroup, RollupGroup, Scenario, ScenarioError, Target};
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 /// Speeds and weights stay within a range in which no proving time overflows.
@@ -18,6 +18,7 @@ const FACTOR: RangeInclusive<f64> = 0.001..=1000.0;
 const LONGEST: Duration = Duration::from_hours(365 * 24);
 const LONGEST_WINDOW: Duration = Duration::from_hours(30 * 24);
 const MOST_WORKERS: f64 = 64.0;
+const MOST_SITES: usize = 16;
 const MOST_IN_A_GROUP: f64 = 1e6;
 
 type Checked = Result<(), ScenarioError>;
@@ -55,6 +56,11 @@ impl Section {
         self.require(value >= Duration::from_millis(1), key, "must be at least 1ms")?;
         self.moment(key, value)
     }
+
+    fn site(&self, site: Option<&String>, network: &Network) -> Checked {
+        let is_named = site.is_none_or(|site| network.sites.contains(site));
+        self.require(is_named, "site", "must be one of `network.sites`")
+    }
 }
 
 impl Scenario {
@@ -75,19 +81,19 @@ impl Scenario {
         work.moment("check", self.work.check)?;
         work.within("witness_bytes", self.work.witness_bytes, 0.0..=MAX_WITNESS_BYTES.into())?;
 
-        let network = Section::named("network");
-        network.moment("rtt", self.network.rtt)?;
-        network.moment("jitter", self.network.jitter)?;
-        network.within("loss", self.network.loss, 0.0..=0.9)?;
+        network(&Section::named("network"), &self.network)?;
 
         let mut names = BTreeSet::new();
         for (index, group) in self.rollups.iter().enumerate() {
-            rollups(&Section::entry("rollups", index), group, &mut names)?;
+            let section = Section::entry("rollups", index);
+            section.site(group.site.as_ref(), &self.network)?;
+            rollups(&section, group, &mut names)?;
         }
         let mut names = BTreeSet::new();
         for (index, group) in self.provers.iter().enumerate() {
             let section = Section::entry("provers", index);
             section.require(names.insert(&group.name), "name", "is used by an earlier group")?;
+            section.site(group.site.as_ref(), &self.network)?;
             provers(&section, group)?;
         }
         for (index, each) in self.faults.iter().enumerate() {
@@ -145,6 +151,23 @@ impl Scenario {
             at_most(section, "transactions", group.transactions, MOST_TRANSACTIONS)
         })
     }
+}
+
+fn network(section: &Section, network: &Network) -> Checked {
+    let Network { rtt, jitter, loss, sites, rtts, mbit, tcp: _ } = network;
+    section.moment("rtt", *rtt)?;
+    section.moment("jitter", *jitter)?;
+    section.within("loss", *loss, 0.0..=0.9)?;
+    section.within("mbit", mbit.unwrap_or(1), 1.0..=1e6)?;
+    let are_fit = sites.len() <= MOST_SITES && BTreeSet::from_iter(sites).len() == sites.len();
+    section.require(are_fit, "sites", &format!("must be at most {MOST_SITES} distinct names"))?;
+    let is_square = rtts.len() == sites.len() && rtts.iter().all(|row| row.len() == sites.len());
+    section.require(is_square, "rtts", "must have a row and a column for each of `sites`")?;
+    let requirement = "stands in place of `rtt`, so give only one of them";
+    section.require(rtts.is_empty() || rtt.is_zero(), "rtts", requirement)?;
+    let is_mirrored = |one: usize| (0..one).all(|other| rtts[one][other] == rtts[other][one]);
+    section.require((0..sites.len()).all(is_mirrored), "rtts", "must be the same both ways")?;
+    section.moment("rtts", network.longest_route().rtt)
 }
 
 fn rollups(section: &Section, group: &RollupGroup, names: &mut BTreeSet<Digest>) -> Checked {
@@ -214,6 +237,7 @@ fn provers(section: &Section, group: &ProverGroup) -> Checked {
             "brings the sum of `stall`, `drag`, `sandbag`, `give_back` and `forge` above 1";
         section.require(total <= 1.0 + 1e-9, key, requirement)?;
     }
+    section.within("stall_inner", group.stall_inner, SHARE)?;
     section.within("max_level", group.max_level, 0.0..=Depth::MAX.get().into())?;
     section.within("min_level", group.min_level, 0.0..=(*group.levels().end()).into())
 }

@@ -46,7 +46,8 @@ impl World<'_> {
     /// No member signs while the market's time trails its own clock by more than a tolerance. On long
     /// links that happens in every round of readings, and lasts until the next round is applied.
     pub(super) fn storing(&mut self, bytes: u64) -> Duration {
-        let (rtt, interval) = (self.scenario.network.rtt, self.market.rules().reading_interval);
+        let (rtt, interval) =
+            (self.scenario.network.longest_route().rtt, self.market.rules().reading_interval);
         let lag = TIMELINE.timestamp(self.now + rtt / 2) - self.market.now();
         let stale_for = Duration::from(lag - MAX_CLOCK_SKEW - interval.scaled(2, 1));
         self.delays.store(bytes, self.cluster.serving.len()) + stale_for.min(2 * rtt)

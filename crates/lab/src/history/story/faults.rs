@@ -37,7 +37,7 @@ pub(crate) struct Faults {
 
 impl Faults {
     pub(super) fn new(Run { scenario, timeline, .. }: &Run) -> Self {
-        let network = &scenario.network;
+        let network = scenario.network.longest_route();
         let transit = HOPS * (network.rtt + network.jitter) / 2 + network.worst_retransmissions();
         Self {
             outbreaks: Vec::new(),

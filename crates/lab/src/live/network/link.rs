@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::cast::Draws;
-use crate::scenario::Network;
+use crate::scenario::Route;
 
 const CHUNK_BYTES: usize = 16 << 10;
 /// Eight megabytes in flight each way, like a wide TCP window. Beyond it the sender has to wait.
@@ -20,7 +20,7 @@ const CHUNKS_IN_FLIGHT: usize = 512;
 /// A scenario's network, and what divides its delays. That includes the wait for a retransmission.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Conditions {
-    pub(crate) network: Network,
+    pub(crate) network: Route,
     pub(crate) speedup: u32,
 }
 
@@ -123,7 +123,7 @@ mod tests {
     use super::*;
     use crate::cast::Seed;
 
-    fn connect(network: Network) -> (Link, DuplexStream, DuplexStream) {
+    fn connect(network: Route) -> (Link, DuplexStream, DuplexStream) {
         let link = Link::new(Conditions { network, speedup: 1 }, Seed(1).draws("link", 0));
         let ((client, near), (far, server)) = (duplex(1024), duplex(1024));
         let relay = link.clone();
@@ -134,7 +134,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_round_trip_takes_the_rtt() {
         let rtt = Duration::from_millis(30);
-        let (_link, mut client, mut server) = connect(Network { rtt, ..Network::default() });
+        let (_link, mut client, mut server) = connect(Route { rtt, ..Route::default() });
         let start = Instant::now();
 
         client.write_u8(7).await.unwrap();
@@ -147,7 +147,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_speedup_divides_the_wait_for_a_retransmission() {
-        let network = Network { loss: 0.5, ..Network::default() };
+        let network = Route { loss: 0.5, ..Route::default() };
         let [real, sped_up] = [1, 4].map(|speedup| {
             let link = Link::new(Conditions { network, speedup }, Seed(1).draws("link", 0));
             (0..20).map(|_| link.due() - Instant::now()).sum::<Duration>()
@@ -159,7 +159,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn jitter_and_loss_never_reorder_or_drop_bytes() {
         let jitter = Duration::from_millis(50);
-        let (_link, mut client, mut server) = connect(Network { rtt: jitter, jitter, loss: 0.2 });
+        let (_link, mut client, mut server) = connect(Route { rtt: jitter, jitter, loss: 0.2 });
         let sent: Vec<u8> = (0..100_000u32).flat_map(u32::to_le_bytes).collect();
 
         client.write_all(&sent).await.unwrap();
@@ -172,7 +172,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_cut_hides_even_a_close_until_it_heals() {
-        let (link, mut client, mut server) = connect(Network::default());
+        let (link, mut client, mut server) = connect(Route::default());
         link.set_open(false);
         client.write_u8(7).await.unwrap();
         drop(client);
