@@ -24,7 +24,7 @@ use coppice_protocol::{
 use coppice_telemetry::Monitored;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use hyper::body::Incoming;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -150,20 +150,30 @@ struct Pushes {
 }
 
 impl Pushes {
-    /// The prover fetches any inputs that cannot be read.
-    async fn next(self) -> Result<Option<(proto::PushedInputs, Pushes)>, ApiError> {
+    async fn next(self) -> Result<Option<(LocatedPush, Pushes)>, ApiError> {
         loop {
             check_open(&self.process, &self.outbox.visitor)?;
             let answer = self.process.uplink.next_push(None, self.hello.clone(), true).await?;
-            let Some(LocatedPush { job, inputs, notice }) = answer.outcome? else { continue };
-            let (process, size) = (self.process.clone(), inputs.size);
-            let read = async move { complete(&process.worker, inputs).await };
-            if let Ok(inputs) = self.outbox.blob_read(size, read).await {
-                self.outbox.visitor.credit(size - size / DISCOUNT);
-                self.process.input_reads.inc();
-                return Ok(Some((PushedInputs { job, inputs, notice }.to_wire(), self)));
+            if let Some(push) = answer.outcome? {
+                return Ok(Some((push, self)));
             }
         }
+    }
+
+    /// The prover fetches any inputs that cannot be read.
+    fn read(self) -> impl Stream<Item = Result<proto::PushedInputs, ApiError>> {
+        let (process, outbox) = (self.process.clone(), self.outbox.clone());
+        let visitor = outbox.visitor.clone();
+        let read = move |LocatedPush { job, inputs, notice }| {
+            let (process, visitor, size) = (process.clone(), visitor.clone(), inputs.size);
+            (size, async move {
+                let inputs = complete(&process.worker, inputs).await?;
+                visitor.credit(size - size / DISCOUNT);
+                process.input_reads.inc();
+                Ok(PushedInputs { job, inputs, notice }.to_wire())
+            })
+        };
+        outbox.blob_reads(stream::try_unfold(self, Pushes::next).map_ok(read))
     }
 }
 
@@ -310,8 +320,7 @@ impl worker_server::Worker for Call {
         drop(outbox.visitor.charge(REFUSAL_COST));
         let answer = process.uplink.next_push(self.demand.clone(), hello.clone(), false).await?;
         self.conclude(answer.era, 0, answer.outcome)?;
-        let pushes = stream::try_unfold(Pushes { process, outbox, hello }, Pushes::next);
-        Ok(Response::new(pushes.err_into().boxed()))
+        Ok(Response::new(Pushes { process, outbox, hello }.read().err_into().boxed()))
     }
 
     async fn get_inputs(

@@ -1,12 +1,18 @@
 //! Who answers for the memory of a long answer, from before the read until the bytes are sent.
 
+use std::future::ready;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use coppice_protocol::ApiError;
+use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Share, Turn, Visitor};
+
+/// How many of one stream's blobs are read side by side: the row of a common span.
+const STREAMED_AT_ONCE: usize = 16;
 
 /// An answer that has been made, with its share of the room unless it is short.
 pub type Made<T> = (T, Option<Share>);
@@ -70,6 +76,28 @@ impl Outbox {
             Ok(made) => made,
             Err(error) => resume_unwind(error.try_into_panic().map_err(ApiError::unavailable)?),
         }
+    }
+
+    /// Does many `reads` of blobs side by side, each with its size. Gives the answers as they come, and
+    /// leaves out those that fail. Each read has a task, so that a client cannot freeze one in the queue
+    /// for room by ceasing to take answers.
+    pub fn blob_reads<T, Read>(
+        self: Arc<Self>,
+        reads: impl Stream<Item = Result<(u64, Read), ApiError>>,
+    ) -> impl Stream<Item = Result<T, ApiError>>
+    where
+        T: Send + 'static,
+        Read: Future<Output = Result<T, ApiError>> + Send + 'static,
+    {
+        let outbox = self.clone();
+        let begin = move |(bytes, read)| {
+            let outbox = outbox.clone();
+            let task = tokio::spawn(async move { outbox.make_from_blob(bytes, read).await });
+            let task = AbortOnDropHandle::new(task);
+            async { task.await.map_err(ApiError::unavailable) }
+        };
+        let made = reads.map_ok(begin).try_buffer_unordered(STREAMED_AT_ONCE);
+        made.filter_map(move |made| ready(made.map(|it| Some(self.post(it.ok()?))).transpose()))
     }
 
     /// Hands an answer on to be encoded.

@@ -25,7 +25,6 @@ mod writes;
 pub(crate) use self::declarations::Declarations;
 pub(crate) use self::follow::{Cursor, Follower};
 pub use self::reads::Reads;
-pub(crate) use self::reads::size_of;
 pub(crate) use self::roll_call::{RollCall, whole_members};
 pub(crate) use self::work::MAX_STREAM_CALLS;
 pub use self::work::{Feed, Work};

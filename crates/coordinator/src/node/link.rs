@@ -140,8 +140,8 @@ impl Coordinator for Linked {
             if !waits {
                 return Ok(None);
             }
-            let Push { job, inputs, notice } = queue.next().await?;
-            let inputs = self.node.reads.locate_pushed(inputs).await.ok();
+            let Push { job, inputs, notice, row } = queue.next().await?;
+            let inputs = self.node.reads.locate_pushed(inputs, &row).await.ok();
             Ok(inputs.map(|inputs| LocatedPush { job, inputs, notice }))
         };
         self.answer(demand, next).await

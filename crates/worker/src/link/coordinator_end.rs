@@ -17,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
 use super::WORKER_TIMEOUT;
+use super::notice::LinkedNotice;
 use super::rpc::{Caller, End, Server};
 use super::{CoordinatorCall, Greeting, Relayed, Whence, WorkerCall, hear, say};
 use crate::blobs::Lookup;
@@ -166,7 +167,7 @@ impl Server for CoordinatorServer {
             }
             CoordinatorCall::NextPush(demand, hello, waits) => {
                 let pack =
-                    |push: Option<LocatedPush>| push.map(|it| (it.job, it.notice, pack(it.inputs)));
+                    |push: Option<LocatedPush>| push.map(|it| (it.job, LinkedNotice::from(it.notice), pack(it.inputs)));
                 codec::encode(&Relayed::new(
                     coordinator.next_push(demand, hello, waits).await,
                     pack,

@@ -8,6 +8,7 @@
 
 mod coordinator_end;
 mod framing;
+mod notice;
 mod peers;
 mod redirect;
 mod rpc;

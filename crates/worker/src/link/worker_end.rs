@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{sleep, timeout};
 
+use super::notice::LinkedNotice;
 use super::rpc::{Caller, End, Server};
 use super::{CONNECT_TIMEOUT, COORDINATOR_TIMEOUT, REDIAL_INTERVAL};
 use super::{CoordinatorCall, Greeting, Relayed, WorkerCall, hear, say};
@@ -141,10 +142,10 @@ impl Coordinator for Uplink {
         waits: bool,
     ) -> Result<Answer<Option<LocatedPush>>, ApiError> {
         let call = CoordinatorCall::NextPush(demand, hello, waits);
-        let (reply, inputs) = self.call::<Relayed<_>>(call).await?;
+        let (reply, inputs) = self.call::<Relayed<Option<(_, LinkedNotice, _)>>>(call).await?;
         reply.open(|push| {
             let Some((job, notice, located)) = push else { return Some(None) };
-            Some(Some(LocatedPush { job, inputs: unpack(located, inputs)?, notice }))
+            Some(Some(LocatedPush { job, inputs: unpack(located, inputs)?, notice: notice.into() }))
         })
     }
 }
