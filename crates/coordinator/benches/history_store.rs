@@ -218,6 +218,8 @@ fn events_of(number: u64) -> Vec<Event> {
         let term = Some(Term { claimed_at: at, expires_at: at + Span(30_000) });
         let (offered_at, ended_at, proof) = (at, at + Span(6_000), Some(blob));
         let ended = LeaseRecord {
+            height: 0,
+            children: None,
             machine: None,
             lease,
             prover,

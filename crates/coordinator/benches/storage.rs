@@ -107,6 +107,8 @@ fn won(number: u64) -> [Event; 2] {
         reason: Reason::Reward(lease),
     };
     let record = LeaseRecord {
+        height: 0,
+        children: None,
         machine: None,
         lease,
         prover,

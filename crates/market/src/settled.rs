@@ -4,7 +4,7 @@
 //! [`Refusal::Forgotten`], and the gateway finds the record and calls its `answer`.
 
 use bytes::Bytes;
-use coppice_proof::{Address, BatchId, Digest, MachineName, Position, Task};
+use coppice_proof::{Address, BatchId, Digest, JobSpan, MachineName, Position, ProofId, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -131,9 +131,18 @@ pub struct LeaseRecord {
     pub outcome: LeaseOutcome,
     /// The proof that ended it, if one did.
     pub proof: Option<Blob>,
+    /// The height of its [span](LeaseRecord::job_span).
+    pub height: u8,
+    /// The [children](Delivery::children) that came with that proof.
+    pub children: Option<[ProofId; 2]>,
 }
 
 impl LeaseRecord {
+    /// The jobs that it covered.
+    pub fn job_span(&self) -> JobSpan {
+        JobSpan { top: self.lease.job.position, height: self.height }
+    }
+
     /// The answer to a claim of this lease.
     pub fn answer_claim(&self, claim: &Signed<Claim>) -> Result<Receipt, Refusal> {
         self.check_holder(claim.account)?;
@@ -145,8 +154,11 @@ impl LeaseRecord {
     /// The answer to a delivery under this lease.
     pub fn answer_delivery(&self, delivery: &Signed<Delivery>) -> Result<Receipt, Refusal> {
         self.check_holder(delivery.account)?;
+        let Delivery { proof, children, .. } = delivery.request;
         match self.proof {
-            Some(proof) if proof == delivery.request.proof => Ok(Receipt::Delivered(self.outcome)),
+            Some(own) if (own, self.children) == (proof, children) => {
+                Ok(Receipt::Delivered(self.outcome))
+            }
             Some(_) => Err(Refusal::DeliveryConflict(self.lease)),
             None => Err(Refusal::LeaseEnded { lease: self.lease, outcome: self.outcome }),
         }

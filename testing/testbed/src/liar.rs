@@ -91,6 +91,8 @@ impl Lie {
     pub const FALSE_CANCELLATION: Lie = Lie::Notices(|notice| {
         let Notice::Offered(offer) = &notice else { return vec![notice] };
         let record = LeaseRecord {
+            height: 0,
+            children: None,
             machine: None,
             lease: offer.lease,
             prover: offer.prover(),

@@ -23,6 +23,7 @@ pub(crate) struct Activity {
     batches: [Counter; CHANGES.len()],
     leases: [Counter; OUTCOMES.len()],
     offers: Counter,
+    final_jobs: Counter,
     rewards: Counter,
     slashed: Counter,
     no_space_votes: Counter,
@@ -38,6 +39,7 @@ impl Activity {
             batches: Default::default(),
             leases: Default::default(),
             offers: Counter::default(),
+            final_jobs: Counter::default(),
             rewards: Counter::default(),
             slashed: Counter::default(),
             no_space_votes: Counter::default(),
@@ -111,6 +113,7 @@ impl Activity {
             BatchChange::Final => {
                 let took = Duration::from(event.time - event.batch.sealed_at);
                 self.seal_to_final.observe(took.as_secs_f64());
+                self.final_jobs.inc_by(event.batch.admission.tree.jobs() as u64);
                 finalized.inc()
             }
         };
@@ -130,6 +133,8 @@ impl Activity {
         let help = "The market's time when this process last saw a batch marked late, or zero";
         scrape.gauge("coppice_last_late_time_seconds", help, last_late);
         scrape.counter("coppice_offers", "Offers made, races included", self.offers.get() as f64);
+        let help = "The jobs of final batches. One lease may have covered many";
+        scrape.counter("coppice_final_jobs", help, self.final_jobs.get() as f64);
         scrape.counter("coppice_rewards", "Money paid to provers", self.rewards.get() as f64);
         scrape.counter("coppice_slashed", "Stake burnt", self.slashed.get() as f64);
         let help = "Batches for which it had no disk space";

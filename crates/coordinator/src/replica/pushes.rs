@@ -78,7 +78,8 @@ impl PushQueue {
             let shared = Arc::new(Row { blobs, sources: OnceCell::new() });
             for (job, inputs) in row.iter().cloned() {
                 let notice = notice.cloned().map(Box::new);
-                waiting.push_back((Instant::now(), Push { job, inputs, notice, row: shared.clone() }));
+                waiting
+                    .push_back((Instant::now(), Push { job, inputs, notice, row: shared.clone() }));
             }
             self.count.add_permits(row.len());
         }

@@ -45,7 +45,7 @@ struct OpenBatch {
     submission: StepTimes,
     /// The last step that this node checked.
     last_checked: StepTimes,
-    /// The critical path, from its leaf up, of each proved job whose parent is not proved.
+    /// The critical path, from its leaf up, of each proved job whose parent is not proved. A span is one step.
     paths: BTreeMap<Position, Vec<StepTimes>>,
 }
 
@@ -111,7 +111,10 @@ impl Stopwatch {
         if check.is_some() {
             batch.last_checked = step;
         }
-        let children = batch.tree.children(position).into_iter().flatten();
+        let (span, tree) = (record.job_span(), batch.tree);
+        // What a rival has won inside a span did not hold the span up.
+        span.jobs(tree).for_each(|job| _ = batch.paths.remove(&job));
+        let children = span.row(tree).filter_map(|job| tree.children(job)).flatten();
         let paths = children.filter_map(|child| batch.paths.remove(&child));
         let mut path =
             paths.max_by_key(|path| path.last().map(|it| it.accepted)).unwrap_or_default();

@@ -123,6 +123,8 @@ async fn made_up_losses_do_not_idle_a_daemon_for_good() {
         }
         let Notice::Offered(offer) = &notice else { return vec![notice] };
         let record = LeaseRecord {
+            height: 0,
+            children: None,
             machine: None,
             lease: LeaseId { attempt: offer.lease.attempt + 1_000, ..offer.lease },
             prover: offer.prover(),

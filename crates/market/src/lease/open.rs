@@ -39,6 +39,15 @@ pub struct OpenLease {
     pub bond: Amount,
     /// Until when a valid proof saves that bond, if one is still wanted. Nothing under rules before version 8.
     pub make_good_until: Option<LeaseTime>,
+    /// The height of its [span](OpenLease::job_span).
+    pub height: u8,
+}
+
+impl OpenLease {
+    /// The jobs that it covers.
+    pub fn job_span(&self) -> coppice_proof::JobSpan {
+        coppice_proof::JobSpan { top: self.lease.job.position, height: self.height }
+    }
 }
 
 /// How an [`OpenLease`] stands.
@@ -97,5 +106,6 @@ fn view(job: JobId, lease: &Lease, now: LeaseTime) -> OpenLease {
         reward,
         bond,
         make_good_until: lease.make_good_until(),
+        height: 0,
     }
 }

@@ -166,8 +166,9 @@ impl Server for CoordinatorServer {
                 codec::encode(&Relayed::new(coordinator.inputs(demand, job, has_room).await, pack))
             }
             CoordinatorCall::NextPush(demand, hello, waits) => {
-                let pack =
-                    |push: Option<LocatedPush>| push.map(|it| (it.job, LinkedNotice::from(it.notice), pack(it.inputs)));
+                let pack = |push: Option<LocatedPush>| {
+                    push.map(|it| (it.job, LinkedNotice::from(it.notice), pack(it.inputs)))
+                };
                 codec::encode(&Relayed::new(
                     coordinator.next_push(demand, hello, waits).await,
                     pack,

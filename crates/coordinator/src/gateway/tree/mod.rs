@@ -161,9 +161,20 @@ impl Reads {
 
 /// The end of an `offer` that was open at the last look, if history may have kept no record of that end.
 fn unrecorded_end(offer: OpenLease, ended_at: LeaseTime) -> Option<LeaseRecord> {
-    let OpenLease { lease, prover, machine, offered_at, term, .. } = offer;
-    let (outcome, proof) = (LeaseOutcome::Lapsed, None);
-    let record = LeaseRecord { lease, prover, machine, offered_at, term, ended_at, outcome, proof };
+    let OpenLease { lease, prover, machine, offered_at, term, height, .. } = offer;
+    let (outcome, proof, children) = (LeaseOutcome::Lapsed, None, None);
+    let record = LeaseRecord {
+        lease,
+        prover,
+        machine,
+        offered_at,
+        term,
+        ended_at,
+        outcome,
+        proof,
+        height,
+        children,
+    };
     (!record.is_kept()).then_some(record)
 }
 

@@ -233,6 +233,8 @@ mod tests {
 
         let now = LeaseTime(1);
         holdings.keep_orphans(&LeaseRecord {
+            height: 0,
+            children: None,
             lease,
             prover,
             machine: None,

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::keys::Topic;
 use super::stored::{
     AbandonReceiptV1, BatchRecordV1, BatchViewV1, EntryV1, LeaseRecordV1, ObjectionSummaryV1,
-    OrderRecordV1, ProvedBatchV1, RollupEventV1, SlashV1, Stored,
+    OrderRecordV1, ProvedBatchV1, ProvedInSpansV1, RollupEventV1, SlashV1, SpanLeaseV1, Stored,
+    own_proofs,
 };
 use crate::storage::artifact::Artifact;
 
@@ -40,6 +41,10 @@ pub(super) enum Record {
     StalledLease(LeaseRecordV1),
     /// The only entry of a slash that found nothing but unbonding money.
     UnbondingSlash(EntryV1),
+    /// A lease of several jobs, however it ended.
+    SpanLease(Box<SpanLeaseV1>),
+    /// A final batch's accepted proofs, if it has fewer of them than jobs.
+    ProvedInSpans(Box<ProvedInSpansV1>),
 }
 
 /// What one abandon did, so that answering it again reads none of its other batches.
@@ -54,8 +59,30 @@ pub(super) struct EndOfEpoch {
 impl Record {
     pub(super) fn of_lease(record: LeaseRecord) -> Record {
         match record.lease.attempt < LeaseRecord::PAID_ATTEMPTS {
+            _ if record.height > 0 => Record::SpanLease(Box::new(Stored::store(record))),
             true => Record::Lease(Stored::store(record)),
             false => Record::LaterLease(Stored::store(record)),
+        }
+    }
+
+    /// The lease that it records, and whether that expired and was never given back.
+    pub(super) fn lease(&self) -> Option<(LeaseRecord, bool)> {
+        match self {
+            Record::Lease(it) | Record::LaterLease(it) => Some(((*it).load(), false)),
+            Record::StalledLease(it) => Some(((*it).load(), true)),
+            Record::SpanLease(it) => Some(((**it).load(), it.has_stalled)),
+            _ => None,
+        }
+    }
+
+    pub(super) fn of_proved(proved: &ProvedBatch) -> Record {
+        if own_proofs(proved).count() < proved.proofs.len() {
+            return Record::ProvedInSpans(Box::new(Stored::store(proved.clone())));
+        }
+        let stored = Box::new(Stored::store(proved.clone()));
+        match proved.final_proof {
+            Some(final_proof) => Record::ProvedAndNamed(stored, final_proof),
+            None => Record::Proved(stored),
         }
     }
 
@@ -91,6 +118,7 @@ impl Record {
         let (proved, final_proof) = match self {
             Record::Proved(proved) => (proved, None),
             Record::ProvedAndNamed(proved, final_proof) => (proved, Some(*final_proof)),
+            Record::ProvedInSpans(proved) => return Some(ProvedInSpansV1::clone(proved).load()),
             _ => return None,
         };
         Some(ProvedBatch { final_proof, ..ProvedBatchV1::clone(proved).load() })
@@ -99,6 +127,11 @@ impl Record {
     /// The topics under which it is found, with its position in each.
     pub(super) fn topics(&self) -> impl Iterator<Item = (Topic, u64)> + use<> {
         let alone = |topic| [Some((topic, 0)), None, None, None];
+        let of_lease = |lease: LeaseId| {
+            let in_series = (Topic::LaterLeases(lease.job), lease.attempt.into());
+            let is_later = lease.attempt >= LeaseRecord::PAID_ATTEMPTS;
+            [Some((Topic::Lease(lease), 0)), is_later.then_some(in_series), None, None]
+        };
         let topics = match self {
             Record::Entry(entry) | Record::UnbondingSlash(entry) => {
                 let [from, to] =
@@ -131,16 +164,11 @@ impl Record {
             Record::Proved(proved) | Record::ProvedAndNamed(proved, _) => {
                 alone(Topic::Proofs(proved.batch))
             }
+            Record::ProvedInSpans(proved) => alone(Topic::Proofs(proved.batch)),
             Record::Unfinished(view) => alone(Topic::Unfinished(view.record.admission.batch)),
             Record::Lease(record) => alone(Topic::Lease(record.lease)),
-            Record::StalledLease(record) if record.lease.attempt < LeaseRecord::PAID_ATTEMPTS => {
-                alone(Topic::Lease(record.lease))
-            }
-            Record::LaterLease(LeaseRecordV1 { lease, .. })
-            | Record::StalledLease(LeaseRecordV1 { lease, .. }) => {
-                let in_series = (Topic::LaterLeases(lease.job), lease.attempt.into());
-                [Some((Topic::Lease(*lease), 0)), Some(in_series), None, None]
-            }
+            Record::LaterLease(record) | Record::StalledLease(record) => of_lease(record.lease),
+            Record::SpanLease(span) => of_lease(span.record.lease),
             Record::Slash { slash, .. } => alone(Topic::Slash(slash.lease)),
             Record::Verdicts(lease, _) => alone(Topic::Verdicts(*lease)),
             Record::EndOfEpoch(end) => alone(Topic::EndOfEpoch(end.receipt.next.rollup, end.epoch)),
@@ -162,11 +190,6 @@ impl Record {
 
 /// A final batch's accepted proofs, its data and, last, its final proof.
 pub(in crate::storage) fn blobs_of(proved: &ProvedBatch) -> Vec<Blob> {
-    proved
-        .proofs
-        .iter()
-        .map(|proof| proof.blob)
-        .chain([proved.data])
-        .chain(proved.final_proof)
-        .collect()
+    let proofs = own_proofs(proved).map(|(_, proof)| proof.blob);
+    proofs.chain([proved.data]).chain(proved.final_proof).collect()
 }

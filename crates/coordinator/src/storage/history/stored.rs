@@ -7,6 +7,9 @@
 //!
 //! Ids, amounts and enums are shared with the market. `cargo xtask layout` lets those enums only grow.
 
+use std::collections::BTreeMap;
+use std::iter::once;
+
 use coppice_market::{
     AbandonReceipt, Abandonment, AcceptedProof, Admission, Amount, BatchChange, BatchRecord,
     BatchView, Blob, Entry, Evidence, Failing, FailureCause, FailureReason, Finality, LeaseId,
@@ -79,7 +82,7 @@ conversions! {
     ProvedBatchV1 for ProvedBatch { batch, profile, data, proofs } else { final_proof: None };
     LeaseRecordV1 for LeaseRecord {
         lease, prover, machine, offered_at, term, ended_at, outcome, proof
-    };
+    } else { height: 0, children: None };
     SlashV1 for Slash { lease, prover, amount, time, corrected_time, evidence };
     AbandonReceiptV1 for AbandonReceipt { next, count, refund, reserved };
     BatchRecordV1 for BatchRecord {
@@ -129,6 +132,48 @@ impl Stored<Admission> for AdmissionV1 {
             tree,
         }
     }
+}
+
+impl Stored<LeaseRecord> for SpanLeaseV1 {
+    fn store(live: LeaseRecord) -> Self {
+        let LeaseRecord { height, children, .. } = live;
+        Self { record: Stored::store(live), height, children, has_stalled: false }
+    }
+
+    fn load(self) -> LeaseRecord {
+        LeaseRecord { height: self.height, children: self.children, ..self.record.load() }
+    }
+}
+
+impl Stored<ProvedBatch> for ProvedInSpansV1 {
+    fn store(live: ProvedBatch) -> Self {
+        let proofs = own_proofs(&live).map(|(job, proof)| (job, Stored::store(proof))).collect();
+        let (tree, ProvedBatch { batch, profile, data, proofs: _, final_proof }) =
+            (live.tree(), live);
+        Self { batch, profile, data, tree, proofs, final_proof }
+    }
+
+    fn load(self) -> ProvedBatch {
+        let Self { batch, profile, data, tree, proofs, final_proof } = self;
+        let own = BTreeMap::from_iter(proofs);
+        let covering = |job| once(job).chain(tree.ancestors(job)).find_map(|it| own.get(&it));
+        let proof = |job| (*covering(job).expect("the root has a proof of its own")).load();
+        ProvedBatch {
+            batch,
+            profile,
+            data,
+            proofs: tree.positions().map(proof).collect(),
+            final_proof,
+        }
+    }
+}
+
+/// The jobs that no span's proof covers from above, each with its proof.
+pub(super) fn own_proofs(proved: &ProvedBatch) -> impl Iterator<Item = (Position, AcceptedProof)> {
+    let tree = proved.tree();
+    let above = move |job| Some(proved.proofs[tree.slot(tree.parent(job)?)?]);
+    let all = tree.positions().zip(proved.proofs.iter().copied());
+    all.filter(move |&(job, proof)| above(job) != Some(proof))
 }
 
 impl Stored<BatchView> for BatchViewV1 {
@@ -197,6 +242,28 @@ pub(super) struct LeaseRecordV1 {
     pub(super) ended_at: LeaseTime,
     pub(super) outcome: LeaseOutcome,
     pub(super) proof: Option<Blob>,
+}
+
+/// A lease of several jobs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct SpanLeaseV1 {
+    pub(super) record: LeaseRecordV1,
+    pub(super) height: u8,
+    pub(super) children: Option<[ProofId; 2]>,
+    /// Whether it expired, and was never given back.
+    pub(super) has_stalled: bool,
+}
+
+/// A final batch in which some proofs cover several jobs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ProvedInSpansV1 {
+    pub(super) batch: BatchId,
+    pub(super) profile: Profile,
+    pub(super) data: Blob,
+    pub(super) tree: Tree,
+    /// Each proof once, at the highest job that it proves, in the order of [`Tree::positions`].
+    pub(super) proofs: Vec<(Position, AcceptedProofV1)>,
+    pub(super) final_proof: Option<Blob>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
