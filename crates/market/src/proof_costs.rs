@@ -1,6 +1,6 @@
 //! What each proof of a batch costs the coordinators. Fees, space and leases all go by this.
 
-use coppice_proof::{Declaration, Profile, StandIn, StandInSettings};
+use coppice_proof::{Declaration, Depth, Position, Profile, StandIn, StandInSettings};
 
 use crate::Rules;
 
@@ -22,13 +22,30 @@ pub(crate) struct ProofCosts {
     pub reserved_bytes: u64,
     /// The check that the handling fee pays for.
     pub check_hashes: u64,
+    /// The tree's depth, if each proof carries the seals of all jobs below it.
+    carries_seals: Option<Depth>,
 }
 
 impl ProofCosts {
     /// A forgery is kept for good as evidence, and may cost no more than its bond once the rest of
     /// the stake is gone. So a delivery must not be far longer than a valid proof.
-    pub(crate) fn longest_delivery(self, rules: &Rules) -> u64 {
-        self.max_bytes.saturating_add(SURPLUS_BYTES).min(rules.max_proof_bytes)
+    pub(crate) fn longest_delivery(self, job: Position, rules: &Rules) -> u64 {
+        let longest = self.max_bytes.max(self.carried_bytes(job.level));
+        longest.saturating_add(SURPLUS_BYTES).min(rules.max_proof_bytes)
+    }
+
+    /// The space for carried seals in the proofs of so many `jobs`, and in the final proof, beyond
+    /// what padding has room for. One level's proofs carry no more than the root's.
+    pub(crate) fn space_for_seals(self, jobs: u64) -> u64 {
+        let Some(depth) = self.carries_seals else { return 0 };
+        let beyond = self.carried_bytes(depth.get()).saturating_sub(self.reserved_bytes);
+        beyond * (jobs.min(u64::from(depth.get()) + 1) + 1)
+    }
+
+    /// The most that a proof at `level` carries.
+    fn carried_bytes(self, level: u8) -> u64 {
+        let leaves = |depth: Depth| 1 << level.min(depth.get());
+        self.carries_seals.map(leaves).map_or(0, StandIn::most_carried_bytes)
     }
 
     /// How many of a delivery's `bytes` no rollup has paid for.
@@ -42,7 +59,7 @@ impl ProofCosts {
 
 /// Whether the proof system is a separate program.
 pub(crate) fn is_backend(profile: &Profile) -> bool {
-    profile.system.as_str() != StandIn::NAME
+    !profile.system.is_stand_in()
 }
 
 impl Rules {
@@ -59,6 +76,8 @@ impl Rules {
                 max_bytes: settings.proof_bytes.into(),
                 reserved_bytes: settings.proof_length() as u64,
                 check_hashes: settings.check_hashes,
+                carries_seals: (profile.system.as_str() == StandIn::RECURSIVE_NAME)
+                    .then_some(profile.depth),
             };
         }
         let undeclared = Declaration { proof_bytes: 0, max_proof_bytes: u64::MAX, check_micros: 0 };
@@ -71,6 +90,7 @@ impl Rules {
             max_bytes: reserved_bytes,
             reserved_bytes,
             check_hashes: declaration.check_micros.saturating_mul(HASHES_PER_MICROSECOND),
+            carries_seals: None,
         }
     }
 }

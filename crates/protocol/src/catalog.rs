@@ -56,12 +56,13 @@ impl Catalog {
 
     /// Whether it has a proof system of this name.
     pub fn has(&self, name: SystemName) -> bool {
-        name.as_str() == StandIn::NAME || self.backends.contains_key(&name)
+        name.is_stand_in() || self.backends.contains_key(&name)
     }
 
     /// The proof systems, of which only the stand-in can prove or check.
     pub fn systems(&self) -> Systems {
-        let built_in = Systems::default().with(StandIn::new(self.stand_in));
+        let plain = StandIn::new(self.stand_in);
+        let built_in = Systems::default().with(plain).with(plain.recursive());
         let missing = self.backends.iter().map(|(&name, &pin)| Backend::missing(name, pin));
         missing.fold(built_in, Systems::with)
     }

@@ -43,7 +43,7 @@ impl ProofCosts {
         let records = jobs * Rules::MEMO_BYTES_PER_LEASE + (jobs + 1) * HISTORY_BYTES_PER_JOB;
         Footprint::of_blobs(inner, inner.saturating_mul(self.reserved_bytes))
             + Footprint::on_own_disk(whole.saturating_mul(self.reserved_bytes))
-            + Footprint::on_own_disk(records)
+            + Footprint::on_own_disk(records + self.space_for_seals(jobs))
     }
 
     /// All that a batch ever stores, if its data and its witnesses have so many bytes.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use coppice_proof::{StandIn, SystemName};
+use coppice_proof::SystemName;
 
 use crate::{Amount, Change, Market, Refusal, RuleValue, Rules};
 
@@ -37,7 +37,7 @@ impl Projection {
             Change::Set(ref rule) => check_value(rule, self.rules.set(rule)?),
             Change::AddSystem(system) => {
                 let (name, most) = (system.name, self.rules.max_proof_bytes);
-                require(name.as_str() != StandIn::NAME && self.systems.insert(name), || {
+                require(!name.is_stand_in() && self.systems.insert(name), || {
                     format!("the name {name} is taken for good; give new keys a new name")
                 })?;
                 let too_long = || format!("the `seal_bytes` of {name} exceed `max_proof_bytes`");

@@ -5,7 +5,7 @@
 //! Stack sequencer starts each block with one. The work is then a function of the batch's bytes:
 //! the operator's signature covers it, and whoever has the transactions can check the final proof.
 
-use crate::{CheckError, InvalidTransactions, Plan, StandIn, SystemName, Transactions, Tree, Work};
+use crate::{CheckError, InvalidTransactions, Plan, SystemName, Transactions, Tree, Work};
 
 /// What a declaration starts with. A postcard list of each leaf's work in milliseconds follows.
 const PREFIX: &[u8] = b"coppice stand-in leaf work\0";
@@ -38,7 +38,7 @@ impl Transactions {
     /// empty transaction before it, and declares nothing. It does even if there are some already,
     /// so that no two lists make one batch.
     pub fn sealed_for(&self, system: SystemName) -> Result<Self, InvalidTransactions> {
-        let is_stray = system.as_str() == StandIn::NAME && self.has_stray_declaration();
+        let is_stray = system.is_stand_in() && self.has_stray_declaration();
         if is_stray { self.after(&[]) } else { Ok(self.clone()) }
     }
 

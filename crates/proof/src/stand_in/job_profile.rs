@@ -32,7 +32,7 @@ impl Profile {
 
     /// This profile with other settings for the stand-in, and the same program.
     fn with_stand_in(&self, settings: StandInSettings) -> Self {
-        let mut profile = settings.profile(self.depth);
+        let mut profile = settings.profile_for(self.system, self.depth);
         if let Some(program) = self.settings.program() {
             profile.settings = Settings::with_program(program, profile.settings.own())
                 .expect("the stand-in's settings leave room for a program");

@@ -25,6 +25,9 @@ pub(super) const MOST_HASHES: u64 = HITS as u64 * (1 << (8 * NONCE_BYTES)) / 32;
 /// About a quarter of a millisecond.
 const HASHES_BETWEEN_POLLS: u64 = 4096;
 
+/// The most bytes that the nonces of one puzzle take.
+pub(super) const MOST_NONCES_BYTES: usize = HITS as usize * NONCE_BYTES;
+
 /// The prover's address, the nonces, and a checksum of both.
 pub(super) type Seal = [u8; SEAL_BYTES];
 
@@ -49,20 +52,42 @@ pub(super) struct Puzzle {
 impl Puzzle {
     /// The puzzle for `task` that takes `hashes` on average.
     pub(super) fn new(task: &Task, hashes: u64) -> Self {
-        let hashes = hashes.max(LEAST_TRIES * u64::from(HITS));
-        let target = u64::MAX / hashes * u64::from(HITS);
-        let seed = Digest::of_value("stand-in seed", &(task, target));
-        Self { seed, prover: task.prover, target }
+        let seed = Digest::of_value("stand-in seed", &(task, target(hashes)));
+        Self::seeded(seed, task.prover, hashes)
+    }
+
+    /// The same from a `seed` that commits to the task and to the difficulty.
+    pub(super) fn seeded(seed: Digest, prover: Address, hashes: u64) -> Self {
+        Self { seed, prover, target: target(hashes) }
+    }
+
+    /// Fills `nonces` with every hit, each in an equal share of the bytes, unless it is cancelled.
+    pub(super) fn find_hits(&self, nonces: &mut [u8], cancelled: Cancelled<'_>) -> Option<()> {
+        let width = nonces.len() / usize::from(HITS);
+        for (hit, found) in (0..HITS).zip(nonces.chunks_exact_mut(width)) {
+            found.copy_from_slice(&self.search(hit, cancelled)?[..width]);
+        }
+        Some(())
+    }
+
+    /// Checks what [`Puzzle::find_hits`] has found.
+    pub(super) fn check_hits(&self, nonces: &[u8]) -> Result<(), Flaw> {
+        let width = nonces.len() / usize::from(HITS);
+        let mut messages = [0; HITS as usize];
+        for byte in 0..width {
+            for (hit, message) in messages.iter_mut().enumerate() {
+                *message |= hit as u64 | u64::from(nonces[hit * width + byte]) << (8 + 8 * byte);
+            }
+        }
+        let worst = keyed_hashes(self.seed.as_bytes(), &messages).into_iter().fold(0, u64::max);
+        if worst < self.target { Ok(()) } else { Err(Flaw::Miss) }
     }
 
     /// Searches until it has every hit, or is cancelled.
     pub(super) fn solve(&self, cancelled: Cancelled<'_>) -> Option<Seal> {
         let mut seal = [0; SEAL_BYTES];
-        let (prover, nonces) = seal.split_at_mut(ADDRESS_BYTES);
-        prover.copy_from_slice(self.prover.as_bytes());
-        for (hit, found) in (0..HITS).zip(nonces.as_chunks_mut().0) {
-            *found = self.search(hit, cancelled)?;
-        }
+        seal[..ADDRESS_BYTES].copy_from_slice(self.prover.as_bytes());
+        self.find_hits(&mut seal[ADDRESS_BYTES..BODY_BYTES], cancelled)?;
         let checksum = checksum(&seal);
         seal[BODY_BYTES..].copy_from_slice(&checksum);
         Some(seal)
@@ -72,16 +97,14 @@ impl Puzzle {
         if prover(seal) != self.prover {
             return Err(Flaw::Prover);
         }
-        if draws(self.seed, seal).iter().any(|&draw| draw >= self.target) {
-            return Err(Flaw::Miss);
-        }
+        self.check_hits(&seal[ADDRESS_BYTES..BODY_BYTES])?;
         if seal[BODY_BYTES..] != checksum(seal) {
             return Err(Flaw::Checksum);
         }
         Ok(self.id(seal))
     }
 
-    pub(super) fn id(&self, seal: &Seal) -> ProofId {
+    pub(super) fn id(&self, seal: &[u8]) -> ProofId {
         ProofId(Digest(blake3::keyed_hash(self.seed.as_bytes(), seal).into()))
     }
 
@@ -98,6 +121,17 @@ impl Puzzle {
 }
 
 type Nonce = [u8; NONCE_BYTES];
+const _: () = assert!(1 + NONCE_BYTES == MESSAGE_BYTES);
+
+fn target(hashes: u64) -> u64 {
+    u64::MAX / hashes.max(LEAST_TRIES * u64::from(HITS)) * u64::from(HITS)
+}
+
+/// The fewest bytes for the nonces of a puzzle of so many `hashes`, by the margin of [`MOST_HASHES`].
+pub(super) fn least_nonces_bytes(hashes: u64) -> usize {
+    let is_enough = |width: &usize| hashes <= MOST_HASHES >> (8 * (NONCE_BYTES - width));
+    usize::from(HITS) * (1..NONCE_BYTES).find(is_enough).unwrap_or(NONCE_BYTES)
+}
 
 fn nonce(tries: u64) -> Nonce {
     *tries.to_le_bytes().first_chunk().expect("a nonce is shorter than a u64")
@@ -109,17 +143,6 @@ fn draw(seed: Digest, hit: u8, nonce: Nonce) -> u64 {
     message[1..].copy_from_slice(&nonce);
     let hash = blake3::keyed_hash(seed.as_bytes(), &message);
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer than a u64"))
-}
-
-/// The [`draw`] of each hit of a seal.
-fn draws(seed: Digest, seal: &Seal) -> [u64; HITS as usize] {
-    let nonces: &[Nonce] = seal[ADDRESS_BYTES..].as_chunks().0;
-    let message = |hit: usize| {
-        let mut bytes = (hit as u64).to_le_bytes();
-        bytes[1..MESSAGE_BYTES].copy_from_slice(&nonces[hit]);
-        u64::from_le_bytes(bytes)
-    };
-    keyed_hashes(seed.as_bytes(), &std::array::from_fn(message))
 }
 
 /// In an easy puzzle a damaged nonce is often another hit, and the damage would go unseen.

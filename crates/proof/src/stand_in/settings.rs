@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::puzzle::{MOST_HASHES, SEAL_BYTES};
-use crate::{CheckError, Depth, Position, Profile, Settings, Work};
+use crate::{CheckError, Depth, Position, Profile, Settings, StandIn, SystemName, Work};
 
 /// What the genesis file says about the stand-in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,16 +82,26 @@ impl StandInSettings {
     /// Reads the settings back from a profile.
     pub fn of(profile: &Profile) -> Result<Self, CheckError> {
         match postcard::take_from_bytes(profile.settings.own()) {
-            Ok((settings, [])) if profile.system == super::name() => Ok(settings),
+            Ok((settings, [])) if profile.system.is_stand_in() => Ok(settings),
             _ => Err(CheckError::rejected("these are not settings for the stand-in")),
         }
     }
 
-    /// The profile to register for trees of `depth`.
+    /// The profile to register for trees of `depth`, with the plain stand-in.
     pub fn profile(&self, depth: Depth) -> Profile {
+        self.profile_for(StandIn::plain_name(), depth)
+    }
+
+    /// The same with the recursive stand-in, whose batches can be leased in spans.
+    pub fn recursive_profile(&self, depth: Depth) -> Profile {
+        self.profile_for(StandIn::recursive_name(), depth)
+    }
+
+    /// The same with the stand-in that is called `system`.
+    pub fn profile_for(&self, system: SystemName, depth: Depth) -> Profile {
         let encoded = postcard::to_stdvec(self).expect("four integers have an encoding");
         let settings = Settings::new(&encoded).expect("four integers fit in settings");
-        Profile { system: super::name(), depth, settings }
+        Profile { system, depth, settings }
     }
 
     /// What the job at `position` takes to prove under these settings.
@@ -99,7 +109,7 @@ impl StandInSettings {
         if position.is_leaf() { self.leaf_work } else { self.merge_work }
     }
 
-    /// The size of each job's proof.
+    /// The size of each job's proof, with the plain stand-in.
     pub fn proof_length(&self) -> usize {
         SEAL_BYTES.max(self.proof_bytes as usize)
     }

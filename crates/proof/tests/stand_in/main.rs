@@ -2,6 +2,7 @@
 
 mod final_proofs;
 mod forgeries;
+mod recursive;
 mod settings;
 mod tree;
 mod uneven;

@@ -27,6 +27,10 @@ pub(crate) fn solve(task: &Task) -> Bytes {
     StandIn::default().solve(task, NEVER).expect("the profile is valid")
 }
 
+pub(crate) fn system_of(profile: &Profile) -> StandIn {
+    StandIn::default().named(profile.system).expect("a stand-in's profile")
+}
+
 #[track_caller]
 pub(crate) fn assert_rejected<T: std::fmt::Debug>(outcome: Result<T, CheckError>) {
     assert!(matches!(outcome, Err(CheckError::Rejected(_))), "{outcome:?}");
@@ -65,7 +69,7 @@ impl ProvedTree {
         batch: BatchId,
         transactions: Transactions,
     ) -> Self {
-        let (system, profile) = (StandIn::default(), profile.for_tree(shape));
+        let (system, profile) = (system_of(profile), profile.for_tree(shape));
         let manifest =
             system.describe(&profile, shape, START, &transactions).expect("a valid profile");
         let mut tree = Self { profile, batch, transactions, manifest, proofs: Vec::new() };
@@ -77,7 +81,7 @@ impl ProvedTree {
     }
 
     fn prove_job(&self, position: Position) -> Result<Proof, ProveError> {
-        let system = StandIn::default();
+        let system = system_of(&self.profile);
         let (profile, prover) =
             (self.profile.for_job(&self.manifest, position), Address([position.index as u8; 20]));
         let Some(children) = self.manifest.tree().children(position) else {
@@ -101,7 +105,7 @@ impl ProvedTree {
 
     pub(crate) fn id(&self, position: Position) -> ProofId {
         let Proof { task, bytes } = self.proof(position);
-        StandIn::default().check(&task, &bytes).expect("an honest proof passes")
+        system_of(&self.profile).check(&task, &bytes).expect("an honest proof passes")
     }
 
     /// The final proof, with `replacements` in place of the honest proofs of their jobs.
@@ -117,7 +121,7 @@ impl ProvedTree {
     }
 
     pub(crate) fn check_final(&self, proof: &[u8]) -> Result<State, CheckError> {
-        StandIn::default().check_final(
+        system_of(&self.profile).check_final(
             &self.profile,
             self.manifest.tree(),
             self.batch,

@@ -10,7 +10,7 @@ use std::{
 
 use coppice_backend::Pin;
 use coppice_market::{Amount, FIRST_VERSION, Genesis, Member, Proposal, Rules, Shapes, VERSION};
-use coppice_proof::{Address, Digest, ProofSystem, StandIn, StandInConfig, SystemName};
+use coppice_proof::{Address, Digest, StandInConfig, SystemName};
 use serde::{Deserialize, Serialize};
 
 use self::v1::GenesisV1;
@@ -135,7 +135,7 @@ impl GenesisFile {
     pub fn validate(&self) -> Result<(), GenesisFileError> {
         check_version(self.version)?;
         Member::check_list(&self.coordinators).map_err(invalid)?;
-        if self.backends.contains_key(&StandIn::new(self.stand_in).name()) {
+        if self.backends.keys().any(|name| name.is_stand_in()) {
             return Err(invalid("the stand-in is built in; give that backend another name"));
         }
         self.rules.check_message_sizes().map_err(invalid)?;
