@@ -34,10 +34,7 @@ impl Market {
     fn record_change(&mut self, change: &Change) {
         match *change {
             Change::Set(ref rule) => _ = self.rules.set(rule).expect("the amendment was checked"),
-            Change::AddSystem(ref system) => {
-                self.systems.insert(system.name);
-                self.scheduler.add_system(system.name);
-            }
+            Change::AddSystem(ref system) => self.add_system(system.name),
             Change::RetireSystem(system) => _ = self.governance.retired.insert(system),
             Change::SuspendSystem(system) => {
                 self.governance.suspended.insert(system);
@@ -45,6 +42,14 @@ impl Market {
             }
             Change::ResumeSystem(system) => _ = self.governance.suspended.remove(&system),
             Change::CancelPending => self.cancel_pending_from(|_| true),
+        }
+    }
+
+    /// Takes in a proof system that an amendment adds, or that a new release has built in.
+    pub fn add_system(&mut self, name: SystemName) {
+        if !self.systems.contains(&name) {
+            self.systems.insert(name);
+            self.scheduler.add_system(name);
         }
     }
 
