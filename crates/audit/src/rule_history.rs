@@ -25,7 +25,7 @@ pub struct RuleHistory {
 impl RuleHistory {
     /// The history that these `amendments` make of a genesis file's rules.
     pub fn new(genesis: &GenesisFile, amendments: Vec<AgreedAmendment>) -> RuleHistory {
-        let (mut rules, mut catalog) = (genesis.rules.clone(), genesis.catalog());
+        let (mut rules, mut catalog) = (genesis.first_rules(), genesis.catalog());
         let mut periods = vec![(0, rules.clone())];
         // An urgent amendment overtakes pending ones, and sets no rule.
         for agreed in amendments.iter().filter(|it| !is_urgent(it)) {

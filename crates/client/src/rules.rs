@@ -30,13 +30,13 @@ impl Client {
     /// The rules in force. Those in the genesis file are only the first.
     pub async fn rules(&self) -> Result<Rules, Error> {
         let (genesis, rulebook) = futures::try_join!(self.genesis(), self.rulebook())?;
-        Ok(genesis.rules.clone().amended_by(&rulebook.amendments))
+        Ok(genesis.first_rules().amended_by(&rulebook.amendments))
     }
 
     /// The same on a majority's word.
     pub async fn agreed_rules(&self) -> Result<Rules, Error> {
         let (genesis, rulebook) = (self.genesis().await?, self.agreed_rulebook().await?);
-        Ok(genesis.rules.clone().amended_by(&rulebook.amendments))
+        Ok(genesis.first_rules().amended_by(&rulebook.amendments))
     }
 
     /// A catalog with each of the `wanted` proof systems that the network has. It asks a majority only

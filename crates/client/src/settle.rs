@@ -146,7 +146,7 @@ fn lasts(refusal: RefusalCode) -> bool {
         Expired => false,
         // No request that is settled here gets these.
         StaleAnnouncement | TooManyMachines | StaleReading | UnknownLease => false,
-        NotYourLease | WrongTerms | NotClaimed | LeaseEnded | LeaseExpired => false,
+        NotYourLease | WrongTerms | WrongChildren | NotClaimed | LeaseEnded | LeaseExpired => false,
         DeliveryConflict | GivenBack => false,
     }
 }

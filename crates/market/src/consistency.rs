@@ -16,6 +16,7 @@ impl Market {
         let mut held: BTreeMap<Address, Vec<_>> = BTreeMap::new();
         let mut withdrawn: BTreeMap<Address, Vec<_>> = BTreeMap::new();
         for batch in self.rollups.batches() {
+            batch.assert_consistent();
             let mut open_leases = 0;
             for job in batch.tree().positions().map(|position| batch.id().job(position)) {
                 self.assert_not_forgotten(batch, job);
@@ -35,7 +36,9 @@ impl Market {
                     held.entry(lease.prover).or_default().push((id, lease));
                 }
             }
-            assert!(batch.most_rewards_owed() <= self.ledger.amount(Pot::Escrow(batch.id())));
+            assert!(
+                batch.most_rewards_owed(&self.rules) <= self.ledger.amount(Pot::Escrow(batch.id()))
+            );
             assert!(open_leases == 0 || !self.governance.is_suspended(batch.profile.system));
             assert!(!self.lacks_a_panel(batch), "the objections to {} are forgotten", batch.id());
             assert_eq!(batch.open_leases as usize, open_leases);

@@ -137,7 +137,7 @@ pub struct ProvedBatch {
     pub profile: Profile,
     /// Its transactions.
     pub data: Blob,
-    /// One proof for each job, in the order of [`Tree::positions`].
+    /// One proof for each job, in the order of [`Tree::positions`]. A job that a span covered has that span's.
     pub proofs: Vec<AcceptedProof>,
     /// The final proof, of which a majority had custody. Releases before 0.3 did not name it.
     pub final_proof: Option<Blob>,

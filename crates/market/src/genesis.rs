@@ -11,6 +11,8 @@ use crate::{Amount, Member, Rules, Span};
 /// The highest `max_slots`. A prover's slots are summed over its machines in 32 bits.
 pub const MAX_SLOTS: u32 = 1 << 20;
 const _: () = assert!(MAX_SLOTS.checked_mul(MAX_MACHINES_KEPT as u32).is_some());
+/// The highest `max_span_height`. An offer lists every job of its span, and must fit in one message.
+const MAX_SPAN_HEIGHT: u8 = 7;
 /// The longest time that a rule may name. The coordinators and the provers set timers by them.
 const LONGEST_SPAN: Span = Span::seconds(366 * 24 * 60 * 60);
 
@@ -23,6 +25,8 @@ pub struct Genesis {
     pub coordinators: Vec<Member>,
     /// The proof systems that a rollup may pick.
     pub systems: BTreeSet<SystemName>,
+    /// Those among them whose final proof is the root's proof, so that a span need deliver no other.
+    pub span_systems: BTreeSet<SystemName>,
     /// Opening balances.
     pub balances: BTreeMap<Address, Amount>,
     /// What the faucet tops an account's balance up to, if there is a faucet.
@@ -116,6 +120,7 @@ impl Rules {
 fn limits(rules: &Rules) -> Vec<(&'static str, u64, u64)> {
     let Rules {
         max_slots,
+        max_span_height,
         reading_interval,
         heartbeat_interval,
         lease_clock_step,
@@ -153,5 +158,6 @@ fn limits(rules: &Rules) -> Vec<(&'static str, u64, u64)> {
         ("unbonding_delay", unbonding_delay),
     ];
     let spans = spans.into_iter().map(|(name, span)| (name, span.0, LONGEST_SPAN.0));
-    spans.chain([("max_slots", max_slots.into(), MAX_SLOTS.into())]).collect()
+    let height = ("max_span_height", max_span_height.into(), MAX_SPAN_HEIGHT.into());
+    spans.chain([("max_slots", max_slots.into(), MAX_SLOTS.into()), height]).collect()
 }

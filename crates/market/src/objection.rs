@@ -109,10 +109,11 @@ impl Objections {
 }
 
 impl Market {
-    /// Ends a lease whose prover has objected in time.
+    /// Ends a lease whose prover has objected in time to this `leaf` of its row.
     pub(crate) fn object(
         &mut self,
         id: LeaseId,
+        leaf: JobId,
         cause: FailureCause,
         reason: FailureReason,
         is_cleared: bool,
@@ -123,13 +124,13 @@ impl Market {
         }
         self.let_go(id, self.clock.lease_time(), is_cleared);
         // An overdue lease outlasts a rival's win. Its objection is overruled as it comes.
-        if let Some(proof) = self.rollups.batch(id.job.batch).proof(id.job.position) {
-            self.overrule(id.job, prover, proof.prover, terms.time_allowed);
+        if let Some(proof) = self.rollups.batch(leaf.batch).proof(leaf.position) {
+            self.overrule(leaf, prover, proof.prover, terms.time_allowed);
             return self.job_changed(id.job);
         }
         // Every machine of the account would reject the same inputs. One may have more memory.
         let machine = self.provers.get(prover).id(machine);
-        let reports = &mut self.rollups.contest_mut(id.job).reports;
+        let reports = &mut self.rollups.contest_mut(leaf).reports;
         let (index, doublings) = match cause {
             FailureCause::InvalidInput => (None, MOST_RETRY_DOUBLINGS),
             _ => (Some(machine.index), MOST_RETRY_DOUBLINGS.min(*reports)),
@@ -137,18 +138,18 @@ impl Market {
         *reports += 1;
         let wait = self.rules.lease_allowance.scaled(FIRST_RETRY_ALLOWANCES << doublings, 1);
         let objector = Objector { prover: machine.prover, index };
-        self.scheduler.object(id.job, objector, self.clock.lease_time() + wait);
+        self.scheduler.object(leaf, objector, self.clock.lease_time() + wait);
 
-        let batch = self.rollups.batch_mut(id.job.batch);
-        batch.objections.add(id.job.position, prover, cause, reason);
+        let batch = self.rollups.batch_mut(leaf.batch);
+        batch.objections.add(leaf.position, prover, cause, reason);
         if !std::mem::replace(&mut batch.objections.is_announced, true) {
-            self.tell_readers(id.job.batch, BatchChange::Objected);
+            self.tell_readers(leaf.batch, BatchChange::Objected);
         }
-        if self.panels.is_open(id.job.batch) {
-            self.panels.count_objection(id.job, prover, cause, &self.rollups);
+        if self.panels.is_open(leaf.batch) {
+            self.panels.count_objection(leaf, prover, cause, &self.rollups);
         }
-        self.convene_for_objections(id.job.batch);
-        self.panels.note_machine(id.job.batch, prover, machine.index);
+        self.convene_for_objections(leaf.batch);
+        self.panels.note_machine(leaf.batch, prover, machine.index);
         self.job_changed(id.job);
     }
 

@@ -185,8 +185,9 @@ impl RecentBatches {
 impl Market {
     /// The terms that a rollup's next batch would get. It fails only if the query names no such batch.
     pub fn quote(&self, query: &QuoteQuery) -> Result<Quote, Refusal> {
-        let (rules, rollup) = (&self.rules, self.rollups.find(query.rollup)?);
+        let rollup = self.rollups.find(query.rollup)?;
         let (profile, tree) = profile_of_batch(&rollup.next_profile(), query.tree);
+        let rules = &self.rules_for(profile.system);
         let work = work_of(query, rollup, tree)?;
 
         let BatchFees { fee, handling_fee } = rules.fees(

@@ -1,6 +1,9 @@
 //! Questions that change nothing.
 
-use coppice_proof::{Address, BatchId, Digest, JobId, MachineName, Profile, RollupName, Sequence};
+use coppice_proof::{
+    Address, BatchId, Digest, JobId, JobSpan, MachineName, Profile, RollupName, Sequence,
+    SystemName,
+};
 
 use crate::batch::Batch;
 use crate::rollup::Rollup;
@@ -228,10 +231,30 @@ impl Market {
         self.rollups.find_batch(job.batch)?.inputs(job.position)
     }
 
-    /// About how many bytes the prover of an open job has to fetch and to deliver.
-    pub fn bytes_to_move(&self, job: JobId) -> Option<u64> {
-        let batch = self.rollups.find_batch(job.batch)?;
-        batch.is_ready(job.position).then(|| batch.bytes_to_move(job.position, &self.rules))
+    /// About how many bytes the prover of an open offer or lease has to fetch and to deliver.
+    pub fn bytes_to_move(&self, id: LeaseId) -> Option<u64> {
+        let (batch, lease) = self.rollups.find_lease(id).ok()?;
+        Some(batch.bytes_to_move(lease.terms.span(id.job.position), &self.rules))
+    }
+
+    /// The jobs of an open offer or lease.
+    pub fn job_span(&self, id: LeaseId) -> Option<JobSpan> {
+        Some(self.rollups.find_lease(id).ok()?.1.terms.span(id.job.position))
+    }
+
+    /// The highest span in a batch of this system that is admitted now. It is zero if the system takes no spans.
+    pub fn max_span_height(&self, system: SystemName) -> u8 {
+        if self.span_systems.contains(&system) { self.rules.max_span_height } else { 0 }
+    }
+
+    /// The same for a batch that has not been closed. It keeps that of its admission.
+    pub fn max_span_height_of(&self, id: BatchId) -> Option<u8> {
+        Some(self.rollups.find_batch(id)?.tariff.max_span_height)
+    }
+
+    /// The rules for a batch of this system that is admitted now.
+    pub(crate) fn rules_for(&self, system: SystemName) -> Rules {
+        Rules { max_span_height: self.max_span_height(system), ..*self.rules }
     }
 
     /// Every blob that open work depends on. A program counts as its rollup's next batch's.

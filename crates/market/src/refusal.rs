@@ -95,6 +95,10 @@ pub enum Refusal {
     NotYourLease(LeaseId),
     #[error("{0} is on other terms than those signed for; get it from another coordinator")]
     WrongTerms(LeaseId),
+    #[error(
+        "the delivery for {0} must name its proof's two children if it is a span, and none otherwise"
+    )]
+    WrongChildren(LeaseId),
     #[error("{0} has not been claimed; claim it, then deliver")]
     NotClaimed(LeaseId),
     #[error("{lease} has ended ({outcome}); drop the job")]

@@ -34,6 +34,8 @@ pub struct Rules {
     pub max_backlog_limit: u32,
     /// The most jobs that one prover may hold at once.
     pub max_slots: u32,
+    /// A lease covers a row of at most two to this power of jobs, and their merges. At zero each lease is one job.
+    pub max_span_height: u8,
     /// How many times faster than the reference prover this network's time is meant to run. It is
     /// 1 except in sped-up drills, and only converts [`Work`] to time.
     pub speedup: u32,
@@ -74,6 +76,7 @@ impl Default for Rules {
             max_proof_bytes: 4 << 20,
             max_backlog_limit: 10_000,
             max_slots: 4_096,
+            max_span_height: 5,
             speedup: 1,
             reading_interval: Span(100),
             heartbeat_interval: Span(500),
@@ -104,6 +107,8 @@ pub(crate) struct Tariff {
     pub price: Amount,
     storage_price: Amount,
     max_proof_bytes: u64,
+    /// It is zero if the batch's proof system takes no spans.
+    pub max_span_height: u8,
 }
 
 /// The share of a job's reward that is escrowed on top of it, in case it earns the premium.
@@ -138,13 +143,16 @@ impl Rules {
     }
 
     pub(crate) fn tariff(&self) -> Tariff {
-        let &Rules { price, storage_price, max_proof_bytes, .. } = self;
-        Tariff { price, storage_price, max_proof_bytes }
+        let &Rules { price, storage_price, max_proof_bytes, max_span_height, .. } = self;
+        Tariff { price, storage_price, max_proof_bytes, max_span_height }
     }
 
     /// The rules for the rewards, bonds and deposit of a batch with this `tariff`.
-    pub(crate) fn at(&self, Tariff { price, storage_price, max_proof_bytes }: Tariff) -> Rules {
-        Rules { price, storage_price, max_proof_bytes, ..*self }
+    pub(crate) fn at(
+        &self,
+        Tariff { price, storage_price, max_proof_bytes, max_span_height }: Tariff,
+    ) -> Rules {
+        Rules { price, storage_price, max_proof_bytes, max_span_height, ..*self }
     }
 
     pub(crate) fn for_scheduler(&self) -> Network {

@@ -141,7 +141,7 @@ pub enum Standing {
 /// A prover's lifetime totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
-    /// Jobs won.
+    /// Leases won. A span is one.
     pub won: u64,
     /// Leases that expired.
     pub expired: u64,

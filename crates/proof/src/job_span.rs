@@ -11,6 +11,9 @@
 //!
 //! Only the jobs of the row have inputs from outside the span, and those are a single job's inputs.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +76,36 @@ impl JobSpan {
         (self.row_level()..=self.top.level).flat_map(move |level| self.level(tree, level))
     }
 
+    /// How long a span that fits takes on so many `slots`, given the `time` of each job. This is list
+    /// scheduling: the row goes first, longest job first, and each merge takes the slot that is free soonest.
+    pub fn makespan(self, tree: Tree, slots: u32, time: impl Fn(Position) -> u64) -> u64 {
+        if self.is_single() {
+            return time(self.top);
+        }
+        let slots = self.row(tree).take(slots.max(1) as usize);
+        let mut free_at: BinaryHeap<Reverse<u64>> = slots.map(|_| Reverse(0)).collect();
+        let mut done_at: Vec<(Position, u64)> = Vec::new();
+        for level in self.row_level()..=self.top.level {
+            let ready_at = |job| {
+                let children = tree.children(job).into_iter().flatten();
+                let own =
+                    children.filter_map(|it| done_at.binary_search_by_key(&it, |it| it.0).ok());
+                own.map(|place| done_at[place].1).max().unwrap_or(0)
+            };
+            let jobs = self.level(tree, level).map(|job| (ready_at(job), Reverse(time(job)), job));
+            let mut jobs = Vec::from_iter(jobs);
+            jobs.sort_unstable();
+            for (ready_at, Reverse(time), job) in jobs {
+                let Reverse(start) = free_at.pop().unwrap_or_default();
+                let end = start.max(ready_at).saturating_add(time);
+                free_at.push(Reverse(end));
+                done_at.push((job, end));
+            }
+            done_at.sort_unstable();
+        }
+        done_at.last().map_or(0, |&(_, end)| end)
+    }
+
     fn level(self, tree: Tree, level: u8) -> impl Iterator<Item = Position> + Clone {
         let width = 2_u16.saturating_pow((self.top.level - level).into());
         let first = self.top.index.saturating_mul(width);
@@ -118,6 +151,14 @@ mod tests {
                 assert_eq!(span.jobs(tree).count(), 2 * span.row(tree).count() - 1);
             }
         }
+    }
+
+    #[test]
+    fn a_span_takes_its_whole_work_on_one_slot_and_its_longest_path_on_enough() {
+        let tree = Tree::new(8).unwrap();
+        let time = |job: Position| if job.is_leaf() { 10 + u64::from(job.index) } else { 1 };
+        let on = |slots| JobSpan::subtree(tree.root()).makespan(tree, slots, time);
+        assert_eq!([on(1), on(4), on(8), on(99)], [108 + 7, 27 + 3, 17 + 3, 17 + 3]);
     }
 
     #[test]

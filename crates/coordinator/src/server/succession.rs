@@ -52,6 +52,9 @@ impl Succession {
         let (releases, mut handover, mut seems_earlier) = (Releases::find(), None, false);
         if began_earlier && !has_own_snapshot {
             handover = handover_file::load(&config.data_dir)?;
+            if let Some(handover) = &mut handover {
+                handover.snapshot.market.learn_span_systems(&genesis.market());
+            }
             if handover.is_none() && !Releases::follows_previous() {
                 seems_earlier = version_of(saved_anchor(config)?) < VERSION;
                 if seems_earlier {

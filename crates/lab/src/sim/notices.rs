@@ -39,7 +39,7 @@ impl World<'_> {
     }
 
     pub(super) fn note_checked(&mut self, lease: LeaseId) {
-        let Some(task) = self.market.task(lease) else { return };
+        let Some(task) = self.market.task(lease, None) else { return };
         let blob = Blob { digest: task.digest(), size: self.proof_bytes() };
         let child = Child { task, id: ProofId(blob.digest), blob };
         self.notices.checked.entry(lease.job).or_insert((lease, child));

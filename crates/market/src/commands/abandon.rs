@@ -96,7 +96,7 @@ impl Market {
         let batch = self.rollups.batch(id);
         let jobs = u64::from(batch.open_leases).min(batch.tree().jobs() as u64);
         let deposit = self.rules.at(batch.tariff).deposit(&batch.profile, batch.declaration, jobs);
-        let reserved = batch.most_rewards_owed() + deposit;
+        let reserved = batch.most_rewards_owed(&self.rules) + deposit;
         let refund = self.refund_all_but(id, reserved);
         let record = self.rollups.mark_abandoned(id, refund, reserved, &self.clock);
         self.tell_readers(id, BatchChange::Abandoned);

@@ -26,7 +26,8 @@ impl Market {
         // A lease may well have ended while the hint was on its way.
         let Ok((batch, lease)) = self.rollups.find_lease(id) else { return false };
         let now = self.clock.lease_time();
-        let mut rivals = batch.contest(id.job.position).into_iter().flat_map(|it| it.active());
+        let row = lease.terms.span(id.job.position).row(batch.tree());
+        let mut rivals = row.flat_map(|job| batch.active_over(job));
         lease.takes_a_slot()
             && lease.hinted_by.is_none()
             && !rivals.any(|rival| rival.hinted_by == Some(coordinator) && !rival.is_overdue(now))

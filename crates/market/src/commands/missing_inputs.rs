@@ -17,7 +17,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use coppice_proof::{Address, JobId, Position};
+use coppice_proof::{Address, JobId, JobSpan};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
@@ -42,9 +42,10 @@ pub(crate) struct MissingInputs {
 }
 
 impl Batch {
-    /// Until when a majority may have been unable to get the inputs of `job`.
-    pub(crate) fn inputs_missing_until(&self, job: Position) -> LeaseTime {
-        self.missing_inputs.get(&job).map(|it| it.excused_until).unwrap_or_default()
+    /// Until when a majority may have been unable to get the inputs of some job in a span's row.
+    pub(crate) fn inputs_missing_until(&self, span: JobSpan) -> LeaseTime {
+        let missing = span.row(self.tree()).filter_map(|job| self.missing_inputs.get(&job));
+        missing.map(|it| it.excused_until).max().unwrap_or_default()
     }
 }
 
@@ -55,7 +56,7 @@ impl Market {
         let jobs = self.rollups.batches().flat_map(|batch| {
             let lacks = |job: &_| batch.input_blobs(*job).any(|blob| blobs.contains(&blob));
             // Whether a proved root lacks anything is for its custodians to say.
-            let is_open = |job: &_| batch.needs_proof(*job) || batch.has_leases(*job);
+            let is_open = |job: &_| batch.needs_proof(*job) || batch.is_in_a_leased_row(*job);
             let jobs = batch.tree().positions().filter(is_open).filter(lacks);
             jobs.map(|position| batch.id().job(position))
         });
@@ -70,7 +71,7 @@ impl Market {
                 let is_due = |at: &LeaseTime| *at + REPORT_INTERVAL <= self.lease_time();
                 let matters = missing.since.is_none()
                     || self.holds_up(job) && batch.record.failing.is_none()
-                    || batch.has_leases(job.position);
+                    || batch.is_in_a_leased_row(job.position);
                 matters && missing.reports.get(&member).is_none_or(is_due)
             })
         }
@@ -80,7 +81,7 @@ impl Market {
     fn takes_report(&self, job: JobId) -> bool {
         self.rollups.find_batch(job.batch).is_some_and(|batch| {
             batch.input_blobs(job.position).next().is_some()
-                && (self.holds_up(job) || batch.has_leases(job.position))
+                && (self.holds_up(job) || batch.is_in_a_leased_row(job.position))
         })
     }
 
@@ -94,7 +95,7 @@ impl Market {
     /// Whether a majority may have been unable to get the inputs of `job` at any time from `start` on.
     pub fn has_missed_inputs_since(&self, job: JobId, start: LeaseTime) -> bool {
         let batch = self.rollups.find_batch(job.batch);
-        batch.is_some_and(|batch| start < batch.inputs_missing_until(job.position))
+        batch.is_some_and(|batch| start < batch.inputs_missing_until(JobSpan::single(job.position)))
     }
 
     pub(super) fn note_missing_inputs(

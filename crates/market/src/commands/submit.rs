@@ -212,13 +212,8 @@ impl Market {
             abandonment: None,
             failing: None,
         };
-        self.rollups.admit(Batch::new(
-            record,
-            finding,
-            declaration,
-            self.rules.tariff(),
-            signed.account,
-        ));
+        let tariff = self.rules_for(profile.system).tariff();
+        self.rollups.admit(Batch::new(record, finding, declaration, tariff, signed.account));
         self.recount_space(id);
 
         self.pay(Pot::Balance(signed.account), Pot::Escrow(id), fee, Reason::Fee);

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use coppice_proof::{Address, BatchId, SystemName};
 
 use crate::lease::Cause;
-use crate::{Amendment, AmendmentStatus, Amount, Change, Event, LeaseId, Market};
+use crate::{
+    Amendment, AmendmentStatus, Amount, Change, Event, Genesis, LeaseId, Market, NewSystem,
+};
 
 impl Market {
     /// Enacts each amendment whose notice period has ended.
@@ -34,7 +36,10 @@ impl Market {
     fn record_change(&mut self, change: &Change) {
         match *change {
             Change::Set(ref rule) => _ = self.rules.set(rule).expect("the amendment was checked"),
-            Change::AddSystem(ref system) => self.add_system(system.name),
+            Change::AddSystem(ref system) => {
+                self.add_system(system.name);
+                self.span_systems.extend(system.takes_spans().then_some(system.name));
+            }
             Change::RetireSystem(system) => _ = self.governance.retired.insert(system),
             Change::SuspendSystem(system) => {
                 self.governance.suspended.insert(system);
@@ -70,6 +75,14 @@ impl Market {
             Vec::from_iter(provers).into_iter().for_each(|prover| self.stake_changed(prover));
         }
         self.rederive();
+    }
+
+    /// Notes which proof systems take spans, in a state from the previous release, which did not keep that.
+    pub fn learn_span_systems(&mut self, genesis: &Genesis) {
+        let added =
+            NewSystem::added_by(self.amendments()).into_iter().filter(NewSystem::takes_spans);
+        self.span_systems
+            .extend(added.map(|it| it.name).chain(genesis.span_systems.iter().copied()));
     }
 
     /// Works out again what follows from the open batches, under new rules or a new release.

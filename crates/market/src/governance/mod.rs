@@ -186,6 +186,11 @@ impl AgreedAmendment {
 }
 
 impl NewSystem {
+    /// See [`Genesis::span_systems`](crate::Genesis::span_systems).
+    fn takes_spans(&self) -> bool {
+        self.seal_bytes == 0
+    }
+
     /// The proof systems that these `amendments` have added so far.
     pub fn added_by(amendments: &[AgreedAmendment]) -> Vec<NewSystem> {
         let changes = amendments.iter().flat_map(AgreedAmendment::changes_in_force);

@@ -91,6 +91,7 @@ impl Rules {
             max_proof_bytes,
             max_backlog_limit,
             max_slots,
+            max_span_height,
             offer_lifetime,
             lease_allowance,
             make_good,

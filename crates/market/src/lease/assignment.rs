@@ -15,7 +15,7 @@ pub struct Assignment {
     pub task: Task,
     /// How long the reference prover would take, on the [slots](Assignment::slots) that it holds.
     pub work: Work,
-    /// What winning pays.
+    /// What winning pays, less the part for any of its jobs that a rival proves first.
     pub reward: Amount,
     /// What expiry costs.
     pub bond: Amount,

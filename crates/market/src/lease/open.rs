@@ -33,7 +33,7 @@ pub struct OpenLease {
     pub due_at: LeaseTime,
     /// Set once it has been claimed.
     pub term: Option<Term>,
-    /// What winning pays.
+    /// What winning pays, less the part for any of its jobs that a rival proves first.
     pub reward: Amount,
     /// What expiry costs.
     pub bond: Amount,
@@ -106,6 +106,6 @@ fn view(job: JobId, lease: &Lease, now: LeaseTime) -> OpenLease {
         reward,
         bond,
         make_good_until: lease.make_good_until(),
-        height: 0,
+        height: lease.terms.height,
     }
 }

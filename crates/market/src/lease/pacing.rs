@@ -24,7 +24,7 @@ impl Market {
             let offer = self.share_checks(offer);
             self.make_way(offer.job);
             let prover = self.provers.address(offer.machine.prover);
-            let prover = prover.filter(|&it| self.may_offer(offer.job, it, offer.machine.index));
+            let prover = prover.filter(|&it| self.may_offer_span(&offer, it));
             debug_assert!(prover.is_some(), "the scheduler proposed {offer:?}");
             match prover {
                 Some(prover) => self.offer(&offer, prover),

@@ -6,16 +6,16 @@ use coppice_scheduler::Ending;
 
 use super::{Lease, State};
 use crate::clock::Clock;
-use crate::{Amount, Blob, Evidence, LeaseOutcome, LeaseTime, Rules};
+use crate::{Amount, Delivery, Evidence, LeaseOutcome, LeaseTime, Rules};
 
 /// Why a lease ends.
 #[derive(Clone, Debug)]
 pub(crate) enum Cause {
-    /// A majority has found its `proof` valid. It `is_first` if its job had none, and `is_late` if it only
+    /// A majority has found its proof valid. It has a `reward` if its top had none, and `is_late` if it only
     /// makes the lease good.
-    Proved { proof: Blob, is_first: bool, is_late: bool },
-    /// A majority has found its `proof` bad. That may cost at `most` so much.
-    Forged { proof: Blob, delivery: Bytes, task: Box<Task>, most: Option<Amount> },
+    Proved { delivery: Delivery, reward: Option<Amount>, is_late: bool },
+    /// A majority has found its proof bad. That may cost at `most` so much.
+    Forged { delivery: Delivery, envelope: Bytes, task: Box<Task>, most: Option<Amount> },
     /// Its job does not need it.
     Cancelled,
     /// It is an offer that is kept no longer.
@@ -38,7 +38,7 @@ pub(super) struct Circumstances<'a> {
     pub abandoned_at: Option<LeaseTime>,
     /// The most that a slash can take from its prover.
     pub within_reach: Amount,
-    /// Until when a majority may have been unable to get its job's inputs.
+    /// Until when a majority may have been unable to get any of its inputs.
     pub inputs_missing_until: LeaseTime,
     /// When a majority last agreed on a proof of its system.
     pub last_verdict_at: LeaseTime,
@@ -49,8 +49,8 @@ pub(super) struct Circumstances<'a> {
 pub(super) struct Settlement {
     /// It names the reward, or the amount of the slash.
     pub outcome: LeaseOutcome,
-    /// The proof that ended it.
-    pub proof: Option<Blob>,
+    /// The delivery that ended it.
+    pub delivery: Option<Delivery>,
     /// Set if, and only if, the outcome is a slash.
     pub evidence: Option<Evidence>,
     /// What it says about the machine. A record is a forecast, so it needs no evidence.
@@ -62,29 +62,33 @@ pub(super) struct Settlement {
 impl Settlement {
     /// One that moves no money.
     fn free(outcome: LeaseOutcome, ending: Ending) -> Settlement {
-        Settlement { outcome, proof: None, evidence: None, ending, is_strike: false }
+        Settlement { outcome, delivery: None, evidence: None, ending, is_strike: false }
     }
 }
 
 impl Lease {
     pub(super) fn settle(&self, cause: Cause, at: &Circumstances) -> Settlement {
         match cause {
-            Cause::Proved { proof, is_first, is_late } => {
-                let won = LeaseOutcome::Won { reward: self.terms.reward };
-                let outcome = if is_first { won } else { LeaseOutcome::Discharged };
+            Cause::Proved { delivery, reward, is_late } => {
+                let outcome =
+                    reward.map_or(LeaseOutcome::Discharged, |reward| LeaseOutcome::Won { reward });
                 let ending = match is_late {
                     true => Ending::Expired,
-                    false if self.is_stuck_on(proof, at.clock) => Ending::Delayed,
+                    false if self.is_stuck_on(delivery.proof, at.clock) => Ending::Delayed,
                     false => Ending::Proved,
                 };
-                Settlement { proof: Some(proof), ..Settlement::free(outcome, ending) }
+                Settlement { delivery: Some(delivery), ..Settlement::free(outcome, ending) }
             }
-            Cause::Forged { proof, delivery, task, most } => {
+            Cause::Forged { delivery, envelope, task, most } => {
                 let slashed = self.terms.forgery_slash(at.rules).min(at.within_reach);
                 let slashed = most.map_or(slashed, |most| most.min(slashed));
                 Settlement {
-                    proof: Some(proof),
-                    evidence: Some(Evidence::Forgery { delivery, task, proof }),
+                    delivery: Some(delivery),
+                    evidence: Some(Evidence::Forgery {
+                        delivery: envelope,
+                        task,
+                        proof: delivery.proof,
+                    }),
                     ..Settlement::free(LeaseOutcome::Forged { slashed }, Ending::Forged)
                 }
             }

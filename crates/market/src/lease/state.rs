@@ -133,15 +133,15 @@ impl State {
 }
 
 impl Market {
-    /// Changes a lease's state, and takes or frees its machine's slot and its prover's bond to match.
+    /// Changes a lease's state, and takes or frees its machine's slots and its prover's bond to match.
     pub(crate) fn enter_state(&mut self, id: LeaseId, state: State) {
         let lease = self.rollups.lease_mut(id);
         assert!(lease.state.may_become(&state), "{id} went from {:?} to {state:?}", lease.state);
         let holds = [lease.state.hold(), state.hold()];
         lease.state = state;
-        let (prover, machine, bond) = (lease.prover, lease.machine, lease.terms.bond);
+        let (prover, machine, terms) = (lease.prover, lease.machine, lease.terms);
         if holds[0] != holds[1] {
-            self.update_prover(prover, |it, _| it.hold(id, machine, bond, holds));
+            self.update_prover(prover, |it, _| it.hold(id, machine, &terms, holds));
         }
     }
 }

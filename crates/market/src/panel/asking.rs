@@ -105,7 +105,8 @@ impl Panels {
                 let contest = batch.contest(position).expect("the job has been reported");
                 let mut own = contest.leases.iter().filter(|lease| lease.prover == prover);
                 let has_the_job = own.any(|lease| {
-                    lease.terms.time_allowed >= overtime && contest.involves(prover, lease.machine)
+                    lease.terms.time_allowed >= overtime
+                        && batch.involves(position, prover, lease.machine)
                 });
                 let terms = || match (id.job(position), holder.id(machine)) {
                     (job, machine) if overtime == Span::ZERO => Some(scheduler.terms(job, machine)),
@@ -116,7 +117,7 @@ impl Panels {
                     self.job_changed(id.job(position));
                 } else if let Some(offer) = terms()
                     && let policy = policy.for_lease(offer.is_longest)
-                    && batch.may_offer(position, prover, machine, provers, scheduler, policy)
+                    && batch.may_offer(&offer, prover, provers, scheduler, policy)
                 {
                     seat.ask();
                     return Some((offer, prover));
@@ -132,8 +133,7 @@ impl Panels {
     fn requeue_where_there_is_room(&mut self, rollups: &Rollups) {
         while let Some(id) = self.queue.woken_panels.pop_first() {
             let panel = self.open.get_mut(&id).expect("a woken panel is open");
-            let contest = rollups.batch(id).contest(panel.position).expect("it has been reported");
-            if contest.has_room(Policy::Race) {
+            if rollups.batch(id).has_room(panel.position, Policy::Race) {
                 let seats = panel.seats.iter_mut();
                 for seat in seats.filter(|it| matches!(it.turn, Turn::NeedsRoom | Turn::Barred)) {
                     seat.turn = Turn::NeedsSlot;

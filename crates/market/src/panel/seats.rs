@@ -31,7 +31,7 @@ use super::member::{Candidates, Seat, Turn};
 use super::roll::{Roll, SEATS};
 use crate::batch::Contest;
 use crate::lease::State;
-use crate::{FailureCause, LeaseTime, Policy, Span};
+use crate::{FailureCause, LeaseTime, Span};
 
 /// The most members that are drawn at one look. It bounds the cost of passing over those that are unwilling.
 const MOST_DRAWS: usize = 256;
@@ -122,10 +122,10 @@ impl Panel {
         &mut self,
         contest: &Contest,
         look: Look,
-        policy: Policy,
+        has_room: bool,
         candidates: Candidates<'_>,
     ) {
-        let is_full = !contest.has_room(policy) || self.overtime > Span::ZERO;
+        let is_full = !has_room || self.overtime > Span::ZERO;
         for seat in &mut self.seats {
             let own = contest.active().filter(|lease| lease.prover == seat.prover);
             let long_enough = own.filter(|lease| lease.terms.time_allowed >= self.overtime);

@@ -77,6 +77,7 @@ pub(crate) fn genesis(policy: Policy) -> Genesis {
         rules: Rules { policy, make_good: Span::ZERO, ..Rules::default() },
         coordinators: COORDINATORS.map(member).into(),
         systems: [system(), other_system()].into(),
+        span_systems: [].into(),
         balances: (1..=90).map(|number| (address(number), FUNDS)).collect(),
         faucet: Some(STAKE),
     }

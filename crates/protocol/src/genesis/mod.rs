@@ -21,6 +21,8 @@ use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId, RpcUrl};
 const FORMAT: u32 = VERSION - FIRST_VERSION + 1;
 /// That of release 0.3.
 const LAST_FORMAT_THAT_OUTGROWS_SMALL_ERAS: u32 = 3;
+/// That of release 0.3.
+const LAST_FORMAT_WITHOUT_SPANS: u32 = 3;
 
 /// Room in a message for all that is not a proof or a batch's data.
 const OVERHEAD_BYTES: usize = 64 << 10;
@@ -38,7 +40,7 @@ pub struct GenesisFile {
     pub faucet: Option<Amount>,
     /// The founding coordinators.
     pub coordinators: Vec<Member>,
-    /// The market's rules until the first amendment.
+    /// The rules as the file states them. The market starts with [`GenesisFile::first_rules`].
     pub rules: Rules,
     /// The stand-in proof system's constants.
     pub stand_in: StandInConfig,
@@ -169,12 +171,25 @@ impl GenesisFile {
         Shapes { old_disks: self.old_disks, may_outgrow_small_era }
     }
 
+    /// The market's rules until the first amendment. A network that began before spans has none until then.
+    pub fn first_rules(&self) -> Rules {
+        let has_spans = self.version > LAST_FORMAT_WITHOUT_SPANS;
+        let max_span_height = if has_spans { self.rules.max_span_height } else { 0 };
+        Rules { max_span_height, ..self.rules.clone() }
+    }
+
     /// The state in which the market starts.
     pub fn market(&self) -> Genesis {
+        let systems = self.systems();
         Genesis {
-            rules: self.rules.clone(),
+            rules: self.first_rules(),
             coordinators: self.coordinators.clone(),
-            systems: self.systems().names().collect(),
+            systems: systems.names().collect(),
+            span_systems: systems
+                .iter()
+                .filter(|it| it.seal_bytes() == 0)
+                .map(|it| it.name())
+                .collect(),
             balances: self.balances.clone(),
             faucet: self.faucet,
         }

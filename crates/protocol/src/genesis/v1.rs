@@ -143,6 +143,7 @@ table! {
         scheduler: ParamsV1 = ParamsV1::default(),
     } later {
         make_good: Span,
+        max_span_height: u8,
     } else |rules: &RulesV1| Rules::default().sped_up(rules.speedup.max(1))
 }
 

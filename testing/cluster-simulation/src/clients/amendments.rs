@@ -35,7 +35,7 @@ pub(super) async fn amend(plot: &Plot, readers: &[Client]) -> Result<()> {
     };
     let in_force = amendments.iter().map(|it| it.changes_in_force());
     ensure!(in_force.eq(&agenda), "{agenda:?} was agreed, and the network has {amendments:?}");
-    let rules = plot.genesis.rules.clone().amended_by(&amendments).values();
+    let rules = plot.genesis.first_rules().amended_by(&amendments).values();
     for reader in readers {
         let seen = reader.rulebook().await?;
         ensure!(seen.amendments == amendments && seen.rules == rules, "a node has {seen:?}");

@@ -126,7 +126,7 @@ async fn size_limit(network: &NetworkOptions, is_repeat: bool) -> Outcome<u64> {
     let client = network.client()?.trusting_one();
     let (genesis, rulebook) = tokio::try_join!(client.genesis(), client.rulebook())?;
     let amendments = &rulebook.amendments;
-    let after = |count| genesis.rules.clone().amended_by(&amendments[..count]).max_batch_bytes;
+    let after = |count| genesis.first_rules().amended_by(&amendments[..count]).max_batch_bytes;
     let earliest = if is_repeat { 0 } else { amendments.len() };
     Ok((earliest..=amendments.len()).map(after).max().expect("the range is not empty"))
 }

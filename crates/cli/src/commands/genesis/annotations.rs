@@ -3,7 +3,7 @@
 use coppice_market::Params;
 use coppice_protocol::GenesisFile;
 
-const MEANINGS: [(&str, &str); 26] = [
+const MEANINGS: [(&str, &str); 27] = [
     ("old_disks", "with more old disks than this at once, acknowledged writes may be lost"),
     ("faucet", "anybody's balance is topped up to this, so the money is worthless"),
     ("policy", "when a job goes to more than one prover: race, timeout or duplicate"),
@@ -17,6 +17,7 @@ const MEANINGS: [(&str, &str); 26] = [
     ("max_proof_bytes", "the largest proof of one job"),
     ("max_backlog_limit", "the most open batches that a rollup may ask for"),
     ("max_slots", "the most jobs that one prover may hold at once"),
+    ("max_span_height", "a lease covers a row of at most 2^this jobs, and their merges"),
     ("speedup", "for drills; leave it at 1"),
     ("reading_interval", "ms between each coordinator's readings of its clock"),
     ("heartbeat_interval", "ms between a prover's reports on its leases"),

@@ -67,8 +67,9 @@ impl Health {
         let latest = batches.first().map(|it| it.record.admission);
         let cost = match batches.first() {
             None if !has_final_batches => quoted_cost(client, name).await,
-            latest => latest
-                .map(|it| present_cost(&it.record, &rollup, &genesis.rules, &rulebook.amendments)),
+            latest => latest.map(|it| {
+                present_cost(&it.record, &rollup, &genesis.first_rules(), &rulebook.amendments)
+            }),
         };
         Ok(Self {
             rollup: name,

@@ -27,7 +27,7 @@ pub(crate) async fn run(Arguments { to, amount, order }: Arguments, output: Outp
     let to = order.signing.keystore.resolve_recipient(&to)?;
     let signer = order.signer().await?;
     let (genesis, before) = (signer.client().genesis().await?, signer.client().rulebook().await?);
-    let fee = genesis.rules.clone().amended_by(&before.amendments).order_fee;
+    let fee = genesis.first_rules().amended_by(&before.amendments).order_fee;
     // A repeated order may have applied at any time, and so under any fee that there has been.
     let earlier_changes = if order.is_repeat() { 0 } else { changes_of_fee(&before) };
     let done = async {

@@ -75,6 +75,7 @@ impl World {
             rules: Rules::default(),
             coordinators: vec![member],
             systems: [system()].into(),
+            span_systems: [].into(),
             balances: addresses.iter().chain([&OPERATOR]).map(rich).collect(),
             faucet: None,
         };

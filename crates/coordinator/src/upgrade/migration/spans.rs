@@ -1,0 +1,37 @@
+//! Every lease so far is a span of one job, and no other is offered until an amendment allows it.
+
+use coppice_market::AcceptedProof;
+use coppice_proof::{ProofId, Statement};
+use serde::Serialize;
+
+use super::edits::{MARKET, each, each_batch, insert, read, remove};
+use super::tree::Tree;
+
+#[derive(Serialize)]
+struct Accepted {
+    statement: Statement,
+    proof: AcceptedProof,
+    children: Option<[ProofId; 2]>,
+}
+
+/// Only the genesis file says which systems take spans, so the market learns that afterwards.
+pub(super) fn step(state: &mut Tree) -> Result<(), String> {
+    insert(state, &format!("{MARKET}.rules.max_span_height"), 0)?;
+    insert(state, &format!("{MARKET}.span_systems"), Vec::<()>::new())?;
+    each_batch(state, &mut |batch| {
+        insert(batch, "tariff.max_span_height", 0)?;
+        insert(batch, "open_spans", 0)?;
+        for holder in ["jobs.*.contest.leases.*.terms", "jobs.*.contest.win"] {
+            insert(batch, &format!("{holder}.height"), 0)?;
+            insert(batch, &format!("{holder}.slots"), 1)?;
+        }
+        each(batch, "jobs.*", &mut |job| {
+            let proved: Option<_> = read(job, "proved")?;
+            let accepted =
+                proved.map(|(statement, proof)| Accepted { statement, proof, children: None });
+            remove(job, "proved")?;
+            insert(job, "accepted", accepted)?;
+            insert(job, "is_covered", false)
+        })
+    })
+}
