@@ -1,4 +1,5 @@
 //! A finalized proof covers exactly its batch's transactions, and no bad proof is accepted.
+//! A span lies in its batch's tree, and a crown wins only over accepted proofs.
 
 use std::collections::BTreeMap;
 
@@ -28,8 +29,15 @@ impl Promise for Coverage {
         }
     }
 
-    fn review(&mut self, job: &JobStory, _: &Story, found: &mut Findings) {
+    fn review(&mut self, job: &JobStory, story: &Story, found: &mut Findings) {
+        for input in &job.unproved_inputs {
+            found.add(format!("a crown won {}, though its input {input} was never proved", job.id));
+        }
         for lease in &job.leases {
+            let span = lease.span();
+            if !span.is_single() && !span.fits(story.tree(job.id.batch)) {
+                found.add(format!("{} covers {span}, which does not fit its tree", lease.id));
+            }
             let accepted =
                 lease.won_at().is_some() || lease.outcome() == Some(LeaseOutcome::Discharged);
             if accepted && lease.forgery_sent.is_some() && lease.valid_proof_sent.is_none() {

@@ -106,7 +106,7 @@ fn least_time_to_make_good(lease: &LeaseStory, story: &Story) -> Duration {
 fn give_back(lease: &LeaseStory, slash: Payment, job: &JobStory, story: &Story) -> Grounds {
     let in_time = lease.give_back_acknowledged.zip(earliest_expiry(lease, story));
     let was_given_back = in_time.is_some_and(|(acknowledged, expiry)| acknowledged < expiry);
-    let mut rewards = job.leases.iter().flat_map(|lease| &lease.rewards);
+    let mut rewards = job.covering().flat_map(|lease| &lease.rewards);
     let was_proved = job.reopened || rewards.any(|reward| reward.made_at <= slash.made_at);
     let was_forged = lease.forged_at().is_some();
     require(!was_given_back || was_proved || was_forged, "a job given back that nobody had proved")

@@ -1,6 +1,7 @@
 //! A lease has one holder, and a job has no more live leases than its policy allows.
 //!
 //! A holder is one machine. Two machines of one prover may race each other, under two leases.
+//! A span is a lease of each of its jobs.
 
 use std::time::Duration;
 
@@ -29,7 +30,8 @@ impl Promise for OneHolder {
         let longest_from = first_longest_attempt(job, policy);
         let may_be_longest =
             |it: &LeaseStory| longest_from.is_some_and(|from| from <= it.id.attempt);
-        let shorter = most_live(job.leases.iter().filter(|it| !may_be_longest(it)), story);
+        let shorter = job.leases.iter().filter(|it| !may_be_longest(it)).chain(&job.above);
+        let shorter = most_live(shorter, story);
         let counts = [(shorter, policy), (most_live_leases(job, story), policy.for_lease(true))];
         if let Some((live, _)) = counts.iter().find(|(live, by)| *live > by.most_live_leases()) {
             found.add(format!("{} had {live} live leases under the {policy} policy", job.id));
@@ -68,7 +70,7 @@ fn most_timeouts(lease: Option<&LeaseStory>) -> u32 {
 ///
 /// A valid proof ends no term here. Nothing is granted after a win, so terms that overlap later were all live at the win.
 pub(crate) fn most_live_leases(job: &JobStory, story: &Story) -> usize {
-    most_live(job.leases.iter(), story)
+    most_live(job.covering(), story)
 }
 
 /// The first amnesty after the lease's claim, unless the lease is known to have outlived it.

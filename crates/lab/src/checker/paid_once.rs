@@ -1,4 +1,6 @@
 //! A job has one winner and one reward, and a lease is slashed at most once.
+//!
+//! A span's reward is for those of its jobs that no lower lease was rewarded for before.
 
 use coppice_market::LeaseOutcome;
 use itertools::Itertools;
@@ -23,6 +25,7 @@ impl Promise for PaidOnce {
         // A false notice may name a job that is not in the tree.
         if rewards == 0
             && !job.leases.is_empty()
+            && job.above.iter().all(|span| span.rewards.is_empty())
             && is_final().is_some_and(|seen| story.is_audited(seen))
         {
             found.add(format!("{} was never rewarded, though its batch is final", job.id));
@@ -30,6 +33,41 @@ impl Promise for PaidOnce {
         for lease in &job.leases {
             review_lease(lease, story, found);
         }
+        if let Some(lease) = job.rewarded() {
+            let is_earlier = |span: &&LeaseStory| {
+                span.rewards.first().is_some_and(|it| it.serial < lease.rewards[0].serial)
+            };
+            for span in job.above.iter().filter(is_earlier) {
+                found.add(format!("{} was rewarded, though {} had covered it", lease.id, span.id));
+            }
+            if !lease.span().is_single() {
+                review_span(lease, job, story, found);
+            }
+        }
+    }
+}
+
+/// A span earns its offer, less the rewards of the jobs that rivals won. A premium of one half may
+/// go with any of its jobs, so that is known only within bounds.
+fn review_span(span: &LeaseStory, job: &JobStory, story: &Story, found: &mut Findings) {
+    let (offered, paid, lost) = (span.extent.reward.0, span.rewarded().0, job.paid_below.len());
+    // A notice does not say whether its offer will have a premium.
+    if span.offered.is_none() {
+        return;
+    }
+    let is_fair = match story.share_paid_below(job) {
+        _ if lost == 0 => paid == offered,
+        None => paid < offered,
+        Some(share) => {
+            let [least, most] =
+                [(1.0 - share) / 1.5, 1.0 - share / 1.5].map(|it| it * offered as f64);
+            paid < offered && (least.floor()..=most.ceil()).contains(&(paid as f64))
+        }
+    };
+    if !is_fair {
+        let id = span.id;
+        found
+            .add(format!("{id} was paid {paid} of {offered}, after rivals won {lost} of its jobs"));
     }
 }
 

@@ -7,4 +7,4 @@
 mod observation;
 pub(crate) mod story;
 
-pub use observation::{Fact, Observation, Step, Submitted, Timeline, merge};
+pub use observation::{Extent, Fact, Observation, Step, Submitted, Timeline, merge};

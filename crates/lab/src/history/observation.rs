@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use coppice_market::{
-    AbandonReceipt, AccountView, Admission, Entry, LeaseId, LeaseOutcome, LeaseTime, Quote,
-    RollupEvent, Slash, Span, Timestamp,
+    AbandonReceipt, AccountView, Admission, Amount, Assignment, Entry, LeaseId, LeaseOutcome,
+    LeaseTime, Quote, RollupEvent, Slash, Span, Timestamp,
 };
 use coppice_proof::{Address, BatchId, Digest, Epoch, RollupName, Sequence, SystemName};
 use itertools::Itertools;
@@ -170,6 +170,13 @@ pub enum Fact {
     },
     /// A rollback or a suspension has excused every open lease. Only a simulation sees that moment.
     Amnesty,
+    /// What some of the run's processes have used. All such facts add up.
+    Spent {
+        /// The bytes that they sent.
+        bytes: u64,
+        /// The CPU time of those that are coordinators or workers. A simulation has none.
+        network_cpu: Duration,
+    },
 }
 
 /// A submission with its answer.
@@ -198,6 +205,8 @@ pub enum Step {
     Offered {
         /// From the claim to expiry, in real time as the offer states it.
         time_allowed: Span,
+        /// What it covers.
+        extent: Extent,
     },
     /// The claim is about to be sent.
     Claiming,
@@ -238,12 +247,42 @@ pub enum Step {
         work: Duration,
         /// The time spent.
         took: Duration,
+        /// What the notice covers.
+        extent: Extent,
     },
     /// As `Delivering`, on a notice alone.
     DeliveringAhead {
         /// False for a forgery.
         valid: bool,
     },
+}
+
+impl Step {
+    /// The arrival of this `offer`.
+    pub fn offered(offer: &Assignment) -> Self {
+        Self::Offered { time_allowed: offer.time_allowed, extent: Extent::of(offer) }
+    }
+}
+
+/// How much an offer or a notice covers, beneath the job that names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The height of its span.
+    pub height: u8,
+    /// How many of its machine's slots it holds.
+    pub slots: u32,
+    /// What it pays if no rival proves any of its jobs first.
+    pub reward: Amount,
+}
+
+impl Extent {
+    /// What is assumed of a lease whose offer nobody saw.
+    pub const SINGLE: Self = Self { height: 0, slots: 1, reward: Amount::ZERO };
+
+    /// That of an offer or a notice.
+    pub fn of(offer: &Assignment) -> Self {
+        Self { height: offer.job_span().height, slots: offer.slots(), reward: offer.reward }
+    }
 }
 
 /// Interleaves records, each in order of time, into one history.

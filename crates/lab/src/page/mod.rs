@@ -25,8 +25,8 @@ pub fn render(title: &str, report: &Report, sizing: Option<&Sizing>) -> String {
             h2 { "Each batch, from its seal until a reader saw it final" }
             figure { (PreEscaped(plots::batches(report))) }
             (table(report.rollup_table()))
-            h2 { "Leases held" }
-            figure { (PreEscaped(plots::leases(report))) }
+            h2 { "Slots leased" }
+            figure { (PreEscaped(plots::slots(report))) }
             (table(report.prover_table()))
             @if !report.faults.is_empty() {
                 h2 { "Faults, which the plots shade" }
@@ -51,6 +51,7 @@ fn figures(report: &Report) -> Markup {
         ("over the critical path", format!("{:.2}×", report.stretch_p99)),
         ("extra work", percent(report.extra_work)),
     ];
+    let figures = figures.into_iter().chain(report.costs.figures());
     html! { dl { @for (name, value) in figures { div { dt { (name) } dd { (value) } } } } }
 }
 

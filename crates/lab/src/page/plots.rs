@@ -35,15 +35,22 @@ pub(super) fn batches(report: &Report) -> String {
     })
 }
 
-pub(super) fn leases(report: &Report) -> String {
-    let held: Vec<_> = report.course.leases_held().collect();
+pub(super) fn slots(report: &Report) -> String {
+    let held: Vec<_> = report.course.slots_held().collect();
     let step = held.len() / MAX_POINTS + 1;
-    let means = held.chunks(step).map(|chunk| chunk.iter().sum::<f64>() / chunk.len() as f64);
-    let points = means.enumerate().map(|(index, mean)| ((index * step) as f64, mean));
-    let most = held.iter().copied().fold(0.0, f64::max);
-    plot(("time, s", 0.0..length(report)), ("leases", most), |chart| {
+    let most = held.iter().flatten().copied().fold(0.0, f64::max);
+    let legend = "slots; blue in spans, grey in single jobs";
+    plot(("time, s", 0.0..length(report)), (legend, most), |chart| {
         shade_faults(chart, report)?;
-        Ok(chart.draw_series(LineSeries::new(points, ON_TIME)).map(drop)?)
+        for (kind, colour) in [GREY, ON_TIME].into_iter().enumerate() {
+            let mean = |chunk: &[[f64; 2]]| {
+                chunk.iter().map(|it| it[kind]).sum::<f64>() / chunk.len() as f64
+            };
+            let means = held.chunks(step).map(mean).enumerate();
+            let points = means.map(|(index, mean)| ((index * step) as f64, mean));
+            chart.draw_series(LineSeries::new(points, colour))?;
+        }
+        Ok(())
     })
 }
 
@@ -103,7 +110,7 @@ fn shade_faults(chart: &mut Chart<'_, '_>, report: &Report) -> Drawn {
 
 /// Both plots of time share it, so that they line up.
 fn length(report: &Report) -> f64 {
-    report.course.leases_held().count().max(1) as f64
+    report.course.slots_held().count().max(1) as f64
 }
 
 fn colour(is_on_time: bool) -> RGBColor {

@@ -9,8 +9,8 @@ use crate::history::story::{JobStory, Story};
 pub struct Course {
     /// Every batch that a reader saw final, in the order of their seals.
     pub batches: Vec<Passage>,
-    /// For each second, how many more leases began than ended.
-    lease_changes: Vec<i32>,
+    /// For each second, how many more slots were leased than freed: for single jobs, and for spans.
+    slot_changes: Vec<[i32; 2]>,
 }
 
 /// One batch's way from its seal to its reader.
@@ -32,10 +32,10 @@ impl Passage {
 }
 
 impl Course {
-    /// How many leases were held, at the end of each second.
-    pub(crate) fn leases_held(&self) -> impl Iterator<Item = f64> {
-        self.lease_changes.iter().scan(0.0, |held, change| {
-            *held += f64::from(*change);
+    /// How many slots were leased at the end of each second: for single jobs, and for spans.
+    pub(crate) fn slots_held(&self) -> impl Iterator<Item = [f64; 2]> {
+        self.slot_changes.iter().scan([0.0; 2], |held, changes| {
+            *held = [0, 1].map(|kind| held[kind] + f64::from(changes[kind]));
             Some(*held)
         })
     }
@@ -44,11 +44,12 @@ impl Course {
         for lease in &job.leases {
             let Some(((from, _), (until, _))) = lease.granted.zip(lease.ended) else { continue };
             let [from, until] = [from, until.max(from)].map(|time| time.as_secs() as usize);
-            if self.lease_changes.len() <= until {
-                self.lease_changes.resize(until + 1, 0);
+            if self.slot_changes.len() <= until {
+                self.slot_changes.resize(until + 1, [0; 2]);
             }
-            self.lease_changes[from] += 1;
-            self.lease_changes[until] -= 1;
+            let (kind, slots) = (usize::from(!lease.span().is_single()), lease.extent.slots as i32);
+            self.slot_changes[from][kind] += slots;
+            self.slot_changes[until][kind] -= slots;
         }
     }
 

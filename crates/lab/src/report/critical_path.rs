@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use coppice_market::Span;
-use coppice_proof::{BatchId, Position};
+use coppice_proof::{BatchId, JobSpan, Position, Tree};
 use coppice_protocol::{StepTimes, TimeSplit};
 use serde::Serialize;
 
@@ -24,10 +24,12 @@ pub struct CriticalPath {
     pub waiting: f64,
 }
 
+type Wins = BTreeMap<Position, (JobSpan, StepTimes)>;
+
 #[derive(Default)]
 pub(super) struct CriticalPaths {
-    /// The jobs that have settled, of each batch that has others left.
-    jobs: BTreeMap<BatchId, BTreeMap<Position, StepTimes>>,
+    /// The wins that have settled, by their tops, of each batch whose path is not yet known.
+    wins: BTreeMap<BatchId, Wins>,
     paths: BTreeMap<BatchId, Vec<StepTimes>>,
 }
 
@@ -47,12 +49,12 @@ impl CriticalPaths {
             accepted: since_seal(accepted),
         };
         let (batch, tree) = (job.id.batch, submitted.answer.as_ref().ok()?.tree);
-        let jobs = self.jobs.entry(batch).or_default();
-        jobs.insert(job.id.position, times);
-        if jobs.len() == tree.jobs() {
-            let jobs = self.jobs.remove(&batch)?;
-            self.paths.insert(batch, StepTimes::critical_path(tree, |it| jobs.get(&it).copied())?);
-        }
+        // A lease that won under a winning span may settle after the path is known.
+        (!self.paths.contains_key(&batch)).then_some(())?;
+        let wins = self.wins.entry(batch).or_default();
+        wins.insert(job.id.position, (winner.span(), times));
+        self.paths.insert(batch, path(tree, wins)?);
+        self.wins.remove(&batch);
         Some(())
     }
 
@@ -86,4 +88,16 @@ impl CriticalPaths {
         let path = self.paths.get(&submitted.batch)?.iter().copied().chain([submission]);
         Some(TimeSplit::along(path, batch.seal_to_final()?.into()))
     }
+}
+
+/// From the root's lease down, always by the input that was accepted last. Nothing while one is unknown.
+fn path(tree: Tree, wins: &Wins) -> Option<Vec<StepTimes>> {
+    let (mut path, mut next) = (Vec::new(), Some(wins.get(&tree.root())?));
+    while let Some(&(span, times)) = next {
+        path.push(times);
+        let inputs = span.row(tree).filter_map(|job| tree.children(job)).flatten();
+        let inputs: Option<Vec<_>> = inputs.map(|input| wins.get(&input)).collect();
+        next = inputs?.into_iter().max_by_key(|(_, times)| times.accepted);
+    }
+    Some(path)
 }

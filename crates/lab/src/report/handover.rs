@@ -1,4 +1,5 @@
 //! How long a merge waits between the sending of its second child and its offer reaching a prover.
+//! A crown waits once, from the last child of its row.
 //!
 //! A batch's critical path has one such wait for each level. It takes in the child's whole way
 //! through vetting and the log, and any time for which no prover was free.
@@ -6,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_proof::JobId;
+use coppice_proof::{JobId, JobSpan};
 
 use super::Latency;
-use crate::history::story::Story;
+use crate::history::story::{JobStory, LeaseStory, Story};
 use crate::history::{Fact, Observation, Step};
 
 #[derive(Default)]
@@ -37,22 +38,24 @@ impl Handovers {
                 merge.children[usize::from(parent.left_child() != Some(position))]
                     .get_or_insert(at);
             }
-            Step::Offered { .. } => {
-                if let Some(merge) = self.merges.get_mut(&lease.job)
-                    && let Merge { children: [Some(left), Some(right)], was_offered: false } =
-                        *merge
-                {
-                    merge.was_offered = true;
-                    self.waits.push(at.saturating_sub(left.max(right)));
-                }
+            Step::Offered { extent, .. } => {
+                let span = JobSpan { top: position, height: extent.height };
+                let sent = span.row(story.tree(batch)).filter_map(|job| {
+                    let merge = self.merges.get_mut(&batch.job(job))?;
+                    let sent = merge.children[0]?.max(merge.children[1]?);
+                    (!std::mem::replace(&mut merge.was_offered, true)).then_some(sent)
+                });
+                self.waits.extend(sent.max().map(|sent| at.saturating_sub(sent)));
             }
             _ => {}
         }
     }
 
-    /// Forgets a job that will not be offered again.
-    pub(super) fn settle(&mut self, job: JobId) {
-        self.merges.remove(&job);
+    /// Forgets the jobs that will not be offered again.
+    pub(super) fn settle(&mut self, job: &JobStory, story: &Story) {
+        let JobId { batch, position } = job.id;
+        let span = job.rewarded().map_or(JobSpan::single(position), LeaseStory::span);
+        span.jobs(story.tree(batch)).for_each(|it| _ = self.merges.remove(&batch.job(it)));
     }
 
     /// In real milliseconds.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::batches::{self, Service};
+use super::costs::Meter;
 use super::critical_path::CriticalPaths;
 use super::gaps::Gaps;
 use super::handover::Handovers;
@@ -19,6 +20,7 @@ pub struct Judge {
     story: Story,
     checker: Checker,
     payroll: Payroll,
+    meter: Meter,
     gaps: Gaps,
     handovers: Handovers,
     paths: CriticalPaths,
@@ -36,6 +38,7 @@ impl Judge {
             story: Story::new(run),
             checker: Checker::new(),
             payroll: Payroll::default(),
+            meter: Meter::default(),
             gaps: Gaps::default(),
             handovers: Handovers::default(),
             paths: CriticalPaths::default(),
@@ -50,6 +53,7 @@ impl Judge {
     /// Takes the next observation.
     pub fn observe(&mut self, observation: Observation) {
         self.checker.observe(&observation, &self.story);
+        self.meter.observe(&observation);
         self.gaps.observe(&observation, &self.story);
         self.handovers.observe(&observation, &self.story);
         proofs::observe(&mut self.final_proofs, &observation);
@@ -85,6 +89,7 @@ impl Judge {
             } else {
                 0.0
             },
+            costs: self.meter.finish(&story),
             redone_jobs: self.redone_jobs,
             most_live_leases: self.most_live_leases,
             delivery_to_offer_ms: handovers.finish(timeline.speedup),
@@ -106,13 +111,16 @@ impl Judge {
 
     fn review(&mut self, job: &JobStory) {
         self.checker.review(job, &self.story);
-        self.payroll.review(job);
-        self.handovers.settle(job.id);
+        self.payroll.review(job, &self.story);
+        self.meter.review(job, &self.story);
+        self.handovers.settle(job, &self.story);
         self.paths.review(job, &self.story);
         self.course.review(job);
-        self.wasted_work += job.wasted_work();
+        // What rivals had won of a span that wins was proved twice.
+        let useful = 1.0 - self.story.share_paid_below(job).unwrap_or(0.0);
+        self.wasted_work += job.honest_work().saturating_sub(job.winning_work().mul_f64(useful));
         self.redone_jobs += u64::from(job.redone_by().is_some());
-        if job.leases.len() > self.most_live_leases {
+        if job.covering().count() > self.most_live_leases {
             self.most_live_leases = self.most_live_leases.max(most_live_leases(job, &self.story));
         }
     }

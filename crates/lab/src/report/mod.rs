@@ -4,6 +4,7 @@
 //! giving the [`Report`], with the history checker's findings in it.
 
 mod batches;
+mod costs;
 mod course;
 mod critical_path;
 mod expect;
@@ -23,6 +24,7 @@ use coppice_market::Policy;
 use serde::Serialize;
 
 pub use batches::Service;
+pub use costs::Costs;
 pub use course::{Course, Passage};
 pub use critical_path::CriticalPath;
 pub use expect::Unmet;
@@ -58,6 +60,9 @@ pub struct Report {
     pub stretch_p99: f64,
     /// Proving spent on well-behaved leases that did not win, over one attempt at every job.
     pub extra_work: f64,
+    /// What a batch and a leaf cost.
+    #[serde(flatten)]
+    pub costs: Costs,
     /// Jobs leased again after a proof was acknowledged.
     pub redone_jobs: u64,
     /// The most leases that one job certainly had at one moment.

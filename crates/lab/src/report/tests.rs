@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::*;
 use crate::adversary::Conduct;
-use crate::history::{Fact, Observation, Step, Submitted, Timeline};
+use crate::history::{Extent, Fact, Observation, Step, Submitted, Timeline};
 use crate::scenario::tests::minimal;
 
 /// A judge of Tern, with 2 s leaves, 1 s merges and a window of ten minutes.
@@ -136,7 +136,7 @@ fn a_head_start_is_extra_work_unless_its_proof_won() {
     let (conduct, work) = (Conduct::Honest, Duration::from_millis(767));
     // The winner had to start again, and the other prover was never offered the job.
     for prover in [0, 0, 1] {
-        run.step(prover, Step::WorkedAhead { conduct, work, took: work });
+        run.step(prover, Step::WorkedAhead { conduct, work, took: work, extent: Extent::SINGLE });
     }
     run.step(0, Step::Ended(LeaseOutcome::Won { reward: Amount(1) }));
     assert!((run.0.finish().extra_work - 0.002).abs() < 1e-12);
@@ -159,7 +159,7 @@ fn extra_work_is_what_honest_losers_spent() {
 fn a_merge_waits_from_its_second_child_s_first_valid_proof_until_its_first_offer() {
     let mut run = Transcript::new("", 2);
     let (left, right) = (Position::leaf(0), Position::leaf(1));
-    let offered = Step::Offered { time_allowed: Span(1) };
+    let offered = Step::Offered { time_allowed: Span(1), extent: Extent::SINGLE };
     for (at, position, step) in [
         (1.0, right, Step::Delivering { valid: true }),
         (2.0, left, Step::Delivering { valid: false }),

@@ -4,8 +4,8 @@ use std::fmt::{self, Display, Formatter};
 
 use super::table::{Table, percent};
 use super::{
-    CriticalPath, Earnings, FaultReport, Latency, ProofCost, QuoteAccuracy, Report, Service, Unmet,
-    Violation,
+    Costs, CriticalPath, Earnings, FaultReport, Latency, ProofCost, QuoteAccuracy, Report, Service,
+    Unmet, Violation,
 };
 
 /// With more rollups than this, only the worst served are listed. `--json` has them all.
@@ -30,6 +30,7 @@ impl Display for Report {
         }
         writeln!(out, "delivery to offer, p99 {:.1} ms", self.delivery_to_offer_ms.p99)?;
         writeln!(out, "extra work             {}", percent(self.extra_work))?;
+        self.costs.figures().try_for_each(|(name, value)| writeln!(out, "{name:22} {value}"))?;
         let QuoteAccuracy { batches, kept, quoted_over_true } = self.service.quotes;
         if batches > 0 {
             writeln!(out, "within 1.2 x quote     {}", percent(kept))?;
@@ -38,6 +39,21 @@ impl Display for Report {
         writeln!(out, "jobs redone            {}\n", self.redone_jobs)?;
         self.failures().try_for_each(|failure| writeln!(out, "{failure}"))?;
         writeln!(out, "{}", self.verdict())
+    }
+}
+
+impl Costs {
+    /// Those that are known, with their names.
+    pub(crate) fn figures(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let bytes = self.bytes_per_leaf.map(|bytes| format!("{:.2} MB", bytes as f64 / 1e6));
+        let cpu = self.network_cpu_s_per_leaf.map(|cpu| format!("{:.1} ms", cpu * 1e3));
+        let figures = [
+            ("proofs stored, a batch", Some(format!("{:.1}", self.proofs_stored))),
+            ("slot time, a batch", Some(format!("{:.1} s", self.slot_seconds))),
+            ("bytes moved, a leaf", bytes),
+            ("network's CPU, a leaf", cpu),
+        ];
+        figures.into_iter().filter_map(|(name, value)| Some((name, value?)))
     }
 }
 
@@ -123,10 +139,15 @@ impl Report {
 
     pub(crate) fn prover_table(&self) -> Table {
         let rows = self.provers.iter().map(|(name, earnings)| {
-            let Earnings { jobs_won, rewards, slashed, provers_never_paid } = *earnings;
+            let Earnings { jobs_won, rewards, share_of_pay, slashed, provers_never_paid } =
+                *earnings;
             let counts = [jobs_won, rewards.0, slashed.0, provers_never_paid];
-            [&[name.clone()][..], &counts.map(|count| count.to_string())].concat()
+            [&[name.clone()][..], &counts.map(|count| count.to_string()), &[percent(share_of_pay)]]
+                .concat()
         });
-        Table::new(["provers", "jobs won", "rewards", "slashed", "never paid"], rows)
+        Table::new(
+            ["provers", "jobs won", "rewards", "slashed", "never paid", "share of pay"],
+            rows,
+        )
     }
 }

@@ -29,7 +29,7 @@ impl World<'_> {
     }
 
     pub(super) fn take_offer(&mut self, prover: usize, offer: &Assignment) {
-        let &Assignment { lease, time_allowed, .. } = offer;
+        let lease = offer.lease;
         let is_its_head_start = |it: &&mut Held| it.is_notice && it.task == offer.task.digest();
         let Some(held) = self.held(prover, lease).filter(is_its_head_start) else {
             self.drop_head_start(prover, lease);
@@ -37,7 +37,7 @@ impl World<'_> {
         };
         held.is_notice = false;
         let has_overtaken = held.has_overtaken;
-        self.note(prover, lease, Step::Offered { time_allowed });
+        self.note(prover, lease, Step::offered(offer));
         if !has_overtaken {
             self.note(prover, lease, Step::Claiming);
             self.send(prover, Request::Claim(lease));

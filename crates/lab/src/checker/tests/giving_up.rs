@@ -174,7 +174,7 @@ fn a_lease_that_is_granted_or_slashed_after_its_batch_was_abandoned() {
     let job = event.batch.admission.batch.job(lease.job.position);
     let holding = (LeaseId { job, attempt: 999 }, prover);
     let (time_allowed, expires_at) = (Span::seconds(5), Default::default());
-    for step in [Step::Offered { time_allowed }, Step::Claiming, Step::Leased { expires_at }] {
+    for step in [offered(time_allowed), Step::Claiming, Step::Leased { expires_at }] {
         history.add_step(at + seconds(1), holding, step);
     }
     history.slash(holding);

@@ -12,7 +12,7 @@ impl History {
 
     fn grant(&mut self, at: Duration, lease: LeaseId) {
         let holding = (lease, STRANGER);
-        self.add_step(at, holding, Step::Offered { time_allowed: Span::seconds(20) });
+        self.add_step(at, holding, offered(Span::seconds(20)));
         self.add_step(at, holding, Step::Claiming);
         self.add_step(at, holding, Step::Leased { expires_at: LeaseTime(0) });
     }
@@ -217,7 +217,7 @@ fn a_slash_before_expiry() {
     let mut history = truth();
     let (_, staller) = history.expired_lease();
     let offer = history.step(staller, |step| matches!(step, Step::Offered { .. })).1;
-    *offer = Step::Offered { time_allowed: Span::seconds(600) };
+    *offer = offered(Span::seconds(600));
     history.breaks("fair_slashes", "before it could have expired");
 }
 

@@ -14,7 +14,7 @@ use coppice_market::{
 };
 use coppice_proof::{Address, Sequence};
 
-use crate::history::{Fact, Observation, Step};
+use crate::history::{Extent, Fact, Observation, Step};
 use crate::report::{Judge, Report, Run};
 use crate::scenario::{Overrides, Scenario};
 use crate::sim;
@@ -166,6 +166,10 @@ impl History {
             matches!(fact, Fact::Lease { lease, step, .. } if *lease == of.0 && unwanted(*step))
         });
     }
+}
+
+fn offered(time_allowed: Span) -> Step {
+    Step::Offered { time_allowed, extent: Extent::SINGLE }
 }
 
 fn is_reward(reason: Reason) -> bool {

@@ -45,7 +45,7 @@ fn only_the_machine_that_sent_it_may_hear_of_its_sibling_s_ending() {
 fn a_forgery_excuses_no_early_expiry() {
     let (mut history, staller, _) = with_staller(FORGED);
     let offer = history.step(staller, |step| matches!(step, Step::Offered { .. })).1;
-    *offer = Step::Offered { time_allowed: Span::seconds(600) };
+    *offer = offered(Span::seconds(600));
     history.breaks("fair_slashes", "before it could have expired");
 }
 

@@ -23,7 +23,7 @@ pub(crate) struct BatchStory {
     pub(crate) seen_abandoned: Option<Duration>,
     /// When its operator had a final proof that had passed its own check.
     pub(crate) proof_checked: Option<Duration>,
-    /// A bit for each job whose story was settled and forgotten.
+    /// A bit for each job that was rewarded, in a story that has been forgotten.
     closed: [u64; Tree::MAX.jobs().div_ceil(64)],
 }
 
@@ -48,6 +48,11 @@ impl BatchStory {
             *seen = Some(at);
             self.record = Some(event.batch);
         }
+    }
+
+    pub(super) fn tree(&self) -> Option<Tree> {
+        let answer = || self.accepted.as_ref()?.1.answer.as_ref().ok().map(|it| it.tree);
+        self.record.map(|it| it.admission.tree).or_else(answer)
     }
 
     /// From the seal until a reader saw it final.

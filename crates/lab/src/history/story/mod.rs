@@ -7,22 +7,24 @@
 mod batch;
 mod faults;
 mod job;
+mod lease;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use coppice_market::{Entry, LeaseId, LeaseTime, Pot, Reason, Rules, Span};
-use coppice_proof::{Address, BatchId, JobId, RollupName};
+use coppice_proof::{Address, BatchId, JobId, JobSpan, Position, RollupName, Tree};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use batch::BatchStory;
 pub(crate) use faults::Faults;
-pub(crate) use job::{JobStory, LeaseStory, Payment};
+pub(crate) use job::JobStory;
+pub(crate) use lease::{LeaseStory, Payment};
 
 use crate::cast::{Cast, Rollup};
-use crate::history::{Fact, Observation, Step, Timeline};
-use crate::scenario::Scenario;
+use crate::history::{Extent, Fact, Observation, Step, Timeline};
+use crate::scenario::{Scenario, stand_in};
 
 /// A settled job's story stays open this long, for answers that were on their way.
 const QUIET: Duration = Duration::from_secs(20);
@@ -100,13 +102,15 @@ impl Story {
                 step: step @ (Step::WorkedAhead { .. } | Step::DeliveringAhead { .. }),
             } => self.job(lease.job).absorb_ahead(at, prover, machine, step),
             &Fact::Lease { prover, machine, lease, step } => {
+                let covers_forgotten = self.covers_forgotten(lease, step);
                 let story = self.lease(lease, prover);
+                story.covers_forgotten |= covers_forgotten && story.offered.is_none();
                 story.absorb(at, machine, step);
                 if matches!(step, Step::Leased { .. }) && !story.was_sent_ahead() {
                     let grant = story.claim_sent.zip(story.granted_at());
                     self.last_grant = self.last_grant.max(grant);
                 }
-                self.date_win(lease.job);
+                self.date_win(lease, prover);
             }
             Fact::Submitted(submitted) => self.batch(submitted.batch).submitted(at, submitted),
             Fact::Event { event, .. } => self.batch(event.batch.admission.batch).told(at, event),
@@ -133,29 +137,102 @@ impl Story {
         }
         self.next_sweep = self.now + QUIET;
         let now = self.now;
-        let settled =
-            self.jobs.extract_if(|_, job| job.last_heard + QUIET <= now && job.is_settled());
-        let settled: Vec<_> = settled.map(|(_, job)| job).collect();
-        for job in &settled {
-            self.batch(job.id.batch).close(job.id.position);
-        }
-        settled
+        self.take_jobs(|story, job| {
+            job.last_heard + QUIET <= now && job.is_settled() && !story.has_open_job_under(job)
+        })
     }
 
     /// Takes out every job, as the history has ended.
     pub(crate) fn take_all_jobs(&mut self) -> Vec<JobStory> {
-        self.jobs.drain().map(|(_, job)| job).collect()
+        self.take_jobs(|_, _| true)
+    }
+
+    /// The tree of a batch, or the largest if no client has been told of it.
+    pub(crate) fn tree(&self, batch: BatchId) -> Tree {
+        self.batches.get(&batch).and_then(BatchStory::tree).unwrap_or(Tree::MAX)
+    }
+
+    /// The share of its rewarded span's work for which lower leases were rewarded. The cast knows
+    /// the work of the stand-in's jobs alone.
+    pub(crate) fn share_paid_below(&self, job: &JobStory) -> Option<f64> {
+        let span = job.rewarded().filter(|_| !job.paid_below.is_empty())?.span();
+        let rollup = self.rollups.get(&job.id.batch.rollup)?;
+        (rollup.group.system == stand_in()).then_some(())?;
+        let (leaves, merge) =
+            (rollup.leaf_work(job.id.batch.sequence), rollup.settings().merge_work);
+        let reward = |job: Position| {
+            let leaf = leaves.get(usize::from(job.index)).filter(|_| job.is_leaf());
+            self.run.rules.reward(*leaf.unwrap_or(&merge)).0 as f64
+        };
+        let whole: f64 = span.jobs(self.tree(job.id.batch)).map(reward).sum();
+        Some(job.paid_below.iter().copied().map(reward).sum::<f64>() / whole)
+    }
+
+    /// Lower jobs go first, so each finds the spans above it, and each span what was paid under it.
+    fn take_jobs(&mut self, is_due: impl Fn(&Self, &JobStory) -> bool) -> Vec<JobStory> {
+        let mut ids = Vec::from_iter(self.jobs.keys().copied());
+        ids.sort_by_key(|id| id.position.level);
+        let mut taken = Vec::new();
+        for id in ids {
+            let mut job = self.jobs.remove(&id).expect("it was just listed");
+            job.above = self.spans_over(id);
+            if is_due(self, &job) {
+                self.close(&mut job);
+                taken.push(job);
+            } else {
+                self.jobs.insert(id, job);
+            }
+        }
+        taken
+    }
+
+    fn spans_over(&self, JobId { batch, position }: JobId) -> Vec<LeaseStory> {
+        let tree = self.tree(batch);
+        let higher = std::iter::successors(tree.parent(position), |&job| tree.parent(job));
+        let leases =
+            higher.filter_map(|it| self.jobs.get(&batch.job(it))).flat_map(|it| &it.leases);
+        leases.filter(|lease| lease.span().contains(position)).cloned().collect()
+    }
+
+    fn has_open_job_under(&self, job: &JobStory) -> bool {
+        let (batch, widest) = (job.id.batch, job.leases.iter().map(LeaseStory::span).max());
+        let mut under = widest.into_iter().flat_map(|span| span.jobs(self.tree(batch)));
+        under.any(|position| self.jobs.contains_key(&batch.job(position)))
+    }
+
+    /// Marks every job for which the story has a reward.
+    fn close(&mut self, job: &mut JobStory) {
+        let Some(span) = job.rewarded().map(LeaseStory::span) else { return };
+        let (id, tree) = (job.id.batch, self.tree(job.id.batch));
+        let batch = self.batches.entry(id).or_default();
+        if !span.is_single() {
+            job.paid_below.extend(span.jobs(tree).filter(|&it| batch.is_closed(it)));
+            let inputs = span.row(tree).filter_map(|it| tree.children(it)).flatten();
+            let is_open = |it| self.jobs.get(&id.job(it)).is_some_and(|it| it.rewarded().is_some());
+            job.unproved_inputs.extend(inputs.filter(|&it| !batch.is_closed(it) && !is_open(it)));
+        }
+        span.jobs(tree).for_each(|it| batch.close(it));
+    }
+
+    /// Whether `step` is the offer of a span, one of whose jobs was rewarded and forgotten.
+    fn covers_forgotten(&self, lease: LeaseId, step: Step) -> bool {
+        let Step::Offered { extent: Extent { height: height @ 1.., .. }, .. } = step else {
+            return false;
+        };
+        let (span, batch) = (JobSpan { top: lease.job.position, height }, lease.job.batch);
+        let story = self.batches.get(&batch);
+        story.is_some_and(|story| span.jobs(self.tree(batch)).any(|it| story.is_closed(it)))
     }
 
     fn entry(&mut self, at: Duration, entry: &Entry) {
         self.entries_read = entry.serial + 1;
         let from_unbonding = matches!(entry.from, Pot::Unbonding(_));
-        let payment =
-            Payment { read_at: at, made_at: entry.time, amount: entry.amount, from_unbonding };
+        let &Entry { serial, time: made_at, amount, .. } = entry;
+        let payment = Payment { serial, read_at: at, made_at, amount, from_unbonding };
         match (entry.reason, entry.from.account(), entry.to.account()) {
             (Reason::Reward(lease), _, Some(prover)) => {
                 self.lease(lease, prover).rewards.push(payment);
-                self.date_win(lease.job);
+                self.date_win(lease, prover);
             }
             (Reason::Slash(lease), Some(prover), _) => {
                 self.lease(lease, prover).slashes.push(payment);
@@ -164,15 +241,15 @@ impl Story {
         }
     }
 
-    /// Notes how far the lease clock can have come when a job's win is first known. It runs no faster than a true one.
-    fn date_win(&mut self, job: JobId) {
+    /// Notes how far the lease clock can have come when a lease's win is first known. It runs no faster than a true one.
+    fn date_win(&mut self, lease: LeaseId, prover: Address) {
         let latest = self.last_grant.map(|(sent, granted_at)| {
             let since = self.now.saturating_sub(sent) + self.faults.tolerance;
             granted_at + Span::from(since / self.run.timeline.speedup)
         });
-        let job = self.job(job);
-        if job.won_before.is_none() && job.first_win().is_some() {
-            job.won_before = latest;
+        let lease = self.lease(lease, prover);
+        if lease.won_before.is_none() && lease.won_at().is_some() {
+            lease.won_before = latest;
         }
     }
 

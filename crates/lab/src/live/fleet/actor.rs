@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use super::channel::Troupe;
 use crate::adversary::{Character, Conduct, Forgery, Opportunity, Plan};
 use crate::cast::{Prover, is_poisoned};
-use crate::history::{Fact, Step};
+use crate::history::{Extent, Fact, Step};
 use crate::live::Recorder;
 use crate::scenario::{ProverGroup, ProvingCosts};
 
@@ -214,7 +214,7 @@ impl Observer for Actor {
         use coppice_prover::Step as Told;
         let is_valid = || !self.forged.lock().contains(&lease);
         let step = match step {
-            Told::Offered(assignment) => Step::Offered { time_allowed: assignment.time_allowed },
+            Told::Offered(assignment) => Step::offered(assignment),
             Told::Claiming => Step::Claiming,
             Told::Leased { expires_at } => Step::Leased { expires_at },
             Told::ClaimRefused => Step::Declined,
@@ -250,9 +250,9 @@ impl Drop for Effort<'_> {
     fn drop(&mut self) {
         let spent = self.actor.recorder.clock.now().saturating_sub(self.start);
         let work = spent.min(self.plan.proving).mul_f64(self.actor.speed);
-        let conduct = self.plan.conduct;
+        let (conduct, extent) = (self.plan.conduct, Extent::of(self.job.assignment()));
         let step = match self.job.is_notice() {
-            true => Step::WorkedAhead { conduct, work, took: spent },
+            true => Step::WorkedAhead { conduct, work, took: spent, extent },
             false => Step::Worked { conduct, work, took: spent },
         };
         self.actor.record(self.job.assignment().lease, step);
