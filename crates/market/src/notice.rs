@@ -1,11 +1,12 @@
 //! What coordinators ask about tight batches. `docs/real-time.md` has the whole protocol.
 //!
-//! A notice is the offer that a merge will probably get, told before its children are in the log. It is
+//! A notice is the offer that a merge or a crown will probably get, told before its children are in the log. It is
 //! advice: it binds nobody, moves no money, and is no event.
 
-use coppice_proof::{Address, BatchId, JobId, MachineName, Task};
+use coppice_proof::{Address, BatchId, JobId, JobSpan, MachineName};
+use coppice_scheduler::Offer;
 
-use crate::batch::Batch;
+use crate::batch::{Batch, Description};
 use crate::{Assignment, Child, Inputs, LeaseId, Market};
 
 impl Market {
@@ -21,75 +22,78 @@ impl Market {
 
     /// Whether `prover` has the notice of an offer that has yet to be made.
     pub fn has_notice(&self, prover: Address, offer: LeaseId) -> bool {
-        offer.attempt == 0 && self.noticed(offer.job).is_some_and(|(_, it, _)| it == prover)
+        let (JobId { batch: id, position: top }, batch) =
+            (offer.job, self.rollups.find_batch(offer.job.batch));
+        let Some(tree) = batch.map(Batch::tree).filter(|it| it.contains(top)) else { return false };
+        let leftmost = std::iter::successors(Some(top), |&it| Some(tree.children(it)?[0]));
+        let mut noticed = leftmost.filter_map(|merge| self.noticed(id.job(merge)));
+        offer.attempt == 0 && noticed.any(|(_, holder, it)| (holder, it.job) == (prover, offer.job))
     }
 
-    /// The machine that has the notice of the merge above `child`.
+    /// The machine that has the notice of the merge, or the crown, above `child`.
     pub fn noticed_above(&self, child: JobId) -> Option<(Address, Option<MachineName>)> {
-        let (_, prover, index) = self.noticed(self.merge_above(child)?)?;
-        Some((prover, self.provers.get(prover).machine(index).name))
+        let (_, prover, offer) = self.noticed(self.merge_above(child)?)?;
+        Some((prover, self.provers.get(prover).machine(offer.machine.index).name))
     }
 
-    /// The notice of the merge above `child`, and its inputs, if the merge can start now. Each child
-    /// must have an accepted proof, or else one that the caller has `checked`.
+    /// The notice of the merge or crown above `child`, and the inputs of each job of its row, if it can start
+    /// now. Each of the row's children must have an accepted proof, or else one that the caller has `checked`.
     pub fn notice_above(
         &self,
         child: JobId,
         checked: impl Fn(JobId) -> Option<Child>,
-    ) -> Option<(Assignment, Inputs)> {
-        let job = self.merge_above(child)?;
-        let (batch, prover, index) = self.noticed(job)?;
-        let positions = batch.tree().children(job.position)?;
-        let [left, right] =
-            positions.map(|it| batch.child(it).or_else(|| checked(job.batch.job(it))));
-        let (left, right, holder) = (left?, right?, self.provers.get(prover));
-        // Until the left child is accepted, its lease keeps a slot in which nothing runs.
-        let has_slot = batch.needs_proof(positions[0]) && left.task.prover == prover
-            || holder.is_idle(index, batch.profile.system)
-                && self.scheduler.may_take(job, holder.id(index));
-        has_slot.then_some(())?;
-
-        let statement = batch.manifest.merge_statement(&left.task.statement, &right.task.statement);
-        let task = Task {
-            profile: batch.profile.for_job(&batch.manifest, job.position),
-            statement: statement.ok()?,
-            children: Some([left.id, right.id]),
-            prover,
+    ) -> Option<(Assignment, Vec<(JobId, Inputs)>)> {
+        let (batch, prover, offer) = self.noticed(self.merge_above(child)?)?;
+        let (id, tree) = (child.batch, batch.tree());
+        let span = JobSpan { top: offer.job.position, height: offer.height };
+        let child = |at| batch.child(at).or_else(|| checked(id.job(at)));
+        let inputs = |merge| {
+            let [left, right] = tree.children(merge)?.map(child);
+            Some((id.job(merge), Inputs::Merge(Box::new([left?, right?]))))
         };
-        let (work, children) = (batch.manifest.work(job.position), [left, right]);
-        let to_expiry = self.scheduler.terms(job, holder.id(index)).to_expiry;
-        let digests = children.each_ref().map(|it| (&it.task, it.blob.digest));
-        let rules = self.rules.at(batch.tariff);
+        let row = span.row(tree).map(inputs).collect::<Option<Vec<_>>>()?;
+
+        // Until the leftmost child is accepted, its lease keeps slots in which nothing runs.
+        let (holder, index) = (self.provers.get(prover), offer.machine.index);
+        let [left, _] = tree.children(row[0].0.position)?;
+        let has_slots = batch.needs_proof(left) && child(left)?.task.prover == prover
+            || holder.is_idle(index, batch.profile.system)
+                && holder.machine(index).free_slots() >= offer.slots
+                && self.scheduler.may_take(offer.job, offer.machine);
+        has_slots.then_some(())?;
+
+        let Description { task, work, input_bytes, input_digest, span: terms } =
+            batch.describe(span, offer.slots, prover, child)?;
         let notice = Assignment {
-            lease: LeaseId { job, attempt: 0 },
+            lease: LeaseId { job: offer.job, attempt: 0 },
             task,
             work,
-            reward: rules.reward(work),
-            bond: rules.bond(&batch.manifest, job.position),
+            reward: batch.pay(span.jobs(tree), false, &self.rules),
+            bond: batch.bond(span, &self.rules),
             offered_at: self.clock.lease_time(),
-            time_allowed: to_expiry.max(self.rules.lease_allowance),
+            time_allowed: offer.to_expiry.max(self.rules.lease_allowance),
             expires_at: None,
             machine: holder.machine(index).name,
-            input_bytes: Some(children.iter().map(|it| it.blob.size).sum()),
-            input_digest: Some(Task::digest_of_children(digests)),
-            span: None,
+            input_bytes,
+            input_digest,
+            span: terms,
         };
-        Some((notice, Inputs::Merge(Box::new(children))))
+        Some((notice, row))
     }
 
     fn merge_above(&self, child: JobId) -> Option<JobId> {
         Some(child.batch.job(self.rollups.find_batch(child.batch)?.tree().parent(child.position)?))
     }
 
-    /// The batch of a merge that has had no offer, and the prover and machine that have its notice.
-    fn noticed(&self, merge: JobId) -> Option<(&Batch, Address, u16)> {
+    /// The batch of a merge that has had no offer, the prover that has its notice, and the offer that it foretells.
+    fn noticed(&self, merge: JobId) -> Option<(&Batch, Address, Offer)> {
         let batch = self.rollups.find_batch(merge.batch)?;
-        let machine = self.scheduler.notice(merge)?;
-        let prover = self.provers.address(machine.prover)?;
+        let offer = self.scheduler.notice(merge)?;
+        let prover = self.provers.address(offer.machine.prover)?;
         let is_pending = batch.needs_proof(merge.position)
             && !self.governance.is_suspended(batch.profile.system)
-            && batch.contest(merge.position).is_none_or(|it| it.next_attempt == 0);
-        let exists = self.provers.get(prover).indexes().contains(&machine.index);
-        (is_pending && exists).then_some((batch, prover, machine.index))
+            && batch.contest(offer.job.position).is_none_or(|it| it.next_attempt == 0);
+        let exists = self.provers.get(prover).indexes().contains(&offer.machine.index);
+        (is_pending && exists).then_some((batch, prover, offer))
     }
 }

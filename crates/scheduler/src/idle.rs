@@ -30,6 +30,19 @@ struct Group {
     by_owner: PagedSet<MachineId>,
     /// Those whose score is worse than their pace, by their pace.
     distrusted: PagedSet<(Ratio, MachineId)>,
+    /// The servers, by the logarithm of their free slots. That is their *width*.
+    by_width: Classes,
+    /// All of them, by their [size](crate::tiers::Sizes).
+    by_size: Classes,
+}
+
+/// Machines by some class, and within it by their score.
+type Classes = PagedSet<(u8, Option<Ratio>, u64, MachineId)>;
+
+/// The classes that have a machine, in rising order.
+fn classes(index: &Classes) -> impl Iterator<Item = u8> {
+    let from = |class| index.range((class, None, 0, MachineId::default())..).next().map(|it| it.0);
+    std::iter::successors(from(0), move |class| from(class + 1))
 }
 
 impl IdleIndex {
@@ -74,6 +87,10 @@ impl IdleIndex {
         shift(&mut group.distrusted, states, |it| {
             Some((it.record.pace.get().filter(|&pace| Some(pace) < it.score)?, id))
         });
+        shift(&mut group.by_width, states, |it| {
+            (it.size() > 0).then(|| (it.slots.free.ilog2() as u8, it.score, it.ticket, id))
+        });
+        shift(&mut group.by_size, states, |it| Some((it.size(), it.score, it.ticket, id)));
         if group.by_owner.is_empty() {
             self.0.remove(&has);
         }
@@ -128,6 +145,42 @@ impl<'a> Idle<'a> {
         let known = self.by_score().take(params.search_limit).find(|&(_, id)| accepts(id));
         let unknown = unknown.take(params.search_limit).find(|&(_, id)| accepts(id));
         known.into_iter().chain(unknown).min()
+    }
+
+    /// The machines of one class, the best first.
+    fn ranked(
+        self,
+        index: &'a Classes,
+        class: u8,
+        params: &Params,
+    ) -> impl Iterator<Item = Scored> {
+        let [first, measured, end] = [(class, None), (class, Some(Ratio::ZERO)), (class + 1, None)]
+            .map(|(class, score)| (class, score, 0, MachineId::default()));
+        let prior = self.fleet.prior_score(params);
+        let scored =
+            move |&(_, score, _, id): &(_, Option<Ratio>, _, _)| (score.unwrap_or(prior), id);
+        let [unknown, known] =
+            [first..measured, measured..end].map(|it| index.range(it).map(scored));
+        known.merge_by(unknown, |known, unknown| known.0 <= unknown.0)
+    }
+
+    /// For each width, its servers, the best first.
+    pub(crate) fn by_width(
+        self,
+        params: &'a Params,
+    ) -> impl Iterator<Item: Iterator<Item = Scored>> {
+        self.groups().flat_map(move |Group { by_width, .. }| {
+            classes(by_width).map(move |width| self.ranked(by_width, width, params))
+        })
+    }
+
+    /// Those below this `size`, the best first.
+    pub(crate) fn smaller_than(self, size: u8, params: &'a Params) -> impl Iterator<Item = Scored> {
+        let each = self.groups().flat_map(move |Group { by_size, .. }| {
+            let smaller = classes(by_size).take_while(move |&it| it < size);
+            smaller.map(move |size| self.ranked(by_size, size, params))
+        });
+        each.kmerge_by(|one, other| one.0 < other.0)
     }
 
     /// The few on each side of this `score`.

@@ -16,7 +16,7 @@ use crate::fleet::{Fleet, speed_at};
 use crate::forecast::Forecast;
 use crate::pool::Pool;
 use crate::reserve::Reserve;
-use crate::room::{Room, RoomInPart};
+use crate::room::{Room, RoomInPart, Taking};
 use crate::shares::Shares;
 use crate::{MachineId, Params, Ratio, Scheduler, Slots};
 
@@ -40,17 +40,17 @@ pub(crate) struct Neighbour {
     reserve: Reserve,
 }
 
-/// A slot that is held: its machine, and how long its job takes at the usual pace.
-type HeldSlot = (MachineId, Span);
+/// Slots that a lease holds: their machine, their number, and how long it takes at the usual pace.
+type HeldSlots = (MachineId, u32, Span);
 
 impl Neighbour {
-    /// Whether a job of the rollup `name`, with this `work`, may take a `slot` of this capacity on the machine.
+    /// Whether a job of the rollup `name`, with this `work`, may take these slots of the machine.
     pub(crate) fn is_left_by(
         &self,
         forecast: Forecast<'_>,
         shares: &Shares,
         name: RollupName,
-        (machine, slot): (MachineId, Ratio),
+        (machine, slot): (MachineId, Taking),
         work: Span,
     ) -> bool {
         let (params, patience) = (forecast.params, shares.patience_among(name, self.systems));
@@ -62,17 +62,17 @@ impl Neighbour {
         !self.machines.contains(&machine) || rooms.all(is_left)
     }
 
-    /// A job of this `work` takes a slot on the machine, or frees it.
+    /// A job of this `work` takes so many slots on the machine, or frees them.
     fn count(
         &mut self,
         fleet: &Fleet,
         params: &Params,
-        machine: MachineId,
+        (machine, slots): (MachineId, u32),
         work: Span,
         takes: bool,
     ) {
         if self.machines.contains(&machine) && fleet.contains(machine) {
-            let speed = speed_at(fleet.score(machine, params));
+            let speed = speed_at(fleet.score(machine, params)).times(slots.into());
             for RoomInPart { taken, .. } in
                 self.rooms.iter_mut().filter(|it| it.room.tolerance < work)
             {
@@ -115,7 +115,7 @@ impl Scheduler {
                         neighbour.count(
                             &pool.fleet,
                             &pool.params,
-                            machine,
+                            (machine, 1),
                             work * own_pace / pace,
                             true,
                         );
@@ -183,20 +183,27 @@ impl Scheduler {
         others.fold(busy + free, |left, (_, other)| left - pool.shared_with(other).1.min(left))
     }
 
-    /// The slot that a lease holds, if any pool has a neighbour.
-    pub(crate) fn shared_slot(&self, LeaseId { job: id, attempt }: LeaseId) -> Option<HeldSlot> {
+    /// The slots that a lease holds, if any pool has a neighbour.
+    pub(crate) fn shared_slots(
+        &self,
+        lease @ LeaseId { job: id, .. }: LeaseId,
+    ) -> Option<HeldSlots> {
         self.pools.values().find(|pool| !pool.shares.neighbours.is_empty())?;
         let system = self.system_of(id.batch);
         let forecast = self.pools[&system].forecast(id.batch.rollup);
         let batch = forecast.rollup.batches.get(&id.batch)?;
-        let job = batch.jobs.get(&id.position)?;
-        let machine = job.live().find(|it| it.number == attempt)?.machine;
-        let work = forecast.work(batch, id.position) * job.slot_growth(forecast.params);
-        Some((machine, work * self.usual_pace(system)))
+        let (at, attempt) = batch.lead_of(lease).filter(|it| it.1.is_live())?;
+        let work =
+            attempt.work(forecast.work(batch, at)) * batch.jobs[&at].slot_growth(forecast.params);
+        Some((
+            attempt.machine,
+            attempt.shape().map_or(1, |it| it.slots),
+            work * self.usual_pace(system),
+        ))
     }
 
-    /// A job `takes` a slot, or frees it. Every pool must know at once, or the job's own would always have it again.
-    pub(crate) fn count_shared_slot(&mut self, (machine, time): HeldSlot, takes: bool) {
+    /// A lease `takes` slots, or frees them. Every pool must know at once, or the job's own would always have it again.
+    pub(crate) fn count_shared_slots(&mut self, (machine, slots, time): HeldSlots, takes: bool) {
         let sharing = self.pools.iter().filter(|(_, pool)| !pool.shares.neighbours.is_empty());
         for system in Vec::from_iter(sharing.map(|(&system, _)| system)) {
             let work = time / self.usual_pace(system);
@@ -204,7 +211,7 @@ impl Scheduler {
             shares
                 .neighbours
                 .iter_mut()
-                .for_each(|it| it.count(fleet, params, machine, work, takes));
+                .for_each(|it| it.count(fleet, params, (machine, slots), work, takes));
         }
     }
 

@@ -7,11 +7,12 @@
 //!
 //! The merge waits for its turn like any job, and goes elsewhere if the slot has been taken by then.
 
-use coppice_proof::{BatchId, Capabilities, JobId, LeaseId, LeaseTime, Position, Span};
+use coppice_proof::{BatchId, Capabilities, JobId, JobSpan, LeaseId, LeaseTime, Position, Span};
 
 use crate::batch::{Attempt, Batch};
 use crate::forecast::Forecast;
 use crate::pool::Pool;
+use crate::shape::{Shape, lead};
 use crate::{MachineId, Offer, Purpose, Ratio, placement};
 
 /// A batch is tight if its window has at most this long for each level of its tree. Across continents
@@ -41,10 +42,12 @@ impl Forecast<'_> {
         let claim = self.known_claim_delay()?;
         // Tight batches have less than the usual overhead, which makes their machines seem too fast.
         let pace = self.fleet.get(attempt.machine).record.pace.get()?.max(Ratio::ONE);
-        let proving = self.work(batch, position) * pace;
+        let proving = attempt.work(self.work(batch, position)) * pace;
         // A claim takes 3.5 round trips. A proof takes 4.5 and its proving. After a notice it
         // takes 1.5 and its proving, and at least 3.
-        let wait = if proving > claim {
+        let wait = if attempt.part.is_some() {
+            claim.scaled(9, 7) + proving.scaled(5, 4)
+        } else if proving > claim {
             claim.scaled(9, 7) + proving.scaled(2, 1)
         } else if batch.had_notice(position, attempt) {
             claim.max(claim.scaled(3, 7) + proving)
@@ -56,11 +59,23 @@ impl Forecast<'_> {
         let stretch = Ratio::ONE + self.timing.ease(self.params);
         Some(attempt.offered_at + wait * stretch + self.network_margin())
     }
+
+    /// The machine that has the notice of a merge which has had no offer, and what it is to get.
+    /// A crown has a slot for each job of its row.
+    pub(crate) fn notice(&self, batch: &Batch, merge: Position) -> Option<(MachineId, Shape)> {
+        (!batch.notices.is_empty() && batch.is_untaken(merge)).then_some(())?;
+        let span = self.planned_span(batch, merge).unwrap_or(JobSpan::single(merge));
+        let machine = *batch.notices.get(&lead(span)).filter(|&&it| self.fleet.contains(it))?;
+        let row = span.row(batch.tree()).count() as u32;
+        (row <= (self.fleet.get(machine).longest_row() / 2).max(1))
+            .then(|| (machine, self.shape(batch, span, row)))
+    }
 }
 
 impl Batch {
     pub(crate) fn had_notice(&self, merge: Position, attempt: &Attempt) -> bool {
-        attempt.number == 0 && self.notices.get(&merge) == Some(&attempt.machine)
+        attempt.number == 0
+            && self.notices.get(&lead(attempt.span(merge))) == Some(&attempt.machine)
     }
 
     /// The merge whose left child is at `position`.
@@ -82,9 +97,11 @@ impl Pool {
         forecast.rollup.batches.get(&id).is_some_and(|batch| forecast.is_tight(batch))
     }
 
-    pub(crate) fn notice(&self, merge: JobId) -> Option<MachineId> {
-        let batch = self.rollups[&merge.batch.rollup].batches.get(&merge.batch)?;
-        batch.notices.get(&merge.position).copied()
+    pub(crate) fn notice(&self, merge: JobId) -> Option<Offer> {
+        let forecast = self.forecast(merge.batch.rollup);
+        let (machine, shape) =
+            forecast.notice(forecast.rollup.batches.get(&merge.batch)?, merge.position)?;
+        Some(self.terms(merge.batch, shape, machine, Purpose::Prove))
     }
 
     /// Gives the machine of a job's first `offer` the notice of the merge above, if it deserves that.

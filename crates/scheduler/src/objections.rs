@@ -14,6 +14,9 @@ impl Scheduler {
     pub fn object(&mut self, leaf: JobId, objector: Objector, until: LeaseTime) {
         let (system, rollup) = (self.system_of(leaf.batch), leaf.batch.rollup);
         self.pool(system).rollup_mut(rollup).bars.add(objector, leaf);
+        if let Some(batch) = self.pool(system).rollup_mut(rollup).batches.get_mut(&leaf.batch) {
+            batch.jobs.get_mut(&leaf.position).into_iter().for_each(|job| job.goes_alone = true);
+        }
         self.objectors.entry(objector).or_default().insert((system, rollup));
         self.retries.insert((until, objector, system, leaf));
     }

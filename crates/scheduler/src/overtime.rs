@@ -21,7 +21,7 @@ impl Pool {
     ) -> Option<Offer> {
         self.can_spare(job.batch.rollup, self.fleet.speed(machine, &self.params), elsewhere).then(
             || {
-                let usual = self.terms(job, machine, Purpose::Prove);
+                let usual = self.single_terms(job, machine, Purpose::Prove);
                 let (to_expiry, to_reissue) =
                     (usual.to_expiry.max(time), usual.to_reissue.max(time));
                 Offer { to_expiry, to_reissue, is_longest: true, is_overtime: true, ..usual }

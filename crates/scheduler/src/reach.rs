@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::fleet::{Machine, main_score, speed_at};
 use crate::forecast::Forecast;
 use crate::pool::Pool;
-use crate::room::{Room, RoomInPart, Vacancy};
+use crate::room::{Room, RoomInPart, Taking, Vacancy};
 use crate::{MachineId, Ratio, Requirements};
 
 /// Each long job is held against the room of so many narrow rollups: those that use most. As many more have a reserve.
@@ -63,7 +63,7 @@ impl NarrowRoom {
     pub(crate) fn is_left_by(
         &self,
         forecast: Forecast<'_>,
-        (machine, slot): (MachineId, Ratio),
+        (machine, slot): (MachineId, Taking),
         work: Span,
         kept: impl Fn(&Room) -> (Vacancy, Ratio),
     ) -> bool {
@@ -148,8 +148,11 @@ impl Pool {
             let batches = forecast.rollup.open_batches().take(self.params.fleet_memory as usize);
             for (_, batch) in batches.filter(|(_, batch)| forecast.longest_job(batch) > least) {
                 for (&position, job) in &batch.jobs {
-                    let work = forecast.work(batch, position) * job.slot_growth(&self.params);
-                    job.live().for_each(|it| visit(it.machine, work, Ratio::ONE / it.score));
+                    let (work, growth) =
+                        (forecast.work(batch, position), job.slot_growth(&self.params));
+                    for it in job.live().filter(|it| it.holds_slot()) {
+                        visit(it.machine, it.work(work) * growth, it.capacity());
+                    }
                 }
             }
         }

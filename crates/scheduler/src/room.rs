@@ -51,6 +51,13 @@ impl Room {
     }
 }
 
+/// The capacity that a lease would take: that of its last slot, and of its other ones.
+#[derive(Clone, Copy)]
+pub(crate) struct Taking {
+    pub slot: Ratio,
+    pub others: Ratio,
+}
+
 /// Room that has to be within one part of the fleet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RoomInPart {
@@ -71,16 +78,16 @@ impl RoomInPart {
         RoomInPart::new(Room { tolerance, kept: Default::default(), held: Ratio::ZERO }, capacity)
     }
 
-    /// Whether one more such job, in a `slot` of this capacity, leaves the `vacancy` and this part's
-    /// share of the job's `reserve`. The first always does, or a small part might never start one.
+    /// Whether one more such lease, on these `slots`, leaves the `vacancy` and this part's
+    /// share of its `reserve`. The first slot always does, or a small part might never start one.
     pub(crate) fn is_left_by(
         &self,
-        slot: Ratio,
+        Taking { slot, others }: Taking,
         (vacancy, reserve): (Vacancy, Ratio),
         params: &Params,
     ) -> bool {
-        let left = self.capacity - self.taken;
-        self.taken == Ratio::ZERO
+        let left = self.capacity - self.taken - others;
+        self.taken + others == Ratio::ZERO
             || left - slot >= vacancy.rounded_to(slot)
                 && left >= reserve.min(self.capacity * params.most_headroom)
     }

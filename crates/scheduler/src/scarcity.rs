@@ -16,11 +16,12 @@ impl Pool {
     pub(crate) fn note_scarce_offer(&mut self, id: LeaseId) {
         let forecast = self.forecast(id.job.batch.rollup);
         let batch = &forecast.rollup.batches[&id.job.batch];
+        let Some((at, _)) = batch.lead_of(id) else { return };
         if let [first @ Attempt { number: 0, known: Known::Machine, purpose: Purpose::Prove, .. }] =
-            batch.jobs[&id.job.position].attempts.as_slice()
+            batch.jobs[&at].attempts.as_slice()
             && can_wait(forecast, batch)
         {
-            let due_at = forecast.due_at(batch, forecast.work(batch, id.job.position), first);
+            let due_at = forecast.due_at(batch, forecast.work(batch, at), first);
             let jam = (due_at - first.offered_at).min(self.network.lease_allowance.scaled(1, 2));
             self.lease_changed(id, LeaseEvent::InTransit(due_at + jam));
         }

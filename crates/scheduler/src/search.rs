@@ -53,11 +53,19 @@ impl Pool {
             Decision::Offer(job, _, Purpose::Race)
                 if !matches!(self.review(job), Want::Rescue | Want::Race) => {}
             Decision::Offer(job, machine, purpose) => {
-                return Some(self.terms(job, machine, purpose));
+                return Some(self.single_terms(job, machine, purpose));
             }
             Decision::Defer(job) => self.defer(job),
         }
         None
+    }
+
+    /// See [`crate::Scheduler::widen`].
+    pub(crate) fn widen(&self, single: Offer, allows: impl Fn(&Offer) -> bool) -> Offer {
+        let (batch, forecast) = (single.job.batch, self.forecast(single.job.batch.rollup));
+        let terms = |(machine, shape)| self.terms(batch, shape, machine, single.purpose);
+        placement::widen(forecast, &self.shares, &self.reserve, &single, |it| allows(&terms(it)))
+            .map_or(single, terms)
     }
 
     /// Takes a waiting job out of its queue for a tick, so that it holds up none behind it.

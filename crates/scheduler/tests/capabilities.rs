@@ -32,7 +32,13 @@ impl Fleet {
         let terms =
             RollupTerms { system: system(), window: Span(600_000), hurry: true, backlog_limit: 3 };
         scheduler.add_rollup(id.rollup, terms);
-        let work = BatchWork { leaves: vec![Span(5_000); 4], merge: Span(2_000), needs, price: 0 };
+        let work = BatchWork {
+            leaves: vec![Span(5_000); 4],
+            merge: Span(2_000),
+            needs,
+            price: 0,
+            max_height: 0,
+        };
         scheduler.add_batch(id, work, Timestamp(600_000));
         let mut provers = Vec::new();
         while let Some(offer) = scheduler.next_offer(|_| true) {

@@ -22,7 +22,13 @@ fn in_overtime(systems: [&str; 2]) -> u32 {
         let id = batch.parse::<BatchId>().expect("a batch");
         let terms = RollupTerms { system, window: Span(600_000), hurry: true, backlog_limit: 3 };
         scheduler.add_rollup(id.rollup, terms);
-        let work = BatchWork { leaves: vec![Span(5_000); 16], merge: Span(2_000), needs, price: 0 };
+        let work = BatchWork {
+            leaves: vec![Span(5_000); 16],
+            merge: Span(2_000),
+            needs,
+            price: 0,
+            max_height: 0,
+        };
         scheduler.add_batch(id, work, Timestamp(600_000));
         for job in (0..16).map(|index| id.job(Position::leaf(index))) {
             if taken < MACHINES

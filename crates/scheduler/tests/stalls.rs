@@ -69,6 +69,7 @@ impl World {
             merge: self.work,
             needs: Capabilities::NONE,
             price: 0,
+            max_height: 0,
         };
         self.scheduler.add_batch(self.next, work, self.now.time + self.window);
         self.next.sequence = self.next.sequence.next();

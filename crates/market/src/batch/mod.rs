@@ -383,7 +383,13 @@ pub(crate) fn timed_work(
 ) -> BatchWork {
     let time = |position| rules.time_for(work(position)).max(Span(1));
     let leaves = (0..tree.leaves()).map(Position::leaf).map(&time).collect();
-    BatchWork { leaves, merge: time(Position { level: 1, index: 0 }), needs, price: rules.price.0 }
+    BatchWork {
+        leaves,
+        merge: time(Position { level: 1, index: 0 }),
+        needs,
+        price: rules.price.0,
+        max_height: rules.max_span_height,
+    }
 }
 
 /// What a machine must have announced for the jobs of such a batch.

@@ -23,6 +23,7 @@ impl Market {
         {
             let offer = self.share_checks(offer);
             self.make_way(offer.job);
+            let offer = self.widen(offer);
             let prover = self.provers.address(offer.machine.prover);
             let prover = prover.filter(|&it| self.may_offer_span(&offer, it));
             debug_assert!(prover.is_some(), "the scheduler proposed {offer:?}");

@@ -15,7 +15,9 @@
 //! | a merge with time to spare | one of about the usual pace, by lot |
 //! | a job's third offer, and later ones | the best of a few by lot, so that no owner holds every copy |
 
+mod price;
 mod trials;
+mod widening;
 
 use coppice_proof::{BatchId, JobId, Span};
 
@@ -25,9 +27,12 @@ use crate::fleet::Scored;
 use crate::forecast::Forecast;
 use crate::idle::Idle;
 use crate::reserve::Reserve;
-use crate::room::{Room, Vacancy};
+use crate::room::{Room, Taking, Vacancy};
+use crate::shape::Shape;
 use crate::shares::Shares;
 use crate::{MachineId, Purpose, Ratio, race};
+
+pub(crate) use widening::widen;
 
 pub(crate) enum Decision {
     Offer(JobId, MachineId, Purpose),
@@ -57,7 +62,7 @@ pub(crate) fn decide(
             Candidate::new(forecast, shares, reserve, (*id, batch), place, &untouched)
                 .decide(calendar, rank)
         };
-        let first = *batch.queue.first().expect("a waiting batch has a job in its queue");
+        let first = batch.next_place();
         let decision =
             decide(first, ahead + u64::from(batch.queued[usize::from(first.position.level)]));
         ahead += batch.queue.len() as u64;
@@ -130,7 +135,24 @@ pub(crate) fn is_kept_for_trial(
             .is_some()
 }
 
+/// The room and the reserve that a lease of this `work` has to leave.
+fn kept(
+    forecast: Forecast<'_>,
+    shares: &Shares,
+    reserve: &Reserve,
+    id: JobId,
+    job: &Job,
+    work: Span,
+) -> (Vacancy, Ratio) {
+    let (name, work) = (id.batch.rollup, work * job.slot_growth(forecast.params));
+    (
+        shares.room(name, work, forecast.params),
+        reserve.size(forecast, work, shares.get(name).demand),
+    )
+}
+
 /// A waiting job.
+#[derive(Clone, Copy)]
 struct Candidate<'a> {
     forecast: Forecast<'a>,
     shares: &'a Shares,
@@ -140,7 +162,9 @@ struct Candidate<'a> {
     id: JobId,
     job: &'a Job,
     is_race: bool,
+    /// Its lease's time on the reference prover, and the slots that it would take.
     work: Span,
+    slots: u32,
     /// The capacity that it has to leave idle.
     room: Vacancy,
     /// The capacity that has to be idle before it starts. So a fleet of a few slots keeps none.
@@ -162,11 +186,7 @@ impl<'a> Candidate<'a> {
         let is_race = need != Need::Machine;
         let (id, job) = (id.job(position), batch.jobs.get(&position).unwrap_or(untouched));
         let work = forecast.work(batch, position);
-        let params = forecast.params;
-        let growth = job.slot_growth(params);
-        let room = shares.room(id.batch.rollup, work * growth, params);
-        let whole_reserve =
-            reserve.size(forecast, work * growth, shares.get(id.batch.rollup).demand);
+        let (room, whole_reserve) = kept(forecast, shares, reserve, id, job, work);
         let reserve = whole_reserve - reserve.held;
         let idle = forecast.fleet.idle(batch.needs());
         Candidate {
@@ -178,10 +198,30 @@ impl<'a> Candidate<'a> {
             job,
             is_race,
             work,
+            slots: 1,
             room,
             reserve,
             whole_reserve,
         }
+    }
+
+    /// The same job in a lease of this shape.
+    fn with_shape(&self, reserve: &Reserve, Shape { work, slots, .. }: Shape) -> Candidate<'a> {
+        let (room, whole_reserve) =
+            kept(self.forecast, self.shares, reserve, self.id, self.job, work);
+        Candidate {
+            work,
+            slots,
+            room,
+            reserve: whole_reserve - reserve.held,
+            whole_reserve,
+            ..*self
+        }
+    }
+
+    fn taking(&self, score: Ratio) -> Taking {
+        let slot = Ratio::ONE / score;
+        Taking { slot, others: slot.times((self.slots - 1).into()) }
     }
 
     /// What to do with it, if it is number `rank` in line for a faster machine.
@@ -245,8 +285,8 @@ impl<'a> Candidate<'a> {
     /// The machine that may have started on it already, if that can take its first offer.
     fn noticed(&self) -> Option<Scored> {
         let Forecast { params, fleet, .. } = self.forecast;
-        let id = *self.batch.notices.get(&self.id.position)?;
-        let machine = (self.job.offers == 0 && fleet.contains(id)).then(|| fleet.get(id))?;
+        let (id, _) = self.forecast.notice(self.batch, self.id.position)?;
+        let machine = (self.job.offers == 0).then(|| fleet.get(id))?;
         let scored = (fleet.score(id, params), id);
         let is_fit =
             machine.slots.free > 0 && self.may_take(id) && !self.forecast.is_slow(scored.0);
@@ -285,7 +325,7 @@ impl<'a> Candidate<'a> {
 
     fn leaves_room_in_reaches(&self, (score, machine): Scored) -> bool {
         let (Candidate { forecast, shares, .. }, name) = (self, self.id.batch.rollup);
-        let (work, slot) = (self.work * self.job.slot_growth(forecast.params), Ratio::ONE / score);
+        let (work, slot) = (self.work * self.job.slot_growth(forecast.params), self.taking(score));
         let kept = |room: &Room| {
             (room.against(work, shares.patience(name), forecast.params), self.whole_reserve)
         };
@@ -303,9 +343,9 @@ impl<'a> Candidate<'a> {
         // A few misses pass, so they do not make a machine useless.
         let own = fleet.get(machine).record.pace.get().unwrap_or(score);
         let [busy, free] = fleet.capacity(params);
-        let slot = Ratio::ONE / score;
-        let room = self.room.rounded_to(slot);
-        room.max(self.reserve).min(busy) == Ratio::ZERO
+        let Taking { slot, others } = self.taking(score);
+        let (room, free) = (self.room.rounded_to(slot), free - others);
+        room.max(self.reserve).min(busy + others) == Ratio::ZERO
             || fleet.usual_pace.get().is_some_and(|pace| own > pace * params.far_slower)
             || free > self.reserve && (room == Ratio::ZERO || free >= room + slot)
     }

@@ -27,6 +27,10 @@ impl Candidate<'_> {
         let lowest = self.batch.depth().min(1);
         let margin = if level == lowest { Ratio::ONE } else { forecast.params.slack_margin };
         let is_fit = self.job.offers == 0 && self.batch.trials_left > 0 && level >= lowest;
+        // It would cost a tight batch its crown.
+        let is_fit = is_fit
+            && !(forecast.is_tight(self.batch)
+                && forecast.tiers(self.batch).is_some_and(|it| it.is_usual));
         let owed = is_fit.then(|| self.owed_a_trial())?;
         owed.filter(|_| {
             self.has_slack_on(forecast.usual_pace() * margin) && self.can_afford_a_trial()

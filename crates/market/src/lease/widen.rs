@@ -1,0 +1,15 @@
+//! Asks the scheduler for the span around a job that it has proposed.
+
+use coppice_scheduler::Offer;
+
+use crate::Market;
+
+impl Market {
+    /// What to offer in place of a `single` job. Stake and earlier leases stay the market's to judge.
+    pub(super) fn widen(&self, single: Offer) -> Offer {
+        self.scheduler.widen(single, |offer| {
+            let prover = self.provers.address(offer.machine.prover);
+            prover.is_some_and(|it| self.may_offer_span(offer, it))
+        })
+    }
+}

@@ -1,0 +1,239 @@
+//! Turns the offer of one job into that of a span around it, perhaps on another machine.
+//!
+//! The best machines are nearly always full, so it seeks the best one for each number of free slots. Of the
+//! shapes that fit those, the [cheapest](super::price) wins that is safe to lose and leaves other rollups their room.
+//!
+//! That alone would starve small machines. So a row is *dealt* to them once enough of them are idle that
+//! rank before the server which would get it. They are then as busy as they would be without spans.
+
+use coppice_proof::{JobSpan, Span};
+
+use super::Candidate;
+use super::price::{Prices, Uses};
+use crate::batch::{Job, Need};
+use crate::fleet::Scored;
+use crate::forecast::Forecast;
+use crate::reserve::Reserve;
+use crate::shape::{Shape, lead};
+use crate::shares::Shares;
+use crate::{MachineId, Offer, Purpose, Ratio, race};
+
+/// For its free slots a machine may be so much slower than the one that the job would get alone.
+const SLOWER_FOR_WIDTH: Ratio = Ratio::of(3, 2);
+/// A row is dealt at the latest when one in so many of the small machines' slots waits for it.
+const SLOTS_PER_WAITING: u64 = 16;
+/// A job goes alone once so many of its leases have gone wrong, since the fault may be its own.
+const FAILURES_TO_GO_ALONE: usize = 2;
+/// A span that slows its batch down leaves time to be lost so often.
+const LOSSES: u64 = 2;
+/// So many of the cheapest choices are checked, which bounds an offer's cost.
+const MOST_TRIED: usize = 24;
+
+/// A machine, and what it would get.
+pub(crate) type Choice = (MachineId, Shape);
+
+/// What to offer in place of a `single` job, among the choices that the market `allows`.
+pub(crate) fn widen(
+    forecast: Forecast<'_>,
+    shares: &Shares,
+    reserve: &Reserve,
+    single: &Offer,
+    allows: impl Fn(Choice) -> bool,
+) -> Option<Choice> {
+    let (id, at) = (single.job.batch, single.job.position);
+    let (batch, untouched) = (&*forecast.rollup.batches[&id], Job::default());
+    let tiers = forecast.tiers(batch).filter(|_| single.purpose != Purpose::Trial)?;
+    let need = if single.purpose == Purpose::Race { Need::Race } else { Need::Machine };
+    let may_join = |it| {
+        batch.need(it).is_some_and(|own| (own == Need::Machine) == (need == Need::Machine))
+            && batch.jobs.get(&it).is_none_or(|job| {
+                !job.goes_alone && job.timeouts == 0 && job.failures() < FAILURES_TO_GO_ALONE
+            })
+    };
+    let spans = Vec::from_iter(batch.spans_around(at, tiers, may_join));
+    let place = batch.place(at, need);
+    let job = Candidate::new(forecast, shares, reserve, (id, batch), place, &untouched);
+    let chosen = (forecast.fleet.score(single.machine, forecast.params), single.machine);
+    let widening = Widening { job: &job, reserve, spans: &spans, allows: &allows };
+    if let Some(noticed) = widening.noticed(chosen) {
+        return Some(noticed);
+    }
+    let tallest = *spans.last()?;
+    let servers = job.servers(chosen).filter(|_| !tallest.is_single());
+    let best = widening.cheapest([chosen].into_iter().chain(servers))?;
+    let dealt = job.dealt_to(best.0, tallest).and_then(|it| widening.cheapest([it].into_iter()));
+    dealt.or(Some(best))
+}
+
+struct Widening<'a> {
+    job: &'a Candidate<'a>,
+    reserve: &'a Reserve,
+    /// Those around the job whose rows are waiting, from the job alone upwards.
+    spans: &'a [JobSpan],
+    allows: &'a dyn Fn(Choice) -> bool,
+}
+
+impl Widening<'_> {
+    /// What the machine may have started on already, if it still has the slots.
+    fn noticed(&self, chosen @ (_, machine): Scored) -> Option<Choice> {
+        let Candidate { forecast, batch, id, .. } = *self.job;
+        self.job.noticed().filter(|&it| it == chosen)?;
+        let (_, shape) = forecast.notice(batch, id.position)?;
+        let fits = self.spans.contains(&shape.span)
+            && shape.slots <= forecast.fleet.get(machine).slots.free
+            && self.leaves_room(chosen, shape);
+        (fits && (self.allows)((machine, shape))).then_some((machine, shape))
+    }
+
+    fn cheapest(&self, machines: impl Iterator<Item = Scored>) -> Option<Choice> {
+        let (mut shapes, mut choices) = (Vec::<Shape>::new(), Vec::new());
+        let (Candidate { forecast, batch, .. }, prices) = (*self.job, self.job.prices());
+        for scored in machines {
+            for (span, slots) in self.fitting(scored) {
+                let known = shapes.iter().find(|it| (it.span, it.slots) == (span, slots)).copied();
+                let shape = known.unwrap_or_else(|| forecast.shape(batch, span, slots));
+                shapes.extend(known.is_none().then_some(shape));
+                choices.push((prices.of(self.job.uses(scored.0, shape)), scored, shape));
+            }
+        }
+        choices.sort_by_key(|&(price, (score, _), _)| (price, score));
+        let is_sound = |&(_, scored, shape): &(_, Scored, Shape)| {
+            shape.span.is_single() || self.job.can_lose(scored, shape)
+        };
+        let mut tried = choices.into_iter().filter(is_sound).take(MOST_TRIED);
+        tried
+            .find(|&(_, it, shape)| self.leaves_room(it, shape) && (self.allows)((it.1, shape)))
+            .map(|(_, (_, machine), shape)| (machine, shape))
+    }
+
+    /// Each span that the machine may have, with each number of slots that is worth a look.
+    fn fitting(&self, (score, machine): Scored) -> impl Iterator<Item = (JobSpan, u32)> {
+        let Candidate { forecast: Forecast { fleet, params, .. }, shares, batch, .. } = *self.job;
+        let machine = fleet.get(machine);
+        // Rollups take turns lease by lease, so no lease is more than a turn's part of the fleet.
+        let [busy, free] = fleet.capacity(params);
+        let turn = ((busy + free) * score).scaled(1, shares.waiting_rollups().max(1) as u64);
+        let turn = u32::try_from(turn.thousandths().div_ceil(1_000)).unwrap_or(u32::MAX);
+        let (free, longest) = (machine.slots.free.min(turn.max(1)), machine.longest_row());
+        let rows = self.spans.iter().map(|&span| (span, span.row(batch.tree()).count() as u32));
+        rows.take_while(move |&(_, row)| row <= longest).flat_map(move |(span, row)| {
+            let fewer = |&slots: &u32| (slots > 1).then(|| slots.next_power_of_two() / 2);
+            std::iter::successors(Some(free.min(row)), fewer).map(move |slots| (span, slots))
+        })
+    }
+
+    fn leaves_room(&self, scored: Scored, shape: Shape) -> bool {
+        self.job.with_shape(self.reserve, shape).leaves_room(scored)
+    }
+}
+
+impl Candidate<'_> {
+    /// The machines with free slots that could take the job from the `chosen` one. A job that was
+    /// placed by lot stays so, or a gang with the best scores would get it after all.
+    fn servers(&self, (score, chosen): Scored) -> impl Iterator<Item = Scored> {
+        let forecast @ Forecast { params, fleet, .. } = self.forecast;
+        let is_fit = move |&(own, machine): &Scored| {
+            own <= score * SLOWER_FOR_WIDTH
+                && machine != chosen
+                && self.is_other_owner(machine)
+                && (!forecast.is_slow(own) || !self.is_too_slow(machine))
+        };
+        let is_by_lot = !forecast.rollup.terms.hurry || self.job.offers > 1;
+        let keeps_it = !forecast.rollup.terms.hurry && fleet.is_small(chosen);
+        let draws = if is_by_lot && !keeps_it { params.draws / 4 } else { 0 };
+        let best = self.idle.by_width(params).take_while(move |_| !is_by_lot);
+        let best = best.filter_map(move |it| it.take(params.search_limit).find(is_fit));
+        best.chain(self.by_lot(draws).filter(is_fit))
+    }
+
+    /// The small machine that gets a leaf of this `row` in place of the `server`.
+    fn dealt_to(&self, server: MachineId, row: JobSpan) -> Option<Scored> {
+        let forecast @ Forecast { params, fleet, .. } = self.forecast;
+        let is_first = self.id.position.is_leaf() && self.job.offers == 0;
+        (is_first && !fleet.is_small(server) && !forecast.is_tight(self.batch)).then_some(())?;
+        let (sizes, score) = (fleet.sizes()?, fleet.score(server, params));
+        let is_begun = self.batch.dealt.is_some_and(|it| it.contains(self.id.position));
+        let enough = match is_begun {
+            true => 1,
+            false => (sizes.small_slots / SLOTS_PER_WAITING).clamp(1, 1 << row.height),
+        };
+        let better = self.idle.smaller_than(sizes.usual, params).take_while(|it| it.0 <= score);
+        let better = better.take(params.search_limit.max(enough as usize));
+        let mut waiting = better.filter(|it| self.is_fresh(it.1)).peekable();
+        let (best, mut slots) = (*waiting.peek()?, 0);
+        let is_enough = waiting.any(|(_, machine)| {
+            slots += u64::from(fleet.get(machine).slots.free);
+            slots >= enough
+        });
+        is_enough.then_some(best)
+    }
+
+    fn prices(&self) -> Prices {
+        let (forecast @ Forecast { params, fleet, .. }, batch) = (self.forecast, self.batch);
+        let age = batch.window - (batch.deadline - forecast.now.time);
+        let spare = batch.window * params.lend_until.times((!forecast.rollup.terms.hurry).into());
+        let [busy, free] = fleet.capacity(params);
+        Prices {
+            patience: forecast.path_from(batch, 0).max(age).max(spare),
+            crowding: if forecast.is_tight(batch) { Ratio::ZERO } else { busy / free },
+        }
+    }
+
+    fn uses(&self, score: Ratio, shape: Shape) -> Uses {
+        let (forecast, batch) = (self.forecast, self.batch);
+        let jobs = 2 * shape.span.row(batch.tree()).count() as u64 - 1;
+        let held = forecast.expected(shape.work, score).scaled(shape.slots.into(), 1);
+        let work = shape.total.scaled(shape.work.0, shape.declared.0);
+        let singly = work * score + forecast.overhead().scaled(jobs, 1);
+        // The batch ends no sooner than if its leaves that wait were started now.
+        let origin = if batch.queued[0] > 0 && self.job.offers == 0 {
+            forecast.now.lease
+        } else {
+            batch.origin
+        };
+        let end = origin + forecast.path_from(batch, 0) + batch.span_lag;
+        let delay = forecast.now.lease + self.way_on(score, shape) - end;
+        Uses { delay, slots: Ratio::of(held.0, singly.0.max(1)), jobs }
+    }
+
+    /// From now until the root is proved, if the shape starts on a machine of this `score`.
+    fn way_on(&self, score: Ratio, Shape { span, work, .. }: Shape) -> Span {
+        let (forecast, batch) = (self.forecast, self.batch);
+        let hops = match forecast.tiers(batch).filter(|it| it.is_usual) {
+            Some(tiers) => u64::from(span.top.level < tiers.top(span.top.level)),
+            None => 0,
+        };
+        forecast.expected(work, score) * forecast.params.raced_time
+            + forecast.way_above(batch, span.top)
+            + forecast.overhead().scaled(hops, 1)
+    }
+
+    /// Whether the batch is in time even if the span is lost. If it would not survive the loss of the
+    /// job alone either, the span must be no slower than single jobs. A late batch has nothing to lose.
+    fn can_lose(&self, (score, machine): Scored, shape: Shape) -> bool {
+        let (forecast, batch) = (self.forecast, self.batch);
+        let first = lead(shape.span);
+        let due = |work| {
+            forecast
+                .due_on(work, machine)
+                .unwrap_or_else(|| forecast.due_at_pace(work, score, Ratio::ONE))
+        };
+        let row = shape.span.row(batch.tree()).map(|it| forecast.work(batch, it));
+        let longest = row.max().unwrap_or_default();
+        let levels = u64::from(shape.span.height);
+        let singly = forecast.expected(longest, score)
+            + forecast.expected(batch.merge(), score).scaled(levels, 1);
+        let is_slower = forecast.expected(shape.work, score) > singly;
+        let spare = forecast.time_to_fail(batch, first);
+        let is_useful = || {
+            let useful = race::useful_time(forecast, batch, self.id.position, self.job);
+            forecast.expected(shape.work, score) <= useful
+        };
+        (!self.is_race || is_useful())
+            && match is_slower {
+                _ if batch.deadline <= forecast.now.time => true,
+                true => due(shape.work).scaled(LOSSES, 1) <= spare,
+                false => due(shape.work) <= spare || due(longest) > spare,
+            }
+    }
+}
