@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use coppice_proof::{Address, Position};
+use coppice_proof::{Address, Position, Tree};
 use serde::{Deserialize, Serialize};
 
 const JOBS_PER_WORD: u16 = u64::BITS as u16;
@@ -11,7 +11,7 @@ const JOBS_PER_WORD: u16 = u64::BITS as u16;
 pub(crate) struct BatchBook {
     /// Who paid its fee, and the serial of that entry.
     pub(crate) fee: Option<(Address, u64)>,
-    /// A bit for each job that was paid for, by level and word.
+    /// A bit for each job that a reward has named, by level and word. A span's reward names its top.
     paid: BTreeMap<(u8, u16), u64>,
     /// The winning attempt of each job that its first attempt did not win.
     later_winners: BTreeMap<Position, u32>,
@@ -27,6 +27,19 @@ impl BatchBook {
         let (word, bit) = bit_of(job);
         (self.paid.get(&word)? & bit != 0)
             .then(|| self.later_winners.get(&job).copied().unwrap_or(0))
+    }
+
+    /// Whether a reward has named a job above this one. That proof covers this job, and so it has been paid for.
+    pub(crate) fn is_covered(&self, job: Position) -> bool {
+        let levels = job.level.saturating_add(1)..=Tree::MAX.depth().get();
+        let mut above =
+            levels.map(|level| Position { level, index: job.index >> (level - job.level) });
+        above.any(|it| self.winner(it).is_some())
+    }
+
+    /// How many jobs of the `tree` were paid for inside spans, and so have no reward of their own.
+    pub(crate) fn covered_jobs(&self, tree: Tree) -> usize {
+        tree.positions().filter(|&job| self.winner(job).is_none() && self.is_covered(job)).count()
     }
 
     pub(crate) fn note_winner(&mut self, job: Position, attempt: u32) {
@@ -55,5 +68,15 @@ mod tests {
         winners.iter().for_each(|(&job, &attempt)| book.note_winner(job, attempt));
         assert!(jobs().all(|job| book.winner(job) == winners.get(&job).copied()));
         assert!(book.paid_jobs().eq(winners.into_keys()));
+    }
+
+    #[test]
+    fn a_reward_covers_the_jobs_under_it_that_no_rival_has_won() {
+        let (tree, mut book) = (Tree::new(7).unwrap(), BatchBook::default());
+        book.note_winner(Position::leaf(4), 0);
+        book.note_winner(Position { level: 2, index: 1 }, 0);
+        assert_eq!(book.covered_jobs(tree), 3);
+        assert!(book.is_covered(Position::leaf(6)) && !book.is_covered(Position::leaf(3)));
+        assert!(!book.is_covered(Position { level: u8::MAX, index: 0 }));
     }
 }

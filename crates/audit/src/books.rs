@@ -51,6 +51,7 @@ pub(crate) struct Books {
     /// Wider than an amount, so that no doctored entry can overflow them.
     pots: BTreeMap<Pot, i128>,
     pub(crate) batches: BTreeMap<BatchId, BatchBook>,
+    /// The jobs that were paid for. Those inside spans are added as their batches are checked.
     pub(crate) rewards: usize,
     /// Each first refund that left money in escrow, which only abandoning a batch may do.
     pub(crate) partial_refunds: BTreeMap<BatchId, PartialRefund>,
@@ -58,6 +59,9 @@ pub(crate) struct Books {
     burns: BTreeMap<LeaseId, (Burn, u64)>,
     /// The batches with a reward or a partial refund that has not been held against their record.
     pub(crate) unchecked_batches: BTreeSet<BatchId>,
+    /// Each of those that has had a reward, as it stood when it was last checked.
+    #[serde(skip)]
+    pub(crate) as_checked: BTreeMap<BatchId, BatchBook>,
     /// The slashes that have not been found deserved.
     pub(crate) unproved_slashes: BTreeSet<LeaseId>,
 }
@@ -181,7 +185,9 @@ impl Books {
 
     fn note_reward(&mut self, lease @ LeaseId { job, attempt }: LeaseId) -> Result<(), Flaw> {
         let book = self.batches.entry(job.batch).or_default();
-        require(book.winner(job.position).is_none(), "pays for a job again")?;
+        let is_paid = book.winner(job.position).is_some() || book.is_covered(job.position);
+        require(!is_paid, "pays for a job again")?;
+        self.as_checked.entry(job.batch).or_insert_with(|| book.clone());
         book.note_winner(job.position, attempt);
         self.rewards += 1;
         self.unchecked_batches.insert(job.batch);

@@ -10,6 +10,9 @@ use coppice_protocol::{SignedRequest, SlashReport};
 
 use crate::RuleHistory;
 
+/// Earlier rules ignored what a delivery said of children.
+const FIRST_VERSION_WITH_SPANS: u32 = 8;
+
 /// What a slash's evidence shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Grounds {
@@ -79,6 +82,12 @@ pub fn check_slash(
             ensure!(delivered == expected, "the delivery is of another proof");
             let is_its_task = (task.prover, task.statement.job) == (slash.prover, slash.lease.job);
             ensure!(is_its_task, "the proof was checked against another task");
+            if history.version_at(slash.time, membership) >= Some(FIRST_VERSION_WITH_SPANS) {
+                // A span's proof fails against any children but those that its prover has named.
+                let children = SignedRequest::stored_children(delivery)?;
+                let is_its_own = children.is_none_or(|it| task.children == Some(it));
+                ensure!(is_its_own, "the proof was checked against other children");
+            }
             let (signer, system) = (signed.signer, task.profile.system);
             let grounds =
                 match systems.get(system).or(history.systems.get(system))?.check(task, proof) {

@@ -31,6 +31,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use serde::Serialize;
 
+use crate::batch_book::BatchBook;
 use crate::books::Books;
 pub use crate::evidence::{Grounds, check_slash};
 pub use crate::rule_history::RuleHistory;
@@ -55,7 +56,7 @@ pub struct Audit {
     pub resumed_at: u64,
     /// How many accounts were compared.
     pub accounts: usize,
-    /// How many jobs were paid for.
+    /// How many jobs were paid for. One reward pays for all the jobs of a span.
     pub rewards: usize,
     /// How many slashes were checked.
     pub slashes: usize,
@@ -289,11 +290,14 @@ impl<S: Source> Auditor<'_, S> {
                 .await?;
             Ok((membership, rulings))
         };
-        let (mut flaws, (membership, rulings)) =
-            try_join!(batches.buffered(READS_AT_ONCE).try_concat(), slashes)?;
+        let batches = batches.buffered(READS_AT_ONCE).try_collect::<(Vec<_>, Vec<_>)>();
+        let ((flaws, covered), (membership, rulings)) = try_join!(batches, slashes)?;
+        let mut flaws = flaws.concat();
         flaws.extend(history.flaws(&membership));
         flaws.into_iter().for_each(|flaw| self.object(flaw));
+        self.books.rewards += covered.into_iter().sum::<usize>();
         self.books.unchecked_batches.clear();
+        self.books.as_checked.clear();
         self.require_unchanged(membership.eras.starts_with(&self.eras), "members");
         (self.eras, self.found.slashes) = (membership.eras, self.books.slashes());
         for (lease, ruling) in rulings {
@@ -309,12 +313,12 @@ impl<S: Source> Auditor<'_, S> {
 }
 
 /// A batch pays only for jobs of its own tree. And only an abandoned one keeps part of its fee after a
-/// refund, and only from that moment.
+/// refund, and only from that moment. Gives the flaws, and how many more jobs its spans have covered.
 async fn check_batch(
     source: &impl Source,
     books: &Books,
     batch: BatchId,
-) -> Result<Vec<String>, Error> {
+) -> Result<(Vec<String>, usize), Error> {
     let record = match source.batch(batch).await {
         Err(error) if error.is(ErrorCode::NotFound) => None,
         record => Some(record?),
@@ -333,5 +337,8 @@ async fn check_batch(
     if let Some(job) = books.batches.get(&batch).and_then(|it| it.paid_jobs().find(is_outside)) {
         flaws.push(format!("{} was paid for, and is in no accepted batch's tree", batch.job(job)));
     }
-    Ok(flaws)
+    let covered = |book: &BatchBook| record.map_or(0, |it| book.covered_jobs(it.admission.tree));
+    let earlier = books.as_checked.get(&batch);
+    let more = earlier.map_or(0, |it| covered(&books.batches[&batch]).saturating_sub(covered(it)));
+    Ok((flaws, more))
 }

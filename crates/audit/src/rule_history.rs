@@ -65,11 +65,16 @@ impl RuleHistory {
         time: Timestamp,
         membership: &Membership,
     ) -> Span {
-        // Time moves in steps, so at the moment of a change the earlier era will do.
-        let era = membership.eras.iter().rfind(|era| era.since < time).or(membership.eras.first());
-        let version = era.map(|era| self.genesis.rules_version(&era.agreement.proposal));
+        let version = self.version_at(time, membership);
         let least = self.during(entries).map(|rules| rules.make_good).min();
         least.filter(|_| version >= Some(Rules::FIRST_VERSION_TO_MAKE_GOOD)).unwrap_or_default()
+    }
+
+    /// The version of the rules at that `time`.
+    pub(crate) fn version_at(&self, time: Timestamp, membership: &Membership) -> Option<u32> {
+        // Time moves in steps, so at the moment of a change the earlier era will do.
+        let era = membership.eras.iter().rfind(|era| era.since < time).or(membership.eras.first());
+        era.map(|era| self.genesis.rules_version(&era.agreement.proposal))
     }
 
     /// How many amendments have come into force.

@@ -3,7 +3,7 @@
 //! A payload is stored as it was signed, unknown fields included. If a later schema used the number of
 //! such a field, an old consent or old evidence would change its meaning, or no longer decode. So
 //! envelopes that are kept for good are read without any field that is not listed here. A new meaning
-//! that must last needs a new action.
+//! that must last needs a new action, or a version of the rules from which on its field is read.
 
 use prost::encoding::{self, DecodeContext, WireType};
 
@@ -36,6 +36,14 @@ const REQUEST: &[Field] = &[Scalar, ACTION, Scalar];
 /// A request's `payload` with only the listed fields. It gives nothing if that is no protobuf.
 pub(crate) fn known_part(payload: &[u8]) -> Option<Vec<u8>> {
     retain(REQUEST, payload)
+}
+
+/// The same for a delivery that was applied under rules with spans, which keeps its children.
+pub(crate) fn known_part_with_children(payload: &[u8]) -> Option<Vec<u8>> {
+    const DELIVERY: Field = Message(&[LEASE, BLOB, Scalar, Scalar]);
+    const ACTION: Field =
+        Message(&[OTHER, OTHER, OTHER, OTHER, DELIVERY, OTHER, OTHER, OTHER, OTHER]);
+    retain(&[Scalar, ACTION, Scalar], payload)
 }
 
 fn retain(fields: &[Field], mut message: &[u8]) -> Option<Vec<u8>> {

@@ -19,7 +19,12 @@ pub fn check_caller(headers: &HeaderMap) -> Result<(), ApiError> {
     check(headers.get(USER_AGENT).map_or(&[], |it| it.as_bytes()))
 }
 
-/// The same for a `statement`, in which other products may be named too.
+/// Whether a call with this `user_agent` is from a program or the Rust SDK of release 0.3.0.
+pub fn is_previous_sdk(user_agent: &str) -> bool {
+    user_agent.starts_with("tonic/") && !user_agent.contains(PRODUCT)
+}
+
+/// The same as [`check_caller`] for a `statement`, in which other products may be named too.
 pub fn check(statement: &[u8]) -> Result<(), ApiError> {
     check_beside(env!("CARGO_PKG_VERSION"), &String::from_utf8_lossy(statement))
 }
