@@ -53,7 +53,7 @@ pub(crate) fn unchecked_proofs(
     let unchecked = |it: &Received| {
         (it.check_state.is_idle() && it.check_state.validity().is_none() && it.counts(market))
             .then_some(())?;
-        Some((market.task(it.request.lease, None)?, it.proof?, it.check_state.clone()))
+        Some((market.task(it.request.lease, it.children)?, it.proof?, it.check_state.clone()))
     };
     replica.holdings.lock().received().filter_map(unchecked).collect()
 }

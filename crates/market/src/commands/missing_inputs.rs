@@ -17,7 +17,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use coppice_proof::{Address, JobId, JobSpan};
+use coppice_proof::{Address, BatchId, JobId, JobSpan};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
@@ -92,10 +92,9 @@ impl Market {
             || job.position == batch.tree().root() && self.awaits_custody(job.batch)
     }
 
-    /// Whether a majority may have been unable to get the inputs of `job` at any time from `start` on.
-    pub fn has_missed_inputs_since(&self, job: JobId, start: LeaseTime) -> bool {
-        let batch = self.rollups.find_batch(job.batch);
-        batch.is_some_and(|batch| start < batch.inputs_missing_until(JobSpan::single(job.position)))
+    /// Whether a majority may have been unable to get any input of a `span` at any time from `start` on.
+    pub fn has_missed_inputs_since(&self, batch: BatchId, span: JobSpan, start: LeaseTime) -> bool {
+        self.rollups.find_batch(batch).is_some_and(|it| start < it.inputs_missing_until(span))
     }
 
     pub(super) fn note_missing_inputs(

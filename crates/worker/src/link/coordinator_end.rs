@@ -43,9 +43,11 @@ pub async fn accept(
             Some(Greeting { network: other, .. }) if other != network => {
                 Err(format!("the coordinator is of network {network}; check the genesis file"))
             }
-            Some(Greeting { status, .. }) => {
-                let status = Mutex::new(WorkerStatus { name, ..status });
-                let worker = Arc::new(RemoteWorker { caller: end.caller.clone(), status });
+            Some(greeting) => {
+                let (caller, is_previous_release) =
+                    (end.caller.clone(), !greeting.states_release());
+                let status = Mutex::new(WorkerStatus { name, ..greeting.status });
+                let worker = Arc::new(RemoteWorker { caller, status, is_previous_release });
                 attach(worker.clone()).map(|coordinator| CoordinatorServer { coordinator, worker })
             }
         };
@@ -61,6 +63,7 @@ pub async fn accept(
 struct RemoteWorker {
     caller: Arc<Caller>,
     status: Mutex<WorkerStatus>,
+    is_previous_release: bool,
 }
 
 impl RemoteWorker {
@@ -129,6 +132,10 @@ impl Worker for RemoteWorker {
 
     fn status(&self) -> WorkerStatus {
         self.status.lock().clone()
+    }
+
+    fn is_previous_release(&self) -> bool {
+        self.is_previous_release
     }
 }
 

@@ -58,7 +58,22 @@ const _: () = assert!(COORDINATOR_TIMEOUT.as_millis() > 2 * WORKER_TIMEOUT.as_mi
 #[derive(Serialize, Deserialize)]
 struct Greeting {
     network: NetworkId,
+    /// A coordinator goes by the name in the certificate. So in place of that, this has [`RELEASE`], unless
+    /// the worker runs release 0.3.0. A coordinator of that release would refuse a field of its own.
     status: WorkerStatus,
+}
+
+const RELEASE: &str = concat!("release ", env!("CARGO_PKG_VERSION"));
+
+impl Greeting {
+    fn new(network: NetworkId, status: WorkerStatus) -> Greeting {
+        let name = RELEASE.parse().expect("a release fits in a name");
+        Greeting { network, status: WorkerStatus { name, ..status } }
+    }
+
+    fn states_release(&self) -> bool {
+        self.status.name.to_string().starts_with("release ")
+    }
 }
 
 /// The calls of [`crate::Worker`].

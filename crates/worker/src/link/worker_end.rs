@@ -86,7 +86,7 @@ async fn dial<Stream: AsyncRead + AsyncWrite + Unpin>(
 ) -> io::Result<Stream> {
     let mut stream = timeout(CONNECT_TIMEOUT, connecting).await??;
     let greet = async {
-        say(&mut stream, &Greeting { network, status: worker.status() }).await?;
+        say(&mut stream, &Greeting::new(network, worker.status())).await?;
         hear::<Result<(), String>>(&mut stream).await
     };
     match timeout(COORDINATOR_TIMEOUT, greet).await?? {

@@ -198,8 +198,9 @@ impl Stakes {
         // The report may have come after the last glance at a lease that has ended since.
         for (id, lease) in self.leases.iter_mut().filter(|it| it.1.open.end >= self.last_seen) {
             let claim = lease.last.term.map(|term| term.claimed_at);
-            lease.lacked_inputs |=
-                claim.is_some_and(|at| market.has_missed_inputs_since(id.job, at));
+            lease.lacked_inputs |= claim.is_some_and(|at| {
+                market.has_missed_inputs_since(id.job.batch, lease.last.job_span(), at)
+            });
         }
         (self.lease_time, self.last_seen) = (market.lease_time(), now);
     }
@@ -236,7 +237,11 @@ impl Stakes {
         let Some(term) = lease.last.term else { return false };
         let (job, allowed) =
             (lease.last.lease.job, Duration::from(term.expires_at - term.claimed_at));
-        let rivals = deeds.iter().filter(|(id, _)| id.job == job);
+        let covers = |id: &LeaseId| {
+            let span = self.leases.get(id).map(|it| it.last.job_span());
+            id.job.batch == job.batch && span.is_some_and(|it| it.contains(job.position))
+        };
+        let rivals = deeds.iter().filter(|(id, _)| id.job == job || covers(id));
         let mut winners = rivals.filter(|(_, it)| it.is_won);
         let is_given_back = lease.last.phase == OpenPhase::GivenBack && done.valid_proof.is_none();
         let was_too_slow =

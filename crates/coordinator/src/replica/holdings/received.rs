@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abstention, Blob, GiveBack, LeaseId, LeaseOutcome, LeaseRecord, LeaseRequest, LeaseTime,
-    Market, RequestKind, Rules, Signed, is_long,
+    Abstention, Blob, Delivery, GiveBack, LeaseId, LeaseOutcome, LeaseRecord, LeaseRequest,
+    LeaseTime, Market, RequestKind, Rules, Signed, is_long,
 };
-use coppice_proof::{Address, Digest};
+use coppice_proof::{Address, Digest, ProofId};
 use coppice_protocol::log::Request;
 use tokio::time::Instant;
 
@@ -21,6 +21,8 @@ pub(crate) struct Received {
     pub(crate) envelope: Bytes,
     /// Nothing for a give-back.
     pub(crate) proof: Option<Blob>,
+    /// What completes the task against which a span's proof is checked.
+    pub(crate) children: Option<[ProofId; 2]>,
     /// The end of the lease's time to make good, or of the grace for a report of running out of time.
     pub(crate) deadline: LeaseTime,
     /// The lease's expiry, from which the market asks what has become of the request.
@@ -61,12 +63,12 @@ impl Received {
 }
 
 impl Holding {
-    /// Notes that its `request` is at the coordinator `own` now, with its `proof` if it has one.
+    /// Notes that its `request` is at the coordinator `own` now, and is this `delivery` if it is one.
     pub(super) fn note_received(
         &mut self,
         own: Address,
         (request, envelope): (LeaseRequest, &Bytes),
-        proof: Option<Blob>,
+        delivery: Option<Delivery>,
         market: &Market,
     ) {
         let seen_at = market.lease_time();
@@ -83,7 +85,8 @@ impl Holding {
         self.received = deadline.map(|deadline| Received {
             request,
             envelope: envelope.clone(),
-            proof,
+            proof: delivery.map(|it| it.proof),
+            children: delivery.and_then(|it| it.children),
             deadline,
             expires_at: market.expiry(request.lease).unwrap_or(deadline),
             received_at,
