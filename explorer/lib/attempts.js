@@ -19,8 +19,9 @@ export const STATES = {
   forged: ['Forged', 'forged'],
 };
 
-const common = ({ lease, prover, machine, offered_at, term }) => ({
+const common = ({ lease, prover, machine, offered_at, term, height }) => ({
   lease,
+  height: height ?? 0,
   prover,
   machine,
   offeredAt: Number(offered_at),
@@ -40,6 +41,15 @@ function fromEnded(record) {
 
 /** The attempts in a `TreeUpdate` or an `AttemptPage`. */
 export const attemptsIn = ({ open, ended }) => [...open.map(fromOpen), ...ended.map(fromEnded)];
+
+/** Whether an attempt's span has the job at this position. A span is named by its top. */
+export function covers({ lease, height }, { level, index }) {
+  const below = lease.job.position.level - level;
+  return below >= 0 && below <= height && index >> below === lease.job.position.index;
+}
+
+/** The attempt that proved a job first. A span that wins later finds it paid for. */
+export const winnerOf = attempts => attempts.filter(attempt => attempt.state === 'won').sort((a, b) => a.endedAt - b.endedAt || a.height - b.height)[0];
 
 export const isUnderWay = attempt => ['offered', 'held', 'silent', 'overdue'].includes(attempt.state);
 

@@ -51,6 +51,12 @@ export function size(bytes) {
 
 export const jobName = ({ level, index }) => (level ? `Merge ${index} of level ${level}` : `Leaf ${index}`);
 
+/** The jobs that an offer or lease covers. */
+export function spanName({ lease: { job: { position } }, height }) {
+  const row = position.level - height;
+  return height ? `${jobName(position)}, from ${row ? `level ${row}` : 'its leaves'} up` : jobName(position);
+}
+
 /** A daemon that is stopping announces no slots, and still fills one for each job in hand. */
 export const slotsInUse = (busy, announced) => `${busy} of ${Math.max(busy, announced)}`;
 

@@ -1,16 +1,16 @@
 // One job: every offer and lease on a timeline.
 
 import { SETTLED, every, exactly, read } from '../lib/api.js';
-import { STATES, attemptsIn, isUnderWay, troubleIn } from '../lib/attempts.js';
+import { STATES, attemptsIn, covers, isUnderWay, troubleIn, winnerOf } from '../lib/attempts.js';
 import { h } from '../lib/dom.js';
-import { count, jobName, length, plural } from '../lib/format.js';
+import { count, jobName, length, plural, spanName } from '../lib/format.js';
 import { to, withQuery } from '../lib/links.js';
 import { card, figures, heading, link, muted, pager, table } from '../parts/layout.js';
 import { badge, state } from '../parts/marks.js';
 import { name, proverLink, trailTo } from '../parts/names.js';
 import { empty } from '../parts/states.js';
 import { timeline } from '../parts/timeline.js';
-import { childrenOf, parentOf } from '../tree/shape.js';
+import { ancestorsOf, childrenOf, parentOf } from '../tree/shape.js';
 
 const STORIES = {
   forged: 'A bad proof was caught before anything was built on it, so only this job was repeated.',
@@ -24,7 +24,8 @@ export async function jobPage({ rollup, sequence, epoch, level, index, from }, {
   await every(500, signal, async () => {
     if (!record.finality && !record.abandonment) ({ record } = await read('batches/{rollup}/{sequence}', job.batch));
     const page = await read('jobs/{rollup}/{sequence}/{level}/{index}', { ...job.batch, level, index, from });
-    const attempts = attemptsIn(page).sort((a, b) => a.lease.attempt - b.lease.attempt);
+    const own = attemptsIn(page).sort((a, b) => a.lease.attempt - b.lease.attempt);
+    const attempts = [...own, ...(winnerOf(own) || from ? [] : await spansOver(job, levels[0].jobs))].sort((a, b) => a.offeredAt - b.offeredAt);
     const now = Number(page.lease_time);
     draw(`${jobName(job.position)} of ${rollup} #${sequence}`,
       heading({
@@ -43,7 +44,11 @@ export async function jobPage({ rollup, sequence, epoch, level, index, from }, {
   });
 }
 
-const winnerOf = attempts => attempts.find(attempt => attempt.state === 'won');
+/** The spans that cover a job from above. Each is listed under its top. */
+async function spansOver({ batch, position }, leaves) {
+  const pages = await Promise.all(ancestorsOf(leaves, position).map(top => read('jobs/{rollup}/{sequence}/{level}/{index}', { ...batch, ...top })));
+  return pages.flatMap(attemptsIn).filter(attempt => covers(attempt, position));
+}
 
 function standing(attempts, { abandonment }) {
   if (winnerOf(attempts)) return ['Proved', 'proved'];
@@ -67,7 +72,7 @@ function summary(attempts, now, { abandonment }) {
   return figures(
     [winner ? 'Proved in' : 'Open for', length(until - attempts[0].offeredAt), 'from the first offer'],
     ['Offers', count(attempts.length), `${count(attempts.filter(it => it.claimedAt !== null).length)} claimed`],
-    ['Reward', winner ? count(winner.reward) : '–', winner ? ['to ', proverLink(winner.prover)] : 'for the first valid proof'],
+    ['Reward', winner ? count(winner.reward) : '–', winner ? [winner.height ? 'for the whole span, to ' : 'to ', proverLink(winner.prover)] : 'for the first valid proof'],
     ['Burnt', count(slashed.reduce((total, it) => total + BigInt(it.slashed), 0n)), plural(slashed.length, 'slash', 'slashes')]);
 }
 
@@ -90,6 +95,7 @@ function list(attempts, now) {
   return card('Offers and leases', null, table(attempts, [
     ['Attempt', attempt => attempt.lease.attempt, 'wide'],
     ['Prover', attempt => [proverLink(attempt.prover), attempt.machine && [' ', name(attempt.machine)]]],
+    ...(attempts.some(it => it.height) ? [['Covers', attempt => link(to.job(attempt.lease.job), spanName(attempt))]] : []),
     ['Outcome', attempt => state(STATES[attempt.state])],
     ['Offered at', attempt => length(attempt.offeredAt - attempts[0].offeredAt), 'number wide'],
     ['Claimed after', ifClaimed(it => it.claimedAt - it.offeredAt), 'number wide'],

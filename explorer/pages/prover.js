@@ -120,9 +120,9 @@ function record({ performance }) {
 
 function jobs({ prover: { assignments, slots }, lease_time }) {
   const expiry = ({ expires_at }) => (expires_at === null ? state(['Offered', 'working']) : length(expires_at - lease_time));
-  return card('In hand', `Slots in use: ${slotsInUse(assignments.length, slots)}`, assignments.length
+  return card('In hand', `Slots in use: ${slotsInUse(assignments.reduce((sum, it) => sum + (it.span?.slots ?? 1), 0), slots)}`, assignments.length
     ? table(assignments.slice(0, JOBS), [
-      ['Job', it => jobLink(it.lease.job)],
+      ['Job', it => [jobLink(it.lease.job), it.span && muted(` and ${plural(it.span.jobs.length - 1, 'job')} under it`)]],
       ['Bond', it => count(it.bond), 'number wide'],
       ['Expires in', expiry, 'number'],
     ])

@@ -88,7 +88,7 @@ export class Crown {
 
   #tip(job) {
     const [{ x, y }, { box }] = [this.#places.of(job), this.#places];
-    const attempt = ({ prover, state: key }) => h('li', {}, state(STATES[key]), hex(prover));
+    const attempt = ({ prover, state: key, height }) => h('li', {}, state(STATES[key]), height > 0 && h('span.muted', {}, 'in a span'), hex(prover));
     return h('div.tip', { class: x > 0 && 'leftwards', '--x': (x - box.x) / box.width, '--y': (y - box.y) / box.height },
       h('strong', {}, jobName(job)),
       UNOFFERED[job.state] && h('p.muted', {}, this.#tree.isAbandoned ? 'Abandoned with its batch' : UNOFFERED[job.state]),

@@ -1,10 +1,10 @@
 // A batch's tree, kept up to date from its stream.
 
-import { attemptsIn, isUnderWay, troubleIn } from '../lib/attempts.js';
-import { childrenOf } from './shape.js';
+import { attemptsIn, covers, isUnderWay, troubleIn, winnerOf } from '../lib/attempts.js';
+import { ancestorsOf, childrenOf } from './shape.js';
 
 export class Tree {
-  /** For each level from the leaves up, its jobs from the left. */
+  /** For each level from the leaves up, its jobs from the left. A job has the `attempts` that cover it, and is the top of those `named`. */
   levels = [];
   /** The jobs that held it up, from the root down. None until one has been offered, or once it is abandoned. */
   criticalPath = [];
@@ -16,10 +16,12 @@ export class Tree {
     if (!this.levels.length) this.#plant(update.status);
     this.isAbandoned = update.status.record.abandonment !== null;
     for (const attempt of attemptsIn(update)) {
-      this.at(attempt.lease.job.position).attempts[attempt.lease.attempt] = attempt;
+      this.at(attempt.lease.job.position).named.set(attempt.lease.attempt, attempt);
     }
     for (const job of this.jobs) {
-      job.winner = job.attempts.find(attempt => attempt?.state === 'won');
+      const named = [job, ...job.ancestors].flatMap(position => [...this.at(position).named.values()]);
+      job.attempts = named.filter(attempt => covers(attempt, job)).sort((a, b) => a.offeredAt - b.offeredAt);
+      job.winner = winnerOf(job.attempts);
       job.trouble = troubleIn(job.attempts);
       job.state = this.#stateOf(job);
     }
@@ -45,7 +47,7 @@ export class Tree {
   }
 
   #plant({ levels, record }) {
-    const job = position => ({ id: { batch: record.admission.batch, position }, ...position, attempts: [] });
+    const job = position => ({ id: { batch: record.admission.batch, position }, ...position, ancestors: ancestorsOf(levels[0].jobs, position), named: new Map(), attempts: [] });
     this.levels = levels.map(({ jobs }, level) => Array.from({ length: jobs }, (_, index) => job({ level, index })));
   }
 

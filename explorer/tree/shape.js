@@ -13,6 +13,12 @@ export function parentOf(leaves, { level, index }) {
   return above.index < widthOf(leaves, above.level) ? above : parentOf(leaves, above);
 }
 
+/** The merges on the way from a job to the root, the lowest first. */
+export function ancestorsOf(leaves, job) {
+  const parent = parentOf(leaves, job);
+  return parent ? [parent, ...ancestorsOf(leaves, parent)] : [];
+}
+
 /** A merge's left and right child. A leaf has none. */
 export function childrenOf(leaves, { level, index }) {
   const highest = (level, index) => (level && index >= widthOf(leaves, level) ? highest(level - 1, 2 * index) : { level, index });

@@ -2,7 +2,7 @@
 
 import { STATES } from '../lib/attempts.js';
 import { h } from '../lib/dom.js';
-import { count, jobName, length, plural } from '../lib/format.js';
+import { count, jobName, length, plural, spanName } from '../lib/format.js';
 import { to } from '../lib/links.js';
 import { card, link, muted, table } from '../parts/layout.js';
 import { mark, state } from '../parts/marks.js';
@@ -17,11 +17,13 @@ export function legend({ jobs, isAbandoned }) {
   const tally = (field, ...values) => jobs.filter(job => values.includes(job[field])).length;
   const item = (sign, text, number) =>
     h('li', { class: number === 0 && 'none' }, sign, text, number !== undefined && h('b', {}, count(number)));
+  const spans = jobs.filter(job => [...job.named.values()].some(it => it.height && it.state === 'won')).length;
   const swatch = kind => h('span.swatch', { class: kind });
   return h('ul.legend', {},
     item(swatch('proved'), 'Proved', tally('state', 'proved')),
     item(swatch('working'), 'Proving', tally('state', 'working')),
     item(swatch('waiting'), isAbandoned ? 'Abandoned' : 'Waiting', tally('state', 'waiting', 'queued')),
+    spans > 0 && item(null, 'Spans won', spans),
     item(mark('raced'), 'Raced', tally('trouble', 'raced')),
     item(mark('stalled'), 'Stalled', tally('trouble', 'stalled')),
     item(mark('forged'), 'Forged', tally('trouble', 'forged')),
@@ -60,12 +62,12 @@ export const timeSplit = ({ proving, transfer, checks, consensus, waiting }) =>
 export function incidents({ jobs }) {
   const isFault = attempt => ['stalled', 'forged'].includes(STATES[attempt.state][1]);
   const troubled = ['forged', 'stalled'].flatMap(kind => jobs.filter(job => job.trouble === kind).reverse());
-  const faults = troubled.flatMap(job => job.attempts.filter(isFault));
+  const faults = troubled.flatMap(job => [...job.named.values()].filter(isFault));
   if (!faults.length) return card('Stalls and forgeries', null, empty('None', 'No prover has let this batch down.'));
   const more = faults.length - MOST_INCIDENTS;
   return card('Stalls and forgeries', more > 0 && `and ${plural(more, 'other')}`,
     table(faults.slice(0, MOST_INCIDENTS), [
-      ['Job', ({ lease }) => link(to.job(lease.job), jobName(lease.job.position))],
+      ['Job', attempt => link(to.job(attempt.lease.job), spanName(attempt))],
       ['What', attempt => state(STATES[attempt.state])],
       ['Prover', attempt => proverLink(attempt.prover), 'number'],
     ]));

@@ -90,6 +90,7 @@ pub use coppice_proof as proof;
 pub use coppice_protocol as protocol;
 pub use error::Error;
 pub use finality::ExpectedProof;
+pub use lists::BatchLeases;
 pub use majority::AgreedRollup;
 pub use operator::{BatchOptions, Operator, VerifiedProof};
 pub use pushes::Pushes;

@@ -1,16 +1,27 @@
 //! Reads for people who are looking around: a short page at a time.
 
-use coppice_market::{AtRiskPage, BatchView, ProverPage};
-use coppice_proof::RollupName;
+use std::collections::BTreeMap;
+
+use coppice_market::{AtRiskPage, BatchView, LeaseRecord, OpenLease, ProverPage};
+use coppice_proof::{BatchId, BatchQuery, RollupName};
 use coppice_protocol::{
-    AttemptPage, AttemptsQuery, BatchesQuery, Cluster, EntryPage, ProversQuery, RecentQuery,
-    SlashPage, Wire,
+    ApiError, AttemptPage, AttemptsQuery, BatchesQuery, Cluster, EntryPage, ProversQuery,
+    RecentQuery, SlashPage, TreeUpdate, Wire,
 };
 
 use crate::majority::ByRecord;
 use crate::read::read;
-use crate::transport::{call, decode};
+use crate::transport::{Stub, call, decode};
 use crate::{Client, Error};
+
+/// The offers and leases of one batch. A span is named by its top.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BatchLeases {
+    /// Those that have not ended.
+    pub open: Vec<OpenLease>,
+    /// Those that have.
+    pub ended: Vec<LeaseRecord>,
+}
 
 impl Client {
     /// Every member's condition, as one coordinator last heard it.
@@ -51,5 +62,29 @@ impl Client {
     /// A page of one job's offers and leases.
     pub async fn attempts(&self, query: AttemptsQuery) -> Result<AttemptPage, Error> {
         read!(self, list_attempts, query).await
+    }
+
+    /// The offers and leases of a batch so far, in the order of their names, as one coordinator has them.
+    pub async fn leases(&self, batch: BatchId) -> Result<BatchLeases, Error> {
+        let ask = |mut stub: Stub| async move {
+            let query = tonic::Request::new(BatchQuery::from(batch).to_wire());
+            let mut updates = stub.watch_tree(query).await?.into_inner();
+            let (mut open, mut ended) = (BTreeMap::new(), BTreeMap::new());
+            loop {
+                let update = updates.message().await?;
+                let update: TreeUpdate =
+                    decode(update.ok_or_else(|| ApiError::unavailable("the stream ended"))?)?;
+                open.extend(update.open.into_iter().map(|it| (it.lease, it)));
+                ended.extend(update.ended.into_iter().map(|it| (it.lease, it)));
+                if !update.more {
+                    open.retain(|lease, _| !ended.contains_key(lease));
+                    return Ok(BatchLeases {
+                        open: open.into_values().collect(),
+                        ended: ended.into_values().collect(),
+                    });
+                }
+            }
+        };
+        self.trusting_one().read(ask).await
     }
 }

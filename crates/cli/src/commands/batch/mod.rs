@@ -5,6 +5,7 @@ mod certificate;
 mod progress;
 mod proof;
 mod quote;
+mod spans;
 mod standing;
 mod status;
 mod submit;

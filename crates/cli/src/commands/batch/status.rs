@@ -8,15 +8,15 @@ use coppice_protocol::TimeSplit;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use super::progress;
 use super::standing::Standing;
+use super::{progress, spans};
 use crate::failure::Outcome;
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::table::Table;
 use crate::time::date;
 
-/// The status is complete without the times.
+/// The status is complete without the times and the spans.
 const TIMES_TIMEOUT: Duration = Duration::from_secs(3);
 
 const EXAMPLES: &str = "\
@@ -41,6 +41,9 @@ struct Status {
     /// One coordinator's measurement.
     #[serde(skip_serializing_if = "Option::is_none")]
     critical_path_ms: Option<TimeSplit>,
+    /// As one coordinator has them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    spans: Vec<spans::Listed>,
 }
 
 pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output) -> Outcome {
@@ -53,6 +56,8 @@ pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output)
         critical_path_ms = timeout(TIMES_TIMEOUT, times).await.ok().and_then(Result::ok);
     }
     let BatchRecord { admission, data, transaction_count, sealed_at, finality, .. } = view.record;
+    let leases = timeout(TIMES_TIMEOUT, client.leases(admission.batch)).await;
+    let spans = spans::list(&leases.ok().and_then(Result::ok).unwrap_or_default(), admission.tree);
     let refunded = |refund| format!("{}, of which {refund} was refunded", admission.fee);
     let fee = match (finality, view.record.abandonment) {
         (Some(finality), _) => refunded(finality.refund),
@@ -79,7 +84,8 @@ pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output)
         let parts = split.parts().map(|(name, time)| format!("{name} {time}"));
         table.field("critical path", parts.join(", "));
     }
+    spans::add_to(&mut table, &spans, admission.tree);
     let text = format!("{table}\n{}", progress::tree(&view.levels));
-    output.print(&Status { view, standing, critical_path_ms }, text);
+    output.print(&Status { view, standing, critical_path_ms, spans }, text);
     Ok(())
 }

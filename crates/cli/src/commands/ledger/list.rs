@@ -4,6 +4,7 @@ use coppice_client::Client;
 use coppice_market::Timestamp;
 use coppice_proof::Address;
 use coppice_protocol::{LedgerPage, LedgerQuery, RecentQuery};
+use futures::{StreamExt, stream};
 
 use super::entry;
 use super::search::first_serial_since;
@@ -26,6 +27,8 @@ Examples:
 const DENSE: u64 = 8;
 /// So few entries are found sooner by short pages that go backwards.
 const SHORT_LIST: u32 = 100;
+/// How many leases are looked up side by side, to say which were spans.
+const LEASES_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -66,7 +69,12 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     };
 
     let mut lines = vec![entry::header()];
-    lines.extend(listed.entries.iter().map(entry::line));
+    if !output.json && has_had_spans(&client).await? {
+        let described = stream::iter(&listed.entries).map(|it| entry::line_with_span(&client, it));
+        lines.extend(described.buffered(LEASES_AT_ONCE).collect::<Vec<_>>().await);
+    } else {
+        lines.extend(listed.entries.iter().map(entry::line));
+    }
     if listed.next < end {
         lines.push(format!("The ledger has {end} entries. Go on with --from {}.", listed.next));
     } else if from.is_none() && listed.entries.len() >= limit as usize {
@@ -74,6 +82,12 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     }
     output.print(&listed, lines.join("\n"));
     Ok(())
+}
+
+async fn has_had_spans(client: &Client) -> Outcome<bool> {
+    let (genesis, rulebook) = (client.genesis().await?, client.trusting_one().rulebook().await?);
+    let rules_after = |count| genesis.first_rules().amended_by(&rulebook.amendments[..count]);
+    Ok((0..=rulebook.amendments.len()).any(|count| rules_after(count).max_span_height > 0))
 }
 
 async fn onwards(client: &Client, query: LedgerQuery, end: u64) -> Outcome<LedgerPage> {

@@ -44,7 +44,11 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
 
     let (Slash { prover, amount, .. }, time) = (&report.slash, report.slash.made_at());
     let mut table = Table::default();
-    table.field("lease", lease).field("prover", prover).field("burnt", amount);
+    let span = super::entry::describe_span(&client, lease).await.map(|it| format!(", {it}"));
+    table
+        .field("lease", format!("{lease}{}", span.unwrap_or_default()))
+        .field("prover", prover)
+        .field("burnt", amount);
     table.field("when", date(time)).field("why", &grounds);
     let data = json!({
         "lease": lease.to_string(), "prover": prover, "amount": amount, "time": time,
