@@ -22,7 +22,9 @@ use parking_lot::Mutex;
 
 use crate::settle::{Doubts, HeadStart, Payload};
 use crate::transport::{Stub, decode};
-use crate::{BatchOptions, Client, Error, WorkStream, stream_calls::Shortcut};
+use crate::{
+    BatchOptions, Client, Error, WorkStream, span_proof::SpanProof, stream_calls::Shortcut,
+};
 
 /// How often a serial is read afresh because another process with the same key took it first.
 const MAX_CLASHES: usize = 16;
@@ -218,7 +220,16 @@ impl Signer {
         lease: impl Into<Claim>,
         proof: Bytes,
     ) -> Result<LeaseOutcome, Error> {
-        let request = self.sign(lease.into().deliver(Blob::of(&proof))).await?;
+        self.deliver_span(lease, proof.into()).await
+    }
+
+    /// Delivers the proof of a span's top, which ends its lease.
+    pub async fn deliver_span(
+        &self,
+        lease: impl Into<Claim>,
+        proof: SpanProof,
+    ) -> Result<LeaseOutcome, Error> {
+        let (request, proof) = (self.sign(proof.delivery(lease.into())).await?, proof.bytes);
         let receipt = match &self.shortcut {
             Some(shortcut) if proof.len() <= MAX_STREAM_CALL_PROOF_BYTES => {
                 shortcut.call(&self.client, Call::Deliver(ProofUpload { request, proof })).await
@@ -233,9 +244,10 @@ impl Signer {
     pub async fn deliver_to_a_majority(
         &self,
         lease: impl Into<Claim>,
-        proof: Bytes,
+        proof: impl Into<SpanProof>,
     ) -> Result<LeaseOutcome, Error> {
-        let request = self.sign(lease.into().deliver(Blob::of(&proof))).await?;
+        let proof = proof.into();
+        let (request, proof) = (self.sign(proof.delivery(lease.into())).await?, proof.bytes);
         let (size, upload) = (proof.len(), &ProofUpload { request, proof });
         let send = |mut stub: Stub, _| async move {
             decode(stub.deliver(tonic::Request::new(upload.clone().to_wire())).await?.into_inner())

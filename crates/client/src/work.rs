@@ -1,6 +1,7 @@
 //! A prover's line to the market.
 
 use std::{
+    collections::VecDeque,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -40,17 +41,17 @@ const FIRST_LEISURE: Duration = Duration::from_secs(4);
 pub struct WorkStream {
     notices: BoxStream<'static, Result<Item, Error>>,
     /// What came with the latest notice.
-    enclosure: Option<Enclosure>,
-    /// The job of the latest notice, if that was an offer whose inputs are pushed.
-    pushed: Option<JobId>,
+    enclosures: Vec<Enclosure>,
+    /// The jobs of the latest notice whose inputs are pushed, if that was an offer.
+    pushed: Vec<JobId>,
     /// Set once somebody reads them.
     pushes: Arc<OnceLock<Arc<Pushes>>>,
     beat: Arc<watch::Sender<Beat>>,
     signer: Signer,
 }
 
-/// A notice, with its enclosure, and its job if the inputs are pushed.
-type Item = (Notice, Option<Enclosure>, Option<JobId>);
+/// A notice, with its enclosures, and those of its jobs whose inputs are pushed.
+type Item = (Notice, Vec<Enclosure>, Vec<JobId>);
 
 /// What heartbeats say, and how often. No heartbeat goes out before a welcome has set the pace.
 #[derive(Default)]
@@ -86,8 +87,8 @@ impl WorkStream {
         };
         Self {
             notices: notices.boxed(),
-            enclosure: None,
-            pushed: None,
+            enclosures: Vec::new(),
+            pushed: Vec::new(),
             pushes,
             beat,
             signer: hurried,
@@ -97,14 +98,16 @@ impl WorkStream {
     /// The next notice. It is safe to cancel, and after an error another call tries again.
     pub async fn next(&mut self) -> Result<Notice, Error> {
         let notice;
-        (notice, self.enclosure, self.pushed) =
+        (notice, self.enclosures, self.pushed) =
             self.notices.try_next().await?.expect("the stream never ends");
         Ok(notice)
     }
 
     /// The inputs of `job`, if the latest notice was its offer and they came with it.
+    /// For a span, ask about each job of its row.
     pub fn take_inputs(&mut self, job: JobId) -> Option<JobInputs> {
-        self.enclosure.take_if(|enclosure| enclosure.job == job).map(|enclosure| enclosure.inputs)
+        let at = self.enclosures.iter().position(|enclosure| enclosure.job == job)?;
+        Some(self.enclosures.swap_remove(at).inputs)
     }
 
     /// Has the inputs of tight batches pushed from now on. The caller must read them, and must ask
@@ -115,7 +118,7 @@ impl WorkStream {
 
     /// Whether the latest notice was the offer of `job`, and its inputs come by [`WorkStream::pushes`].
     pub fn is_pushed(&self, job: JobId) -> bool {
-        self.pushed == Some(job)
+        self.pushed.contains(&job)
     }
 
     /// The prover's signer, made to send claims and short proofs on this stream when it can, which
@@ -205,15 +208,17 @@ impl Feed for Line {
             self.beat.send_modify(|beat| beat.slowdown = factor.clamp(1, MAX_SLOWDOWN));
         }
         replies.into_iter().for_each(|reply| stream_calls.lock().hear(reply));
-        let mut enclosures = enclosures.into_iter().peekable();
+        let mut enclosures = VecDeque::from(enclosures);
         let with_enclosure = |notice| {
-            let is_for_it = |enclosure: &Enclosure| matches!(&notice, Notice::Offered(offer) if offer.lease.job == enclosure.job);
-            let enclosure = enclosures.next_if(is_for_it);
-            let job = match &notice {
-                Notice::Offered(offer) => Some(offer.lease.job).filter(|it| pushed.contains(it)),
-                _ => None,
+            let Notice::Offered(offer) = &notice else { return (notice, Vec::new(), Vec::new()) };
+            let mut row = match &offer.span {
+                Some(span) => span.row().map(|it| it.task.statement.job).collect(),
+                None => vec![offer.lease.job],
             };
-            (notice, enclosure, job)
+            let take = |&job| enclosures.remove(enclosures.iter().position(|it| it.job == job)?);
+            let enclosed = row.iter().filter_map(take).collect();
+            row.retain(|job| pushed.contains(job));
+            (notice, enclosed, row)
         };
         Ok(notices.into_iter().map(with_enclosure).collect())
     }

@@ -20,4 +20,6 @@ pub enum DeclineReason {
     Leaving,
     #[error("this machine has failed jobs of this kind, at the risk of their bonds")]
     KeepsFailing,
+    #[error("its jobs do not form a span, so its gateway has made it up")]
+    Malformed,
 }

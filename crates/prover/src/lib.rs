@@ -26,6 +26,7 @@
 //! It announces only the proof systems that are fit for work, and claims no offer for any other. So
 //! a backend that breaks can cost the bonds of the leases in hand, and no more.
 //!
+//! A lease is on a span, which may be one job. `span` runs its jobs on its slots, and delivers the top's proof.
 //! How one job is done is up to an [`Executor`]. This crate has only the [`HonestExecutor`], whose
 //! `device` decides when a job may run, and mends the backend after a failure.
 //!
@@ -45,6 +46,7 @@ mod error;
 mod executor;
 mod honest;
 mod input_cache;
+mod job;
 mod observer;
 mod programs;
 mod promises;
@@ -52,6 +54,7 @@ mod pushed;
 mod retry;
 mod risk_policy;
 mod session;
+mod span;
 mod upkeep;
 
 pub use calibration::calibrate;
@@ -59,8 +62,10 @@ pub use config::Config;
 pub use daemon::Daemon;
 pub use decline_reason::DeclineReason;
 pub use error::DaemonError;
-pub use executor::{Executor, GaveUp, Job, LeaseTimes};
+pub use executor::Executor;
 pub use honest::HonestExecutor;
+pub use job::{GaveUp, Job, LeaseTimes};
 pub use observer::{Observer, Step};
 pub use retry::until_answered;
 pub use risk_policy::Caution;
+pub use span::HeldSpan;

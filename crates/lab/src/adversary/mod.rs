@@ -122,8 +122,13 @@ impl Character {
         }
     }
 
+    /// Draws the time of one job that has this much `work`.
+    pub fn job_time(&mut self, work: Duration) -> Duration {
+        work.mul_f64(self.draws.sample(self.luck) / self.speed)
+    }
+
     fn intend(&mut self, job: Opportunity) -> Plan {
-        let proving = job.work.mul_f64(self.draws.sample(self.luck) / self.speed);
+        let proving = self.job_time(job.work);
         let delivers_after = Some(proving);
         let honest = Plan {
             conduct: Conduct::Honest,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
-use bytes::Bytes;
+use coppice_client::SpanProof;
 use coppice_market::{Assignment, FailureCause, LeaseId, LeaseOutcome, LeaseTime, Span};
 
 /// No list is older than this when it is read. So a claim that is dated still later was made up.
@@ -17,7 +17,7 @@ const OLDEST_LIST: Span = Span::seconds(600);
 pub(crate) enum Action {
     Prove(Box<Assignment>),
     Claim(LeaseId),
-    Deliver(LeaseId, Bytes),
+    Deliver(LeaseId, SpanProof),
     GiveBack(LeaseId, FailureCause),
     StopProving(LeaseId),
     /// Tell of the end of a lease. The outcome is missing if the notice was lost.
@@ -36,7 +36,7 @@ struct Lease {
 enum Progress {
     Proving,
     /// The proof waits for its claim: a delivery that overtook it would be refused.
-    Proved(Bytes),
+    Proved(SpanProof),
     /// The report waits for the claim too, so that the answers come in one order.
     Failed(FailureCause),
     /// The proof or the report is on its way.
@@ -130,7 +130,7 @@ impl Book {
         self.advance(id, |lease| lease.expires_at = Some(expires_at));
     }
 
-    pub(crate) fn proved(&mut self, id: LeaseId, proof: Bytes) {
+    pub(crate) fn proved(&mut self, id: LeaseId, proof: SpanProof) {
         self.advance(id, |lease| lease.progress = Progress::Proved(proof));
     }
 

@@ -1,12 +1,13 @@
 //! What the book does next, after each thing that can happen to a lease.
 
+use bytes::Bytes;
 use coppice_market::Amount;
 use coppice_proof::{Address, Depth, Digest, StandInSettings, State, Statement, Task, Work};
 
 use super::Action::*;
 use super::*;
 
-const PROOF: Bytes = Bytes::from_static(b"proof");
+const PROOF: SpanProof = SpanProof { bytes: Bytes::from_static(b"proof"), children: None };
 const WON: LeaseOutcome = LeaseOutcome::Won { reward: Amount(6) };
 /// The expiry of a lease that was claimed at lease time 100.
 const EXPIRY: LeaseTime = LeaseTime(130);

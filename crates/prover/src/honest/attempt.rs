@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use coppice_market::FailureCause;
-use coppice_proof::{Cancelled, CheckError, GuestProgram, Proof, ProofSystem, ProveError, Task};
+use coppice_proof::{
+    Cancelled, CheckError, GuestProgram, Proof, ProofId, ProofSystem, ProveError, Task,
+};
 use coppice_protocol::JobInputs;
 use tokio_util::sync::CancellationToken;
 
@@ -54,19 +56,43 @@ pub(super) async fn blocking<T: Send + 'static>(
     thread.await.map_err(GaveUp::because)
 }
 
+/// Proves a job from inputs that the network has sent.
 pub(super) fn attempt(
     system: &dyn ProofSystem,
     task: &Task,
     inputs: &JobInputs,
     program: Option<GuestProgram>,
     cancelled: Cancelled<'_>,
-) -> Result<Bytes, Setback> {
+) -> Result<(Bytes, ProofId), Setback> {
     let proof =
         prove(system, task, inputs, program, cancelled).map_err(blame(Setback::BadInputs))?;
-    system.check(task, &proof).map_err(ProveError::from).map_err(blame(Setback::BadProof))?;
+    checked(system, task, proof)
+}
+
+/// Merges two of a span's own proofs. Each has passed its check, so a rejection is this machine's fault.
+pub(super) fn attempt_over(
+    system: &dyn ProofSystem,
+    task: &Task,
+    children: &[Proof; 2],
+    cancelled: Cancelled<'_>,
+) -> Result<(Bytes, ProofId), Setback> {
+    checked(
+        system,
+        task,
+        system.merge(task, children, cancelled).map_err(blame(Setback::BadProof))?,
+    )
+}
+
+fn checked(
+    system: &dyn ProofSystem,
+    task: &Task,
+    proof: Bytes,
+) -> Result<(Bytes, ProofId), Setback> {
+    let id =
+        system.check(task, &proof).map_err(ProveError::from).map_err(blame(Setback::BadProof))?;
     // The market would refuse a proof that is far longer than declared, and then slash its lease.
     let declaration = system.declare(&task.profile).ok().flatten();
-    deliverable(proof, declaration.map_or(u64::MAX, |it| it.max_proof_bytes))
+    Ok((deliverable(proof, declaration.map_or(u64::MAX, |it| it.max_proof_bytes))?, id))
 }
 
 /// Reads a rejection as `culprit`. Any other failure says nothing about the job.

@@ -27,8 +27,7 @@ impl HonestExecutor {
         let patience = LEAST_TIMEOUT.max(job.assignment().time_allowed.into());
         let ticket = self.ticket(system, job, true);
         loop {
-            let (system, task, input) =
-                (Arc::clone(system), job.assignment().task.clone(), input.clone());
+            let (system, task, input) = (Arc::clone(system), job.task().clone(), input.clone());
             let work = move |stop: Cancelled<'_>| {
                 system.execute_leaf(&task, &input, stop).map_err(blame(Setback::BadInputs))
             };

@@ -39,6 +39,7 @@ fn merge_of(transactions: &Transactions) -> (Task, [Proof; 2]) {
 
 fn attempt_merge(task: &Task, children: [Proof; 2]) -> Result<Bytes, Setback> {
     attempt(&StandIn::default(), task, &JobInputs::Merge(children.into()), None, NEVER)
+        .map(|it| it.0)
 }
 
 #[test]

@@ -11,6 +11,8 @@ use coppice_market::Assignment;
 use coppice_proof::{JobId, RollupName, Settings, SystemName, Work};
 use tokio::time::Instant;
 
+use super::sized_job::{SizedJob, jobs_of};
+
 /// How long a limit holds after the latest failure. One more job is then tried, at the risk of a bond.
 const LIMIT_LIFETIME: Duration = Duration::from_hours(1);
 /// How many kinds of job are remembered. Anybody can register more rollups.
@@ -33,31 +35,35 @@ struct Kind {
     used_at: Instant,
 }
 
-fn kind_of(offer: &Assignment) -> Key {
-    let (job, profile) = (offer.lease.job, &offer.task.profile);
+fn kind_of(SizedJob { job, profile, .. }: SizedJob<'_>) -> Key {
     (job.batch.rollup, profile.system, profile.settings.clone(), job.position.is_leaf())
 }
 
 impl Memory {
     pub(super) fn rules_out(&self, offer: &Assignment, now: Instant) -> bool {
-        self.0.get(&kind_of(offer)).is_some_and(|kind| {
-            kind.limit.is_some_and(|limit| limit <= offer.work)
-                && kind.failed.is_some_and(|(.., at)| now < at + LIMIT_LIFETIME)
+        jobs_of(offer).any(|job| {
+            self.0.get(&kind_of(job)).is_some_and(|kind| {
+                kind.limit.is_some_and(|limit| limit <= job.work)
+                    && kind.failed.is_some_and(|(.., at)| now < at + LIMIT_LIFETIME)
+            })
         })
     }
 
     pub(super) fn proved(&mut self, offer: &Assignment, now: Instant) {
-        let (kind, work) = (self.kind_mut(kind_of(offer), now), offer.work);
-        kind.proved = kind.proved.max(work);
-        kind.failed.take_if(|(_, failed, _)| *failed <= work);
-        kind.limit.take_if(|limit| *limit <= work);
+        for job in jobs_of(offer) {
+            let (kind, work) = (self.kind_mut(kind_of(job), now), job.work);
+            kind.proved = kind.proved.max(work);
+            kind.failed.take_if(|(_, failed, _)| *failed <= work);
+            kind.limit.take_if(|limit| *limit <= work);
+        }
     }
 
-    pub(super) fn ran_out(&mut self, offer: &Assignment, now: Instant) {
-        let (kind, &Assignment { lease, work, .. }) = (self.kind_mut(kind_of(offer), now), offer);
+    pub(super) fn ran_out<'a>(&mut self, failed: impl Into<SizedJob<'a>>, now: Instant) {
+        let failed @ SizedJob { job, work, .. } = failed.into();
+        let kind = self.kind_mut(kind_of(failed), now);
         if work > kind.proved
-            && let Some((earlier, its_work, _)) = kind.failed.replace((lease.job, work, now))
-            && earlier != lease.job
+            && let Some((earlier, its_work, _)) = kind.failed.replace((job, work, now))
+            && earlier != job
         {
             let both = work.max(its_work);
             kind.limit = Some(kind.limit.map_or(both, |limit| limit.min(both)));

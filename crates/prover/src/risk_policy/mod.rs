@@ -12,6 +12,7 @@ mod failures;
 mod link;
 mod memory;
 mod risk;
+mod sized_job;
 mod speed;
 
 use std::collections::BTreeMap;
@@ -27,9 +28,10 @@ pub(crate) use self::link::longest_time;
 use self::memory::Memory;
 use self::risk::Risk;
 pub(crate) use self::risk::{Audit, Statement};
-use self::speed::Speed;
+use self::sized_job::SizedJob;
+use self::speed::{Speed, starts_from_proofs};
 use crate::decline_reason::DeclineReason;
-use crate::{Job, Step};
+use crate::{HeldSpan, Step};
 
 const SHORTEST_REST: Duration = Duration::from_secs(10);
 /// A job with a smaller bond than any so far may be waiting.
@@ -108,14 +110,20 @@ impl RiskPolicy {
         self.risk.as_mut().expect("only a limit is audited").audited(audit, agreed);
     }
 
-    /// An offer that has been taken may be listed again, and is not weighed twice.
-    pub(crate) fn weigh(&mut self, offer: &Assignment, now: Instant) -> Result<(), DeclineReason> {
+    /// Weighs an offer that would run on so many `slots`. One that has been taken may be listed again,
+    /// and is not weighed twice.
+    pub(crate) fn weigh_on(
+        &mut self,
+        slots: usize,
+        offer: &Assignment,
+        now: Instant,
+    ) -> Result<(), DeclineReason> {
         if self.taken.contains_key(&offer.lease) {
             return Ok(());
         }
         self.check_kind(offer, now)?;
         self.least_bond = self.least_bond.min(offer.bond);
-        let verdict = self.check_risk(offer.bond).and_then(|()| self.speed.check(offer));
+        let verdict = self.check_risk(offer.bond).and_then(|()| self.speed.check(offer, slots));
         if verdict.is_ok() {
             self.rest = SHORTEST_REST;
         } else if self.rests_until.is_none() && self.is_full() {
@@ -164,15 +172,17 @@ impl RiskPolicy {
     }
 
     /// Whether the proof of a job whose inputs have come could be sent in time. Only a merge's
-    /// length is known: it is much like a child's, which is half of the inputs.
-    pub(crate) fn check_link(&self, job: &Job) -> Result<(), DeclineReason> {
-        let offer = job.assignment();
-        match job.fetching_time().filter(|_| offer.task.children.is_some()) {
+    /// length is known: it is much like a child's, and the inputs are two children for each job of the row.
+    pub(crate) fn check_link(&self, span: &HeldSpan) -> Result<(), DeclineReason> {
+        let offer = span.assignment();
+        let children = 2 * span.row().count().max(1) as u32;
+        match span.fetching_time().filter(|_| starts_from_proofs(offer)) {
             Some(took)
-                if took / 2 > self.time_to_move(offer) + Duration::from(self.extra_time(job)) =>
+                if took / children
+                    > self.time_to_move(offer) + Duration::from(self.extra_time(span)) =>
             {
                 Err(DeclineReason::TooLargeToSend {
-                    expected: (took / 2).into(),
+                    expected: (took / children).into(),
                     allowed: offer.time_allowed,
                 })
             }
@@ -181,13 +191,13 @@ impl RiskPolicy {
     }
 
     /// The extra time in which a run that had lost the job's inputs and program could fetch them again.
-    pub(crate) fn extra_time(&self, job: &Job) -> Span {
-        let offer = job.assignment();
+    pub(crate) fn extra_time(&self, span: &HeldSpan) -> Span {
+        let offer = span.assignment();
         if let Some(stated) = self.taken.get(&offer.lease).and_then(|taken| taken.extra_time) {
             return stated;
         }
-        let download = job.download().map_or(Span::ZERO, |it| (it.end - it.start).into());
-        let (program_bytes, program_time) = program_download(job);
+        let download = span.download().map_or(Span::ZERO, |it| (it.end - it.start).into());
+        let (program_bytes, program_time) = program_download(span);
         let download = download + program_time;
         if self.outlasts_a_restart(offer, Span::ZERO, download) {
             return Span::ZERO;
@@ -197,26 +207,29 @@ impl RiskPolicy {
     }
 
     /// Settles the extra time for the job's claim.
-    pub(crate) fn state_extra_time(&mut self, job: &Job) -> Span {
-        let extra_time = self.extra_time(job);
-        if let Some(taken) = self.taken.get_mut(&job.assignment().lease) {
+    pub(crate) fn state_extra_time(&mut self, span: &HeldSpan) -> Span {
+        let extra_time = self.extra_time(span);
+        if let Some(taken) = self.taken.get_mut(&span.assignment().lease) {
             taken.extra_time = Some(extra_time);
         }
         extra_time
     }
 
-    /// Whether a run that had lost the inputs of all the `jobs` could fetch them again in time, each
+    /// Whether a run that had lost the inputs of all the `spans` could fetch them again in time, each
     /// with an equal share of the link.
-    pub(crate) fn could_fetch_all_again<'j>(&self, jobs: impl Iterator<Item = &'j Job>) -> bool {
-        let fetched = Vec::from_iter(jobs.filter_map(|job| Some((job, job.download()?))));
+    pub(crate) fn could_fetch_all_again<'j>(
+        &self,
+        spans: impl Iterator<Item = &'j HeldSpan>,
+    ) -> bool {
+        let fetched = Vec::from_iter(spans.filter_map(|span| Some((span, span.download()?))));
         let all = link::busy_time(fetched.iter().map(|(_, download)| download.clone()).collect());
         fetched.len() < 2
-            || fetched.iter().all(|(job, download)| {
+            || fetched.iter().all(|(span, download)| {
                 let on_its_share = (download.end - download.start) * fetched.len() as u32;
                 self.outlasts_a_restart(
-                    job.assignment(),
-                    self.extra_time(job),
-                    Span::from(all.min(on_its_share)) + program_download(job).1,
+                    span.assignment(),
+                    self.extra_time(span),
+                    Span::from(all.min(on_its_share)) + program_download(span).1,
                 )
             })
     }
@@ -232,18 +245,22 @@ impl RiskPolicy {
 
     /// Whether the inputs of all the `fetching` jobs are so small that each will come in time,
     /// whatever a minority of the coordinators does.
-    pub(crate) fn is_sure_to_fetch<'j>(&self, fetching: impl Iterator<Item = &'j Job>) -> bool {
+    pub(crate) fn is_sure_to_fetch<'j>(
+        &self,
+        fetching: impl Iterator<Item = &'j HeldSpan>,
+    ) -> bool {
         let (mut bytes, mut within) = (0u64, Duration::MAX);
-        for job in fetching {
-            bytes = bytes.saturating_add(job.assignment().input_bytes.unwrap_or(u64::MAX));
-            within = within.min(self.time_to_move(job.assignment()).saturating_sub(job.age()));
+        for span in fetching {
+            bytes = bytes.saturating_add(span.assignment().input_bytes.unwrap_or(u64::MAX));
+            within =
+                within.min(self.time_to_move(span.assignment()).saturating_sub(span.terms.age()));
         }
         self.link.surely_brings(bytes, within)
     }
 
     /// Learns from the job's download, if it had one.
-    pub(crate) fn fetched(&mut self, job: &Job) {
-        if let Some((bytes, took)) = job.assignment().input_bytes.zip(job.fetching_time()) {
+    pub(crate) fn fetched(&mut self, span: &HeldSpan) {
+        if let Some((bytes, took)) = span.assignment().input_bytes.zip(span.fetching_time()) {
             self.link.learn(bytes, took);
         }
     }
@@ -284,25 +301,28 @@ impl RiskPolicy {
     }
 
     /// Notes that the job has a proof, which has yet to reach the market.
-    pub(crate) fn has_proof(&mut self, job: &Job) {
-        self.memory.proved(job.assignment(), Instant::now());
-        if let Some(taken) = self.taken.get_mut(&job.assignment().lease) {
-            taken.unsent_since = Some(Instant::now() - job.age());
+    pub(crate) fn has_proof(&mut self, span: &HeldSpan) {
+        self.memory.proved(span.assignment(), Instant::now());
+        if let Some(taken) = self.taken.get_mut(&span.assignment().lease) {
+            taken.unsent_since = Some(Instant::now() - span.terms.age());
         }
     }
 
     /// Learns from a job that gave no proof, for this `cause`.
-    pub(crate) fn has_failed(&mut self, job: &Job, cause: Option<FailureCause>) {
-        let (assignment, now) = (job.assignment(), Instant::now());
+    pub(crate) fn has_failed(&mut self, span: &HeldSpan, cause: Option<FailureCause>) {
+        let (assignment, now, job) = (span.assignment(), Instant::now(), span.failed_job());
+        let failed = job.as_deref().map_or_else(|| assignment.into(), SizedJob::from);
         // A pass is a miss, which a hungry program must not cause. Its leaf gets an objection.
-        if cause == Some(FailureCause::OutOfMemory) && !job.runs_program() {
-            self.memory.ran_out(assignment, now);
+        if cause == Some(FailureCause::OutOfMemory)
+            && job.as_ref().is_some_and(|it| !it.runs_program())
+        {
+            self.memory.ran_out(failed, now);
         }
         let is_signed = self.taken.get(&assignment.lease).is_some_and(|it| it.is_signed);
         // Inputs that never came say nothing of the machine.
-        if is_signed && !job.is_fetching() {
+        if is_signed && !job.as_ref().is_some_and(|it| it.is_fetching()) {
             let ran_out_of_time = cause.is_none_or(|cause| cause == FailureCause::OutOfTime);
-            self.failures.failed(assignment, (now - job.age(), now), ran_out_of_time);
+            self.failures.failed(failed, (now - span.terms.age(), now), ran_out_of_time);
         }
     }
 
@@ -391,8 +411,8 @@ impl RiskPolicy {
 
 /// The size of the job's program, and the time to fetch it. A run that has found its programs on its
 /// disk has not tried its line, and so allows for the slowest.
-fn program_download(job: &Job) -> (u64, Span) {
-    let (bytes, known) = job.program_download().unwrap_or_default();
+fn program_download(span: &HeldSpan) -> (u64, Span) {
+    let (bytes, known) = span.row().find_map(|job| job.program_download()).unwrap_or_default();
     (bytes, known.unwrap_or(Duration::MAX).min(longest_time(bytes)).into())
 }
 

@@ -16,7 +16,7 @@ const MAX_KINDS: usize = 1_024;
 /// After this many passes on a kind of job, whatever slowed the machine may be over.
 const PASSES_TO_FORGET: u32 = 8;
 
-/// A rollup, and whether the job is a leaf. Jobs of one kind take a like time per unit of work.
+/// A rollup, and whether the row is of leaves. Spans of one kind take a like time per unit of work.
 type Kind = (RollupName, bool);
 
 #[derive(Default)]
@@ -45,9 +45,13 @@ impl Speed {
         experience.passes = 0;
     }
 
-    pub(super) fn check(&mut self, offer: &Assignment) -> Result<(), DeclineReason> {
+    /// Judges the `offer` on so many `slots`, which may be fewer than it counts on.
+    pub(super) fn check(&mut self, offer: &Assignment, slots: usize) -> Result<(), DeclineReason> {
         let allowed = offer.time_allowed;
-        let Some(expected) = self.expect(offer).filter(|&time| is_too_long(time, offer)) else {
+        let on_these_slots = |time: Span| time.scaled(offer.slots().into(), slots as u64);
+        let Some(expected) =
+            self.expect(offer).map(on_these_slots).filter(|&time| is_too_long(time, offer))
+        else {
             return Ok(());
         };
         if let Some(experience) = self.kinds.get_mut(&kind(offer)) {
@@ -86,5 +90,11 @@ fn is_too_long(time: Span, offer: &Assignment) -> bool {
 }
 
 fn kind(job: &Assignment) -> Kind {
-    (job.lease.job.batch.rollup, job.task.children.is_none())
+    (job.lease.job.batch.rollup, !starts_from_proofs(job))
+}
+
+/// Whether it is a merge or a crown.
+pub(super) fn starts_from_proofs(assignment: &Assignment) -> bool {
+    let lowest = assignment.span.as_ref().and_then(|span| span.jobs.first());
+    lowest.map_or(&assignment.task, |job| &job.task).children.is_some()
 }

@@ -44,7 +44,7 @@ impl Story {
 
     fn takes(&mut self, index: u16) -> bool {
         self.audit(&offer(index));
-        let is_taken = self.risk_policy.weigh(&offer(index), self.now).is_ok();
+        let is_taken = self.risk_policy.weigh_on(1, &offer(index), self.now).is_ok();
         if is_taken {
             self.step(index, Step::Offered(&offer(index)));
             self.step(index, Step::Claiming);
@@ -105,9 +105,9 @@ fn a_slow_machine_takes_only_what_it_can_finish() {
     let paces = [(offer(0).task.profile.system, 5.0)].into();
     let mut story = Story::new(Caution { paces, ..Caution::default() });
     let too_slow = DeclineReason::TooSlow { expected: Span(30), allowed: Span(30) };
-    assert_eq!(story.risk_policy.weigh(&offer(0), story.now), Err(too_slow));
+    assert_eq!(story.risk_policy.weigh_on(1, &offer(0), story.now), Err(too_slow));
     assert_eq!(
-        story.risk_policy.weigh(&Assignment { work: Work(4), ..offer(1) }, story.now),
+        story.risk_policy.weigh_on(1, &Assignment { work: Work(4), ..offer(1) }, story.now),
         Ok(())
     );
 }
@@ -128,7 +128,7 @@ fn the_fixed_costs_of_small_leaves_do_not_rule_out_a_large_one() {
     assert!(story.takes(0));
     story.wins_after(0, 20);
     let large = Assignment { work: Work(6_000), time_allowed: Span(18_000), ..offer(1) };
-    assert_eq!(story.risk_policy.weigh(&large, story.now), Ok(()));
+    assert_eq!(story.risk_policy.weigh_on(1, &large, story.now), Ok(()));
 }
 
 #[test]
@@ -198,7 +198,7 @@ fn a_daemon_that_is_far_from_its_limit_seldom_asks_a_majority() {
 fn passing_on_one_job_does_not_rest_a_machine_that_could_take_another() {
     let mut story = Story::risking(12);
     let dear = Assignment { bond: Amount(13), ..offer(9) };
-    assert!(story.risk_policy.weigh(&dear, story.now).is_err());
+    assert!(story.risk_policy.weigh_on(1, &dear, story.now).is_err());
     assert!(story.takes(0));
     story.wins_after(0, 1_000);
     assert!(!story.takes(1));
@@ -296,14 +296,13 @@ async fn proofs_that_keep_coming_too_late_bar_their_kind_unless_one_arrives_betw
         let mut story = Story::new(Caution::default());
         for (index, steps) in (0..).zip(endings) {
             assert!(story.takes(index));
-            let client = coppice_client::Client::builder(["oak.invalid:7400"]).build().unwrap();
-            story.risk_policy.has_proof(&Job::new(offer(index), client, None));
+            story.risk_policy.has_proof(&crate::job::tests::held(offer(index)));
             story.risk_policy.proved(offer(index).lease, None);
             tokio::time::sleep(Duration::from_secs(40)).await;
             story.now = Instant::now();
             steps.iter().for_each(|step| story.step(index, *step));
         }
-        let verdict = story.risk_policy.weigh(&offer(3), story.now);
+        let verdict = story.risk_policy.weigh_on(1, &offer(3), story.now);
         assert_eq!(verdict.err(), is_barred.then_some(DeclineReason::KeepsFailing));
     }
 }

@@ -7,6 +7,8 @@ use coppice_market::{Assignment, LeaseId, LeaseOutcome};
 use super::{Done, Session};
 use crate::Step;
 use crate::book::Action;
+use crate::executor::run;
+use crate::job::Terms;
 
 impl Session<'_> {
     pub(super) fn act(&mut self) {
@@ -42,16 +44,18 @@ impl Session<'_> {
         if self.adopt(&assignment) {
             return;
         }
-        let mut job = self.prepare(assignment);
-        (job.retry, job.overruns) = (retry, overruns);
-        let job = Arc::new(job);
-        let (executor, kept) = (Arc::clone(&self.executor), Arc::clone(&job));
+        let mut terms = Terms::new(assignment, self.signer.client().clone());
+        (terms.retry, terms.overruns) = (retry, overruns);
+        let mut span = self.prepare(terms);
+        self.resume_debt(&mut span);
+        let span = Arc::new(span);
+        let (executor, kept) = (Arc::clone(&self.executor), Arc::clone(&span));
         let task = self.tasks.spawn(async move {
             if let Some(proof) = proof {
                 return (lease, Done::Proof(Ok(proof), None));
             }
-            let proof = job.run(&*executor).await;
-            (lease, Done::Proof(proof, job.proving_time()))
+            let proof = run(&*executor, &span).await;
+            (lease, Done::Proof(proof, span.proving_time()))
         });
         self.proving.insert(lease, (task, kept));
         self.yield_slots();

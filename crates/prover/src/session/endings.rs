@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use coppice_client::{Client, Error, Signer};
+use coppice_client::{Client, Error, Signer, SpanProof};
 use coppice_market::{
     Claim, FailureCause, GiveBack, LeaseId, LeaseOutcome, Objection, RefusalCode,
 };
@@ -29,9 +28,9 @@ fn is_late<T>(answer: &Result<T, Error>) -> bool {
 pub(super) async fn deliver(
     signer: &Signer,
     terms: Claim,
-    proof: Bytes,
+    proof: SpanProof,
 ) -> Result<LeaseOutcome, Error> {
-    let answer = signer.deliver(terms, proof.clone()).await;
+    let answer = signer.deliver_span(terms, proof.clone()).await;
     if !is_late(&answer) {
         return answer;
     }

@@ -22,15 +22,17 @@ use coppice_proof::JobId;
 use tokio::time::{Instant, sleep};
 
 use super::{Done, Session};
-use crate::executor::Arrival;
+use crate::job::{Arrival, Job, Terms};
 use crate::risk_policy::longest_time;
-use crate::{DeclineReason, Job, Step};
+use crate::{DeclineReason, HeldSpan, Step};
 
 /// A download that is quicker needs no renewal. The rest of an offer's 2 s are for that to apply.
 const RENEW_AFTER: Duration = Duration::from_millis(300);
 
 /// The inputs on which an offer was claimed, or is about to be.
 pub(super) struct Kept {
+    /// The job that names the lease.
+    top: JobId,
     job: JobId,
     arrival: Arrival,
     /// When a lease on them would have run out, if it was granted at once.
@@ -38,50 +40,56 @@ pub(super) struct Kept {
 }
 
 impl Session<'_> {
-    /// Makes the job for an assignment, and decides whether its claim waits for its inputs.
-    pub(super) fn prepare(&mut self, assignment: Assignment) -> Job {
-        let (lease, is_offer) = (assignment.lease, assignment.expires_at.is_none());
-        let enclosed = self.work.take_inputs(lease.job);
-        let until = Instant::now() + assignment.time_allowed.into();
-        let mut job = Job::new(assignment, self.signer.client().clone(), enclosed);
-        for kept in self.kept.iter_mut().filter(|kept| kept.job == lease.job) {
-            job.inherit(&kept.arrival);
-            kept.until = until;
+    /// Makes the jobs of an assignment, and decides whether its claim waits for their inputs.
+    pub(super) fn prepare(&mut self, terms: Terms) -> HeldSpan {
+        let &Assignment { lease, expires_at, time_allowed, .. } = terms.assignment();
+        let (is_offer, until) = (expires_at.is_none(), Instant::now() + time_allowed.into());
+        let mut span = HeldSpan::new(terms, self.capacity(), |job, _| self.work.take_inputs(job));
+        let is_urgent = span.row().any(|job| self.work.is_pushed(job.id()));
+        span.is_urgent = is_urgent;
+        for job in span.row_mut() {
+            let id = job.id();
+            for kept in self.kept.iter_mut().filter(|kept| kept.job == id) {
+                job.inherit(&kept.arrival);
+                kept.until = until;
+            }
+            if self.work.is_pushed(id) {
+                job.expect_push(self.inbox.expect(self.work.pushes()));
+            }
+            job.share_programs(&self.programs);
         }
-        if self.work.is_pushed(lease.job) {
-            job.expect_push(self.inbox.expect(self.work.pushes()));
-        }
-        job.share_programs(Arc::clone(&self.programs));
 
         let fetching = || self.proving.values().map(|(_, it)| &**it).filter(|it| it.is_fetching());
-        let careful = self.risk_policy.as_ref().filter(|_| is_offer && job.is_fetching());
-        if careful
-            .is_some_and(|it| job.lacks_program() || !it.is_sure_to_fetch(fetching().chain([&job])))
-        {
+        let careful = self.risk_policy.as_ref().filter(|_| is_offer && span.is_fetching());
+        if careful.is_some_and(|it| {
+            span.row().any(Job::lacks_program) || !it.is_sure_to_fetch(fetching().chain([&span]))
+        }) {
             // It takes the link from no download that a bond depends on, and repeats none.
-            let goes_first = |it: LeaseId| !self.unclaimed.contains(&it) || it.job == lease.job;
-            let ahead = fetching().filter(|other| goes_first(other.assignment().lease));
-            ahead.for_each(|other| job.give_way_to(other));
+            for other in fetching().flat_map(HeldSpan::row).filter(|it| it.is_fetching()) {
+                let is_bonded = !self.unclaimed.contains(&other.assignment().lease);
+                let behind = span.row().filter(|job| is_bonded || job.id() == other.id());
+                behind.for_each(|job| job.give_way_to(other));
+            }
             self.unclaimed.insert(lease);
-        } else if job.must_execute() || is_offer && job.download().is_some() {
+        } else if span.must_execute() || is_offer && span.download().is_some() {
             self.unclaimed.insert(lease);
         }
         if let Some(input_cache) =
             self.input_cache.as_ref().filter(|_| !is_offer || self.unclaimed.contains(&lease))
         {
-            job.keep_inputs_on(Arc::clone(input_cache));
+            span.row_mut().for_each(|job| job.keep_inputs_on(Arc::clone(input_cache)));
         }
-        job
+        span
     }
 
     pub(super) fn claim_or_fetch_first(&mut self, lease: LeaseId) {
         if !self.unclaimed.contains(&lease) {
             return self.claim(lease, Span::ZERO);
         }
-        let job = &self.proving[&lease].1;
-        let claimable = job.until_claimable();
+        let span = &self.proving[&lease].1;
+        let claimable = span.until_claimable();
         let to_execute =
-            if job.must_execute() { job.assignment().time_allowed } else { Span::ZERO };
+            if span.must_execute() { span.assignment().time_allowed } else { Span::ZERO };
         let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
         let extra_time =
             Some(Span::from(longest_time(terms.input_bytes.unwrap_or(0))) + to_execute);
@@ -102,8 +110,8 @@ impl Session<'_> {
     }
 
     /// Claims an offer that has waited for its inputs, now that they have come or its proof is made.
-    pub(super) fn claim_if_waiting(&mut self, job: &Job) {
-        let offer = job.assignment();
+    pub(super) fn claim_if_waiting(&mut self, span: &HeldSpan) {
+        let offer = span.assignment();
         if !self.unclaimed.contains(&offer.lease) {
             return;
         }
@@ -111,22 +119,28 @@ impl Session<'_> {
             self.unclaimed.remove(&offer.lease);
             return self.claim(offer.lease, Span::ZERO);
         };
-        if let Err(reason) = risk_policy.check_link(job) {
+        if let Err(reason) = risk_policy.check_link(span) {
             let cause = risk_policy.report(offer, reason);
             return self.leave_unclaimed(offer.lease, reason, cause);
         }
-        self.kept.retain(|kept| kept.job != offer.lease.job || !job.has(&kept.arrival));
-        self.kept.extend(job.arrival().map(|arrival| Kept {
-            job: offer.lease.job,
-            arrival,
-            until: Instant::now() + offer.time_allowed.into(),
-        }));
+        let (top, until) = (offer.lease.job, Instant::now() + offer.time_allowed.into());
+        for job in span.row() {
+            let is_same = |it: &Kept| (it.top, it.job) == (top, job.id()) && job.has(&it.arrival);
+            self.kept.retain(|kept| !is_same(kept));
+            self.kept.extend(job.arrival().map(|arrival| Kept {
+                top,
+                job: job.id(),
+                arrival,
+                until,
+            }));
+        }
         // A proof that is made takes only a moment to deliver.
         let claimed = self.proving.iter().filter(|(lease, _)| !self.unclaimed.contains(lease));
         if !self.proving.contains_key(&offer.lease)
-            || risk_policy.could_fetch_all_again(claimed.map(|(_, (_, job))| &**job).chain([job]))
+            || risk_policy
+                .could_fetch_all_again(claimed.map(|(_, (_, span))| &**span).chain([span]))
         {
-            let extra_time = risk_policy.state_extra_time(job);
+            let extra_time = risk_policy.state_extra_time(span);
             self.unclaimed.remove(&offer.lease);
             self.claim(offer.lease, extra_time);
         }
@@ -135,8 +149,8 @@ impl Session<'_> {
     /// Call it when a job is no longer being proved, and so may have made room for others.
     pub(super) fn claim_all_that_wait(&mut self) {
         let waiting = self.unclaimed.iter().filter_map(|lease| self.proving.get(lease));
-        let fetched = waiting.map(|(_, job)| Arc::clone(job)).filter(|job| job.is_claimable());
-        Vec::from_iter(fetched).iter().for_each(|job| self.claim_if_waiting(job));
+        let fetched = waiting.map(|(_, span)| Arc::clone(span)).filter(|span| span.is_claimable());
+        Vec::from_iter(fetched).iter().for_each(|span| self.claim_if_waiting(span));
     }
 
     /// Lets go of an offer that waits for its inputs, if it does. The market is told of any `cause`.
@@ -166,20 +180,25 @@ impl Session<'_> {
     /// job may be offered again. A doubt alone keeps none for good, since with one coordinator in
     /// reach no look ever settles it.
     pub(super) fn forget_inputs(&mut self, binding: &[Assignment]) {
-        let latest = self.kept.last().map(|kept| kept.job);
+        let latest = self.kept.last().map(|kept| kept.top);
         let may_bind = self.promises.open().chain(binding.iter().map(|it| it.lease));
         let needed: BTreeSet<_> = may_bind.map(|lease| lease.job).chain(latest).collect();
         let doubted: BTreeSet<_> = self.promises.doubted().map(|lease| lease.job).collect();
-        let is_doubted = |kept: &Kept| doubted.contains(&kept.job) && Instant::now() < kept.until;
-        self.kept.retain(|kept| needed.contains(&kept.job) || is_doubted(kept));
+        let is_doubted = |kept: &Kept| doubted.contains(&kept.top) && Instant::now() < kept.until;
+        self.kept.retain(|kept| needed.contains(&kept.top) || is_doubted(kept));
         if let Some(input_cache) = &self.input_cache {
             let kept = self.kept.iter().map(|kept| kept.job);
-            tokio::spawn(input_cache.keep_only(needed.into_iter().chain(kept).collect()));
+            let in_hand = self.proving.values().map(|(_, span)| span.assignment()).chain(binding);
+            let rows = in_hand.flat_map(|it| &it.span).flat_map(|span| span.row());
+            let jobs = rows.map(|it| it.task.statement.job).chain(needed).chain(kept);
+            tokio::spawn(input_cache.keep_only(jobs.collect()));
         }
     }
 
-    /// How much is kept, beyond the latest inputs for each slot.
+    /// How much is kept, beyond the latest inputs for each slot. A span's row has two for each.
     pub(super) fn spare_input_bytes(&self) -> u64 {
-        self.kept.iter().rev().skip(self.slots as usize).map(|kept| kept.arrival.bytes()).sum()
+        let in_spans = self.kept.iter().filter(|it| it.top != it.job).count();
+        let latest = self.slots as usize + in_spans.min(self.slots as usize);
+        self.kept.iter().rev().skip(latest).map(|kept| kept.arrival.bytes()).sum()
     }
 }

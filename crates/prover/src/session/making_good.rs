@@ -12,15 +12,16 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use coppice_client::SpanProof;
 use coppice_market::{Assignment, FailureCause, LeaseId, LeaseOutcome, OpenLease, OpenPhase};
 use coppice_protocol::{AttemptPage, AttemptsQuery};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 
 use super::Session;
-use crate::executor::Retry;
+use crate::job::Retry;
 use crate::retry::until_answered;
+use crate::span::{HeldSpan, Progress};
 
 /// The first pause before a question about a debt. Few jobs take less.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
@@ -32,6 +33,8 @@ const LONGEST_REST: Duration = Duration::from_secs(30);
 const EARLIER_LEASES: u32 = 16;
 /// How many debts are followed beyond one for each slot, since any operator can submit jobs that fail.
 const SPARE_DEBTS: usize = 256;
+/// How much all debts together keep of their inner proofs.
+const MOST_PROGRESS_BYTES: usize = 256 << 20;
 
 /// A lease that may have to be made good.
 pub(super) struct Debt {
@@ -46,12 +49,14 @@ pub(super) struct Debt {
     is_new: bool,
     /// Cleared only after a stop: when its last try begins, or an answer says that no try can help.
     holds_up_stop: bool,
-    /// See [`crate::Job::overruns`].
+    /// See [`crate::job::Terms::overruns`].
     overruns: u32,
     /// Why it was last taken up, if it had been given back.
     retry: Option<Retry>,
     /// The proof that was made under another lease of its job.
-    proof: Option<Bytes>,
+    proof: Option<SpanProof>,
+    /// The inner proofs that its last try has left.
+    progress: Option<Progress>,
 }
 
 impl Session<'_> {
@@ -61,19 +66,35 @@ impl Session<'_> {
     }
 
     /// Follows a lease whose job has failed, and which is owed unless its give-back turns out to be free.
-    pub(super) fn may_owe(&mut self, assignment: Assignment, cause: Option<FailureCause>) {
+    pub(super) fn may_owe(&mut self, span: &HeldSpan, cause: Option<FailureCause>) {
+        let (assignment, progress) = (span.assignment(), span.take_progress());
         if let Some(debt) = self.debts.get_mut(&assignment.lease) {
             let is_overrun = debt.retry.is_some() && cause == Some(FailureCause::OutOfTime);
             debt.overruns += u32::from(is_overrun);
             debt.rest = (2 * debt.rest).clamp(4 * SHORTEST_PAUSE, LONGEST_REST);
             debt.rests_until = Instant::now() + debt.rest;
         }
-        self.follow(assignment, SHORTEST_PAUSE);
+        self.follow(assignment.clone(), SHORTEST_PAUSE);
+        let kept = self.debts.values().flat_map(|debt| &debt.progress).chain([&progress]);
+        if kept.map(Progress::bytes).sum::<usize>() <= MOST_PROGRESS_BYTES {
+            self.debts.entry(assignment.lease).and_modify(|debt| debt.progress = Some(progress));
+        }
+    }
+
+    /// Gives a `span` the inner proofs of its debt's last try, unless that was at other jobs.
+    pub(super) fn resume_debt(&mut self, span: &mut HeldSpan) {
+        if let Some(debt) = self.debts.get_mut(&span.assignment().lease)
+            && let Some(progress) = debt.progress.take()
+            && span.terms.is_for(&debt.assignment)
+        {
+            span.resume(progress);
+        }
     }
 
     fn follow(&mut self, assignment: Assignment, pause: Duration) {
         let lease = assignment.lease;
         if let Some(debt) = self.debts.get_mut(&lease) {
+            debt.progress.take_if(|_| debt.assignment.span != assignment.span);
             debt.assignment = assignment;
         } else if self.executor.makes_good() && self.debts.len() < self.slots as usize + SPARE_DEBTS
         {
@@ -89,6 +110,7 @@ impl Session<'_> {
                 overruns: 0,
                 retry: None,
                 proof: None,
+                progress: None,
             };
             self.debts.insert(lease, debt);
             self.ask_about(lease);
@@ -184,20 +206,27 @@ impl Session<'_> {
     }
 
     /// Keeps a `proof` for the other leases on its job. It binds the account, and not the lease.
-    pub(super) fn keep_for_debts(&mut self, proved: &Assignment, proof: &Bytes) {
+    pub(super) fn keep_for_debts(&mut self, proved: &Assignment, proof: &SpanProof) {
         let alike = self.debts.values_mut().filter(|debt| debt.assignment.task == proved.task);
         alike.for_each(|debt| debt.proof = Some(proof.clone()));
     }
 
     /// Why the `lease` is tried again, if it is, its overruns, and any proof that it needs no work for.
-    pub(super) fn terms_of_debt(&mut self, lease: LeaseId) -> (Option<Retry>, u32, Option<Bytes>) {
+    pub(super) fn terms_of_debt(
+        &mut self,
+        lease: LeaseId,
+    ) -> (Option<Retry>, u32, Option<SpanProof>) {
         let debt = self.debts.get_mut(&lease);
         debt.map_or((None, 0, None), |debt| (debt.retry, debt.overruns, debt.proof.take()))
     }
 
-    /// The market counts no slot for these.
+    /// The market counts no slot for these. It gives the slots that they take.
     pub(super) fn debts_in_hand(&self) -> usize {
-        self.debts.keys().filter(|lease| self.proving.contains_key(lease)).count()
+        self.debts
+            .keys()
+            .filter_map(|lease| self.proving.get(lease))
+            .map(|(_, it)| it.slots())
+            .sum()
     }
 
     /// Whether a daemon that is leaving may owe a lease that has had no try since the stop.

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use coppice_client::{Error, Signer, WorkStream};
 use coppice_market::{Assignment, Claim, FailureCause, LeaseId, Tally};
+use coppice_proof::SystemName;
 use coppice_protocol::AttemptPage;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
@@ -36,7 +37,7 @@ use crate::promises::{Finding, Promises};
 use crate::pushed::Inbox;
 use crate::risk_policy::{Audit, RiskPolicy, Statement};
 use crate::upkeep::Upkeep;
-use crate::{DaemonError, DeclineReason, Executor, Job, Observer, Step};
+use crate::{DaemonError, DeclineReason, Executor, HeldSpan, Observer, Step};
 
 pub(crate) struct Session<'a> {
     signer: Signer,
@@ -63,7 +64,7 @@ pub(crate) struct Session<'a> {
     /// Only proving is ever aborted. A request runs until it is answered, even if a notice has
     /// ended its lease, because cutting it off would save the coordinator nothing.
     tasks: JoinSet<(LeaseId, Done)>,
-    proving: BTreeMap<LeaseId, (AbortHandle, Arc<Job>)>,
+    proving: BTreeMap<LeaseId, (AbortHandle, Arc<HeldSpan>)>,
     /// Those among them whose claim waits for their inputs.
     unclaimed: BTreeSet<LeaseId>,
     inbox: Inbox,
@@ -139,9 +140,9 @@ impl<'a> Session<'a> {
             let look_at = self.promises.next_look(self.book.is_drained());
             let wake_at = self.rests_until();
             let (pushes, stale_at) = (self.work.pushes(), self.first_head_start_ends());
-            let may_retry = !self.postponed.is_empty()
-                && self.audits.is_empty()
-                && self.has_room_for_an_offer();
+            let with_room = self.postponed.iter().filter(|it| self.has_room_for(it));
+            let awaited = Vec::from_iter(with_room.map(|offer| offer.task.profile.system));
+            let may_retry = !awaited.is_empty() && self.audits.is_empty();
             tokio::select! {
                 biased;
                 () = draining.cancelled(), if !self.book.is_draining() => self.drain(),
@@ -172,7 +173,7 @@ impl<'a> Session<'a> {
                     tracing::info!("offers may have lapsed, so another gateway is tried");
                     self.change_gateway();
                 }
-                () = until_any_is_fit(&*self.executor, &self.postponed), if may_retry => {
+                () = until_any_is_fit(&*self.executor, &awaited), if may_retry => {
                     let offers = std::mem::take(&mut self.postponed);
                     offers.into_iter().for_each(|offer| self.consider(Box::new(offer)));
                 }
@@ -231,9 +232,9 @@ async fn until(moment: Option<Instant>) {
     }
 }
 
-async fn until_any_is_fit(executor: &dyn Executor, offers: &[Assignment]) {
+async fn until_any_is_fit(executor: &dyn Executor, systems: &[SystemName]) {
     let mut fit = executor.systems();
-    while !offers.iter().any(|offer| fit.contains(&offer.task.profile.system)) {
+    while !systems.iter().any(|system| fit.contains(system)) {
         executor.systems_change_from(&fit).await;
         fit = executor.systems();
     }

@@ -11,24 +11,26 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use coppice_client::Error;
+use coppice_client::{Error, SpanProof};
 use coppice_market::{Assignment, Claim, LeaseId, LeaseOutcome, Span};
 use coppice_proof::Capabilities;
-use coppice_protocol::{JobInputs, PushedInputs};
+use coppice_protocol::PushedInputs;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use super::{Done, Session, endings};
+use crate::executor::run;
+use crate::job::Terms;
 use crate::pushed::LIFETIME;
 use crate::retry::until_answered;
-use crate::{GaveUp, Job, Step};
+use crate::span::shape;
+use crate::{GaveUp, HeldSpan, Step};
 
 /// A merge that has begun on its notice, and has had no offer yet.
 pub(super) struct HeadStart {
-    job: Arc<Job>,
+    span: Arc<HeldSpan>,
     task: AbortHandle,
-    proof: Option<Bytes>,
+    proof: Option<SpanProof>,
     /// When to stop waiting for the offer.
     until: Instant,
 }
@@ -42,52 +44,63 @@ pub(super) struct ClaimingDelivery {
 
 pub(super) enum Fallback {
     Claim { extra_time: Span },
-    Deliver(Bytes),
+    Deliver(SpanProof),
 }
 
 impl Session<'_> {
     pub(super) fn take_push(&mut self, PushedInputs { inputs, notice, .. }: PushedInputs) {
-        let digest = self.inbox.put(inputs.clone());
-        if let Some(notice) = notice.filter(|it| it.input_digest == Some(digest)) {
-            self.start_ahead(*notice, inputs);
+        let digest = Some(self.inbox.put(inputs));
+        let is_for_them = |notice: &Assignment| match &notice.span {
+            Some(span) => span.row().any(|it| it.input_digest == digest),
+            None => notice.input_digest == digest,
+        };
+        if let Some(notice) = notice.filter(|it| is_for_them(it) && shape::check(it).is_ok()) {
+            self.start_ahead(*notice);
         }
     }
 
-    fn start_ahead(&mut self, notice: Assignment, inputs: JobInputs) {
+    fn start_ahead(&mut self, notice: Assignment) {
         let lease = notice.lease;
-        if self.head_starts.get(&lease).is_some_and(|it| it.job.is_for(&notice)) {
+        if self.head_starts.get(&lease).is_some_and(|it| it.span.terms.is_for(&notice)) {
             return;
         }
         // The log has accepted a rival's child.
         self.drop_head_start(lease);
-        let is_wanted = !lease.job.position.is_leaf()
+        let is_wanted = notice.job_span().row_level() > 0
             && notice.expires_at.is_none()
             && notice.prover() == self.signer.machine().address
             && self.executor.capabilities().contains(Capabilities::NOTICES)
             && self.executor.systems().contains(&notice.task.profile.system)
             && self.risk_policy.as_ref().is_none_or(|it| it.would_take(&notice, Instant::now()));
-        let is_free = !self.book.is_draining() && self.room() > self.running_ahead().count();
+        let taken: usize = self.running_ahead().map(|(_, slots)| slots).sum();
+        let is_free = !self.book.is_draining() && self.room() >= taken + self.slots_for(&notice);
         if !is_wanted || !is_free || !self.relisted.is_empty() || self.book.knows(lease) {
             return;
         }
-        let job = Arc::new(Job::on_notice(notice, self.signer.client().clone(), inputs));
-        let (executor, running) = (Arc::clone(&self.executor), Arc::clone(&job));
+        let terms = Terms::on_notice(notice, self.signer.client().clone());
+        let mut span =
+            HeldSpan::new(terms, self.capacity(), |_, it| self.inbox.get(it.input_digest));
+        span.row_mut().for_each(|job| job.expect_push(self.inbox.expect(self.work.pushes())));
+        let span = Arc::new(span);
+        let (executor, running) = (Arc::clone(&self.executor), Arc::clone(&span));
         let task = self.tasks.spawn(async move {
-            let mut proof = running.run(&*executor).await;
+            let mut proof = run(&*executor, &running).await;
             // The notice may have been false. If it was not, the failure must count as any other does.
-            if proof.is_err() && running.is_notice() {
-                running.until_offered().await;
-                proof = running.run(&*executor).await;
+            if proof.is_err() && running.terms.is_notice() {
+                running.terms.until_offered().await;
+                proof = run(&*executor, &running).await;
             }
             let took = running.proving_time();
             (lease, Done::HeadStart(running, proof, took))
         });
         let until = Instant::now() + LIFETIME;
-        self.head_starts.insert(lease, HeadStart { job, task, proof: None, until });
+        self.head_starts.insert(lease, HeadStart { span, task, proof: None, until });
     }
 
-    fn running_ahead(&self) -> impl Iterator<Item = LeaseId> {
-        self.head_starts.iter().filter(|(_, it)| it.proof.is_none()).map(|(&lease, _)| lease)
+    /// Each with its slots.
+    fn running_ahead(&self) -> impl Iterator<Item = (LeaseId, usize)> {
+        let running = self.head_starts.iter().filter(|(_, it)| it.proof.is_none());
+        running.map(|(&lease, it)| (lease, it.span.slots()))
     }
 
     fn drop_head_start(&mut self, lease: LeaseId) {
@@ -96,8 +109,12 @@ impl Session<'_> {
 
     /// Stops as many head starts as the offers and leases need slots.
     pub(super) fn yield_slots(&mut self) {
-        for lease in Vec::from_iter(self.running_ahead().skip(self.room())) {
-            self.drop_head_start(lease);
+        let mut room = self.room();
+        for (lease, slots) in Vec::from_iter(self.running_ahead()) {
+            match room.checked_sub(slots) {
+                Some(left) => room = left,
+                None => self.drop_head_start(lease),
+            }
         }
     }
 
@@ -118,52 +135,52 @@ impl Session<'_> {
         if self.claiming.get(&lease).is_some_and(is_stale) {
             self.claiming.remove(&lease);
         }
-        let Some(HeadStart { job, mut task, proof, .. }) = self.head_starts.remove(&lease) else {
+        let Some(HeadStart { span, mut task, proof, .. }) = self.head_starts.remove(&lease) else {
             return false;
         };
-        if !job.is_for(offer) {
+        if !span.terms.is_for(offer) {
             task.abort();
             return false;
         }
-        job.take_offer(offer.clone());
+        span.terms.take_offer(offer.clone());
         if let Some(proof) = proof {
-            let done = Done::HeadStart(Arc::clone(&job), Ok(proof), None);
+            let done = Done::HeadStart(Arc::clone(&span), Ok(proof), None);
             task = self.tasks.spawn(async move { (lease, done) });
         }
-        self.proving.insert(lease, (task, job));
+        self.proving.insert(lease, (task, span));
         true
     }
 
     /// The `job` may have been dropped since, and another begun under the same lease.
     pub(super) fn finish_head_start(
         &mut self,
-        job: &Arc<Job>,
-        proof: Result<Bytes, GaveUp>,
+        span: &Arc<HeldSpan>,
+        proof: Result<SpanProof, GaveUp>,
         took: Option<Duration>,
     ) {
-        let lease = job.assignment().lease;
-        if self.proving.get(&lease).is_some_and(|(_, it)| Arc::ptr_eq(it, job)) {
+        let lease = span.assignment().lease;
+        if self.proving.get(&lease).is_some_and(|(_, it)| Arc::ptr_eq(it, span)) {
             return self.finish(lease, Done::Proof(proof, took));
         }
-        let own = self.head_starts.get_mut(&lease).filter(|it| Arc::ptr_eq(&it.job, job));
+        let own = self.head_starts.get_mut(&lease).filter(|it| Arc::ptr_eq(&it.span, span));
         if let (Some(head_start), Ok(proof)) = (own, proof) {
             head_start.proof = Some(proof.clone());
             self.report(lease, Step::DeliveringAhead);
-            self.deliver_as_claim(job, proof);
+            self.deliver_as_claim(span, proof);
         }
     }
 
     /// In a tight batch a proof does not wait for the answer to its claim.
-    pub(super) fn overtake_claim(&mut self, job: &Job, proof: &Bytes) {
-        let lease = job.assignment().lease;
-        if job.is_urgent() && self.book.is_claiming(lease) && !self.claiming.contains_key(&lease) {
+    pub(super) fn overtake_claim(&mut self, span: &HeldSpan, proof: &SpanProof) {
+        let lease = span.assignment().lease;
+        if span.is_urgent && self.book.is_claiming(lease) && !self.claiming.contains_key(&lease) {
             self.report(lease, Step::Delivering);
-            self.deliver_as_claim(job, proof.clone());
+            self.deliver_as_claim(span, proof.clone());
         }
     }
 
-    fn deliver_as_claim(&mut self, job: &Job, proof: Bytes) {
-        let Assignment { lease, ref task, .. } = *job.assignment();
+    fn deliver_as_claim(&mut self, span: &HeldSpan, proof: SpanProof) {
+        let Assignment { lease, ref task, .. } = *span.assignment();
         let (signer, terms) = (self.work.signer().clone(), Claim::by_delivery(lease, task));
         self.claiming.insert(lease, ClaimingDelivery { terms, fallback: None });
         let sent = Instant::now();

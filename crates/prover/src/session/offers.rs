@@ -6,6 +6,7 @@ use tokio::time::Instant;
 use super::{Done, Session, endings};
 use crate::retry::until_answered;
 use crate::risk_policy::RiskPolicy;
+use crate::span::shape;
 use crate::{DeclineReason, Step};
 
 /// How many offers may wait, and how many requests may be under way, beyond those for the slots.
@@ -16,11 +17,21 @@ const MOST_SPARE_INPUT_BYTES: u64 = 1 << 30;
 impl Session<'_> {
     /// How many more jobs may be started on one coordinator's word.
     pub(super) fn room(&self) -> usize {
-        let capacity = self.executor.capacity(self.slots);
+        let capacity = self.capacity();
         // Requests outlive their leases, so a gateway could pile them up.
         let most_tasks = capacity.max(self.slots as usize).saturating_mul(4).saturating_add(SPARE);
         let is_jammed = self.tasks.len() > most_tasks;
-        if is_jammed { 0 } else { capacity.saturating_sub(self.proving.len()) }
+        let taken = self.proving.values().map(|(_, span)| span.slots()).sum();
+        if is_jammed { 0 } else { capacity.saturating_sub(taken) }
+    }
+
+    pub(super) fn capacity(&self) -> usize {
+        self.executor.capacity(self.slots)
+    }
+
+    /// A device that has lost slots since it was offered a span runs that on those which are left.
+    pub(super) fn slots_for(&self, offer: &Assignment) -> usize {
+        (offer.slots() as usize).min(self.capacity()).max(1)
     }
 
     /// Keeps the market from offering what there is no room for, since each lapse is a miss.
@@ -29,8 +40,8 @@ impl Session<'_> {
         self.upkeep.set_slots(capacity.saturating_sub(self.debts_in_hand()) as u32);
     }
 
-    pub(super) fn has_room_for_an_offer(&self) -> bool {
-        self.room() > 0
+    pub(super) fn has_room_for(&self, offer: &Assignment) -> bool {
+        self.room() >= self.slots_for(offer)
             && self.relisted.is_empty()
             && self.spare_input_bytes() < MOST_SPARE_INPUT_BYTES
     }
@@ -46,16 +57,21 @@ impl Session<'_> {
         if self.book.knows(offer.lease) {
             return;
         }
+        if shape::check(&offer).is_err() {
+            self.decline(&offer, DeclineReason::Malformed);
+            return self.change_gateway();
+        }
         let now = Instant::now();
         let must_wait = self.risk_policy.as_ref().is_some_and(|it| it.must_wait(&offer, now));
-        if must_wait || !self.has_room_for_an_offer() {
+        if must_wait || !self.has_room_for(&offer) {
             return self.postponed.push(*offer);
         }
         if !self.executor.systems().contains(&offer.task.profile.system) {
             self.postponed.push(*offer);
             return self.upkeep.review();
         }
-        match self.risk_policy.as_mut().map_or(Ok(()), |it| it.weigh(&offer, now)) {
+        let slots = self.slots_for(&offer);
+        match self.risk_policy.as_mut().map_or(Ok(()), |it| it.weigh_on(slots, &offer, now)) {
             Ok(()) => self.book.assigned(offer),
             Err(reason) => self.decline(&offer, reason),
         }

@@ -1,6 +1,6 @@
 //! Sending a lease's claim, its proof or its give-back.
 
-use bytes::Bytes;
+use coppice_client::SpanProof;
 use coppice_market::{Claim, FailureCause, LeaseId, Span};
 use tokio::time::Instant;
 
@@ -22,7 +22,7 @@ impl Session<'_> {
         });
     }
 
-    pub(super) fn deliver(&mut self, lease: LeaseId, proof: Bytes) {
+    pub(super) fn deliver(&mut self, lease: LeaseId, proof: SpanProof) {
         if self.keep_back(lease, Fallback::Deliver(proof.clone())) {
             return;
         }

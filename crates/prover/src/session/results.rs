@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use coppice_client::Error;
+use coppice_client::{Error, SpanProof};
 use coppice_market::{Claim, FailureCause, LeaseId, LeaseOutcome, LeaseTime, RefusalCode};
 
 use super::Session;
-use crate::{DeclineReason, GaveUp, Job, Step};
+use crate::{DeclineReason, GaveUp, HeldSpan, Step};
 
 /// What a task brings back.
 pub(super) enum Done {
@@ -16,10 +15,10 @@ pub(super) enum Done {
     Fetch,
     Claim(Result<Option<LeaseTime>, Error>),
     /// With the time since the inputs came.
-    Proof(Result<Bytes, GaveUp>, Option<Duration>),
+    Proof(Result<SpanProof, GaveUp>, Option<Duration>),
     Delivery(Result<LeaseOutcome, Error>, Duration),
     /// As `Proof`, for a merge that began on its notice.
-    HeadStart(Arc<Job>, Result<Bytes, GaveUp>, Option<Duration>),
+    HeadStart(Arc<HeldSpan>, Result<SpanProof, GaveUp>, Option<Duration>),
     /// A delivery that was its claim too, on these terms, has been answered.
     ClaimingDelivery(Claim, Result<LeaseOutcome, Error>, Duration),
     GiveBack(Result<(), Error>),
@@ -35,8 +34,8 @@ pub(super) enum Done {
 impl Session<'_> {
     pub(super) fn finish(&mut self, lease: LeaseId, done: Done) {
         match done {
-            Done::Fetch => match self.proving.get(&lease).map(|(_, job)| Arc::clone(job)) {
-                Some(job) if job.is_claimable() => self.claim_if_waiting(&job),
+            Done::Fetch => match self.proving.get(&lease).map(|(_, span)| Arc::clone(span)) {
+                Some(span) if span.is_claimable() => self.claim_if_waiting(&span),
                 // Its offer may have lapsed, and no claim will lift the pause.
                 _ if !self.book.is_claiming(lease) => self.upkeep.review(),
                 _ => {}
@@ -62,7 +61,7 @@ impl Session<'_> {
                 self.proved(lease, proof, took);
                 self.claim_all_that_wait();
             }
-            Done::HeadStart(job, proof, took) => self.finish_head_start(&job, proof, took),
+            Done::HeadStart(span, proof, took) => self.finish_head_start(&span, proof, took),
             Done::ClaimingDelivery(terms, answer, took) => {
                 self.finish_claiming_delivery(terms, answer, took)
             }
@@ -92,36 +91,36 @@ impl Session<'_> {
         }
     }
 
-    fn proved(&mut self, lease: LeaseId, proof: Result<Bytes, GaveUp>, took: Option<Duration>) {
-        let job = self.proving.remove(&lease).map(|(_, job)| job);
+    fn proved(&mut self, lease: LeaseId, proof: Result<SpanProof, GaveUp>, took: Option<Duration>) {
+        let span = self.proving.remove(&lease).map(|(_, span)| span);
         if let Some(risk_policy) = &mut self.risk_policy {
-            job.iter().for_each(|job| risk_policy.fetched(job));
-            match (&job, &proof) {
-                (Some(job), Ok(_)) => risk_policy.has_proof(job),
-                (Some(job), Err(reason)) => risk_policy.has_failed(job, reason.cause),
+            span.iter().for_each(|span| risk_policy.fetched(span));
+            match (&span, &proof) {
+                (Some(span), Ok(_)) => risk_policy.has_proof(span),
+                (Some(span), Err(reason)) => risk_policy.has_failed(span, reason.cause),
                 (None, _) => {}
             }
             let ran_on = |reason: &GaveUp| reason.cause == Some(FailureCause::OutOfTime);
             risk_policy.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));
         }
-        match (&job, &proof) {
-            (Some(job), Ok(proof)) => self.keep_for_debts(job.assignment(), proof),
-            (Some(job), Err(reason)) if !self.unclaimed.contains(&lease) => {
-                self.may_owe(job.assignment().clone(), reason.cause)
+        match (&span, &proof) {
+            (Some(span), Ok(proof)) => self.keep_for_debts(span.assignment(), proof),
+            (Some(span), Err(reason)) if !self.unclaimed.contains(&lease) => {
+                self.may_owe(span, reason.cause)
             }
             _ => {}
         }
         match proof {
             Ok(proof) => {
-                if let Some(job) = &job {
-                    self.overtake_claim(job, &proof);
-                    self.claim_if_waiting(job);
+                if let Some(span) = &span {
+                    self.overtake_claim(span, &proof);
+                    self.claim_if_waiting(span);
                 }
                 self.book.proved(lease, proof)
             }
             Err(reason) => {
                 tracing::info!(%lease, %reason, "gave up");
-                self.promises.note_objection(lease, job.and_then(|job| job.objection(&reason)));
+                self.promises.note_objection(lease, span.and_then(|span| span.objection(&reason)));
                 self.leave_unclaimed(lease, DeclineReason::Failed, reason.cause);
                 match reason.cause {
                     Some(cause) => self.book.failed(lease, cause),

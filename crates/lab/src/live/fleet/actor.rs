@@ -8,11 +8,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_backend::Purpose;
-use coppice_market::{Assignment, FailureCause, LeaseId};
+use coppice_client::SpanProof;
+use coppice_market::{FailureCause, LeaseId};
 use coppice_proof::{
-    Address, Capabilities, Digest, JobId, ProofSystem, StandIn, SystemName, Systems,
+    Address, Capabilities, Digest, JobId, ProofSystem, StandIn, SystemName, Systems, Work,
 };
-use coppice_prover::{Executor, GaveUp, HonestExecutor, Job, Observer};
+use coppice_protocol::JobInputs;
+use coppice_prover::{Executor, GaveUp, HeldSpan, HonestExecutor, Job, Observer};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
@@ -53,7 +55,8 @@ impl Actor {
         troupe: &Troupe,
         recorder: Recorder,
     ) -> Self {
-        let stand_in = StandIn::new(troupe.stand_in);
+        let plain = StandIn::new(troupe.stand_in);
+ let stand_in = plain.named(prover.group.system).unwrap_or(plain);
         let stand_in = if troupe.burn { stand_in } else { stand_in.without_check_hashes() };
         let systems = match troupe.backends.start(prover.group.system, Purpose::Prove) {
             Some(backend) => Systems::default().with(backend),
@@ -83,9 +86,9 @@ impl Actor {
         Self { understatement, ..self }
     }
 
-    fn true_work(&self, assignment: &Assignment) -> Duration {
-        let factor = self.understatement.as_ref().map_or(1.0, |of| of(assignment.lease.job));
-        Duration::from_millis((assignment.work.0 as f64 * factor) as u64)
+    fn true_work(&self, job: JobId, declared: Work) -> Duration {
+        let factor = self.understatement.as_ref().map_or(1.0, |of| of(job));
+        Duration::from_millis((declared.0 as f64 * factor) as u64)
     }
 
     fn record(&self, lease: LeaseId, step: Step) {
@@ -97,20 +100,51 @@ impl Actor {
         });
     }
 
-    /// Makes the proof that `plan` calls for, in the time that it allows.
-    async fn make_proof(&self, job: &Job, plan: Plan, start: Duration) -> Result<Bytes, GaveUp> {
-        let _effort = Effort { actor: self, job, plan, start };
+    /// Makes the proofs that the plan calls for, in the time that it allows.
+    async fn make_proofs(&self, effort: &Effort<'_>) -> Result<SpanProof, GaveUp> {
+        let Effort { span, plan, start, .. } = *effort;
+        let proving = span.prove_with(|job| async move { self.make_proof(&job, effort).await });
+        match plan.silent_after.filter(|_| span.assignment().span.is_some()) {
+            None => proving.await,
+            Some(partway) => tokio::select! {
+                biased;
+                () = self.recorder.clock.sleep_until(start + partway) => Err(stalled()),
+                proof = proving => proof,
+            },
+        }
+    }
+
+    async fn make_proof(&self, job: &Job, effort: &Effort<'_>) -> Result<Bytes, GaveUp> {
+        let (clock, plan) = (self.recorder.clock, effort.plan);
+        let checking = self.costs.own_checks(job.id().position.level);
+        let (start, proving, busy) = if job.assignment().span.is_none() {
+            (effort.start, plan.proving, plan.silent_after.unwrap_or(plan.proving.max(checking)))
+        } else {
+            let inputs = job.inputs().await?;
+            let proving = self.character.lock().job_time(self.true_work(job.id(), job.work()));
+            if self.is_poisoned(&inputs) {
+                let _shift = Shift { effort, start: clock.now(), proving };
+                self.keep_busy_until(clock.now() + proving / 2).await;
+                return Err(failed());
+            }
+            (clock.now(), proving, proving.max(checking))
+        };
+        let _shift = Shift { effort, start, proving };
         let proof = match plan.conduct {
-            Conduct::Forge(forgery) => self.forge(job, forgery).await?,
+            Conduct::Forge(forgery) if job.is_top() => self.forge(job, forgery).await?,
             _ => self.honest.prove(job).await?,
         };
-        let checking = self.costs.own_checks(job.assignment().lease.job.position.level);
-        self.keep_busy_until(start + plan.silent_after.unwrap_or(plan.proving.max(checking))).await;
+        self.keep_busy_until(start + busy).await;
         Ok(proof)
     }
 
+    fn is_poisoned(&self, inputs: &JobInputs) -> bool {
+        self.expects_poison
+            && inputs.leaf_input(None).is_some_and(|it| is_poisoned(&it.transactions))
+    }
+
     async fn forge(&self, job: &Job, forgery: Forgery) -> Result<Bytes, GaveUp> {
-        let (stand_in, task) = (self.stand_in, job.assignment().task.clone());
+        let (stand_in, task) = (self.stand_in, job.task().clone());
         let wanted = Arc::new(());
         let watch = Arc::downgrade(&wanted);
         let (backend, inputs) = (self.backend.clone(), job.inputs().await?);
@@ -165,39 +199,51 @@ impl Executor for Actor {
     }
 
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
-        let (clock, assignment) = (self.recorder.clock, job.assignment());
+        self.honest.prove(job).await
+    }
+
+    async fn prove_span(&self, span: &HeldSpan) -> Result<SpanProof, GaveUp> {
+        let (clock, assignment) = (self.recorder.clock, span.assignment());
+        let Some(job) = span.row().next() else { return self.honest.prove_span(span).await };
         let expires = clock.now() + clock.0.length(assignment.time_allowed);
         // No real prover could start before its inputs came, so fetching them is not proving time.
-        let inputs = job.inputs().await?;
+        let is_poisoned = match assignment.span {
+            None => self.is_poisoned(&job.inputs().await?),
+            // Each job of a span waits for its own, and fails by itself.
+            Some(_) => false,
+        };
         let heeds_due_times = self.character.lock().heeds_due_times();
         let times = if heeds_due_times { job.times().await } else { None };
         let start = clock.now();
         let plan = self.character.lock().plan(Opportunity {
             now: start,
             level: assignment.lease.job.position.level,
-            work: self.true_work(assignment),
+            work: self.true_work(job.id(), assignment.work),
             expires_in: expires.saturating_sub(start),
             due_in: times.map_or(Duration::ZERO, |it| clock.0.length(it.due_at - it.now)),
-            is_poisoned: self.expects_poison
-                && inputs.leaf_input(None).is_some_and(|it| is_poisoned(&it.transactions)),
+            is_poisoned,
         });
+        let effort = Effort { actor: self, span, plan, start, proved_for: Mutex::default() };
         if let Some(delay) = plan.gives_back_after {
-            let _effort = Effort { actor: self, job, plan, start };
+            let _shift = Shift { effort: &effort, start, proving: plan.proving };
             self.keep_busy_until(start + plan.proving).await;
             clock.sleep_until(start + delay).await;
-            return Err(GaveUp::failed(FailureCause::OutOfMemory, "the scenario fails this job"));
+            return Err(failed());
         }
 
         // Where work is declared truly, no honest plan comes near its expiry.
         let may_run_out = self.understatement.is_some() && plan.conduct == Conduct::Honest;
         let proof = tokio::select! {
             biased;
-            proof = self.make_proof(job, plan, start) => proof?,
+            proof = self.make_proofs(&effort) => proof?,
             out_of_time = HonestExecutor::run_out_of_time(job), if may_run_out => return Err(out_of_time),
         };
+        drop(effort);
         match (plan.delivers_after, plan.silent_after) {
+            // Its jobs have taken their own times.
+            (Some(delay), _) if delay == plan.proving && assignment.span.is_some() => {}
             (Some(delay), _) => clock.sleep_until(start + delay).await,
-            (None, Some(_)) => return Err(GaveUp::because("the scenario stalls this lease")),
+            (None, Some(_)) => return Err(stalled()),
             (None, None) => pending().await,
         }
         if matches!(plan.conduct, Conduct::Forge(_)) {
@@ -238,23 +284,47 @@ impl Observer for Actor {
     }
 }
 
+fn stalled() -> GaveUp {
+    GaveUp::because("the scenario stalls this lease")
+}
+
+fn failed() -> GaveUp {
+    GaveUp::failed(FailureCause::OutOfMemory, "the scenario fails this job")
+}
+
 /// Reports the work spent on a lease when it is dropped, whether the proof was finished or not.
 struct Effort<'a> {
     actor: &'a Actor,
-    job: &'a Job,
+    span: &'a HeldSpan,
     plan: Plan,
     start: Duration,
+    /// The time that its slots have spent on proving.
+    proved_for: Mutex<Duration>,
+}
+
+/// One slot's part in an effort, until this is dropped.
+struct Shift<'a> {
+    effort: &'a Effort<'a>,
+    start: Duration,
+    proving: Duration,
+}
+
+impl Drop for Shift<'_> {
+    fn drop(&mut self) {
+        let spent = self.effort.actor.recorder.clock.now().saturating_sub(self.start);
+        *self.effort.proved_for.lock() += spent.min(self.proving);
+    }
 }
 
 impl Drop for Effort<'_> {
     fn drop(&mut self) {
-        let spent = self.actor.recorder.clock.now().saturating_sub(self.start);
-        let work = spent.min(self.plan.proving).mul_f64(self.actor.speed);
-        let (conduct, extent) = (self.plan.conduct, Extent::of(self.job.assignment()));
-        let step = match self.job.is_notice() {
-            true => Step::WorkedAhead { conduct, work, took: spent, extent },
-            false => Step::Worked { conduct, work, took: spent },
+        let took = self.actor.recorder.clock.now().saturating_sub(self.start);
+        let (work, conduct) =
+            (self.proved_for.get_mut().mul_f64(self.actor.speed), self.plan.conduct);
+        let step = match self.span.row().any(Job::is_notice) {
+            true => Step::WorkedAhead { conduct, work, took, extent: Extent::of(self.span.assignment()) },
+            false => Step::Worked { conduct, work, took },
         };
-        self.actor.record(self.job.assignment().lease, step);
+        self.actor.record(self.span.assignment().lease, step);
     }
 }

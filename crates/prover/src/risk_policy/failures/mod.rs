@@ -17,6 +17,8 @@ use coppice_market::{Assignment, LeaseId};
 use coppice_proof::{Blob, RollupName, SystemName, Work};
 use tokio::time::Instant;
 
+use super::sized_job::{SizedJob, jobs_of};
+
 /// A first bar outlasts the restart of a backend, and costs a sound machine little.
 const SHORTEST_BAR: Duration = Duration::from_mins(2);
 /// A machine that stays broken then risks one bond a day for each slot.
@@ -93,11 +95,11 @@ impl Strike {
     }
 }
 
-fn kinds_of(Assignment { lease, task, .. }: &Assignment) -> impl Iterator<Item = Kind> + use<> {
-    let (system, position) = (task.profile.system, lease.job.position);
-    let own = (lease.job.batch.rollup, task.profile.settings.program());
+fn kinds_of(SizedJob { job, profile, .. }: SizedJob<'_>) -> impl Iterator<Item = Kind> + use<> {
+    let (system, position) = (profile.system, job.position);
+    let own = (job.batch.rollup, profile.settings.program());
     let place = if position.is_leaf() { Place::Leaf } else { Place::Merge };
-    let root = (position.level == task.profile.depth.get()).then_some(Place::Root);
+    let root = (position.level == profile.depth.get()).then_some(Place::Root);
     let both = move |place| [Some(own), None].map(|rollup| Kind { system, rollup, place });
     root.into_iter().chain([place]).flat_map(both)
 }
@@ -112,7 +114,7 @@ impl Record {
             || self.strikes.iter().any(is_fresh_fault)
     }
 
-    fn bars(&self, kind: Kind, offer: &Assignment, now: Instant, is_wary: bool) -> bool {
+    fn bars(&self, kind: Kind, offer: SizedJob<'_>, now: Instant, is_wary: bool) -> bool {
         let counts = |it: &&Strike| {
             let is_alike = kind.rollup.is_some() || it.work > self.proved;
             it.is_own_fault || (is_wary && !it.ran_out_of_time && is_alike)
@@ -140,13 +142,15 @@ impl Record {
 
 impl Failures {
     pub(super) fn rules_out(&self, offer: &Assignment, now: Instant) -> bool {
-        let records = || kinds_of(offer).filter_map(|kind| Some((kind, self.records.get(&kind)?)));
-        records().any(|(kind, record)| record.bars(kind, offer, now, record.is_wary(now)))
-            && !records().any(|(_, record)| record.has_bond_on(offer))
+        let kinds = || jobs_of(offer).flat_map(|job| kinds_of(job).map(move |kind| (job, kind)));
+        let records =
+            || kinds().filter_map(|(job, kind)| Some((job, kind, self.records.get(&kind)?)));
+        records().any(|(job, kind, record)| record.bars(kind, job, now, record.is_wary(now)))
+            && !records().any(|(.., record)| record.has_bond_on(offer))
     }
 
-    pub(super) fn proved(&mut self, job: &Assignment, now: Instant) {
-        for kind in kinds_of(job) {
+    pub(super) fn proved(&mut self, lease: &Assignment, now: Instant) {
+        for (job, kind) in jobs_of(lease).flat_map(|job| kinds_of(job).map(move |it| (job, it))) {
             let record = self.record_mut(kind, now);
             record.proved = record.proved.max(job.work);
             let cleared = record.strikes.extract_if(.., |strike| strike.work <= job.work).count();
@@ -158,12 +162,13 @@ impl Failures {
         }
     }
 
-    pub(super) fn failed(
+    pub(super) fn failed<'a>(
         &mut self,
-        job @ &Assignment { lease, work, .. }: &Assignment,
+        job: impl Into<SizedJob<'a>>,
         (began_at, failed_at): (Instant, Instant),
         ran_out_of_time: bool,
     ) {
+        let job @ SizedJob { lease, work, .. } = job.into();
         let strike = Strike {
             lease,
             work,

@@ -1,22 +1,32 @@
 //! How a job gets its inputs.
 
+use bytes::Bytes;
+use coppice_client::Client;
 use coppice_market::Span;
 
 use super::*;
 use crate::risk_policy::RiskPolicy;
-use crate::{Caution, DeclineReason};
+use crate::{Caution, DeclineReason, HeldSpan};
+
+pub(crate) fn held(offer: Assignment) -> HeldSpan {
+    let client = Client::builder(["oak.invalid:7400"]).build().unwrap();
+    HeldSpan::new(Terms::new(offer, client), usize::MAX, |_, _| None)
+}
 
 /// A job with a lease of 70 s, whose inputs were downloaded in these `seconds` from now.
-fn fetched(is_merge: bool, seconds: Range<u64>) -> Job {
-    let mut offer = *crate::book::tests::offer(0);
+fn fetched(is_merge: bool, seconds: Range<u64>) -> HeldSpan {
+    fetched_of(*crate::book::tests::offer(0), is_merge, seconds)
+}
+
+fn fetched_of(mut offer: Assignment, is_merge: bool, seconds: Range<u64>) -> HeldSpan {
     (offer.time_allowed, offer.work) = (Span::seconds(70), coppice_proof::Work(1_000));
     offer.task.children = is_merge.then_some([coppice_proof::ProofId(Digest::ZERO); 2]);
-    let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
+    let job = held(offer);
     let at = |seconds| Instant::now() + Duration::from_secs(seconds);
     let (inputs, download) =
         (JobInputs::Leaf(Bytes::new()), Some(at(seconds.start)..at(seconds.end)));
     let arrival = Arrival { inputs, digest: Digest::ZERO, download, at: Instant::now() };
-    job.arrival.send_replace(Some(arrival));
+    job.row().next().unwrap().arrival.send_replace(Some(arrival));
     job
 }
 
@@ -27,8 +37,8 @@ fn verdict(is_merge: bool, seconds: u64) -> Result<(), DeclineReason> {
 #[tokio::test(start_paused = true)]
 async fn a_lease_needs_time_for_a_second_download_and_for_a_second_proof_if_it_had_any() {
     let is_enough = |proving, fetching| {
-        let mut job = fetched(false, 0..fetching);
-        job.assignment.input_bytes = Some(1_000_000);
+        let offer = Assignment { input_bytes: Some(1_000_000), ..*crate::book::tests::offer(0) };
+        let job = fetched_of(offer, false, 0..fetching);
         let paces = [(job.assignment().task.profile.system, proving)].into();
         RiskPolicy::new(Caution { paces, ..Caution::default() }).extra_time(&job) == Span::ZERO
     };
