@@ -32,11 +32,13 @@ def encode_transactions(transactions: list[bytes]) -> bytes:
     return b"".join(len(each).to_bytes(4, "big") + each for each in transactions)
 
 
-def encode_job(job) -> bytes:
-    batch = job.batch
+def encode_batch(batch) -> bytes:
     rollup = f"{batch.rollup}/{batch.epoch}" if batch.epoch else batch.rollup
-    numbers = batch.sequence, job.position.level, job.position.index
-    return sized(rollup.encode()) + b"".join(map(varint, numbers))
+    return sized(rollup.encode()) + varint(batch.sequence)
+
+
+def encode_job(job) -> bytes:
+    return encode_batch(job.batch) + varint(job.position.level) + varint(job.position.index)
 
 
 def encode_task(task) -> bytes:
@@ -53,4 +55,21 @@ def terms(offer) -> bytes:
     lease = encode_job(offer.lease.job) + varint(offer.lease.attempt)
     numbers = offer.work, offer.reward, offer.bond, offer.offered_at, offer.time_allowed
     encoded = lease + encode_task(offer.task) + b"".join(map(varint, numbers)) + b"\0"
-    return digest("terms", encoded)
+    single = digest("terms", encoded)
+    if not offer.HasField("span"):
+        return single
+    slots, jobs = offer.span.slots, offer.span.jobs
+    encoded = varint(slots) + varint(len(jobs)) + b"".join(map(encode_span_job, jobs))
+    return digest("span terms", single + encoded)
+
+
+def encode_span_job(job) -> bytes:
+    size = b"\1" + varint(job.input_bytes) if job.HasField("input_bytes") else b"\0"
+    hashed = b"\1" + job.input_digest if job.HasField("input_digest") else b"\0"
+    return encode_task(job.task) + varint(job.work) + size + hashed
+
+
+def row_digest(span) -> bytes:
+    """The `input_digest` of a span's assignment."""
+    row = [job.input_digest for job in span.jobs[: (len(span.jobs) + 1) // 2]]
+    return digest("row", varint(len(row)) + b"".join(row))

@@ -1,4 +1,4 @@
-"""A prover. It stakes the minimum, and proves stand-in jobs until it is stopped.
+"""A prover. It stakes the minimum, and proves spans of stand-in jobs until it is stopped.
 
     python prover.py
 """
@@ -11,17 +11,20 @@ import grpc
 from blake3 import blake3
 from google.protobuf.empty_pb2 import Empty
 
+import recursive
 import stand_in
 from coppice.v1.account_pb2 import AccountQuery
 from coppice.v1.lease_pb2 import Claim, Delivery
+from coppice.v1.proof_pb2 import Proof, Task
 from coppice.v1.request_pb2 import ProofUpload, WorkReport
 from coppice.v1.work_pb2 import STANDING_PAUSED, Announcement, Heartbeat, Hello
 from encoding import blob, terms
 from network import Refused
-from stand_in import BadProof, Puzzle
+from stand_in import BadProof
 from wallet import Wallet
 
 SLOTS = 2
+SYSTEMS = {stand_in.NAME: stand_in.Puzzle, recursive.NAME: recursive.Carrier}
 
 
 def name(lease) -> str:
@@ -84,8 +87,8 @@ class Prover:
             latest = prover.announcement_serial
         except Refused:  # It has never announced itself.
             latest = 0
-        capacity = Announcement(serial=latest + 1, slots=SLOTS, systems=[stand_in.NAME])
-        await self.wallet.send(announce=capacity)
+        capacity = dict(slots=SLOTS, systems=list(SYSTEMS), capabilities=["spans"])
+        await self.wallet.send(announce=Announcement(serial=latest + 1, **capacity))
 
     def start(self, offer):
         if name(offer.lease) not in self.jobs:
@@ -100,37 +103,79 @@ class Prover:
         try:
             is_claimed = offer.HasField("expires_at")
             if is_claimed or (await self.wallet.send(claim=Claim(**promise))).HasField("leased"):
-                proof = await self.prove(offer.task)
-                request = self.wallet.sign(deliver=Delivery(proof=blob(proof), **promise))
-                upload = ProofUpload(request=request, proof=proof)
+                top = await self.prove_span(offer)
+                children = top.task.children if offer.HasField("span") else []
+                delivery = Delivery(proof=blob(top.bytes), children=children, **promise)
+                upload = ProofUpload(request=self.wallet.sign(deliver=delivery), proof=top.bytes)
                 outcome = (await self.network.call(lambda stub: stub.Deliver(upload))).delivered
                 print(name(offer.lease), outcome.WhichOneof("kind"), outcome.won.reward, flush=True)
         except Refused as refusal:
             print(name(offer.lease), refusal, flush=True)
         self.jobs.pop(name(offer.lease), None)
 
-    async def prove(self, task) -> bytes:
-        await self.network.call(lambda stub: self.check_inputs(stub, task))
-        puzzle = Puzzle(self.wallet.genesis, task)
-        # A hit at a time, so that the stream is heard and a lost race can be dropped.
-        nonces = [await asyncio.to_thread(puzzle.search, hit) for hit in range(stand_in.HITS)]
-        return puzzle.pad(puzzle.seal(nonces))
+    async def prove_span(self, offer) -> Proof:
+        """Gives the top's proof. A single job is a span whose row is that job."""
+        tasks = [job.task for job in offer.span.jobs] or [offer.task]
+        slots = asyncio.Semaphore(offer.span.slots or 1)
 
-    async def check_inputs(self, stub, task):
-        """A real proof system would prove from these. Wrong ones count as no answer."""
+        async def prove(tasks) -> Proof:
+            """Proves the last of `tasks`, after the others, which are the jobs under it."""
+            *below, top = tasks
+            if below:
+                position = top.statement.job.position
+                middle = (2 * position.index + 1) << (position.level - 1)
+                left = [task for task in below if first_leaf(task) < middle]
+                right = [task for task in below if first_leaf(task) >= middle]
+                children = await both(prove(left), prove(right))
+                ids = [self.system(child.task).check(child.bytes) for child in children]
+                top = Task(profile=top.profile, statement=top.statement, children=ids, prover=top.prover)
+            else:
+                children = await self.network.call(lambda stub: self.fetch(stub, top))
+            async with slots:
+                return await self.prove(top, [child.bytes for child in children])
+
+        return await prove(tasks)
+
+    async def prove(self, task, children: list[bytes]) -> Proof:
+        system = self.system(task)
+        # A hit at a time, so that the stream is heard and a lost race can be dropped.
+        nonces = [await asyncio.to_thread(system.search, hit) for hit in range(stand_in.HITS)]
+        return Proof(task=task, bytes=system.proof(nonces, children))
+
+    def system(self, task):
+        return SYSTEMS[task.profile.system](self.wallet.genesis, task)
+
+    async def fetch(self, stub, task) -> list[Proof]:
+        """Checks a job's inputs, and gives any children. Wrong ones count as no answer."""
         inputs = await stub.GetInputs(task.statement.job)
         if not self.fit(inputs, task):
             raise ConnectionError("the coordinator gave the wrong inputs")
+        return [inputs.merge.left, inputs.merge.right] if task.children else []
 
     def fit(self, inputs, task) -> bool:
         if not task.children:
             return blake3(inputs.leaf).digest() == task.statement.transactions
         try:
             children = inputs.merge.left, inputs.merge.right
-            ids = [Puzzle(self.wallet.genesis, each.task).check(each.bytes) for each in children]
-        except (BadProof, ValueError):
+            ids = [self.system(each.task).check(each.bytes) for each in children]
+        except (BadProof, KeyError, ValueError):
             return False
         return ids == list(task.children)
+
+
+def first_leaf(task) -> int:
+    position = task.statement.job.position
+    return position.index << position.level
+
+
+async def both(left, right) -> list[Proof]:
+    """Runs two halves of a span side by side. If one fails, the other stops too."""
+    halves = [asyncio.create_task(left), asyncio.create_task(right)]
+    try:
+        return await asyncio.gather(*halves)
+    finally:
+        for half in halves:
+            half.cancel()
 
 
 async def minimum_stake(wallet):

@@ -47,6 +47,10 @@ class Puzzle:
         body = self.prover + b"".join(nonces)
         return body + blake3(body).digest(8)
 
+    def proof(self, nonces: list[bytes], _children: list[bytes]) -> bytes:
+        """The proof with these hits. It carries nothing of its children."""
+        return self.pad(self.seal(nonces))
+
     def pad(self, seal: bytes) -> bytes:
         length = max(0, self.proof_bytes - SEAL_BYTES)
         return seal + blake3(key=self.check_seal(seal)).digest(length)

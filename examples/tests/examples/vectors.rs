@@ -115,6 +115,57 @@ fn batch(id: BatchId, data: &Transactions) -> Result<(Value, Task)> {
     Ok((batch, root))
 }
 
+/// A span of the recursive stand-in, on the other terms of `offer`. Its third leaf moves up.
+fn span(offer: &Assignment, data: &Transactions) -> Result<Value> {
+    let config = StandInConfig { hashes_per_second: HASHES_PER_SECOND, ..Default::default() };
+    let (system, tree) = (StandIn::new(config).recursive(), Tree::try_from(3)?);
+    let settings = StandInSettings::new(Work(2_000), Work(100));
+    let profile = StandInSettings { proof_bytes: 400, ..settings }.recursive_profile(tree.depth());
+    let (batch, manifest) = (offer.lease.job.batch, system.describe(&profile, tree, START, data)?);
+
+    let (mut terms, mut proved) = (SpanTerms { slots: 2, jobs: Vec::new() }, Vec::new());
+    for position in tree.positions() {
+        let of = |child| tree.slot(child).and_then(|at| proved.get(at)).expect("it comes first");
+        let children: Option<[&(Proof, ProofId); 2]> = tree.children(position).map(|it| it.map(of));
+        let statement = match children {
+            None => manifest.leaf_statement(batch, position.index),
+            Some([left, right]) => Statement::merge(&left.0.task.statement, &right.0.task.statement)?,
+        };
+        let task = Task { profile: profile.clone(), statement, children: None, prover: offer.prover() };
+        let input = position.is_leaf().then(|| &data.bytes()[manifest.input_range(position.index)]);
+        let (input_bytes, input_digest) = input.map(|it| (it.len() as u64, Digest::of(it))).unzip();
+        let work = manifest.work(position);
+        terms.jobs.push(SpanJob { task: task.clone(), work, input_bytes, input_digest });
+
+        let task = Task { children: children.map(|pair| pair.map(|it| it.1)), ..task };
+        let carried = Vec::from_iter(children.iter().flatten().map(|it| &it.0.bytes[..]));
+        let bytes = system.solve_over(&task, &carried, &|| false)?;
+        let id = system.check(&task, &bytes)?;
+        proved.push((Proof { task, bytes }, id));
+    }
+    let (top, _) = proved.last().expect("a tree has a root");
+    let offer = Assignment {
+        lease: LeaseId { job: top.task.statement.job, attempt: 0 },
+        task: Task { children: None, ..top.task.clone() },
+        work: Work(4_100),
+        input_bytes: terms.row().map(|job| job.input_bytes).sum(),
+        input_digest: Some(SpanTerms::input_digest(terms.row().flat_map(|job| job.input_digest))),
+        span: Some(terms),
+        ..offer.clone()
+    };
+    let delivery = Claim::from(&offer).deliver(Blob::of(&top.bytes));
+    let job = |(Proof { task, bytes }, id): &(Proof, ProofId)| {
+        json!({ "task": shown("Task", &encode::<proto::Task>(task)), "proof": hex(bytes), "id": id })
+    };
+    Ok(json!({
+        "assignment": shown("Assignment", &encode::<proto::Assignment>(&offer)),
+        "terms": offer.terms(),
+        "jobs": Vec::from_iter(proved.iter().map(job)),
+        "delivery": request(Delivery { children: top.task.children, ..delivery }.into()),
+        "end": system.check_final(&profile, tree, batch, START, data, &top.bytes)?,
+    }))
+}
+
 /// Oak and ash accuse the prover. Elm has attested to something else.
 fn slash(offer: &Assignment) -> Value {
     let forgery = Bytes::from("trust me");
@@ -227,6 +278,7 @@ fn vectors() -> Result<Value> {
         "batch": batch,
         "offer": { "assignment": assignment, "terms": offer.terms() },
         "slash": slash(&offer),
+        "span": span(&offer, &data)?,
     }))
 }
 

@@ -9,12 +9,13 @@ from cryptography import x509
 from eth_account import Account
 from eth_account.messages import defunct_hash_message
 
+import recursive
 import stand_in
-from coppice.v1.lease_pb2 import Assignment
+from coppice.v1.lease_pb2 import Assignment, Delivery
 from coppice.v1.proof_pb2 import Task
 from coppice.v1.request_pb2 import Request
 from coppice.v1.slash_pb2 import SlashReport
-from encoding import blob, encode_task, encode_transactions, terms
+from encoding import blob, encode_task, encode_transactions, row_digest, terms
 from network import holder
 from verdicts import accusers, subject
 from wallet import Wallet
@@ -75,6 +76,24 @@ for lie in [
 
 offer = vectors["offer"]
 assert terms(Assignment.FromString(offer["assignment"]["protobuf"])) == offer["terms"]
+
+span = vectors["span"]
+assignment = Assignment.FromString(span["assignment"]["protobuf"])
+assert (terms(assignment), row_digest(assignment.span)) == (span["terms"], assignment.input_digest)
+proofs = {}
+for job in span["jobs"]:
+    task = Task.FromString(job["task"]["protobuf"])
+    carrier = recursive.Carrier(genesis, task)
+    made = carrier.proof(list(map(carrier.search, range(64))), [proofs[id] for id in task.children])
+    assert (made, carrier.check(made)) == (job["proof"], job["id"])
+    proofs[job["id"]] = made
+flips = (made[:at] + bytes([made[at] ^ 1]) + made[at + 1 :] for at in range(len(made)))
+for damaged in [b"", made[:-1], made + b"\0", *flips]:
+    with unittest.TestCase().assertRaises(stand_in.BadProof):
+        carrier.check(damaged)
+promise = dict(lease=assignment.lease, terms=span["terms"])
+delivery = Delivery(proof=blob(made), children=task.children, **promise)
+assert wallet.sign(deliver=delivery).SerializeToString() == span["delivery"]["signed"]["protobuf"]
 
 later = vectors["abandoning"]
 assignment = Assignment.FromString(later["assignment"]["protobuf"])
