@@ -129,9 +129,12 @@ fn span(offer: &Assignment, data: &Transactions) -> Result<Value> {
         let children: Option<[&(Proof, ProofId); 2]> = tree.children(position).map(|it| it.map(of));
         let statement = match children {
             None => manifest.leaf_statement(batch, position.index),
-            Some([left, right]) => Statement::merge(&left.0.task.statement, &right.0.task.statement)?,
+            Some([left, right]) => {
+                Statement::merge(&left.0.task.statement, &right.0.task.statement)?
+            }
         };
-        let task = Task { profile: profile.clone(), statement, children: None, prover: offer.prover() };
+        let task =
+            Task { profile: profile.clone(), statement, children: None, prover: offer.prover() };
         let input = position.is_leaf().then(|| &data.bytes()[manifest.input_range(position.index)]);
         let (input_bytes, input_digest) = input.map(|it| (it.len() as u64, Digest::of(it))).unzip();
         let work = manifest.work(position);
@@ -154,9 +157,7 @@ fn span(offer: &Assignment, data: &Transactions) -> Result<Value> {
         ..offer.clone()
     };
     let delivery = Claim::from(&offer).deliver(Blob::of(&top.bytes));
-    let job = |(Proof { task, bytes }, id): &(Proof, ProofId)| {
-        json!({ "task": shown("Task", &encode::<proto::Task>(task)), "proof": hex(bytes), "id": id })
-    };
+    let job = |(Proof { task, bytes }, id): &(Proof, ProofId)| json!({ "task": shown("Task", &encode::<proto::Task>(task)), "proof": hex(bytes), "id": id });
     Ok(json!({
         "assignment": shown("Assignment", &encode::<proto::Assignment>(&offer)),
         "terms": offer.terms(),

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    Address, Cancelled, CheckError, Digest, Position, Profile, ProofId, ProofSystem, ProveError,
-    Settings, StandIn, StandInSettings, State, Task, Work,
+    Address, Cancelled, CheckError, Digest, JobSpan, Position, Profile, Proof, ProofId,
+    ProofSystem, ProveError, Settings, StandIn, StandInSettings, State, Task, Work,
 };
 use coppice_protocol::JobInputs;
 use rand::Rng;
@@ -11,6 +11,9 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use super::{Conduct, Opportunity, Plan};
+
+/// What stands for a proof that was never made.
+const SKIPPED: Bytes = Bytes::from_static(b"skipped");
 
 /// A way to make a bad proof. Most are full-effort proofs of something slightly different.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -45,10 +48,18 @@ pub enum Forgery {
     Premature,
     /// A subtree passed off as the whole.
     Subtree,
+    /// A span in which one job was never proved.
+    SkippedJob,
+    /// A span in which two jobs have changed places.
+    SwappedJobs,
+    /// A span in which one job was proved with too little work.
+    ForgedJob,
+    /// A sound span, whose delivery states other children.
+    FalseChildren,
 }
 
 impl Forgery {
-    /// Every kind. Those from [`Self::SwappedChildren`] on need a merge.
+    /// Every kind for a single job. Those from [`Self::SwappedChildren`] on need a merge.
     const ALL: [Self; 14] = [
         Self::Garbage,
         Self::Truncated,
@@ -71,15 +82,52 @@ impl Forgery {
         if level == 0 { &Self::ALL[..Self::SwappedChildren as usize] } else { &Self::ALL }
     }
 
+    /// The kinds that need a span.
+    pub(crate) const IN_SPANS: [Self; 4] =
+        [Self::SkippedJob, Self::SwappedJobs, Self::ForgedJob, Self::FalseChildren];
+
+    /// What the forger does at one `job` of its `span`, unless that is honest work. A forgery inside a span
+    /// is at its lower left, and every job above that merges whatever it is given.
+    pub(crate) fn at(self, job: Position, span: JobSpan) -> Option<Self> {
+        let above_row = job.level - span.row_level();
+        let is_leftmost = job.index == span.top.index << (span.top.level - job.level);
+        match (self, above_row) {
+            (Self::FalseChildren, _) => None,
+            _ if !Self::IN_SPANS.contains(&self) => (job == span.top).then_some(self),
+            _ if !is_leftmost => None,
+            (Self::SwappedJobs, 0) => None,
+            (Self::SwappedJobs, 1) | (Self::SkippedJob, 0) => Some(self),
+            (Self::ForgedJob, 0) => Some(Self::TooLittleWork),
+            _ => Some(Self::ForgedJob),
+        }
+    }
+
+    /// The ids that its delivery states, if these are the true ones.
+    pub(crate) fn state(self, [left, right]: [ProofId; 2]) -> [ProofId; 2] {
+        if self == Self::FalseChildren { [right, left] } else { [left, right] }
+    }
+
     /// Makes the bad proof for `task`, at about the cost of a good one.
     pub(crate) fn commit(
         self,
         system: &StandIn,
         task: &Task,
+        children: &[Proof],
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         let lie = self.misstate(task.clone());
-        Ok(self.doctor(&system.solve(&lie, cancelled)?, lie.prover, task.prover))
+        let mut children = Vec::from_iter(children.iter().map(|child| &child.bytes[..]));
+        match self {
+            Self::SkippedJob => return Ok(SKIPPED),
+            Self::SwappedJobs => children.reverse(),
+            _ => {}
+        }
+        Ok(self.doctor(&system.solve_over(&lie, &children, cancelled)?, lie.prover, task.prover))
+    }
+
+    /// The id that the merge above is told, for a bad `proof` of `task`. It is the true one if it has any.
+    pub(crate) fn id(self, system: &dyn ProofSystem, task: &Task, proof: &[u8]) -> ProofId {
+        system.check(&self.misstate(task.clone()), proof).unwrap_or(ProofId(Digest::of(proof)))
     }
 
     /// The same through a real backend, which proves nothing false. Where it will not prove the
@@ -91,6 +139,9 @@ impl Forgery {
         inputs: &JobInputs,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
+        if self == Self::SkippedJob {
+            return Ok(SKIPPED);
+        }
         let prove = |task: &Task| match inputs {
             JobInputs::Merge(children) => system.merge(task, children, cancelled),
             leaf => system.prove_leaf(task, &leaf.leaf_input(None).unwrap_or_default(), cancelled),
@@ -136,13 +187,14 @@ impl Forgery {
         let job = &mut task.statement.job;
         match self {
             Self::Garbage | Self::Truncated | Self::Oversized => {}
+            Self::SkippedJob | Self::ForgedJob | Self::FalseChildren => {}
             Self::TooLittleWork => task.profile = cheapen(task.profile),
             Self::Stolen => task.prover = Address(task.prover.0.map(|byte| !byte)),
             Self::OtherJob => job.position = job.position.sibling(),
             Self::OtherBatch => job.batch.sequence = job.batch.sequence.next(),
             Self::OtherTransactions => task.statement.transactions = lie,
             Self::FalseEndState => task.statement.after = State(lie),
-            Self::SwappedChildren => {
+            Self::SwappedChildren | Self::SwappedJobs => {
                 task.children = task.children.map(|[left, right]| [right, left])
             }
             Self::DuplicatedChild => task.children = task.children.map(|[left, _]| [left, left]),
@@ -166,7 +218,8 @@ fn cheapen(profile: Profile) -> Profile {
     };
     // Nothing is less than 1 ms, but the proof must still be for another profile.
     let least = Work(if settings.leaf_work == Work(1) { 2 } else { 1 });
-    StandInSettings { leaf_work: least, merge_work: least, ..settings }.profile(profile.depth)
+    StandInSettings { leaf_work: least, merge_work: least, ..settings }
+        .profile_for(profile.system, profile.depth)
 }
 
 pub(super) fn plan(honest: Plan, job: Opportunity, draws: &mut impl Rng) -> Plan {

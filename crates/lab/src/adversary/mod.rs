@@ -13,7 +13,9 @@ mod stall;
 use std::sync::Arc;
 use std::time::Duration;
 
+use coppice_proof::JobSpan;
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use rand_distr::LogNormal;
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +75,10 @@ pub struct Plan {
 }
 
 impl Plan {
+    pub(crate) fn forgery(self) -> Option<Forgery> {
+        if let Conduct::Forge(forgery) = self.conduct { Some(forgery) } else { None }
+    }
+
     /// The plan of a prover that works for `delay` at most, and then gives the job back.
     pub(crate) fn given_back_after(self, conduct: Conduct, delay: Duration) -> Self {
         let (proving, gives_back_after) = (self.proving.min(delay), Some(delay));
@@ -120,6 +126,30 @@ impl Character {
             }
             _ => plan,
         }
+    }
+
+    /// Draws whether one try at a job inside a span hangs.
+    pub fn stalls_inner(&mut self, now: Duration, level: u8) -> bool {
+        let group = &self.group;
+        group.stall_inner > 0.0
+            && now >= group.from
+            && group.levels().contains(&level)
+            && self.draws.random_bool(group.stall_inner)
+    }
+
+    /// Makes a `plan` for a span. Half of its forgeries then lie inside the span.
+    pub fn widen(&mut self, plan: Plan) -> Plan {
+        if plan.forgery().is_none() || self.draws.random() {
+            return plan;
+        }
+        let kind = Forgery::IN_SPANS.choose(&mut self.draws).expect("there are four");
+        Plan { conduct: Conduct::Forge(*kind), ..plan }
+    }
+
+    /// The level by which its conduct on a `span` is drawn: the highest at which it misbehaves, if any.
+    pub(crate) fn level_for(&self, span: JobSpan) -> u8 {
+        let mut levels = span.row_level()..=span.top.level;
+        levels.rfind(|level| self.group.levels().contains(level)).unwrap_or(span.top.level)
     }
 
     /// Draws the time of one job that has this much `work`.

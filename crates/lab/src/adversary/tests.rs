@@ -74,8 +74,55 @@ fn every_forgery_fails_the_check_that_an_honest_proof_passes() {
         };
         assert!(system.check(&task, &system.solve(&task, &|| false).unwrap()).is_ok());
         for forgery in Forgery::at_level(level) {
-            let forged = forgery.commit(&system, &task, &|| false).unwrap();
+            let forged = forgery.commit(&system, &task, &[], &|| false).unwrap();
             assert!(system.check(&task, &forged).is_err(), "{forgery:?} passed");
+        }
+    }
+}
+
+/// The top's task and proof, as a `forger` makes them of the jobs under `job`.
+fn forge_under(
+    job: Position,
+    span: JobSpan,
+    (profile, manifest): (&Profile, &Manifest),
+    forger: Option<Forgery>,
+) -> (Proof, ProofId) {
+    let (system, batch) = (StandIn::default().recursive(), "tern/3".parse().unwrap());
+    let below = |child| forge_under(child, span, (profile, manifest), forger);
+    let children = manifest.tree().children(job).map(|pair| pair.map(below));
+    let statement = children.as_ref().map_or_else(
+        || manifest.leaf_statement(batch, job.index),
+        |[left, right]| Statement::merge(&left.0.task.statement, &right.0.task.statement).unwrap(),
+    );
+    let ids = children.as_ref().map(|pair| pair.each_ref().map(|it| it.1));
+    let task =
+        Task { profile: profile.clone(), statement, children: ids, prover: Address([7; 20]) };
+    let children = Vec::from_iter(children.into_iter().flatten().map(|it| it.0));
+    // This kind changes nothing in a job, so it stands for honest work.
+    let deed = forger.filter(|_| span.contains(job)).and_then(|it| it.at(job, span));
+    let deed = deed.unwrap_or(Forgery::FalseChildren);
+    let bytes = deed.commit(&system, &task, &children, &|| false).unwrap();
+    let id = deed.id(&system, &task, &bytes);
+    (Proof { task, bytes }, id)
+}
+
+#[test]
+fn every_forged_span_fails_the_check_that_an_honest_one_passes() {
+    let (system, tree) = (StandIn::default().recursive(), Tree::new(15).unwrap());
+    let profile = StandInSettings::new(Work(1), Work(1)).recursive_profile(tree.depth());
+    let data = Transactions::new(["pay"; 15]).unwrap();
+    let manifest = system.describe(&profile, tree, State(Digest::ZERO), &data).unwrap();
+    for (level, index, height) in [(1, 2, 1), (3, 1, 3), (4, 0, 2)] {
+        let span = JobSpan { top: Position { level, index }, height };
+        let passes = |forger: Option<Forgery>| {
+            let (Proof { mut task, bytes }, _) =
+                forge_under(span.top, span, (&profile, &manifest), forger);
+            task.children = task.children.map(|ids| forger.map_or(ids, |it| it.state(ids)));
+            system.check(&task, &bytes).is_ok()
+        };
+        assert!(passes(None));
+        for &forgery in Forgery::at_level(level).iter().chain(&Forgery::IN_SPANS) {
+            assert!(!passes(Some(forgery)), "{forgery:?} passed in {span}");
         }
     }
 }

@@ -114,7 +114,7 @@ impl ProofSystem for Example {
     }
 
     fn seal_bytes(&self) -> u32 {
-        self.stand_in.seal_bytes()
+        if self.flaw() == Some(Flaw::FeignsRecursion) { 0 } else { self.stand_in.seal_bytes() }
     }
 
     fn validate(&self, profile: &Profile) -> Result<(), CheckError> {

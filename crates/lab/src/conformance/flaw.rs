@@ -49,6 +49,8 @@ pub(super) enum Flaw {
     IgnoresProver,
     /// A merge passes whatever its children.
     IgnoresChildren,
+    /// It says that its root's proof is final, but no merge shows that its children were valid.
+    FeignsRecursion,
     /// No two of its manifests are alike.
     Fickle,
     /// It knows only the trees of release 0.1.0. That is allowed.

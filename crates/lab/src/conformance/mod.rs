@@ -11,13 +11,14 @@ mod forgeries;
 mod honest;
 mod malformed;
 mod plans;
+mod spans;
 mod specimen;
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use coppice_backend::{Deadlines, Process, Program, Purpose};
-use coppice_proof::{CheckError, Sample};
+use coppice_proof::{CheckError, ProofSystem, Sample};
 use serde::Serialize;
 
 pub use self::example::Example;
@@ -74,6 +75,12 @@ const TESTS: &[(&str, Test)] = &[
 const UNPLANNED_TESTS: &[(&str, Test)] =
     &[("proves a leaf without transactions", honest::proves_an_empty_leaf)];
 
+/// For a backend whose final proof is its root's proof, since that is given spans.
+const SPAN_TESTS: &[(&str, Test)] = &[
+    ("rejects a merge under other children's ids", spans::other_children),
+    ("makes no valid merge of a bad child", spans::bad_children),
+];
+
 /// For a backend whose sample has a plan. They run before anything is proved.
 const PLAN_TESTS: &[(&str, Test)] = &[
     ("executes each leaf without proving it", plans::executes_each_leaf),
@@ -87,7 +94,12 @@ fn name_of(forgery: Forgery) -> String {
 
 /// The name of every test that [`Options::only`] can select.
 pub fn test_names() -> impl Iterator<Item = String> {
-    let listed = PLAN_TESTS.iter().chain(TESTS).chain(UNPLANNED_TESTS).map(|it| it.0.to_owned());
+    let listed = PLAN_TESTS
+        .iter()
+        .chain(TESTS)
+        .chain(UNPLANNED_TESTS)
+        .chain(SPAN_TESTS)
+        .map(|it| it.0.to_owned());
     listed.chain(Forgery::at_level(1).iter().copied().map(name_of))
 }
 
@@ -113,7 +125,8 @@ pub fn run(options: Options, mut tell: impl FnMut(Finding)) {
     }
 
     let forgeries = Forgery::at_level(1).iter().filter(|&&it| name_of(it).contains(&only));
-    let tests = extra.iter().chain(TESTS).filter(|(name, _)| name.contains(&only));
+    let of_spans = if rig.checker.seal_bytes() == 0 { SPAN_TESTS } else { &[] };
+    let tests = extra.iter().chain(of_spans).chain(TESTS).filter(|(name, _)| name.contains(&only));
     if forgeries.clone().count() + tests.clone().count() == 0 {
         return;
     }

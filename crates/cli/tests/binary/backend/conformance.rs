@@ -58,6 +58,7 @@ fn each_flaw_is_found_by_the_test_that_is_there_for_it() {
         ("credulous", patient, "forgery garbage"),
         ("ignores-prover", patient, "forgery stolen"),
         ("ignores-children", patient, "forgery unaccepted_child"),
+        ("feigns-recursion", "--only child", "it accepted a merge of a damaged child"),
         ("panics", patient, "no verdict on a proof of 0 times 0x0: the backend panicked"),
         ("fickle", patient, "describes a batch alike"),
         ("declares-short-proofs", patient, "but 1 are declared"),

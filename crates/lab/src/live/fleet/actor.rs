@@ -56,7 +56,7 @@ impl Actor {
         recorder: Recorder,
     ) -> Self {
         let plain = StandIn::new(troupe.stand_in);
- let stand_in = plain.named(prover.group.system).unwrap_or(plain);
+        let stand_in = plain.named(prover.group.system).unwrap_or(plain);
         let stand_in = if troupe.burn { stand_in } else { stand_in.without_check_hashes() };
         let systems = match troupe.backends.start(prover.group.system, Purpose::Prove) {
             Some(backend) => Systems::default().with(backend),
@@ -122,6 +122,9 @@ impl Actor {
         } else {
             let inputs = job.inputs().await?;
             let proving = self.character.lock().job_time(self.true_work(job.id(), job.work()));
+            if self.character.lock().stalls_inner(clock.now(), job.id().position.level) {
+                return pending().await;
+            }
             if self.is_poisoned(&inputs) {
                 let _shift = Shift { effort, start: clock.now(), proving };
                 self.keep_busy_until(clock.now() + proving / 2).await;
@@ -130,9 +133,10 @@ impl Actor {
             (clock.now(), proving, proving.max(checking))
         };
         let _shift = Shift { effort, start, proving };
-        let proof = match plan.conduct {
-            Conduct::Forge(forgery) if job.is_top() => self.forge(job, forgery).await?,
-            _ => self.honest.prove(job).await?,
+        let span = job.assignment().job_span();
+        let proof = match plan.forgery().and_then(|it| it.at(job.id().position, span)) {
+            Some(forgery) => self.forge(job, forgery).await?,
+            None => self.honest.prove(job).await?,
         };
         self.keep_busy_until(start + busy).await;
         Ok(proof)
@@ -144,18 +148,22 @@ impl Actor {
     }
 
     async fn forge(&self, job: &Job, forgery: Forgery) -> Result<Bytes, GaveUp> {
-        let (stand_in, task) = (self.stand_in, job.task().clone());
+        let (stand_in, task, is_top) = (self.stand_in, job.task().clone(), job.is_top());
         let wanted = Arc::new(());
         let watch = Arc::downgrade(&wanted);
         let (backend, inputs) = (self.backend.clone(), job.inputs().await?);
         let forge = move || {
             let cancelled = || watch.strong_count() == 0;
-            match backend {
-                Some(backend) => forgery.commit_through(&*backend, &task, &inputs, &cancelled),
-                None => forgery.commit(&stand_in, &task, &cancelled),
-            }
+            let children = if let JobInputs::Merge(both) = &inputs { &both[..] } else { &[] };
+            let (system, proof): (&dyn ProofSystem, _) = match &backend {
+                Some(it) => (&**it, forgery.commit_through(&**it, &task, &inputs, &cancelled)),
+                None => (&stand_in, forgery.commit(&stand_in, &task, children, &cancelled)),
+            };
+            proof.map(|proof| ((!is_top).then(|| forgery.id(system, &task, &proof)), proof))
         };
-        self.recorder.clock.compute(forge).await.map_err(GaveUp::because)
+        let (id, proof) = self.recorder.clock.compute(forge).await.map_err(GaveUp::because)?;
+        id.into_iter().for_each(|id| job.name_proof(id));
+        Ok(proof)
     }
 
     async fn keep_busy_until(&self, moment: Duration) {
@@ -215,14 +223,18 @@ impl Executor for Actor {
         let heeds_due_times = self.character.lock().heeds_due_times();
         let times = if heeds_due_times { job.times().await } else { None };
         let start = clock.now();
-        let plan = self.character.lock().plan(Opportunity {
+        let level = self.character.lock().level_for(assignment.job_span());
+        let mut plan = self.character.lock().plan(Opportunity {
             now: start,
-            level: assignment.lease.job.position.level,
+            level,
             work: self.true_work(job.id(), assignment.work),
             expires_in: expires.saturating_sub(start),
             due_in: times.map_or(Duration::ZERO, |it| clock.0.length(it.due_at - it.now)),
             is_poisoned,
         });
+        if assignment.span.is_some() {
+            plan = self.character.lock().widen(plan);
+        }
         let effort = Effort { actor: self, span, plan, start, proved_for: Mutex::default() };
         if let Some(delay) = plan.gives_back_after {
             let _shift = Shift { effort: &effort, start, proving: plan.proving };
@@ -233,7 +245,7 @@ impl Executor for Actor {
 
         // Where work is declared truly, no honest plan comes near its expiry.
         let may_run_out = self.understatement.is_some() && plan.conduct == Conduct::Honest;
-        let proof = tokio::select! {
+        let mut proof = tokio::select! {
             biased;
             proof = self.make_proofs(&effort) => proof?,
             out_of_time = HonestExecutor::run_out_of_time(job), if may_run_out => return Err(out_of_time),
@@ -246,7 +258,8 @@ impl Executor for Actor {
             (None, Some(_)) => return Err(stalled()),
             (None, None) => pending().await,
         }
-        if matches!(plan.conduct, Conduct::Forge(_)) {
+        if let Some(forgery) = plan.forgery() {
+            proof.children = proof.children.map(|ids| forgery.state(ids));
             self.forged.lock().insert(assignment.lease);
         } else {
             self.forged.lock().remove(&assignment.lease);
@@ -322,7 +335,12 @@ impl Drop for Effort<'_> {
         let (work, conduct) =
             (self.proved_for.get_mut().mul_f64(self.actor.speed), self.plan.conduct);
         let step = match self.span.row().any(Job::is_notice) {
-            true => Step::WorkedAhead { conduct, work, took, extent: Extent::of(self.span.assignment()) },
+            true => Step::WorkedAhead {
+                conduct,
+                work,
+                took,
+                extent: Extent::of(self.span.assignment()),
+            },
             false => Step::Worked { conduct, work, took },
         };
         self.actor.record(self.span.assignment().lease, step);
