@@ -13,6 +13,8 @@ pub const MAX_SLOTS: u32 = 1 << 20;
 const _: () = assert!(MAX_SLOTS.checked_mul(MAX_MACHINES_KEPT as u32).is_some());
 /// The highest `max_span_height`. An offer lists every job of its span, and must fit in one message.
 const MAX_SPAN_HEIGHT: u8 = 7;
+/// The lowest `work_scale`. Paces are in millionths too, and need two digits to tell machines apart.
+const LEAST_WORK_SCALE: u64 = 100;
 /// The longest time that a rule may name. The coordinators and the provers set timers by them.
 const LONGEST_SPAN: Span = Span::seconds(366 * 24 * 60 * 60);
 
@@ -48,6 +50,12 @@ pub enum GenesisError {
     /// A rule is so large that what is worked out from it could overflow.
     #[error("lower `{0}` to at most {1}")]
     TooLarge(&'static str, u64),
+    /// A system's work scale is out of range.
+    #[error("`work_scale.{0}` is in millionths, and must be between {LEAST_WORK_SCALE} and {most}", most = Rules::FULL_WORK_SCALE)]
+    WorkScale(SystemName),
+    /// A work scale is for a system that the network lacks.
+    #[error("`work_scale.{0}` is for no proof system of this network; check the name")]
+    UnknownSystem(SystemName),
     /// The supply does not fit in an [`Amount`].
     #[error("the opening balances add up to more than {}; lower them", u64::MAX)]
     TooMuchMoney,
@@ -63,6 +71,7 @@ impl Genesis {
             return Err(GenesisError::Missing("systems"));
         }
         self.rules.validate()?;
+        self.rules.check_systems(&self.systems)?;
         let supply = self.balances.values().try_fold(0u64, |sum, amount| sum.checked_add(amount.0));
         supply.map(drop).ok_or(GenesisError::TooMuchMoney)
     }
@@ -82,6 +91,12 @@ impl Rules {
         ];
         let excess = sizes.into_iter().find(|(_, value, most)| value > most);
         excess.map_or(Ok(()), |(name, _, most)| Err(GenesisError::TooLarge(name, most)))
+    }
+
+    /// Checks that the rules name only these proof `systems`.
+    pub(crate) fn check_systems(&self, systems: &BTreeSet<SystemName>) -> Result<(), GenesisError> {
+        let unknown = self.work_scale.keys().find(|it| !systems.contains(it));
+        unknown.map_or(Ok(()), |&system| Err(GenesisError::UnknownSystem(system)))
     }
 
     /// Checks what the market takes for granted, of a genesis file's rules and of amended ones.
@@ -108,6 +123,10 @@ impl Rules {
             return Err(GenesisError::TooLarge(name, most));
         }
         rules.scheduler.validate().map_err(|(name, most)| GenesisError::Scheduler(name, most))?;
+        let allowed = LEAST_WORK_SCALE..=Rules::FULL_WORK_SCALE;
+        if let Some((&system, _)) = rules.work_scale.iter().find(|(_, it)| !allowed.contains(it)) {
+            return Err(GenesisError::WorkScale(system));
+        }
         if rules.largest_leaf_bond() == Amount::ZERO {
             return Err(GenesisError::NothingAtStake);
         }
@@ -132,6 +151,8 @@ fn limits(rules: &Rules) -> Vec<(&'static str, u64, u64)> {
         unbonding_delay,
         // Prices saturate, and no balance covers one that has.
         price: _,
+        // It has a limit for each system.
+        work_scale: _,
         minimum_stake: _,
         registration_fee: _,
         order_fee: _,

@@ -117,7 +117,7 @@ pub struct Quote {
     pub least_cost: Amount,
     /// What they earn if races win as often as in the rollup's latest batches.
     pub likely_cost: Amount,
-    /// What it would burn besides.
+    /// What it would burn besides. It falls if a span of an earlier batch wins first.
     pub handling_fee: Amount,
     /// When it should be final. Nothing while no prover is available.
     pub estimate: Option<Timestamp>,
@@ -187,17 +187,18 @@ impl Market {
     pub fn quote(&self, query: &QuoteQuery) -> Result<Quote, Refusal> {
         let rollup = self.rollups.find(query.rollup)?;
         let (profile, tree) = profile_of_batch(&rollup.next_profile(), query.tree);
-        let rules = &self.rules_for(profile.system);
+        let rules = &*self.rules;
         let work = work_of(query, rollup, tree)?;
 
-        let BatchFees { fee, handling_fee } = rules.fees(
+        let BatchFees { fee, handling_fee } = rollup.next_fees(
+            rules,
             &profile,
             tree,
-            rollup.next_declaration(),
             work,
             query.data_bytes.saturating_add(query.witness_bytes),
         );
-        let rewards = tree.positions().map(|job| rules.reward(work(job)).0);
+        let rewards =
+            tree.positions().map(|job| rules.reward(rules.billed(profile.system, work(job))).0);
         let least_cost = Amount(rewards.fold(0, u64::saturating_add));
         let RecentBatches { escrowed, earned, .. } = rollup.recent;
         let deposit = rules.deposit(&profile, rollup.next_declaration(), tree.jobs() as u64);
@@ -210,8 +211,12 @@ impl Market {
         let terms = rollup.registration.for_scheduler(&rollup.next_terms());
         let deadline = seal_time(signed.request.sealed_at, time) + terms.window;
         let needs = needs_of(&profile, tree, query.witness_bytes > 0);
-        let duration =
-            self.scheduler.quote(batch, terms, timed_work(rules, tree, needs, work), deadline);
+        let duration = self.scheduler.quote(
+            batch,
+            terms,
+            timed_work(rules, self.tariff(profile.system), tree, needs, work),
+            deadline,
+        );
         let duration = duration.filter(|_| !self.is_behind_a_stuck_batch(batch));
         Ok(Quote {
             batch,

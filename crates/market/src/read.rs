@@ -7,6 +7,7 @@ use coppice_proof::{
 
 use crate::batch::Batch;
 use crate::rollup::Rollup;
+use crate::rules::Tariff;
 use crate::{
     AccountView, Assignment, Attempts, BatchView, Blob, Consent, CoordinatorView, Copies, FarmSize,
     Footprint, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview, ProverView,
@@ -244,7 +245,7 @@ impl Market {
 
     /// The highest span in a batch of this system that is admitted now. It is zero if the system takes no spans.
     pub fn max_span_height(&self, system: SystemName) -> u8 {
-        if self.span_systems.contains(&system) { self.rules.max_span_height } else { 0 }
+        self.tariff(system).max_span_height
     }
 
     /// The same for a batch that has not been closed. It keeps that of its admission.
@@ -252,9 +253,9 @@ impl Market {
         Some(self.rollups.find_batch(id)?.tariff.max_span_height)
     }
 
-    /// The rules for a batch of this system that is admitted now.
-    pub(crate) fn rules_for(&self, system: SystemName) -> Rules {
-        Rules { max_span_height: self.max_span_height(system), ..*self.rules }
+    /// What a batch of this system would keep, if it were admitted now.
+    pub(crate) fn tariff(&self, system: SystemName) -> Tariff {
+        self.rules.tariff(system, self.span_systems.contains(&system))
     }
 
     /// Every blob that open work depends on. A program counts as its rollup's next batch's.

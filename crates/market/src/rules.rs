@@ -1,10 +1,15 @@
 //! The rules of one network, and the prices and times that follow from them.
 
-use coppice_proof::{Declaration, Digest, Leaf, List, Manifest, Position, Profile, Tree, Work};
+use std::collections::BTreeMap;
+
+use coppice_proof::{
+    Declaration, Digest, Leaf, List, Manifest, Position, Profile, SystemName, Tree, Work, scale,
+};
 use coppice_scheduler::Network;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::MAX_LEAD;
+use crate::proof_costs::ProofCosts;
 use crate::{Amount, Params, Policy, Span};
 
 /// The market's numbers. The genesis file gives the first values, and amendments change them.
@@ -15,6 +20,9 @@ pub struct Rules {
     pub policy: Policy,
     /// The reward for one second of work.
     pub price: Amount,
+    /// What a proof system's declared work counts as, in millionths, if not as all of it. It is for provers that
+    /// are far faster than the reference. Rewards and bonds go by it, and so do times until machines are measured.
+    pub work_scale: BTreeMap<SystemName, u64>,
     /// The stake with which a prover may start.
     pub minimum_stake: Amount,
     /// What registering a rollup costs. It is burnt, and keeps names from being free to hoard.
@@ -67,6 +75,7 @@ impl Default for Rules {
         Rules {
             policy: Policy::default(),
             price: Amount(1_000),
+            work_scale: BTreeMap::new(),
             minimum_stake: Amount(1_000_000),
             registration_fee: Amount(100_000),
             order_fee: Amount(1_000),
@@ -105,10 +114,25 @@ pub struct BatchFees {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tariff {
     pub price: Amount,
+    /// Of the batch's proof system.
+    work_scale: u64,
     storage_price: Amount,
+    check_price: Amount,
     max_proof_bytes: u64,
     /// It is zero if the batch's proof system takes no spans.
     pub max_span_height: u8,
+}
+
+impl Tariff {
+    /// What `declared` work is billed as.
+    pub(crate) fn billed(&self, declared: Work) -> Work {
+        Work(scale(declared.0, self.work_scale, Rules::FULL_WORK_SCALE))
+    }
+
+    /// What a second of declared work pays. A machine's floor is for that, so no new scale gets round it.
+    pub(crate) fn declared_price(&self) -> Amount {
+        self.price.scaled(self.work_scale, Rules::FULL_WORK_SCALE)
+    }
 }
 
 /// The share of a job's reward that is escrowed on top of it, in case it earns the premium.
@@ -142,17 +166,33 @@ impl Rules {
         }
     }
 
-    pub(crate) fn tariff(&self) -> Tariff {
-        let &Rules { price, storage_price, max_proof_bytes, max_span_height, .. } = self;
-        Tariff { price, storage_price, max_proof_bytes, max_span_height }
+    /// The [`work_scale`](Rules::work_scale) of a system whose work counts as it is declared.
+    pub const FULL_WORK_SCALE: u64 = 1_000_000;
+    /// What the name of a system's [`work_scale`](Rules::work_scale) starts with, in an amendment.
+    pub const WORK_SCALE_PREFIX: &str = "work_scale.";
+
+    /// One system's [`work_scale`](Rules::work_scale).
+    pub fn work_scale_of(&self, system: SystemName) -> u64 {
+        self.work_scale.get(&system).copied().unwrap_or(Self::FULL_WORK_SCALE)
     }
 
-    /// The rules for the rewards, bonds and deposit of a batch with this `tariff`.
-    pub(crate) fn at(
-        &self,
-        Tariff { price, storage_price, max_proof_bytes, max_span_height }: Tariff,
-    ) -> Rules {
-        Rules { price, storage_price, max_proof_bytes, max_span_height, ..*self }
+    /// What the `declared` work of a job of this `system` is billed as.
+    pub fn billed(&self, system: SystemName, declared: Work) -> Work {
+        self.tariff(system, false).billed(declared)
+    }
+
+    pub(crate) fn tariff(&self, system: SystemName, takes_spans: bool) -> Tariff {
+        let &Rules { price, storage_price, check_price, max_proof_bytes, .. } = self;
+        let work_scale = self.work_scale_of(system);
+        let max_span_height = if takes_spans { self.max_span_height } else { 0 };
+        Tariff { price, work_scale, storage_price, check_price, max_proof_bytes, max_span_height }
+    }
+
+    /// The rules for the rewards, bonds and deposit of a batch with this `tariff`, once that has [billed](Tariff::billed) its work.
+    pub(crate) fn at(&self, tariff: Tariff) -> Rules {
+        let Tariff { price, storage_price, check_price, max_proof_bytes, .. } = tariff;
+        let work_scale = BTreeMap::new();
+        Rules { price, work_scale, storage_price, check_price, max_proof_bytes, ..*self }
     }
 
     pub(crate) fn for_scheduler(&self) -> Network {
@@ -222,7 +262,7 @@ impl Rules {
         Span(work.0).scaled(1, self.speedup.into())
     }
 
-    /// The reward for a job of `work`, which is never nothing.
+    /// The reward for a job of this [billed](Rules::billed) `work`, which is never nothing.
     pub fn reward(&self, work: Work) -> Amount {
         self.price.scaled(work.max(LEAST_BILLED).0, 1_000).max(Amount(1))
     }
@@ -232,7 +272,7 @@ impl Rules {
         self.reward(work).scaled(1, PREMIUM_DIVISOR)
     }
 
-    /// What a batch of `data_bytes` costs, given its own `profile`, its `tree` and each job's `work`.
+    /// What a batch of `data_bytes` costs, given its own `profile`, its `tree` and each job's declared `work`.
     pub fn fees(
         &self,
         profile: &Profile,
@@ -242,7 +282,8 @@ impl Rules {
         data_bytes: u64,
     ) -> BatchFees {
         let most = |work| self.reward(work).0.saturating_add(self.premium(work).0);
-        let escrow = tree.positions().map(work).map(most).fold(0, u64::saturating_add);
+        let billed = tree.positions().map(|job| self.billed(profile.system, work(job)));
+        let escrow = billed.map(most).fold(0, u64::saturating_add);
         let deposit = self.deposit(profile, declaration, tree.jobs() as u64);
         BatchFees {
             fee: Amount(escrow).saturating_add(deposit),
@@ -252,6 +293,7 @@ impl Rules {
 
     /// What a batch of `data_bytes` burns, for what it costs the coordinators to store and check.
     /// Nobody earns it, so an operator that proves its own batches does not get it back.
+    /// It pays for a proof of every job. What spans save of that is taken off the rollup's next fees.
     pub fn handling_fee(
         &self,
         profile: &Profile,
@@ -262,8 +304,18 @@ impl Rules {
         let (jobs, costs) = (tree.jobs() as u64, self.proof_costs(profile, declaration));
         let proof_bytes = jobs * LEAST_BILLED_BYTES.max(costs.billed_bytes);
         let storage = self.price_of_space(data_bytes.saturating_add(proof_bytes));
-        let checks = self.check_price.scaled(costs.check_hashes.saturating_mul(jobs), 1_000_000);
-        Amount(storage.0.saturating_add(checks.0))
+        storage.saturating_add(self.price_of_checks(costs, jobs))
+    }
+
+    /// The part of a handling fee that paid for the proofs and checks of so many `jobs`, which a span has
+    /// covered. It leaves out the bytes that pay for the records of their attempts.
+    pub(crate) fn unused_handling_fee(&self, costs: ProofCosts, jobs: u64) -> Amount {
+        let bytes = costs.billed_bytes.saturating_sub(LEAST_BILLED_BYTES).saturating_mul(jobs);
+        self.price_of_space(bytes).saturating_add(self.price_of_checks(costs, jobs))
+    }
+
+    fn price_of_checks(&self, costs: ProofCosts, jobs: u64) -> Amount {
+        self.check_price.scaled(costs.check_hashes.saturating_mul(jobs), 1_000_000)
     }
 
     /// What a backend's batch keeps in escrow while so many of its `jobs` may yet store a proof. Its
@@ -288,18 +340,27 @@ impl Rules {
         self.minimum_stake.scaled(1, 2)
     }
 
-    /// The bond for a lease: the greatest reward among a merge and the leaves that the job covers.
+    /// The bond for a job at the full scale: the greatest reward among a merge and the leaves that the job covers.
     /// It is that at a leaf, five times that from level 8, and at most what the working stake covers.
     pub fn bond(
         &self,
         manifest: &Manifest<impl List<Leaf>, impl List<Digest>>,
         position: Position,
     ) -> Amount {
+        self.billed_bond(manifest, position, |work| work)
+    }
+
+    pub(crate) fn billed_bond(
+        &self,
+        manifest: &Manifest<impl List<Leaf>, impl List<Digest>>,
+        position: Position,
+        billed: impl Fn(Work) -> Work,
+    ) -> Amount {
         let leaves = manifest
             .tree()
             .leaves_under(position)
             .map(|index| manifest.work(Position::leaf(index)));
-        let dearest = self.reward(leaves.fold(manifest.merge_work, Work::max));
+        let dearest = self.reward(billed(leaves.fold(manifest.merge_work, Work::max)));
         let base = dearest.min(self.largest_leaf_bond());
         base.scaled(u64::from(position.level.min(8)) + 2, 2)
     }

@@ -39,6 +39,27 @@ fn make_good_is_a_key_and_a_part_of_the_id_only_if_it_is_not_the_default() {
 }
 
 #[test]
+fn only_a_network_of_the_present_format_begins_with_spans_and_no_key_says_so() {
+    let old = GenesisFile::from_toml(SMALLEST).unwrap();
+    let new = GenesisFile { version: GenesisFile::new("", Vec::new()).version, ..old.clone() };
+    let third = GenesisFile { version: 3, ..old.clone() };
+    assert_eq!([&old, &third, &new].map(|it| it.market().rules.max_span_height), [0, 0, 5]);
+    assert!(new.id() == old.id() && !new.to_toml().contains("max_span_height"));
+    assert_eq!(new.market().span_systems, [coppice_proof::StandIn::recursive_name()].into());
+}
+
+#[test]
+fn a_work_scale_is_a_key_and_a_part_of_the_id_only_if_it_is_set() {
+    let with = |key: &str| GenesisFile::from_toml(&format!("{SMALLEST}[rules.work_scale]\n{key}"));
+    let (usual, scaled) = (with("").unwrap(), with("stand-in = 10000").unwrap());
+    assert_eq!(usual.id(), GenesisFile::from_toml(SMALLEST).unwrap().id());
+    assert!(scaled.id() != usual.id() && !usual.to_toml().contains("work_scale"));
+    assert_eq!(scaled.market().rules.work_scale_of("stand-in".parse().unwrap()), 10_000);
+    assert_eq!(GenesisFile::from_toml(&scaled.to_toml()).unwrap(), scaled);
+    assert!(with("openvm = 10000").unwrap_err().to_string().contains("no proof system"));
+}
+
+#[test]
 fn a_written_file_has_checksums() {
     let (mut file, rich) = (GenesisFile::from_toml(SMALLEST).unwrap(), Key::random().address());
     file.balances.insert(rich, Amount(1));

@@ -41,7 +41,8 @@ impl Forecast<'_> {
         (self.is_tight(batch) && takes_shortcuts && !attempt.is_renewed).then_some(())?;
         let claim = self.known_claim_delay()?;
         // Tight batches have less than the usual overhead, which makes their machines seem too fast.
-        let pace = self.fleet.get(attempt.machine).record.pace.get()?.max(Ratio::ONE);
+        let pace =
+            self.fleet.get(attempt.machine).record.pace.get()?.max(self.fleet.reference_pace());
         let proving = attempt.work(self.work(batch, position)) * pace;
         // A claim takes 3.5 round trips. A proof takes 4.5 and its proving. After a notice it
         // takes 1.5 and its proving, and at least 3.

@@ -80,7 +80,7 @@ impl Pool {
         self.refresh_reaches(&resting);
         let (now, demands) = (self.now.lease, self.next_demands());
         let [busy, free] = self.fleet.capacity(&self.params);
-        let slot = Ratio::ONE / self.fleet.main_score().unwrap_or(Ratio::ONE);
+        let slot = Ratio::ONE / self.fleet.main_score().unwrap_or(self.fleet.reference_pace());
         self.shares.refresh(demands, [busy + free, slot], now, &self.params);
         self.refresh_narrow_rooms(&resting);
         self.reserve.refresh(self.shares.iter().map(|(_, share)| share.demand));

@@ -46,9 +46,15 @@ impl ProofCosts {
             + Footprint::on_own_disk(records + self.space_for_seals(jobs))
     }
 
-    /// All that a batch ever stores, if its data and its witnesses have so many bytes.
-    fn space_for_whole(self, tree: Tree, data_bytes: u64, witness_bytes: u64) -> Footprint {
-        self.space_for(tree.jobs() as u64)
+    /// All that a batch ever stores, if its data and its witnesses have so many bytes, and spans have `covered` so many jobs.
+    fn space_for_whole(
+        self,
+        tree: Tree,
+        covered: u32,
+        data_bytes: u64,
+        witness_bytes: u64,
+    ) -> Footprint {
+        self.space_for(tree.jobs() as u64 - u64::from(covered))
             + Footprint::on_own_disk(data_bytes)
             + Footprint::of_blobs(tree.leaves().into(), witness_bytes)
     }
@@ -61,7 +67,7 @@ impl Market {
         let rollup = self.rollups.find(submission.batch.rollup).ok();
         let costs = self.rules.proof_costs(profile, rollup.and_then(Rollup::next_declaration));
         let tree = submission.tree.unwrap_or(profile.depth.tree());
-        costs.space_for_whole(tree, submission.data.size, plans.witness_bytes())
+        costs.space_for_whole(tree, 0, submission.data.size, plans.witness_bytes())
     }
 
     /// Brings a batch's part of [`Market::space_reserved`] up to date.
@@ -105,6 +111,7 @@ impl Rollup {
         let open = self.batches.range(self.next_final..).map(|(_, it)| {
             it.proof_costs(rules).space_for_whole(
                 it.tree(),
+                it.jobs_covered,
                 it.record.data.size,
                 it.plan.witness_bytes,
             )

@@ -48,6 +48,8 @@ pub(crate) struct Batch {
     pub open_spans: u32,
     /// How many of its jobs are not proved yet.
     pub jobs_left: u32,
+    /// How many are covered, and so will never store a proof.
+    pub jobs_covered: u32,
     /// The bytes that it has yet to store, as counted in the market's total.
     pub space_reserved: Footprint,
     /// When it was abandoned, on the clock on which its leases expire.
@@ -136,6 +138,7 @@ impl Batch {
             objections: Objections::default(),
             open_leases: 0,
             open_spans: 0,
+            jobs_covered: 0,
             jobs_left: manifest.tree().jobs() as u32,
             space_reserved: Footprint::default(),
             abandoned_at: None,
@@ -166,13 +169,18 @@ impl Batch {
 
     /// What decides whether a machine is willing to work on it.
     pub(crate) fn requirements(&self) -> Requirements {
-        Requirements { rollup: self.id().rollup, price: self.tariff.price.0, needs: self.needs() }
+        Requirements {
+            rollup: self.id().rollup,
+            price: self.tariff.declared_price().0,
+            needs: self.needs(),
+        }
     }
 
     /// The declared work of its jobs, as the scheduler wants it.
     pub(crate) fn work(&self, rules: &Rules) -> BatchWork {
-        let rules = &rules.at(self.tariff);
-        timed_work(rules, self.tree(), self.needs(), |position| self.manifest.work(position))
+        timed_work(rules, self.tariff, self.tree(), self.needs(), |position| {
+            self.manifest.work(position)
+        })
     }
 
     pub(crate) fn contest(&self, position: Position) -> Option<&Contest> {
@@ -223,6 +231,7 @@ impl Batch {
         self.job_mut(top).accepted =
             Some(Accepted { statement: task.statement, proof, children }.into());
         self.jobs_left -= jobs.len() as u32;
+        self.jobs_covered += covered.len() as u32;
         jobs
     }
 
@@ -360,6 +369,7 @@ impl Batch {
                 open_spans += u32::from(!span.is_single());
             }
         }
+        assert_eq!(self.jobs_covered as usize, self.jobs.iter().filter(|it| it.is_covered).count());
         let unproved = tree.positions().filter(|&job| !self.is_proved(job));
         assert_eq!((self.jobs_left as usize, self.open_spans), (unproved.count(), open_spans));
     }
@@ -377,6 +387,7 @@ impl Batch {
 /// A tree's `work` as the scheduler takes it.
 pub(crate) fn timed_work(
     rules: &Rules,
+    tariff: Tariff,
     tree: Tree,
     needs: Capabilities,
     work: impl Fn(Position) -> Work,
@@ -387,8 +398,8 @@ pub(crate) fn timed_work(
         leaves,
         merge: time(Position { level: 1, index: 0 }),
         needs,
-        price: rules.price.0,
-        max_height: rules.max_span_height,
+        price: tariff.declared_price().0,
+        max_height: tariff.max_span_height,
     }
 }
 

@@ -97,14 +97,16 @@ impl Batch {
     ) -> Amount {
         let rules = rules.at(self.tariff);
         let premium = |work| if has_premium { rules.premium(work) } else { Amount::ZERO };
-        let work = jobs.into_iter().map(|job| self.manifest.work(job));
+        let work = jobs.into_iter().map(|job| self.tariff.billed(self.manifest.work(job)));
         work.map(|work| rules.reward(work) + premium(work)).sum()
     }
 
     /// The sum of the bonds of a span's jobs.
     pub(crate) fn bond(&self, span: JobSpan, rules: &Rules) -> Amount {
         let rules = rules.at(self.tariff);
-        let bonds = span.jobs(self.tree()).map(|job| rules.bond(&self.manifest, job));
+        let bonds = span
+            .jobs(self.tree())
+            .map(|job| rules.billed_bond(&self.manifest, job, |it| self.tariff.billed(it)));
         bonds.fold(Amount::ZERO, Amount::saturating_add)
     }
 

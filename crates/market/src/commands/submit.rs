@@ -150,14 +150,9 @@ impl Market {
         work: impl Fn(Position) -> Work,
         witness_bytes: u64,
     ) -> Result<BatchFees, Refusal> {
-        let declaration = self.rollups.find(signed.request.batch.rollup)?.next_declaration();
-        let fees = self.rules.fees(
-            profile,
-            tree,
-            declaration,
-            work,
-            signed.request.data.size.saturating_add(witness_bytes),
-        );
+        let rollup = self.rollups.find(signed.request.batch.rollup)?;
+        let bytes = signed.request.data.size.saturating_add(witness_bytes);
+        let fees = rollup.next_fees(&self.rules, profile, tree, work, bytes);
         Refusal::check_max_fee(signed.request.max_fee, fees.fee, fees.handling_fee)?;
         self.ledger.check_balance_for_both(signed.account, fees.fee, fees.handling_fee)?;
         Ok(fees)
@@ -187,6 +182,9 @@ impl Market {
         let rollup = self.rollups.get(id.rollup);
         let terms = rollup.registration.for_scheduler(&rollup.next_terms());
         let (deadline, declaration) = (sealed_at + terms.window, rollup.next_declaration());
+        let bytes = data.size.saturating_add(plans.witness_bytes());
+        let handling_price = self.rules.handling_fee(profile, manifest.tree(), declaration, bytes);
+        self.rollups.spend_prepaid(id.rollup, handling_price - handling_fee);
         let (start, end) = (manifest.start, manifest.end());
         let rewind = signed.request.effective_rewind();
         let admission = Admission {
@@ -212,7 +210,7 @@ impl Market {
             abandonment: None,
             failing: None,
         };
-        let tariff = self.rules_for(profile.system).tariff();
+        let tariff = self.tariff(profile.system);
         self.rollups.admit(Batch::new(record, finding, declaration, tariff, signed.account));
         self.recount_space(id);
 

@@ -159,6 +159,7 @@ impl Market {
         changes.iter().try_for_each(|change| projection.apply(change))?;
         projection.rules.check_message_sizes().map_err(|flaw| flaw.to_string())?;
         projection.rules.validate().map_err(|flaw| flaw.to_string())?;
+        projection.rules.check_systems(&projection.systems).map_err(|flaw| flaw.to_string())?;
         // A relation that the genesis file broke must not stand in the way of other changes.
         let mut pairs =
             relations(&projection.rules, money).into_iter().zip(relations(&before, money));

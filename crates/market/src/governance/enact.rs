@@ -70,11 +70,18 @@ impl Market {
     /// Works out afresh all that is derived from the rules. They had this `working_stake`.
     fn follow_rules(&mut self, working_stake: Amount) {
         self.scheduler.set_params(self.rules.scheduler, self.rules.for_scheduler());
+        self.follow_work_scales();
         if self.rules.working_stake() != working_stake {
             let provers = self.provers.starting_at(Address::ZERO).map(|(address, _)| address);
             Vec::from_iter(provers).into_iter().for_each(|prover| self.stake_changed(prover));
         }
         self.rederive();
+    }
+
+    pub(crate) fn follow_work_scales(&mut self) {
+        for (&system, &scale) in &self.rules.work_scale {
+            self.scheduler.set_reference_pace(system, Ratio::of(scale, Rules::FULL_WORK_SCALE));
+        }
     }
 
     /// Notes which proof systems take spans, in a state from the previous release, which did not keep that.

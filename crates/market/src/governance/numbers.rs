@@ -29,7 +29,7 @@ pub struct RuleValue {
 }
 
 impl Rules {
-    /// Every rule that an amendment can set.
+    /// Every rule that an amendment can set. A [work scale](Rules::work_scale) is listed once it has been set.
     pub fn values(&self) -> Vec<RuleValue> {
         let mut rules = self.clone();
         rules.numbers().map(|(name, number)| RuleValue { name, value: number.get() }).collect()
@@ -52,6 +52,9 @@ impl Rules {
         if FIXED.contains(&name.as_str()) {
             return Err(format!("`{name}` is fixed by the genesis file; leave it out"));
         }
+        if let Some(Ok(system)) = name.strip_prefix(Rules::WORK_SCALE_PREFIX).map(str::parse) {
+            return Ok(self.work_scale.insert(system, *value).unwrap_or(Rules::FULL_WORK_SCALE));
+        }
         let (_, number) = self.numbers().find(|(known, _)| known == name).ok_or_else(|| {
             let name = name.escape_debug();
             format!("there is no rule called `{name}`; see `coppice rules show --all`")
@@ -68,6 +71,7 @@ impl Rules {
                 let Rules {
                     $($rule,)*
                     scheduler,
+                    work_scale,
                     policy: _,
                     speedup: _,
                     reading_interval: _,
@@ -77,10 +81,10 @@ impl Rules {
                     verdict_lifetime: _,
                 } = self;
                 let own = [$((stringify!($rule).into(), &mut (*$rule)$(.$inner)? as &mut dyn Number)),*];
-                (own, scheduler.numbers())
+                (own, work_scale, scheduler.numbers())
             }};
         }
-        let (own, scheduler) = named!(
+        let (own, work_scale, scheduler) = named!(
             price.0,
             minimum_stake.0,
             registration_fee.0,
@@ -98,6 +102,9 @@ impl Rules {
             unbonding_delay
         );
         let scheduler = scheduler.into_iter().map(|(name, it)| (format!("{SCHEDULER}{name}"), it));
-        own.into_iter().chain(scheduler)
+        let scales = work_scale.iter_mut().map(|(system, it)| {
+            (format!("{}{system}", Rules::WORK_SCALE_PREFIX), it as &mut dyn Number)
+        });
+        own.into_iter().chain(scales).chain(scheduler)
     }
 }

@@ -17,7 +17,8 @@ impl Market {
     pub(super) fn spare_if_mostly_bytes(&mut self, id: LeaseId) {
         let Ok((batch, lease)) = self.rollups.find_lease(id) else { return };
         let to_move = batch.proof_costs(&self.rules).billed_bytes / BYTES_PER_MILLISECOND;
-        if to_move > batch.work_on(lease.terms.span(id.job.position), lease.terms.slots).0 {
+        let work = batch.work_on(lease.terms.span(id.job.position), lease.terms.slots);
+        if to_move > batch.tariff.billed(work).0 {
             let levels = u64::from(batch.tree().depth().get()) + 1;
             let time_left = batch.record.admission.deadline - self.clock.now();
             let wait = time_left.scaled(1, SLACK_DIVISOR * levels).min(lease.terms.time_allowed);

@@ -162,7 +162,10 @@ impl Market {
             let oldest = self.batch_id(rollup.registration.name, rollup.next_final);
             let Some(batch) = oldest.map(|id| self.rollups.batch(id)) else { continue };
             let kinds = demand.entry(batch.profile.system).or_default();
-            kinds.entry((batch.needs(), batch.tariff.price)).or_default().push(batch.id());
+            kinds
+                .entry((batch.needs(), batch.tariff.declared_price()))
+                .or_default()
+                .push(batch.id());
         }
         demand
     }

@@ -3,11 +3,13 @@
 //! `chain` holds every change to a rollup, with the batches' deadlines. `leases` finds leases, and
 //! holds their alarms. `risk` tells readers which batches may be late. `terms` holds what its owner can change.
 //! `owners` hands it to another operator. `inherited` says what earlier releases left unknown.
+//! `prepaid` takes what spans have saved off its handling fees.
 
 mod chain;
 mod inherited;
 mod leases;
 mod owners;
+mod prepaid;
 mod risk;
 mod terms;
 mod void_abandons;
@@ -28,7 +30,9 @@ pub use self::terms::{BatchTerms, TermsVersion};
 use self::void_abandons::VoidAbandons;
 use crate::batch::{Batch, Contest};
 use crate::quote::RecentBatches;
-use crate::{Abandon, LeaseTime, Refusal, Registration, RollupView, Signed, Timestamp, Undone};
+use crate::{
+    Abandon, Amount, LeaseTime, Refusal, Registration, RollupView, Signed, Timestamp, Undone,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rollup {
@@ -46,6 +50,8 @@ pub(crate) struct Rollup {
     pub final_state: State,
     pub next_cursor: u64,
     pub recent: RecentBatches,
+    /// See [`prepaid`].
+    pub prepaid: Amount,
     /// Batches that are open, and final ones on which a lease is still binding.
     pub batches: PagedMap<Sequence, Page<Batch>>,
     /// Abandoned batches on which a lease is still binding. They are not part of the backlog.
@@ -79,6 +85,7 @@ impl Rollup {
             next_final: Sequence(0),
             next_cursor: 0,
             recent: RecentBatches::default(),
+            prepaid: Amount::ZERO,
             batches: PagedMap::new(),
             abandoned: PagedMap::new(),
             void_abandons: VoidAbandons::default(),

@@ -15,7 +15,7 @@ fn moved() -> BatchTerms {
 }
 
 impl World {
-    fn set_terms(&mut self, from: u64, terms: BatchTerms) -> Answer {
+    pub(crate) fn set_terms(&mut self, from: u64, terms: BatchTerms) -> Answer {
         let change = TermsChange { rollup: kestrel(0).rollup, from: Sequence(from), terms };
         self.order(OPERATOR, Instruction::SetTerms(change))
     }

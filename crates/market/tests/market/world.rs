@@ -6,7 +6,7 @@ use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::{
     Address, BatchId, Capabilities, Declaration, Depth, Digest, Leaf, Manifest, Profile, ProofId,
-    RollupName, Sequence, Settings, State, SystemName, Work,
+    RollupName, Sequence, Settings, State, SystemName, Task, Work,
 };
 
 pub(crate) const OPERATOR: Address = address(1);
@@ -326,10 +326,16 @@ impl World {
         valid: bool,
     ) -> Vetted<Delivery, ProofFinding> {
         let proof = Blob::of(format!("{} {valid}", lease.lease).as_bytes());
+        let own = |side: u8| ProofId(Digest::of_value("child", &(lease.lease, side)));
+        let children = lease.span.is_some().then(|| [0, 1].map(own));
+        let task = Task { children: children.or(lease.task.children), ..lease.task.clone() };
         Vetted {
-            signed: signed(lease.prover(), Claim::from(lease).deliver(proof)),
+            signed: signed(
+                lease.prover(),
+                Delivery { children, ..Claim::from(lease).deliver(proof) },
+            ),
             finding: ProofFinding {
-                task: lease.task.digest(),
+                task: task.digest(),
                 valid: valid.then_some(ProofId(proof.digest)),
             },
             verdicts: self.verdicts(),

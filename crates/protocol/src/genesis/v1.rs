@@ -81,7 +81,7 @@ mirror!(
 macro_rules! table {
     ($frozen:ident for $live:ident { $($name:ident: $type:ty = $default:expr,)* }
      later { $($later:ident: $later_type:ty,)* } else $rest:expr) => {
-        #[derive(Clone, Copy, Serialize, Deserialize)]
+        #[derive(Clone, Serialize, Deserialize)]
         #[serde(default, deny_unknown_fields)]
         struct $frozen {
             $($name: $type,)*
@@ -104,10 +104,11 @@ macro_rules! table {
         #[allow(clippy::needless_update, reason = "the live type may gain fields")]
         impl From<$frozen> for $live {
             fn from(frozen: $frozen) -> Self {
+                let rest = $rest(&frozen);
                 Self {
                     $($name: frozen.$name.into(),)*
-                    $($later: frozen.$later.unwrap_or($rest(&frozen).$later),)*
-                    ..$rest(&frozen)
+                    $($later: frozen.$later.unwrap_or(rest.$later),)*
+                    ..rest
                 }
             }
         }
@@ -144,6 +145,7 @@ table! {
     } later {
         make_good: Span,
         max_span_height: u8,
+        work_scale: BTreeMap<SystemName, u64>,
     } else |rules: &RulesV1| Rules::default().sped_up(rules.speedup.max(1))
 }
 

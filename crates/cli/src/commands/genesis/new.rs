@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use coppice_market::{Amount, Policy};
-use coppice_proof::{Address, calibrate};
+use coppice_proof::{Address, SystemName, calibrate};
 use coppice_protocol::{GenesisFile, Member};
 use serde_json::json;
 
@@ -50,6 +50,10 @@ pub(crate) struct Arguments {
     /// [default: any minority]
     #[arg(long, value_name = "COUNT")]
     old_disks: Option<u8>,
+    /// What a proof system's declared work counts as, in millionths, if its provers are far faster than
+    /// that: 10000 for GPUs that take a hundredth of the time. May be repeated [default: 1000000]
+    #[arg(long, value_name = "SYSTEM=MILLIONTHS", value_parser = parse_work_scale)]
+    work_scale: Vec<(SystemName, u64)>,
     /// The file to write
     #[arg(long, short, value_name = "FILE", default_value = "genesis.toml")]
     out: PathBuf,
@@ -63,6 +67,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     genesis.old_disks = arguments.old_disks;
     genesis.balances.extend(arguments.fund);
     genesis.rules.policy = arguments.policy;
+    genesis.rules.work_scale.extend(arguments.work_scale);
     genesis.backends.extend(arguments.backends.greetings()?.iter().map(|it| (it.name, it.pin)));
     if arguments.burn {
         let start = Instant::now();
@@ -81,6 +86,12 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     let text = format!("Wrote {file}, for network {id}.\n{next}\n{clients}");
     output.print(&json!({ "network": id, "file": file.to_string(), "rpc_urls": urls }), text);
     Ok(())
+}
+
+fn parse_work_scale(text: &str) -> Result<(SystemName, u64), String> {
+    let usage = "give a proof system, an equals sign and a whole number of millionths";
+    let (system, scale) = text.split_once('=').ok_or(usage)?;
+    Ok((system.parse().map_err(|error| format!("{error}"))?, scale.parse().or(Err(usage))?))
 }
 
 fn parse_balance(text: &str) -> Result<(Address, Amount), String> {

@@ -22,8 +22,8 @@ Examples:
   coppice rules set price=2000 --keystore north/key.json";
 
 const SET: &str = "\
-Times are in milliseconds, and the scheduler's ratios in millionths, as in a genesis file. Open
-batches and leases keep their terms.
+Times are in milliseconds, and the scheduler's ratios in millionths, as in a genesis file. So is
+`work_scale.SYSTEM`, which is 1000000 until it is set. Open batches and leases keep their terms.
 
 Example:
   coppice rules set price=2000 scheduler.budget=60000 --keystore north/key.json";

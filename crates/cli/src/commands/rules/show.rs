@@ -112,7 +112,7 @@ pub(crate) async fn run(Arguments { all, network }: Arguments, output: Output) -
     let (mut rules, mut systems) =
         (Table::with_header(&["rule", "value"]), Table::with_header(&["proof system", "state"]));
     for RuleValue { name, value } in
-        rulebook.rules.iter().filter(|it| all || !it.name.contains('.'))
+        rulebook.rules.iter().filter(|it| all || !it.name.starts_with("scheduler."))
     {
         rules.field(name, value);
     }
