@@ -6,7 +6,8 @@ use coppice_proof::{Address, BatchId, SystemName};
 
 use crate::lease::Cause;
 use crate::{
-    Amendment, AmendmentStatus, Amount, Change, Event, Genesis, LeaseId, Market, NewSystem,
+    Amendment, AmendmentStatus, Amount, Change, Event, Genesis, LeaseId, Market, NewSystem, Ratio,
+    Rules,
 };
 
 impl Market {

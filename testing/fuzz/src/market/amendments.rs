@@ -96,7 +96,8 @@ fn change(rulebook: &Rulebook, dice: &mut Dice) -> Change {
         rulebook.rules.iter().cloned().partition(|rule| !rule.name.contains('.'));
     let added = "added".parse().expect("a valid name");
     let name = dice.pick(&[systems()[0], systems()[1], added]);
-    let RuleValue { name, value } = match dice.below(12) {
+    let RuleValue { name, value } = match dice.below(13) {
+        12 => RuleValue { name: format!("work_scale.{name}"), value: 10_000 },
         0..=1 => dice.pick(&own[..2]),
         2..=3 => dice.pick(&own),
         4..=6 => dice.pick(&of_scheduler),

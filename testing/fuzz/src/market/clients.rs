@@ -10,6 +10,7 @@ use coppice_proof::{
 
 use super::genesis::{ACCOUNTS, RESCUER, account};
 use super::referee::{Referee, data_of};
+use super::spans::{children_of, task_of};
 
 pub(super) struct Clients {
     pub(super) referee: Referee,
@@ -172,9 +173,10 @@ impl Clients {
         // The proof chooses whether the delivery is its claim too, so that no die is spent.
         let claims = [Claim::from(lease), Claim::by_delivery(lease.lease, &lease.task)];
         let claim = claims[usize::from(proof.digest.as_bytes()[0] % 2)];
+        let children = children_of(lease);
         Vetted {
-            signed: signed(lease.prover(), claim.deliver(proof)),
-            finding: ProofFinding { task: lease.task.digest(), valid },
+            signed: signed(lease.prover(), Delivery { children, ..claim.deliver(proof) }),
+            finding: ProofFinding { task: task_of(lease, children).digest(), valid },
             verdicts: self.verdicts(),
         }
     }

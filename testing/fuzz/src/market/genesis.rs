@@ -33,7 +33,7 @@ pub(super) fn draw(dice: &mut Dice) -> Genesis {
         rules: Rules { policy, ..Rules::default() },
         coordinators: (0..dice.pick(&[3, 1, 2, 5])).map(coordinator).collect(),
         systems: systems().into(),
-        span_systems: [].into(),
+        span_systems: systems().into(),
         balances: (0..=ACCOUNTS).map(|number| (account(number), Amount(1 << 40))).collect(),
         faucet: None,
     };

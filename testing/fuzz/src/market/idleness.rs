@@ -16,6 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use coppice_market::*;
 use coppice_proof::{Address, BatchId, Capabilities, MachineName, RollupName, SystemName};
 
+use super::prices::declared_price;
+
 /// The longest that a job stands aside by the default rules is two lifetimes of an offer, for a panel.
 const LONGEST_WAIT: Span = Span::seconds(6);
 
@@ -51,7 +53,8 @@ impl Idleness {
                 let needs = Capabilities::UNEVEN_TREES.only_if(manifest.tree().is_uneven())
                     | Capabilities::WITNESSES.only_if(*plans != Default::default())
                     | Capabilities::PROGRAMS.only_if(profile.settings.program().is_some());
-                let demand = Demand { system: profile.system, price: market.rules().price, needs };
+                let price = declared_price(market.rules(), profile.system);
+                let demand = Demand { system: profile.system, price, needs };
                 self.batches.insert(signed.request.batch, demand);
             }
             Command::GiveBack(Signed { account, request, .. })

@@ -21,6 +21,7 @@ mod prices;
 mod programs;
 mod quotes;
 mod referee;
+mod spans;
 mod stories;
 mod terms;
 

@@ -2,8 +2,8 @@
 
 use coppice_market::*;
 use coppice_proof::{
-    Address, Declaration, Depth, Digest, Epoch, Position, Profile, Sequence, Settings, State, Tree,
-    Work,
+    Address, Declaration, Depth, Digest, Epoch, Position, Profile, ProofId, Sequence, Settings,
+    State, Tree, Work,
 };
 
 use super::clients::{Clients, signed};
@@ -11,6 +11,7 @@ use super::genesis::{ACCOUNTS, account};
 use super::mischief::{anyone, impersonate, tamper};
 use super::programs::plans;
 use super::referee::data_of;
+use super::spans::inputs_to_object_to;
 use crate::dice::Dice;
 
 /// The first so many moves are long stories, which get far only in a market that still works.
@@ -64,7 +65,8 @@ impl Clients {
         self.tick(Span::seconds(1_800_000_000));
         self.register(dice);
         for number in 0..dice.pick(&[2, 1, 4, 8, ACCOUNTS]) {
-            self.join(account(number), self.market().rules().minimum_stake.scaled(3, 1), 1);
+            let slots = if number % 3 == 2 { 4 } else { 1 };
+            self.join(account(number), self.market().rules().minimum_stake.scaled(3, 1), slots);
         }
         self.submit(dice);
     }
@@ -329,6 +331,8 @@ impl Clients {
         let Some(lease) = self.any_offer(dice) else { return };
         let mut vetted = self.delivery(&lease, !dice.one_in(3));
         match dice.below(32) {
+            28 => vetted.signed.request.children = None,
+            29 => vetted.signed.request.children = Some([ProofId(Digest::ZERO); 2]),
             30 => vetted.signed.request.proof.size = dice.edge(),
             31 => vetted.finding.task = Digest::ZERO,
             _ => {}
@@ -342,8 +346,7 @@ impl Clients {
         let cause =
             dice.pick(&[FailureCause::Other, FailureCause::OutOfMemory, FailureCause::OutOfTime]);
         let reason = FailureReason::new("it fails");
-        let objection = offer
-            .input_digest
+        let objection = inputs_to_object_to(&offer)
             .filter(|_| dice.one_in(2))
             .map(|input_digest| Objection { input_digest, reason });
         let cause = if dice.one_in(4) { FailureCause::InvalidInput } else { cause };

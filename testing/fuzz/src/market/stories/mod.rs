@@ -1,11 +1,15 @@
 //! Each lease's and each rollup's story, which the events must tell in a possible order.
 
+mod streams;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_market::*;
-use coppice_proof::{Address, BatchId, Epoch, JobId, RollupName, Sequence, SystemName};
+use coppice_proof::{Address, BatchId, JobId, JobSpan, RollupName, SystemName};
 
+use self::streams::Stream;
 use super::make_good::{Boots, TimesToMakeGood, has_waited_in_vain, is_cleared_by};
+use super::spans::{check_shape, contains, jobs_of, runs_leaves, task_of};
 
 const KINDS: [RequestKind; 3] =
     [RequestKind::Delivery, RequestKind::GiveBack, RequestKind::OutOfTime];
@@ -36,8 +40,8 @@ pub(super) struct Stories {
     won_at: BTreeMap<JobId, LeaseTime>,
     /// Those that were given back for lack of time, which a slow winner excuses.
     out_of_time: BTreeSet<LeaseId>,
-    /// How long each job's winner took.
-    won_after: BTreeMap<JobId, Span>,
+    /// How long each job's winner took, and its span.
+    won_after: BTreeMap<JobId, (Span, JobSpan)>,
     rollups: BTreeMap<RollupName, Stream>,
     /// The deadlines of batches that are neither final nor marked late.
     deadlines: BTreeMap<BatchId, Timestamp>,
@@ -45,17 +49,6 @@ pub(super) struct Stories {
     abandoned: BTreeMap<BatchId, LeaseTime>,
     /// What abandoned batches kept in escrow, until they are closed.
     reserved: BTreeMap<BatchId, Amount>,
-}
-
-#[derive(Default)]
-struct Stream {
-    cursor: u64,
-    epoch: Epoch,
-    /// The batches that are open or final, by number.
-    chain: Vec<Admission>,
-    finalized: u64,
-    /// Whether a batch that rewound has been abandoned since the last admission.
-    is_fork_in_doubt: bool,
 }
 
 impl Stories {
@@ -120,10 +113,11 @@ impl Stories {
     /// Checks that the `command` may make this lease, and gives the lease's extra time.
     fn claimed(&mut self, lease: LeaseId, command: &Command, market: &Market) -> Span {
         let offer = &self.open[&lease];
+        assert!(!self.has_a_proved_job(offer), "a lease begins on a job that was won");
         let is_delivered = match command {
             Command::Claim(claim) => {
                 let program = offer.task.profile.settings.program();
-                let program = program.filter(|_| lease.job.position.is_leaf());
+                let program = program.filter(|_| runs_leaves(offer));
                 let bytes = offer.input_bytes.unwrap_or(0) + program.map_or(0, |it| it.size);
                 let most = Claim::most_extra_time(bytes);
                 return claim.request.extra_time.unwrap_or_default().min(most);
@@ -147,18 +141,6 @@ impl Stories {
         self.reserved.values().copied().sum()
     }
 
-    /// Exactly the batches from that number on were abandoned, and none of them was final.
-    fn cut(&mut self, Abandon { rollup, from, epoch, .. }: Abandon) {
-        let stream = self.rollups.get_mut(&rollup).expect("it had a batch");
-        assert!(from.0 >= stream.finalized && epoch == stream.epoch);
-        let is_abandoned = |it: &Admission| self.abandoned.contains_key(&it.batch);
-        let cut = stream.chain.split_off(from.0 as usize);
-        assert!(cut.iter().all(is_abandoned));
-        stream.is_fork_in_doubt |= cut.iter().any(|it| it.rewind.is_some());
-        assert!(!stream.chain.iter().any(is_abandoned));
-        stream.epoch.0 += 1;
-    }
-
     /// Notes a report that the market has taken, in the state `before` it.
     pub(super) fn given_back(&mut self, report: &Signed<GiveBack>, before: &Market) {
         let id = report.request.lease;
@@ -180,7 +162,7 @@ impl Stories {
         let has_program = self.open[&id].task.profile.settings.program().is_some();
         let objects = report.request.objection.is_some()
             && has_program
-            && id.job.position.is_leaf()
+            && runs_leaves(&self.open[&id])
             && lease.term.is_none_or(|term| before.lease_time() < term.expires_at);
         let is_free = objects || lease.term.is_none() || elapsed.0 <= to_due.0 / 4;
         if !*self.given_back.entry(id).or_insert(is_free) && !self.waits_until.contains_key(&id) {
@@ -188,11 +170,13 @@ impl Stories {
         }
     }
 
-    /// A late give-back's bond takes the place of its prover's earlier ones on that job.
+    /// A late give-back's bond takes the place of its prover's earlier ones on that job, if they are no higher.
     fn start_waiting(&mut self, id: LeaseId, to_due: Span, market: &Market) {
-        let (now, prover) = (market.lease_time(), |it| self.open.get(&it).map(Assignment::prover));
+        let (now, new) = (market.lease_time(), &self.open[&id]);
+        let is_replaced =
+            |it: &Assignment| it.prover() == new.prover() && it.job_span() <= new.job_span();
         for (&earlier, until) in self.waits_until.iter_mut().filter(|it| it.0.job == id.job) {
-            if prover(earlier) == prover(id) {
+            if self.open.get(&earlier).is_some_and(is_replaced) {
                 *until = now.min(*until);
             }
         }
@@ -214,11 +198,16 @@ impl Stories {
 
     fn offered(&mut self, offer: &Assignment, market: &Market) {
         assert!(!is_suspended(market, offer.task.profile.system), "its system is suspended");
-        assert!(!self.paid.contains(&offer.lease.job), "a job that was won is offered again");
+        assert!(!self.has_a_proved_job(offer), "a job that was won is offered again");
+        check_shape(offer, market);
         assert!(!self.abandoned.contains_key(&offer.lease.job.batch), "its batch is abandoned");
         assert!(offer.bond > Amount::ZERO, "a lease puts nothing at risk");
         assert!(self.open.insert(offer.lease, offer.clone()).is_none());
         self.offers.push(offer.clone());
+    }
+
+    fn has_a_proved_job(&self, offer: &Assignment) -> bool {
+        jobs_of(offer).iter().any(|(job, _)| self.paid.contains(job))
     }
 
     fn received(&mut self, batch: &ArrivalBatch, market: &Market) {
@@ -274,11 +263,14 @@ impl Stories {
 
     /// Whether the `command` claims this `offer`, and others hold all the leases that the policy allows.
     fn is_crowded_out(&self, offer: &Assignment, command: &Command, market: &Market) -> bool {
-        let rivals = self.open.values().filter(|it| it.lease.job == offer.lease.job);
-        let held = rivals.filter(|it| it.expires_at.is_some()).count();
+        let held = |job| {
+            self.open.values().filter(|it| contains(it, job) && it.expires_at.is_some()).count()
+        };
         matches!(command, Command::Claim(it) if it.request.lease == offer.lease)
             && offer.expires_at.is_none()
-            && held >= market.rules().policy.most_live_leases()
+            && jobs_of(offer)
+                .iter()
+                .any(|it| held(it.0) >= market.rules().policy.most_live_leases())
     }
 
     /// Ends the lease if its proof system has been suspended, which must cost its prover nothing.
@@ -301,8 +293,12 @@ impl Stories {
         let lease = self.open.remove(&record.lease).expect("a lease ends once");
         assert_eq!((record.prover, record.machine), (lease.prover(), lease.machine));
         if matches!(record.outcome, LeaseOutcome::Won { .. }) {
-            self.won_after.insert(lease.lease.job, record.ended_at - record.offered_at);
-            self.won_at.insert(lease.lease.job, market.lease_time());
+            for (job, _) in jobs_of(&lease) {
+                self.won_after
+                    .entry(job)
+                    .or_insert((record.ended_at - record.offered_at, lease.job_span()));
+                self.won_at.entry(job).or_insert(market.lease_time());
+            }
         }
         lease
     }
@@ -335,8 +331,7 @@ impl Stories {
             {
                 false
             }
-            LeaseOutcome::Won { reward } => found_valid == Some(true) && reward == lease.reward,
-            LeaseOutcome::Discharged => found_valid == Some(true),
+            LeaseOutcome::Won { .. } | LeaseOutcome::Discharged => found_valid == Some(true),
             outcome if self.given_back.contains_key(&lease.lease) => {
                 self.may_follow_a_give_back(outcome, &lease, market)
             }
@@ -357,6 +352,7 @@ impl Stories {
                         .is_none_or(|expiry| at < expiry && expiry <= market.lease_time())
                 };
                 is_proved
+                    || lease.expires_at.is_none() && self.has_a_proved_job(&lease)
                     || self.is_crowded_out(&lease, command, market)
                     || abandoned_at.is_some_and(is_waived)
             }
@@ -385,12 +381,13 @@ impl Stories {
         let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
         let is_free = self.given_back[&lease.lease] || !is_proved || is_waived;
         let has_expired = lease.expires_at.is_some_and(|at| at <= market.lease_time());
-        // The winner's time, unless it was given back for another cause or nobody has won.
-        let won_after = self.won_after.get(&lease.lease.job);
-        let won_after = won_after.filter(|_| self.out_of_time.contains(&lease.lease));
+        // Its jobs' winners, unless it was given back for another cause.
+        let jobs = jobs_of(lease).into_iter().filter(|_| self.out_of_time.contains(&lease.lease));
+        let mut winners = jobs.filter_map(|(job, _)| self.won_after.get(&job).copied());
         match outcome {
             LeaseOutcome::Expired { slashed } => {
-                let was_too_short = won_after.is_some_and(|&it| it > lease.time_allowed);
+                let was_too_short = winners
+                    .any(|(taken, span)| span == lease.job_span() && taken > lease.time_allowed);
                 !is_free
                     && !was_too_short
                     && self.times.is_due(lease.lease, market)
@@ -399,7 +396,7 @@ impl Stories {
             // A winner in the very millisecond of its offer was not slow.
             LeaseOutcome::GivenBack => {
                 let may_have_come = self.may_have_come(lease, &[RequestKind::Delivery], market);
-                is_free || won_after > Some(&Span::ZERO) || has_expired && may_have_come
+                is_free || winners.any(|it| it.0 > Span::ZERO) || has_expired && may_have_come
             }
             _ => false,
         }
@@ -409,6 +406,7 @@ impl Stories {
         let (lease, pot) = match entry.reason {
             Reason::Reward(lease) => {
                 assert!(self.paid.insert(lease.job), "a job is paid twice");
+                self.paid.extend(jobs_of(&self.open[&lease]).into_iter().map(|(job, _)| job));
                 (lease, entry.to)
             }
             Reason::Slash(lease) => (lease, entry.from),
@@ -416,60 +414,18 @@ impl Stories {
         };
         assert_eq!(pot.account(), Some(self.open[&lease].prover()));
     }
-
-    fn told(&mut self, event: &RollupEvent, command: &Command, market: &Market) {
-        let Admission { batch, deadline, start, .. } = event.batch.admission;
-        let stream = self.rollups.entry(batch.rollup).or_default();
-        assert_eq!(event.cursor, stream.cursor);
-        stream.cursor += 1;
-        match event.change {
-            BatchChange::Admitted => {
-                let next = Sequence(stream.chain.len() as u64);
-                assert_eq!((batch.sequence, batch.epoch), (next, stream.epoch));
-                let first = market.rollup(batch.rollup).map(|it| it.registration.start);
-                // The verdicts vouch for a final batch's state, and these may lie.
-                let Command::Submit(vetted) = command else { panic!("nobody submitted {batch}") };
-                let rewind = vetted.signed.request.rewind;
-                let is_sound = match (rewind.map(|it| it.after), stream.chain.last()) {
-                    (Some(None), _) | (None, None) => Some(start) == first,
-                    (Some(Some(after)), _) => after.0 < stream.finalized,
-                    (None, Some(last)) => start == last.end,
-                };
-                assert!(is_sound, "{batch} starts from neither the last state nor a final one");
-                assert!(vetted.signed.request.start.is_none_or(|expected| expected == start));
-                let names_its_fork = rewind.is_some() || vetted.signed.request.start.is_some();
-                assert!(!std::mem::take(&mut stream.is_fork_in_doubt) || names_its_fork);
-                stream.chain.push(event.batch.admission);
-                self.deadlines.insert(batch, deadline);
-            }
-            BatchChange::Abandoned => {
-                assert_eq!(self.deadlines.remove(&batch).is_none(), event.batch.late);
-            }
-            BatchChange::Late => {
-                assert!(self.deadlines.remove(&batch).is_some() && event.time > deadline);
-            }
-            BatchChange::Objected => assert!(event.objection.is_some(), "it gives no reason"),
-            BatchChange::Failing => {
-                let job = batch.job(event.batch.failing.expect("it names the job").position);
-                assert!(!self.paid.contains(&job), "a job that is proved is failing");
-                assert!(self.given_back.keys().any(|lease| lease.job == job));
-            }
-            BatchChange::Final => {
-                assert_eq!(event.batch.failing, None);
-                assert_eq!(batch.sequence, Sequence(stream.finalized), "final out of order");
-                assert_eq!(stream.chain[batch.sequence.0 as usize].batch, batch);
-                stream.finalized += 1;
-                assert_eq!(self.deadlines.remove(&batch).is_none(), event.batch.late);
-            }
-        }
-    }
 }
 
 /// Whether the proof is valid, if the `command` delivers one for this `lease`.
 fn found_valid(lease: &Assignment, command: &Command) -> Option<bool> {
     let Command::Deliver(Vetted { signed, finding, .. }) = command else { return None };
     (signed.request.lease == lease.lease).then(|| {
-        assert_eq!((signed.account, finding.task), (lease.prover(), lease.task.digest()));
+        let children = signed.request.children;
+        assert_eq!(children.is_some(), lease.span.is_some(), "it names children out of place");
+        assert_eq!(
+            (signed.account, finding.task),
+            (lease.prover(), task_of(lease, children).digest())
+        );
         let is_forged_claim = finding.valid.is_none() && is_claim_of(lease, &signed.request);
         assert!(lease.expires_at.is_some() || is_forged_claim, "it was never claimed");
         finding.valid.is_some()
