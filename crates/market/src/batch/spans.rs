@@ -1,7 +1,8 @@
 //! What a lease over a span of jobs states, pays and competes with.
 //!
 //! Money is counted job by job, so spans pay and bond exactly as their jobs would. A lease is kept in
-//! the contest of its top, and counts against each job that it contains.
+//! the contest of its top, and counts against each job of its row. A merge above that row is ready only once
+//! rivals have overtaken the span, so it does not count on the span.
 
 use std::collections::BTreeMap;
 
@@ -150,27 +151,32 @@ impl Batch {
         })
     }
 
+    /// Those of them that have the job in their row, and so take its inputs.
+    pub(crate) fn leases_on(&self, job: Position) -> impl Iterator<Item = (Position, &Lease)> {
+        self.leases_over(job).filter(move |(top, it)| it.terms.span(*top).row_level() == job.level)
+    }
+
     /// Those of them on which the job counts.
-    pub(crate) fn active_over(&self, job: Position) -> impl Iterator<Item = &Lease> {
-        self.leases_over(job).map(|(_, lease)| lease).filter(|lease| lease.is_active())
+    pub(crate) fn active_on(&self, job: Position) -> impl Iterator<Item = &Lease> {
+        self.leases_on(job).map(|(_, lease)| lease).filter(|lease| lease.is_active())
     }
 
     /// Whether the prover of any open offer or lease may have to fetch this job's inputs.
     pub(crate) fn is_in_a_leased_row(&self, job: Position) -> bool {
-        self.leases_over(job).any(|(top, lease)| lease.terms.span(top).row_level() == job.level)
+        self.leases_on(job).next().is_some()
     }
 
     /// Whether the policy allows another offer with this job. One that is only renewed does not stand in the way.
     pub(crate) fn has_room(&self, job: Position, policy: Policy) -> bool {
         let count =
             |(counted, all), lease: &Lease| (counted + usize::from(!lease.is_fetching()), all + 1);
-        let (counted, all) = self.active_over(job).fold((0, 0), count);
+        let (counted, all) = self.active_on(job).fold((0, 0), count);
         policy.has_room(counted, all)
     }
 
     /// Whether the machine is already answerable for this job.
     pub(crate) fn involves(&self, job: Position, prover: Address, machine: u16) -> bool {
-        let mut leases = self.leases_over(job).map(|(_, lease)| lease);
+        let mut leases = self.leases_on(job).map(|(_, lease)| lease);
         leases.any(|it| (it.prover, it.machine) == (prover, machine) && it.binds_its_machine())
     }
 }
