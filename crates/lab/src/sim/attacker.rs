@@ -6,7 +6,7 @@ use coppice_market::{Amount, Assignment, Event, FailureCause, LeaseId, LeaseOutc
 use coppice_proof::JobId;
 use rustc_hash::FxHashMap;
 
-use super::leases::Request;
+use super::requests::Request;
 use super::{Happening, World};
 use crate::adversary::Plan;
 use crate::attack::scheme::{Answer, Offer, Race, Renames, Scheme, is_attacker};

@@ -5,9 +5,10 @@ use std::time::Duration;
 use coppice_market::{Assignment, LeaseId};
 use coppice_proof::Digest;
 
-use super::leases::{Held, Request};
+use super::leases::Held;
+use super::requests::Request;
 use super::{Happening, World};
-use crate::history::Step;
+use crate::history::{Extent, Step};
 
 /// How long the daemon waits for the offer that a notice foretold.
 const NOTICE_LIFETIME: Duration = Duration::from_secs(4);
@@ -15,8 +16,9 @@ const NOTICE_LIFETIME: Duration = Duration::from_secs(4);
 impl World<'_> {
     pub(super) fn take_notice(&mut self, prover: usize, notice: &Assignment) {
         self.drop_head_start(prover, notice.lease);
-        let busy = self.provers[prover].held.iter().filter(|it| !it.is_proved).count();
-        if busy < self.cast.provers[prover].group.slots as usize {
+        let busy = self.provers[prover].held.iter().filter(|it| !it.is_proved);
+        let busy: u32 = busy.map(|it| it.extent.slots).sum();
+        if busy + notice.slots() <= self.cast.provers[prover].group.slots.into() {
             self.take_on(prover, notice, true);
             self.after(NOTICE_LIFETIME, Happening::NoticeEnds(prover, notice.lease));
         }
@@ -30,12 +32,12 @@ impl World<'_> {
 
     pub(super) fn take_offer(&mut self, prover: usize, offer: &Assignment) {
         let lease = offer.lease;
-        let is_its_head_start = |it: &&mut Held| it.is_notice && it.task == offer.task.digest();
+        let is_its_head_start = |it: &&mut Held| it.is_notice && it.proof.is_for(offer);
         let Some(held) = self.held(prover, lease).filter(is_its_head_start) else {
             self.drop_head_start(prover, lease);
             return self.take_on(prover, offer, false);
         };
-        held.is_notice = false;
+        (held.is_notice, held.extent) = (false, Extent::of(offer));
         let has_overtaken = held.has_overtaken;
         self.note(prover, lease, Step::offered(offer));
         if !has_overtaken {
@@ -46,7 +48,8 @@ impl World<'_> {
 
     /// Claims and delivers as usual, if a delivery for this `task` was to be the claim.
     pub(super) fn claim_after_all(&mut self, prover: usize, lease: LeaseId, task: Digest) {
-        let Some(held) = self.held(prover, lease).filter(|it| it.has_overtaken && it.task == task)
+        let Some(held) =
+            self.held(prover, lease).filter(|it| it.has_overtaken && it.proof.task == task)
         else {
             return;
         };

@@ -10,14 +10,15 @@ use rustc_hash::FxHashMap;
 
 use super::connections::{Client, Line};
 use super::leases::Notice;
+use super::proofs::Proof;
 use super::{Happening, World};
 
 #[derive(Default)]
 pub(super) struct Notices {
     /// The first proof of each job that the next merge's gateway has found valid, until its lease ends.
     checked: FxHashMap<JobId, (LeaseId, Child)>,
-    /// The prover and the task of each unproved merge's latest notice.
-    given: FxHashMap<JobId, (usize, Digest)>,
+    /// The prover and the inputs of each unproved merge's latest notice.
+    given: FxHashMap<JobId, (usize, Option<Digest>)>,
 }
 
 impl World<'_> {
@@ -27,20 +28,20 @@ impl World<'_> {
     }
 
     /// A valid proof takes `delay` to reach the gateway of `line` and to be checked. It goes on to the next merge's gateway.
-    pub(super) fn spread(&mut self, lease: LeaseId, line: Line, mut delay: Duration) {
+    pub(super) fn spread(&mut self, lease: LeaseId, proof: Proof, line: Line, mut delay: Duration) {
         if self.market.is_tight(lease.job.batch) {
             let merger = self.market.noticed_above(lease.job).map(|it| self.prover_numbers[&it]);
             let merger = merger.and_then(|it| self.connections.line(Client::Prover(it)));
             if merger.is_none_or(|it| it.gateway != line.gateway) {
-                delay += self.delays.transfer(self.proof_bytes());
+                delay += self.delays.transfer(self.proof_bytes(lease.job));
             }
-            self.after(delay, Happening::Checked(lease));
+            self.after(delay, Happening::Checked(lease, proof.children.map(Box::new)));
         }
     }
 
-    pub(super) fn note_checked(&mut self, lease: LeaseId) {
-        let Some(task) = self.market.task(lease, None) else { return };
-        let blob = Blob { digest: task.digest(), size: self.proof_bytes() };
+    pub(super) fn note_checked(&mut self, lease: LeaseId, children: Option<[ProofId; 2]>) {
+        let Some(task) = self.market.task(lease, children) else { return };
+        let blob = Blob { digest: task.digest(), size: self.proof_bytes(lease.job) };
         let child = Child { task, id: ProofId(blob.digest), blob };
         self.notices.checked.entry(lease.job).or_insert((lease, child));
         self.give_notice(lease.job);
@@ -62,7 +63,7 @@ impl World<'_> {
         let checked = |job| self.notices.checked.get(&job).map(|it| it.1.clone());
         let Some((notice, _)) = self.market.notice_above(child, checked) else { return };
         let prover = self.prover_numbers[&(notice.prover(), notice.machine)];
-        let given = (prover, notice.task.digest());
+        let given = (prover, notice.input_digest);
         if let Some(line) = self.connections.line(Client::Prover(prover))
             && self.notices.given.insert(notice.lease.job, given) != Some(given)
         {

@@ -9,7 +9,8 @@ use coppice_market::{
     Submission, Upload, UploadTarget, Vetted, is_long,
 };
 use coppice_proof::{
-    Address, BatchId, Digest, JobId, Manifest, Position, Sequence, StandInSettings, State,
+    Address, BatchId, Digest, JobId, Manifest, Position, Sequence, StandIn, StandInSettings, State,
+    Tree,
 };
 
 use rustc_hash::FxHashSet;
@@ -106,8 +107,15 @@ impl SimulatedRollup {
         u64::from(self.rollup.group.transactions) * TRANSACTION_BYTES
     }
 
-    pub(super) fn leaf_bytes(&self, sequence: Sequence) -> u64 {
-        self.batch_bytes() / u64::from(self.rollup.tree(sequence).leaves())
+    pub(super) fn tree(&self, sequence: Sequence) -> Tree {
+        self.rollup.tree(sequence)
+    }
+
+    /// The size of the proof of the job at `position`.
+    pub(super) fn proof_bytes(&self, position: Position) -> u64 {
+        let is_recursive = self.registration.profile.system == StandIn::recursive_name();
+        let carried = StandIn::most_carried_bytes(1 << position.level) * u64::from(is_recursive);
+        carried.max(self.settings.proof_length() as u64)
     }
 
     fn data(&self, batch: BatchId) -> Blob {
@@ -338,7 +346,9 @@ impl World<'_> {
                 }
                 // A gateway has only some of the long proofs. It asks its peers for their parts a hop
                 // before the news is confirmed, so the final proof comes a hop after the news.
-                let proof = Blob { digest: Digest::ZERO, size: self.proof_bytes() };
+                let root = batch.job(self.rollups[rollup].tree(batch.sequence).root());
+                let proof = Blob { digest: Digest::ZERO, size: self.proof_bytes(root) };
+                self.delays.bytes_moved += proof.size;
                 let assembly = if is_long(proof) { self.delays.hop() } else { Duration::ZERO };
                 self.after(assembly, Happening::Collects(rollup, batch));
             }

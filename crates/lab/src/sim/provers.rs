@@ -7,13 +7,14 @@ use coppice_proof::{Address, Capabilities, MachineName};
 
 use super::connections::{Client, Line};
 use super::coordinators::signed;
-use super::leases::{Held, Request};
+use super::leases::Held;
 use super::renaming::Aliases;
+use super::requests::Request;
 use super::{Happening, World, address};
 use crate::adversary::Character;
 use crate::cast::{Prover, Seed, Visit};
 use crate::history::Fact;
-use crate::scenario::{Scenario, stand_in};
+use crate::scenario::Scenario;
 
 /// How often a prover that has left asks again for the rest of its stake.
 const RETIREMENT_PAUSE: Duration = Duration::from_secs(10);
@@ -118,7 +119,7 @@ impl World<'_> {
         let announcement = Announcement {
             serial,
             slots,
-            systems: vec![stand_in()],
+            systems: vec![self.cast.provers[number].group.system],
             machine,
             instance: 0,
             capabilities: self.cast.provers[number].group.capabilities(Capabilities::ALL),

@@ -55,8 +55,13 @@ impl World<'_> {
 
     /// Sends the coordinators a proof that takes `storing` to reach their disks.
     pub(super) fn vet(&mut self, lease: LeaseId, storing: Duration, is_valid: bool) -> CheckState {
-        let bytes = if self.market.is_tight(lease.job.batch) { self.proof_bytes() } else { 0 };
+        let (is_tight, size) = (self.market.is_tight(lease.job.batch), self.proof_bytes(lease.job));
+        let bytes = if is_tight { size } else { 0 };
+        let is_root =
+            self.rollup_of(lease.job).tree(lease.job.batch.sequence).root() == lease.job.position;
+        let everyone = (is_tight || is_root).then_some(self.cluster.serving.len());
         *self.check_states.entry(lease).or_insert_with(|| {
+            self.delays.count_copies(size, everyone);
             let received_at = Some(self.market.lease_time() + Span::from(storing));
             let held = self
                 .market
