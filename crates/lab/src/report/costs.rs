@@ -63,7 +63,7 @@ impl Meter {
 }
 
 /// From the offer until its prover knew that it was over, times its slots. An offer that was never claimed counts for nothing.
-fn time_in_slots(lease: &LeaseStory, story: &Story) -> Option<Duration> {
+pub(super) fn time_in_slots(lease: &LeaseStory, story: &Story) -> Option<Duration> {
     let offered = lease.offered?;
     let allowed = story.run.timeline.length(lease.time_allowed?);
     let expiry = lease.claim_sent.or(lease.valid_proof_sent)?.max(offered) + allowed;

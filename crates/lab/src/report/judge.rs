@@ -9,6 +9,7 @@ use super::critical_path::CriticalPaths;
 use super::gaps::Gaps;
 use super::handover::Handovers;
 use super::provers::Payroll;
+use super::timing::Stopwatch;
 use super::{Course, ProofCost, Report, Run, expect, proofs};
 use crate::checker::{Checker, most_live_leases};
 use crate::history::Observation;
@@ -21,6 +22,7 @@ pub struct Judge {
     checker: Checker,
     payroll: Payroll,
     meter: Meter,
+    stopwatch: Stopwatch,
     gaps: Gaps,
     handovers: Handovers,
     paths: CriticalPaths,
@@ -39,6 +41,7 @@ impl Judge {
             checker: Checker::new(),
             payroll: Payroll::default(),
             meter: Meter::default(),
+            stopwatch: Stopwatch::default(),
             gaps: Gaps::default(),
             handovers: Handovers::default(),
             paths: CriticalPaths::default(),
@@ -90,6 +93,7 @@ impl Judge {
                 0.0
             },
             costs: self.meter.finish(&story),
+            timing: self.stopwatch.finish(&story),
             redone_jobs: self.redone_jobs,
             most_live_leases: self.most_live_leases,
             delivery_to_offer_ms: handovers.finish(timeline.speedup),
@@ -113,6 +117,7 @@ impl Judge {
         self.checker.review(job, &self.story);
         self.payroll.review(job, &self.story);
         self.meter.review(job, &self.story);
+        self.stopwatch.review(job, &self.story);
         self.handovers.settle(job, &self.story);
         self.paths.review(job, &self.story);
         self.course.review(job);

@@ -16,20 +16,27 @@ pub struct Latency {
 }
 
 impl Latency {
-    /// By nearest rank, so each is a value that really occurred.
     pub(crate) fn of(values: impl IntoIterator<Item = f64>) -> Self {
-        let mut values = Vec::from_iter(values);
-        values.sort_by(f64::total_cmp);
-        let [p50, p99, max] = [50, 99, 100].map(|percent| {
-            let rank = (values.len() * percent).div_ceil(100);
-            rank.checked_sub(1).map_or(0.0, |index| values[index])
-        });
+        let [p50, p99, max] = percentiles(values, [50, 99, 100]);
         Self { p50, p99, max }
     }
 
     pub(crate) fn in_milliseconds(times: impl IntoIterator<Item = Duration>) -> Self {
         Self::of(times.into_iter().map(milliseconds))
     }
+}
+
+/// By nearest rank, so each is a value that really occurred. All zero if there are none.
+pub(super) fn percentiles<const N: usize>(
+    values: impl IntoIterator<Item = f64>,
+    percents: [usize; N],
+) -> [f64; N] {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable_by(f64::total_cmp);
+    percents.map(|percent| {
+        let rank = (values.len() * percent).div_ceil(100);
+        rank.checked_sub(1).map_or(0.0, |index| values[index])
+    })
 }
 
 /// To one decimal.

@@ -17,6 +17,7 @@ mod provers;
 mod quotes;
 mod table;
 mod text;
+mod timing;
 
 use std::collections::BTreeMap;
 
@@ -36,6 +37,7 @@ pub use proofs::ProofCost;
 pub use provers::Earnings;
 pub use quotes::QuoteAccuracy;
 pub(crate) use table::{Table, percent};
+pub use timing::{Delay, Phase, Timing, Use};
 
 pub use crate::checker::Violation;
 pub use crate::history::story::Run;
@@ -69,6 +71,8 @@ pub struct Report {
     pub most_live_leases: usize,
     /// From the sending of a merge's second child until its offer reached a prover, in real time.
     pub delivery_to_offer_ms: Latency,
+    /// Where the time went.
+    pub timing: Timing,
     /// How each rollup was served.
     pub rollups: BTreeMap<String, Service>,
     /// How each group of provers fared.
