@@ -9,7 +9,7 @@ use crate::failure::Outcome;
 use crate::output::Output;
 
 const DETAILS: &str = "\
-Five real coordinators run with fsync, signatures and vetting on. They are saturated by 600 provers \
+Five real coordinators run with fsync, signatures and vetting on. They are saturated by 1,200 slots \
 whose proofs take next to no work, on batches of 256 transactions, and every final proof is checked.
 
 The coordinators' data goes under TMPDIR, which should be on the disk that you mean to measure. \
@@ -17,6 +17,7 @@ With --proof-bytes 250000 it needs 11 GB free, and on a fast disk 0.6 GB more fo
 
 Examples:
   coppice bench
+  coppice bench --slots 8
   coppice bench --proof-bytes 250000 --json";
 
 #[derive(clap::Args)]

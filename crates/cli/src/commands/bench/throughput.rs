@@ -18,6 +18,18 @@ pub(super) struct Arguments {
     /// Pad each proof to this size, and also measure what the disk alone allows
     #[arg(long, value_name = "B", default_value_t = 0, value_parser = proof_bytes())]
     proof_bytes: u32,
+    /// Give each leaf a witness of this size
+    #[arg(long, value_name = "B", default_value_t = 0, conflicts_with = "backlog", value_parser = proof_bytes())]
+    witness_bytes: u32,
+    /// Leave out the measure of the disk alone, which takes longer than the benchmark
+    #[arg(long)]
+    no_disk: bool,
+    /// Each prover's slots, of 1,200 in all. A prover with one gets single jobs only
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=64))]
+    slots: u16,
+    /// Have the provers take single jobs only, whatever their slots
+    #[arg(long)]
+    no_spans: bool,
     /// Pad each check to this much CPU time
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
     check: Duration,
@@ -46,6 +58,10 @@ pub(super) async fn run(arguments: Arguments, output: Output) -> Outcome {
         workers: arguments.workers.unwrap_or(0),
         worker_cores: arguments.worker_cores,
         backlog: arguments.backlog,
+        witness_bytes: arguments.witness_bytes,
+        measures_disk: !arguments.no_disk,
+        slots: arguments.slots,
+        takes_spans: !arguments.no_spans,
     };
     let figures = unless_stopped(throughput::run(&options)).await??;
     output.print(&figures, describe(&figures));
@@ -53,10 +69,11 @@ pub(super) async fn run(arguments: Arguments, output: Output) -> Outcome {
 }
 
 fn describe(figures: &Figures) -> String {
-    let Figures { jobs_per_s, ack_ms, seconds, proofs_checked, .. } = figures;
+    let Figures { leaves_per_s, jobs_per_s, proofs_per_s, ack_ms, seconds, proofs_checked, .. } =
+        figures;
     let disk = figures.disk.map(describe_disk);
     format!(
-        "throughput      {jobs_per_s} jobs/s over {seconds} s\n\
+        "throughput      {leaves_per_s} leaves/s over {seconds} s: {jobs_per_s} jobs/s in {proofs_per_s} proofs/s\n\
          acknowledgement {} ms at the median, {} ms at p99\n\
          coordinators    {} us of CPU a job together, {} MiB resident in the largest\n\
          workers         {} us of CPU a job together\n\
