@@ -134,7 +134,8 @@ fn lasts(refusal: RefusalCode) -> bool {
         NotCoordinator => true,
         // An amendment, or a change of terms, can end the reason.
         OutOfRange | TooLarge | FeeTooHigh | BadAmendment | TooManyVersions | BacklogFull => false,
-        UnknownSystem | SystemRetired | SystemSuspended | ProgramMissing | UnknownWork => false,
+        UnknownSystem | SpansAreOff | SystemRetired | SystemSuspended | ProgramMissing
+        | UnknownWork => false,
         NotAwaited => false,
         // So can a change of owner or of keys.
         NotYourRollup | NotOffered | NotAuthorized | TooManyHotKeys | UnknownHotKey => false,

@@ -169,6 +169,11 @@ pub enum Refusal {
          that you had left; rewind again, or name that state as the batch's start"
     )]
     StartNeeded { state: State },
+    #[error(
+        "no rollup can take the recursive stand-in until the coordinators amend the rule \
+         `max_span_height` above 0; use the system `stand-in`"
+    )]
+    SpansAreOff,
 }
 
 /// How bonds keep stake from leaving.

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use coppice_client::{Error, Signer};
 use coppice_market::{Amount, Conditions, Instruction, ProverView, RefusalCode, Standing};
-use coppice_proof::SystemName;
+use coppice_proof::{StandIn, SystemName};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -59,6 +59,12 @@ pub(crate) struct Upkeep {
     had_name: AtomicBool,
 }
 
+/// A network that has yet to upgrade refuses the recursive stand-in. Its upgrade brings a capability
+/// too, for which the machine announces itself again.
+fn as_in_release_0_3(systems: &[SystemName]) -> Vec<SystemName> {
+    systems.iter().copied().filter(|&name| name != StandIn::recursive_name()).collect()
+}
+
 impl Upkeep {
     pub(crate) fn new(signer: Signer, config: Config, executor: Arc<dyn Executor>) -> Self {
         let (doubt, income, neglect, had_name) = Default::default();
@@ -99,7 +105,7 @@ impl Upkeep {
             prover.instance == self.signer.instance()
                 && unannounced.without(self.executor.capabilities()) == unannounced
                 && prover.slots == self.slots.load(Relaxed)
-                && prover.systems == systems
+                && (prover.systems == systems || prover.systems == as_in_release_0_3(systems))
                 && prover.standing != Standing::Paused
         })
     }
@@ -262,6 +268,22 @@ impl Upkeep {
 
     /// Says whether it took effect. It does not if the machine has announced itself since `latest`.
     async fn announce(
+        &self,
+        latest: u64,
+        slots: u32,
+        systems: Vec<SystemName>,
+    ) -> Result<bool, Error> {
+        let fewer = as_in_release_0_3(&systems);
+        let has_more = fewer != systems;
+        match self.announce_exactly(latest, slots, systems).await {
+            Err(error) if error.is(RefusalCode::UnknownSystem) && has_more => {
+                self.announce_exactly(latest, slots, fewer).await
+            }
+            answer => answer,
+        }
+    }
+
+    async fn announce_exactly(
         &self,
         latest: u64,
         slots: u32,

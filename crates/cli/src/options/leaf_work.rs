@@ -1,7 +1,7 @@
 //! Each leaf's own work. Submitting states it, and verifying states it again.
 
 use coppice_market::Span;
-use coppice_proof::{StandIn, SystemName, Transactions, Tree, Work};
+use coppice_proof::{SystemName, Transactions, Tree, Work};
 
 use super::parse_span;
 use crate::failure::{Failure, Outcome};
@@ -26,7 +26,7 @@ impl LeafWorkOptions {
         let too_large = |error| Failure::bad_input("too_large", error);
         let trouble = if given == 0 {
             return transactions.sealed_for(system).map_err(too_large);
-        } else if system.as_str() != StandIn::NAME {
+        } else if !system.is_stand_in() {
             format!("{system} finds each leaf's work itself; leave out --work-per-leaf")
         } else if given != leaves {
             format!(

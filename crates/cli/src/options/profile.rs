@@ -15,9 +15,10 @@ use crate::{files, shell};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Proofs")]
 pub(crate) struct ProfileOptions {
-    /// The proof system: the stand-in, or a backend that the network has
-    #[arg(long, value_name = "NAME", default_value = StandIn::NAME)]
-    system: SystemName,
+    /// The proof system: recursive-stand-in, stand-in, or a backend that the network has [default:
+    /// the first of the two stand-ins that the network takes]
+    #[arg(long, value_name = "NAME")]
+    system: Option<SystemName>,
     /// A backend's own settings, in hexadecimal. With --program they are the program's key
     /// [default: none, or the key that --backend finds]
     #[arg(long, value_name = "HEX", requires = "system", value_parser = parse_settings)]
@@ -43,6 +44,12 @@ pub(crate) struct ProfileOptions {
 }
 
 impl ProfileOptions {
+    /// Whether no system was named. A profile from here then has the plain stand-in, and its
+    /// settings suit the recursive one too.
+    pub(crate) fn leaves_the_stand_in_open(&self) -> bool {
+        self.system.is_none()
+    }
+
     /// The profile to register, and the program that it names if that was given as a file.
     pub(crate) fn resolve(
         &self,
@@ -63,8 +70,8 @@ impl ProfileOptions {
         let profile = self.stated();
         let Some(path) = &self.program else { return Ok((profile, false)) };
         // The stand-in has no keys, and keeps its own settings.
-        let own = (self.system.as_str() == StandIn::NAME).then_some(&profile.settings);
-        let (_, settings) = read_program(path, self.system, own, backends)?;
+        let own = profile.system.is_stand_in().then_some(&profile.settings);
+        let (_, settings) = read_program(path, profile.system, own, backends)?;
         let stated = profile.settings.as_bytes();
         if !stated.is_empty() && stated != settings.own() && stated != settings.as_bytes() {
             let message = format!(
@@ -79,9 +86,10 @@ impl ProfileOptions {
 
     fn stated(&self) -> Profile {
         let names_a_program = self.settings.as_ref().is_some_and(|it| it.program().is_some());
-        if self.system.as_str() != StandIn::NAME || names_a_program {
+        let system = self.system.unwrap_or_else(StandIn::plain_name);
+        if !system.is_stand_in() || names_a_program {
             let settings = self.settings.clone().unwrap_or_default();
-            return Profile { system: self.system, depth: self.depth, settings };
+            return Profile { system, depth: self.depth, settings };
         }
         let settings = StandInSettings {
             leaf_work: Work(self.leaf_work.0),
@@ -89,7 +97,7 @@ impl ProfileOptions {
             proof_bytes: self.proof_bytes,
             check_hashes: self.check_hashes,
         };
-        settings.profile(self.depth)
+        settings.profile_for(system, self.depth)
     }
 
     /// The flags that spell `profile` and `tree`.
@@ -106,6 +114,9 @@ impl ProfileOptions {
             }
             return flags;
         };
+        if profile.system == StandIn::recursive_name() {
+            flags += &format!(" --system {}", profile.system);
+        }
         let StandInSettings { leaf_work, merge_work, proof_bytes, check_hashes } = settings;
         flags += &format!(" --leaf-work {}ms --merge-work {}ms", leaf_work.0, merge_work.0);
         if proof_bytes > 0 || check_hashes > 0 {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::{Amount, BatchFees, QuoteQuery, Registration, Rules, Timestamp};
 use coppice_proof::{
-    Blob, Digest, Plan, Position, Profile, RollupName, Sequence, Settings, StandIn,
-    StandInSettings, State, Transactions, Tree, Work,
+    Blob, Digest, Plan, Position, Profile, RollupName, Sequence, Settings, StandInSettings, State,
+    Transactions, Tree, Work,
 };
 use rand::{Rng, RngCore};
 use rand_distr::LogNormal;
@@ -188,7 +188,7 @@ impl Rollup {
             });
         let transactions = Transactions::new(transactions)?;
         // A backend finds the work for itself.
-        if self.leaf_spread == 0.0 || self.group.system.as_str() != StandIn::NAME {
+        if self.leaf_spread == 0.0 || !self.group.system.is_stand_in() {
             return Ok(transactions);
         }
         Ok(transactions.with_leaf_work(&self.leaf_work(sequence))?)
@@ -201,7 +201,7 @@ impl Rollup {
         bytes: u64,
         sealed_at: Timestamp,
     ) -> QuoteQuery {
-        let is_stand_in = self.group.system.as_str() == StandIn::NAME;
+        let is_stand_in = self.group.system.is_stand_in();
         let leaves = if is_stand_in { self.leaf_work(sequence) } else { Vec::new() };
         let tree = self.chosen_tree(sequence);
         QuoteQuery { tree, leaves, sealed_at: Some(sealed_at), ..QuoteQuery::new(self.name, bytes) }
@@ -218,7 +218,8 @@ impl Rollup {
     /// scenario's, which the market's rules convert.
     pub(crate) fn registration(&self, speedup: u32, check_hashes: u64) -> Registration {
         let (system, depth) = (self.group.system, self.group.largest_tree().depth());
-        let mut padded = StandInSettings { check_hashes, ..self.settings() }.profile(depth);
+        let mut padded =
+            StandInSettings { check_hashes, ..self.settings() }.profile_for(system, depth);
         if self.has_program {
             let program = Blob::of(self.name.as_str().as_bytes());
             padded.settings = Settings::with_program(program, padded.settings.own())
@@ -227,7 +228,7 @@ impl Rollup {
         let plain = Profile { system, depth, settings: Settings::default() };
         Registration {
             name: self.name,
-            profile: if system == padded.system { padded } else { plain },
+            profile: if system.is_stand_in() { padded } else { plain },
             start: State(Digest::ZERO),
             window: (self.group.window / speedup).into(),
             backlog_limit: self.group.backlog_limit,

@@ -222,7 +222,7 @@ fn reference_speed() -> [f64; 2] {
 }
 
 pub(crate) fn stand_in() -> SystemName {
-    StandIn::NAME.parse().expect("the stand-in's name is a name")
+    StandIn::recursive_name()
 }
 
 fn root_level() -> u8 {

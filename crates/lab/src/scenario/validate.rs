@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use coppice_market::look_of;
 use coppice_market::{Conditions, MAX_MACHINES, Rules};
-use coppice_proof::{Capabilities, Depth, Digest, MAX_WITNESS_BYTES, StandIn, SystemName};
+use coppice_proof::{Capabilities, Depth, Digest, MAX_WITNESS_BYTES, SystemName};
 use coppice_protocol::GenesisFile;
 
 use super::room::MOST_TRANSACTIONS;
@@ -121,7 +121,7 @@ impl Scenario {
     /// Checks that every group's proof system is the stand-in or one of `backends`.
     pub fn require_systems(&self, backends: &[SystemName]) -> Result<(), ScenarioError> {
         let require = |section, (index, system): (usize, SystemName)| {
-            let is_there = system.as_str() == StandIn::NAME || backends.contains(&system);
+            let is_there = system.is_stand_in() || backends.contains(&system);
             let advice = format!("needs `coppice drill` or `dev`, with --backend {system}=PROGRAM");
             Section::entry(section, index).require(is_there, "system", &advice)
         };
@@ -142,7 +142,7 @@ impl Scenario {
             section.require(u64::from(value) <= most, key, &advice)
         };
         let work = Section::named("work");
-        let takes_witnesses = self.rollups.iter().all(|it| it.system.as_str() == StandIn::NAME);
+        let takes_witnesses = self.rollups.iter().all(|it| it.system.is_stand_in());
         let advice = "must be 0 if a rollup uses a backend";
         work.require(self.work.witness_bytes == 0 || takes_witnesses, "witness_bytes", advice)?;
         at_most(work, "proof_bytes", self.work.proof_bytes, GenesisFile::MOST_PROOF_BYTES)?;

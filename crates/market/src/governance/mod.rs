@@ -24,7 +24,7 @@ mod ranges;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use coppice_proof::{Address, Digest, SystemName};
+use coppice_proof::{Address, Digest, StandIn, SystemName};
 use serde::{Deserialize, Serialize};
 
 pub use self::numbers::RuleValue;
@@ -203,6 +203,14 @@ impl NewSystem {
 }
 
 impl Rulebook {
+    /// The stand-in for a new rollup: the recursive one, unless the network would refuse that.
+    pub fn preferred_stand_in(&self) -> SystemName {
+        let name = StandIn::recursive_name();
+        let has_spans = self.rules.iter().any(|it| it.name == "max_span_height" && it.value > 0);
+        let is_open = |it: &SystemStatus| it.name == name && !it.is_retired && !it.is_suspended;
+        if has_spans && self.systems.iter().any(is_open) { name } else { StandIn::plain_name() }
+    }
+
     /// The amendment that would make these `changes` next.
     pub fn propose(&self, changes: Vec<Change>) -> Amendment {
         Amendment { serial: self.amendments.len() as u64 + 1, changes }

@@ -56,6 +56,11 @@ pub(super) fn stated_length(mut proof: &[u8]) -> usize {
     HEADER_BYTES.saturating_add(length as usize)
 }
 
+/// How many leaves it says that it covers.
+pub(super) fn stated_leaves(mut proof: &[u8]) -> u16 {
+    Header::read(&mut proof).unwrap_or_default().leaves
+}
+
 /// The state after a leaf.
 pub(super) fn execute(before: State, transactions: Digest, work: Work) -> State {
     let mut message = [0; size_of::<Digest>() + size_of::<u64>()];

@@ -98,7 +98,7 @@ impl Puzzle {
             return Err(Flaw::Prover);
         }
         self.check_hits(&seal[ADDRESS_BYTES..BODY_BYTES])?;
-        if seal[BODY_BYTES..] != checksum(seal) {
+        if !is_intact(seal) {
             return Err(Flaw::Checksum);
         }
         Ok(self.id(seal))
@@ -148,6 +148,10 @@ fn draw(seed: Digest, hit: u8, nonce: Nonce) -> u64 {
 /// In an easy puzzle a damaged nonce is often another hit, and the damage would go unseen.
 fn checksum(seal: &Seal) -> [u8; CHECKSUM_BYTES] {
     *Digest::of(&seal[..BODY_BYTES]).0.first_chunk().expect("a hash is longer than a checksum")
+}
+
+pub(super) fn is_intact(seal: &Seal) -> bool {
+    seal[BODY_BYTES..] == checksum(seal)
 }
 
 /// The prover that `seal` names.

@@ -160,6 +160,17 @@ fn neither_stand_in_takes_the_others_profile() {
     assert_ne!(system().identity(), StandIn::default().identity());
 }
 
+#[test]
+fn a_final_proof_shows_which_stand_in_made_it_even_if_both_have_one_length() {
+    let plain = ProvedTree::small();
+    let (shape, plain) = (plain.manifest.tree(), plain.final_proof(&[]));
+    let padded =
+        root(&proved(8, StandInSettings { proof_bytes: plain.len() as u32, ..settings() }));
+    assert_eq!(padded.bytes.len(), plain.len());
+    assert_eq!(StandIn::maker_of(&plain, shape), StandIn::plain_name());
+    assert_eq!(StandIn::maker_of(&padded.bytes, shape), StandIn::recursive_name());
+}
+
 proptest! {
     #[test]
     fn no_header_or_position_causes_a_panic(leaves: u16, level: u8, index: u16, mut body: Vec<u8>) {

@@ -95,11 +95,11 @@ impl Terms {
         let name = self.profile.system;
         let trouble = match self.standard {
             // The caps protect coordinators from a rollup, and have no bearing on a proof.
-            Standard::HashRate(hashes_per_second) if name.as_str() == StandIn::NAME => {
+            Standard::HashRate(hashes_per_second) if name.is_stand_in() => {
                 let (max_padding_bytes, max_check_hashes) = (u32::MAX, u64::MAX);
                 let config =
                     StandInConfig { hashes_per_second, max_padding_bytes, max_check_hashes };
-                return Ok(Box::new(StandIn::new(config)));
+                return Ok(Box::new(StandIn::new(config).named(name).expect("it is a stand-in")));
             }
             Standard::HashRate(_) => "nothing pins it; check --system, or give --identity".into(),
             Standard::Identity(pinned) => match backends.start(name)? {

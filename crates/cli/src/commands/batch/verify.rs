@@ -19,6 +19,7 @@ const EXAMPLES: &str = "\
 This asks no coordinator, and believes nothing that the proof says of itself: the transactions, the
 starting state and the difficulty are all yours to give. `batch submit --wait` and `batch proof`
 print the whole command. --leaves or --depth, and --work-per-leaf, are as the batch was submitted.
+Without --system it takes a proof of either stand-in. Their end states differ.
 A zkVM's proof binds a program's key. Add --program to check that this is the key of your file.
 
 Examples:
@@ -74,13 +75,16 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { batch, proof, transactions, format, start, previous, .. } = &arguments;
     let (profile, is_key_derived) = arguments.profile.resolve_for_check(&arguments.backends)?;
     let tree = arguments.leaves.unwrap_or(profile.depth.tree());
-    let profile = profile.for_tree(tree);
+    let mut profile = profile.for_tree(tree);
     let standard = match (&arguments.genesis, arguments.hash_rate, arguments.identity) {
         (Some(path), ..) => Standard::of(&GenesisFile::load(path)?.catalog(), &profile),
         (_, Some(rate), _) => Standard::HashRate(rate),
         (.., identity) => Standard::Identity(identity.expect("clap asks for one of the three")),
     };
     let proof = files::read(proof)?;
+    if arguments.profile.leaves_the_stand_in_open() {
+        profile.system = StandIn::maker_of(&proof, tree);
+    }
     let contents = files::read(transactions)?;
     let terms =
         Terms { batch: *batch, profile, tree, start: *start, previous: *previous, standard };
@@ -107,7 +111,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     );
     let mut data = json!({
         "valid": true, "batch": batch, "transaction_count": count,
-        "start": start, "rewound": rewound, "end": end,
+        "start": start, "rewound": rewound, "end": end, "system": terms.profile.system,
     });
     add_program(&terms.profile, is_key_derived, &mut text, &mut data);
     output.print(&data, text);
@@ -117,7 +121,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
 /// Adds what the proof shows of the rollup's program, if it has one.
 fn add_program(profile: &Profile, is_key_derived: bool, text: &mut String, data: &mut Value) {
     let Some(program) = profile.settings.program() else { return };
-    let has_key = profile.system.as_str() != StandIn::NAME;
+    let has_key = !profile.system.is_stand_in();
     let key = has_key.then(|| format!("0x{}", hex::encode(profile.settings.own())));
     *text += &match &key {
         Some(key) if is_key_derived => {

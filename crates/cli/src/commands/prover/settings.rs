@@ -157,16 +157,24 @@ impl Settings {
 
     /// Whether it is set to run the proof system of this `name`.
     pub(super) fn runs(&self, name: SystemName) -> bool {
-        match name.as_str() {
-            StandIn::NAME => self.stand_in || self.backends.is_empty(),
-            _ => self.backends.contains_key(&name),
+        if name.is_stand_in() {
+            self.stand_in || self.backends.is_empty()
+        } else {
+            self.backends.contains_key(&name)
         }
     }
 
-    /// The proof systems that it is set to run, one on each line.
+    /// The proof systems that it is set to run, one on each line. The two stand-ins count as one.
     pub(super) fn system_names(&self) -> String {
-        let stand_in = StandIn::NAME.parse().ok().filter(|&name| self.runs(name));
+        let stand_in = Some(StandIn::plain_name()).filter(|&name| self.runs(name));
         stand_in.iter().chain(self.backends.keys()).map(|name| name.to_string() + "\n").collect()
+    }
+
+    /// How fast it proves each system. The stand-ins have one puzzle, and so one pace.
+    pub(super) fn all_paces(&self) -> BTreeMap<SystemName, f64> {
+        let shared = self.paces.get(&StandIn::plain_name());
+        let shared = shared.map(|&pace| (StandIn::recursive_name(), pace));
+        shared.into_iter().chain(self.paces.clone()).collect()
     }
 
     /// Starts those of this prover's proof systems that are `chosen`.

@@ -2,7 +2,7 @@
 
 use coppice_client::{AgreedRollup, Signer};
 use coppice_market::{Instruction, RefusalCode, Registration, Span};
-use coppice_proof::{Digest, RollupName, StandIn, State};
+use coppice_proof::{Digest, RollupName, State, SystemName};
 use serde_json::json;
 
 use crate::failure::{Failure, Outcome};
@@ -49,16 +49,20 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { name, window, backlog_limit, thrifty, start, profile, backends, order } =
         arguments;
-    let ((profile, program), start) =
+    let is_open = profile.leaves_the_stand_in_open();
+    let ((mut profile, program), start) =
         (profile.resolve(&backends)?, start.unwrap_or(State(Digest::ZERO)));
-    let is_stand_in = profile.system.as_str() == StandIn::NAME;
+    let is_stand_in = profile.system.is_stand_in();
     if program.is_some() && is_stand_in {
         tracing::warn!(
             "the stand-in stores a program, and never runs it; name a zkVM with --system"
         );
     }
-    let registration = Registration { name, profile, start, window, backlog_limit, thrifty };
     let signer = order.signer().await?;
+    if is_open {
+        profile.system = stand_in_for(&signer, name).await?;
+    }
+    let registration = Registration { name, profile, start, window, backlog_limit, thrifty };
     let earlier = if order.is_repeat() { None } else { registered(&signer, &registration).await? };
     if earlier.is_none() {
         let answer = order.give(&signer, Instruction::Register(registration.clone())).await;
@@ -82,6 +86,16 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let plan = if program.is_some() && !is_stand_in { " --plan PLAN" } else { "" };
     output.hint(format!("batch submit --rollup {}{plan} --wait FILE", shell::quote(name)));
     Ok(())
+}
+
+/// The stand-in that the rollup has registered, since a repeat must give the same terms though the
+/// rules have changed. Otherwise the one that the network prefers.
+async fn stand_in_for(signer: &Signer, name: RollupName) -> Outcome<SystemName> {
+    let client = signer.client();
+    let (rollup, rulebook) = tokio::join!(client.agreed_rollup(name), client.agreed_rulebook());
+    let registered = rollup.ok().map(|it| it.registration.profile.system);
+    let rulebook = rulebook.map_err(|error| Failure::from(error).if_unanswered(NOTHING_SENT))?;
+    Ok(registered.filter(|it| it.is_stand_in()).unwrap_or(rulebook.preferred_stand_in()))
 }
 
 /// The rollup, if the account of `signer` operates it, and it was registered on exactly these terms.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use coppice_client::{AgreedRollup, Error, Signer};
 use coppice_market::{BatchTerms, RefusalCode, Span};
-use coppice_proof::{GuestProgram, RollupName, Sequence, Settings, StandIn, SystemName};
+use coppice_proof::{GuestProgram, RollupName, Sequence, Settings, SystemName};
 
 use crate::failure::{Failure, Outcome};
 use crate::options::{BackendOptions, SignerOptions, parse_settings, parse_span, read_program};
@@ -49,7 +49,8 @@ struct Changes {
     /// The most batches that may be accepted and not yet final
     #[arg(long, value_name = "N")]
     backlog_limit: Option<u32>,
-    /// The proof system. A new one takes over neither the settings nor the program
+    /// The proof system. A new one takes over neither the program nor, unless both are stand-ins, the
+    /// settings
     #[arg(long, value_name = "NAME")]
     system: Option<SystemName>,
     /// The guest program, for a zkVM
@@ -196,13 +197,15 @@ impl Editor {
     fn terms(&mut self, rollup: &AgreedRollup, start: Sequence) -> Outcome<BatchTerms> {
         let (before, changes) = (rollup.terms_of_batch(start), &self.changes);
         let system = changes.system.unwrap_or(before.system);
-        let is_stand_in = system.as_str() == StandIn::NAME;
+        let is_stand_in = system.is_stand_in();
         // The stand-in takes no empty settings, so a rollup that returns to it has those that it
         // registered. They go without their program, which the network may no longer have.
         let registered = rollup.registration.terms();
         let kept = if before.system == system {
             before.settings.clone()
-        } else if is_stand_in && registered.system == system {
+        } else if is_stand_in && before.system.is_stand_in() {
+            Settings::new(before.settings.own()).expect("a part of settings is short enough")
+        } else if is_stand_in && registered.system.is_stand_in() {
             Settings::new(registered.settings.own()).expect("a part of settings is short enough")
         } else {
             Settings::default()

@@ -24,7 +24,7 @@ pub(crate) use lease::{LeaseStory, Payment};
 
 use crate::cast::{Cast, Rollup};
 use crate::history::{Extent, Fact, Observation, Step, Timeline};
-use crate::scenario::{Scenario, stand_in};
+use crate::scenario::Scenario;
 
 /// A settled job's story stays open this long, for answers that were on their way.
 const QUIET: Duration = Duration::from_secs(20);
@@ -157,7 +157,7 @@ impl Story {
     pub(crate) fn share_paid_below(&self, job: &JobStory) -> Option<f64> {
         let span = job.rewarded().filter(|_| !job.paid_below.is_empty())?.span();
         let rollup = self.rollups.get(&job.id.batch.rollup)?;
-        (rollup.group.system == stand_in()).then_some(())?;
+        rollup.group.system.is_stand_in().then_some(())?;
         let (leaves, merge) =
             (rollup.leaf_work(job.id.batch.sequence), rollup.settings().merge_work);
         let reward = |job: Position| {

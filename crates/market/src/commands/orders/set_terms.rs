@@ -1,6 +1,6 @@
 //! A rollup's owner changes its terms, for batches that have not been accepted yet.
 
-use coppice_proof::{Address, MAX_PROGRAM_BYTES, RollupName, Settings};
+use coppice_proof::{Address, MAX_PROGRAM_BYTES, RollupName, Settings, StandIn};
 
 use crate::{Amount, BatchTerms, Market, Pot, Reason, Refusal, Span, TermsChange};
 
@@ -16,6 +16,13 @@ impl Market {
         terms: &BatchTerms,
     ) -> Result<Amount, Refusal> {
         self.check_takes_work(terms.system)?;
+        // The workers of an upgraded network may not know it yet. A rollup that has it keeps it.
+        let has_it =
+            || self.rollups.find(name).is_ok_and(|it| it.next_profile().system == terms.system);
+        if terms.system == StandIn::recursive_name() && self.rules.max_span_height == 0 && !has_it()
+        {
+            return Err(Refusal::SpansAreOff);
+        }
         Refusal::check_range("the window, in milliseconds,", terms.window.0, 1, MAX_WINDOW.0)?;
         let most = self.rules.max_backlog_limit.into();
         Refusal::check_range("the backlog limit", terms.backlog_limit.into(), 1, most)?;

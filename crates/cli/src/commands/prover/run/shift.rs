@@ -115,7 +115,7 @@ impl Shift {
         let slots = settings.slots.unwrap_or(1);
         let signer = Signer::with_hot_key(client.clone(), account, self.key.clone());
         let signer = signer.with_conditions(self.conditions.clone());
-        let caution = Caution { max_at_risk: settings.max_at_risk, paces: settings.paces.clone() };
+        let caution = Caution { max_at_risk: settings.max_at_risk, paces: settings.all_paces() };
         loop {
             let (machine, network) = (name.machine, genesis.id());
             let text =
