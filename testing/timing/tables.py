@@ -26,7 +26,7 @@ from typing import Any
 
 INTERVAL_S = 0.1
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
-ROLES = {"coordinator": "coordinators", "worker": "workers", "lab-provers": "provers"}
+ROLES = {"node": "coordinators", "worker": "workers", "lab-provers": "provers"}
 # The first that matches a kernel stack. All else, such as page faults and waking threads, is computing.
 KERNEL_PARTS = {
     "sending": re.compile(r"tcp_|sock_|inet_|net_rx|unix_stream|epoll"),
