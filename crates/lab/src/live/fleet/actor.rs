@@ -55,12 +55,14 @@ impl Actor {
         troupe: &Troupe,
         recorder: Recorder,
     ) -> Self {
-        let plain = StandIn::new(troupe.stand_in);
-        let stand_in = plain.named(prover.group.system).unwrap_or(plain);
+        let stand_in = StandIn::new(troupe.stand_in);
         let stand_in = if troupe.burn { stand_in } else { stand_in.without_check_hashes() };
         let systems = match troupe.backends.start(prover.group.system, Purpose::Prove) {
             Some(backend) => Systems::default().with(backend),
-            None => Systems::default().with(stand_in),
+            // Whoever runs the recursive stand-in runs the plain one too, as a stock daemon does.
+            None => Systems::default()
+                .with(stand_in)
+                .with(stand_in.named(prover.group.system).unwrap_or(stand_in)),
         };
         let backend = systems.iter().find(|system| system.is_remote()).cloned();
         let honest = HonestExecutor::new(systems);
@@ -148,7 +150,8 @@ impl Actor {
     }
 
     async fn forge(&self, job: &Job, forgery: Forgery) -> Result<Bytes, GaveUp> {
-        let (stand_in, task, is_top) = (self.stand_in, job.task().clone(), job.is_top());
+        let (task, is_top) = (job.task().clone(), job.is_top());
+        let stand_in = self.stand_in.named(task.profile.system).unwrap_or(self.stand_in);
         let wanted = Arc::new(());
         let watch = Arc::downgrade(&wanted);
         let (backend, inputs) = (self.backend.clone(), job.inputs().await?);
