@@ -13,6 +13,8 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A survey of feasible scenarios, with a separate reference scheduler](feasible-survey.md)
 - [Attacking the market's money and records](economics.md) · `56f0070`
 - [One state machine for the lease, and making good](making-good.md)
+- [Spans in the market: money job by job, one lease by its top](spans.md)
+- [A scale for declared work](work-scale.md)
 - [A prover gives a job back, and a panel says whether the job is failing](give-back.md) · `d5db04a`
 - [Each leaf has its own work, and each batch its own tree](uneven-batches.md) · `89595c8`
 - [Any number of leaves, and machines that say what they can do](any-number-of-leaves.md)

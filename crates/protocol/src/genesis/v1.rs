@@ -104,11 +104,11 @@ macro_rules! table {
         #[allow(clippy::needless_update, reason = "the live type may gain fields")]
         impl From<$frozen> for $live {
             fn from(frozen: $frozen) -> Self {
-                let rest = $rest(&frozen);
+                let rest = &$rest(&frozen);
                 Self {
                     $($name: frozen.$name.into(),)*
-                    $($later: frozen.$later.unwrap_or(rest.$later),)*
-                    ..rest
+                    $($later: frozen.$later.unwrap_or_else(|| Clone::clone(&rest.$later)),)*
+                    ..Clone::clone(rest)
                 }
             }
         }

@@ -60,6 +60,16 @@ pub(super) fn remove(tree: &mut Tree, path: &str) -> Result<(), String> {
     })
 }
 
+/// Gives the field that `path` ends with a `new` name.
+pub(super) fn rename(tree: &mut Tree, path: &str, new: &str) -> Result<(), String> {
+    let (parents, name) = path.rsplit_once('.').unwrap_or(("", path));
+    each(tree, parents, &mut |parent| {
+        let value = field(parent, name)?.clone();
+        remove(parent, name)?;
+        fields(parent, name).map(|fields| fields.push((encode(&new), value)))
+    })
+}
+
 /// The value at a `path` of fields alone.
 pub(super) fn read<T: DeserializeOwned>(tree: &mut Tree, path: &str) -> Result<T, String> {
     path.split('.').try_fold(tree, field)?.read().map_err(|error| format!("`{path}`: {error}"))
