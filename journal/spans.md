@@ -20,15 +20,14 @@ This entry is about what a span is to the market. Choosing spans is the schedule
 
 ### The bond
 
-A staller must lose what its jobs would have. But the audit of 0.3.0 calls any slash above half the minimum stake unfounded, and it must go on working.
+A staller must lose what its jobs would have. Until now no bond was above half the minimum stake, and the audit of 0.3.0 calls any larger slash unfounded.
 
 | option | |
 |---|---|
-| The sum, checked against free stake | Built first. An old audit would have given a false answer on the first large slash |
 | The sum, cut to half the minimum stake | 32 leaves of 20 s have bonds of 1,830,000, and would stall for 500,000 |
-| **No span whose sum is larger** | Keeps both. It also deletes the check of free stake, since every prover that gets offers has that much free |
-
-It costs size where jobs are dear: by default 32 leaves of up to 5.4 s, 16 of 11 s, and 8 of 23 s. Those are the jobs whose bytes matter least. A network that wants more raises `minimum_stake`.
+| No span whose sum is larger | Built, and landed. It allowed 32 leaves of 5.4 s, but only 2 of OpenVM's, whose bonds are at their cap, however rich the prover |
+| The sum, if the free stake covers it | A span locks 3 to 6 times as much for each slot. With the minimum stake and leaves of 4 s, a farm of 64 slots would fill 32, where single jobs fill all |
+| **The sum, if it leaves a single job's bond for each other free slot** | Spans never idle a slot, and grow with the stake. The old audit is kept off a network that has spans |
 
 ### A forgery
 

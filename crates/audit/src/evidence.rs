@@ -52,6 +52,7 @@ pub fn check_slash(
     systems: &Systems,
     membership: &Membership,
 ) -> Result<Grounds> {
+    let most_jobs = history.most_jobs_in_a_lease(entries.clone(), report.slash.lease.job.position);
     let (SlashReport { slash, proof, .. }, rules) =
         (report, history.harshest_during(entries.clone()));
     ensure!(
@@ -60,7 +61,7 @@ pub fn check_slash(
                 && membership.eras.iter().any(|era| era.since == slash.time),
         "it has two dates for no reason"
     );
-    let largest_bond = rules.working_stake();
+    let largest_bond = rules.working_stake().scaled(most_jobs, 1);
     match &slash.evidence {
         Evidence::Expiry { claim, term, settled_at } => {
             let claim = SignedRequest::open_stored::<Claim>(claim, history.network)?;

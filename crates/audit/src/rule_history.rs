@@ -7,7 +7,7 @@ use coppice_market::{
     AgreedAmendment, AmendmentConsent, Change, Membership, NewSystem, Quorum, Rules, Span,
     Timestamp,
 };
-use coppice_proof::{Digest, Systems};
+use coppice_proof::{Digest, Position, Systems};
 use coppice_protocol::{GenesisFile, NetworkId, SignedRequest};
 
 /// A network's rules through time.
@@ -55,6 +55,12 @@ impl RuleHistory {
         self.during(entries)
             .max_by_key(|rules| rules.minimum_stake)
             .expect("some rules were in force")
+    }
+
+    /// The most jobs, and so bonds, that a lease with this `top` can have had, if its batch came during these `entries`.
+    pub(crate) fn most_jobs_in_a_lease(&self, entries: RangeInclusive<u64>, top: Position) -> u64 {
+        let height = self.during(entries).map(|rules| rules.max_span_height).max();
+        2_u64.saturating_pow(u32::from(height.unwrap_or(0).min(top.level)) + 1) - 1
     }
 
     /// The least `make_good` that a lease can have had, if it was offered during these `entries` and

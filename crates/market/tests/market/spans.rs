@@ -223,7 +223,7 @@ fn a_span_that_rivals_have_proved_keeps_the_inputs_of_its_row_and_earns_nothing(
 }
 
 #[test]
-fn only_single_jobs_are_offered_without_the_rule_the_system_the_capability_or_a_bond_that_fits() {
+fn only_single_jobs_are_offered_without_the_rule_the_system_or_the_capability() {
     let highest = |change: fn(&mut Genesis), capabilities| {
         let mut genesis = genesis_with_spans(Policy::Race);
         change(&mut genesis);
@@ -234,7 +234,6 @@ fn only_single_jobs_are_offered_without_the_rule_the_system_the_capability_or_a_
         world.submit(kestrel(0)).unwrap();
         world.prove_everything(ADA);
         assert_eq!(world.market.account(ADA).balance, FUNDS - STAKE + Amount(52_000));
-        assert!(world.offers().all(|it| it.bond <= genesis.rules.working_stake()));
         world.offers().map(|it| it.job_span().height).max().unwrap()
     };
     let all = Capabilities::ALL;
@@ -243,8 +242,28 @@ fn only_single_jobs_are_offered_without_the_rule_the_system_the_capability_or_a_
     assert_eq!(highest(|it| it.rules.max_span_height = 0, all), 0);
     assert_eq!(highest(|it| it.span_systems.clear(), all), 0);
     assert_eq!(highest(|_| (), all.without(Capabilities::SPANS)), 0);
-    // The whole tree's bonds are 90,000.
-    assert_eq!(highest(|it| it.rules.minimum_stake = Amount(170_000), all), 1);
+}
+
+#[test]
+fn a_span_s_bond_may_be_above_the_working_stake_and_leaves_no_slot_short_of_stake() {
+    // A leaf's bond is 10,000, which is the most that this minimum allows. Those of four leaves' span are 90,000.
+    let offered = |stake, machines: u64| {
+        let mut genesis = genesis_with_spans(Policy::Race);
+        genesis.rules.minimum_stake = Amount(100_000);
+        let mut world = World::starting_from(&genesis, 4);
+        world.order(ADA, Instruction::Stake(Amount(stake))).unwrap();
+        for number in 0..machines {
+            let (machine, capabilities) = (format!("m{number}").parse().ok(), Capabilities::ALL);
+            let said =
+                Announcement { machine, capabilities, ..Announcement::new(1, 4, vec![system()]) };
+            world.apply(Command::Announce(signed(ADA, said))).unwrap();
+        }
+        world.submit(kestrel(0)).unwrap();
+        (world.market.headroom().busy_slots, world.offers().map(|it| it.bond.0).max().unwrap())
+    };
+    assert_eq!(offered(100_000, 1), (4, 90_000));
+    assert_eq!(offered(120_000, 2), (8, 10_000));
+    assert_eq!(offered(170_000, 2), (8, 90_000));
 }
 
 #[test]

@@ -49,5 +49,4 @@ pub(super) fn check_shape(offer: &Assignment, market: &Market) {
     assert!(span.height > 0 && Some(span.height) <= market.max_span_height_of(batch));
     assert!((1..=terms.row().count()).contains(&(terms.slots as usize)));
     assert!(terms.row().all(|job| market.inputs(job.task.statement.job).is_some()));
-    assert!(offer.bond <= market.rules().working_stake(), "its prover may not have its bond");
 }
