@@ -29,6 +29,8 @@ A staller must lose what its jobs would have. Until now no bond was above half t
 | The sum, if the free stake covers it | A span locks 3 to 6 times as much for each slot. With the minimum stake and leaves of 4 s, a farm of 64 slots would fill 32, where single jobs fill all |
 | **The sum, if it leaves a single job's bond for each other free slot** | Spans never idle a slot, and grow with the stake. The old audit is kept off a network that has spans |
 
+A bond above half the minimum stake must also leave half of the stake free. That is all that a daemon risks by default, so it would decline the span, and its record would pay.
+
 ### A forgery
 
 It costs ten times the summed bond, and at least the minimum stake. The sum of its jobs' slashes would have that floor 63 times. That was not taken: a slash cannot exceed the stake, and a forger

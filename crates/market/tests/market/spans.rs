@@ -261,9 +261,10 @@ fn a_span_s_bond_may_be_above_the_working_stake_and_leaves_no_slot_short_of_stak
         world.submit(kestrel(0)).unwrap();
         (world.market.headroom().busy_slots, world.offers().map(|it| it.bond.0).max().unwrap())
     };
-    assert_eq!(offered(100_000, 1), (4, 90_000));
+    assert_eq!(offered(180_000, 1), (4, 90_000));
+    assert_eq!(offered(170_000, 1), (4, 35_000));
     assert_eq!(offered(120_000, 2), (8, 10_000));
-    assert_eq!(offered(170_000, 2), (8, 90_000));
+    assert_eq!(offered(180_000, 2), (8, 90_000));
 }
 
 #[test]
