@@ -87,7 +87,7 @@ impl Stories {
                     self.claimed_at.insert(*lease, market.lease_time());
                 }
                 Event::Ended(record)
-                    if matches!(command, Command::Amend(_))
+                    if matches!(command, Command::Amend(_) | Command::Ready(_))
                         && self.end_if_suspended(record, market) => {}
                 Event::Ended(record) => self.ended(record, command, market),
                 Event::Entry(entry) => self.moved(entry),
