@@ -57,6 +57,17 @@ fn a_bad_file_is_refused_with_the_key_that_is_wrong() {
 }
 
 #[test]
+fn a_founder_scales_the_work_of_a_proof_system_that_the_network_has() {
+    let user = User::new();
+    let new = format!("coppice genesis new --name solo --coordinator {ADDRESS},oak:1,oak:2");
+    let message = user.fails(&format!("{new} --work-scale openvm=10000"), BAD_INPUT, "bad_genesis");
+    assert!(message.contains("work_scale.openvm"), "{message}");
+    user.run(&format!("{new} --work-scale stand-in=10000"));
+    let shown = user.run("coppice genesis show genesis.toml");
+    assert!(shown.contains("[rules.work_scale]\nstand-in = 10000"), "{shown}");
+}
+
+#[test]
 fn a_mistyped_address_is_refused_wherever_it_is_given() {
     let (user, typo) = (User::new(), ADDRESS.replace("c23", "c32"));
     user.run("coppice wallet new");

@@ -104,6 +104,14 @@ mod tests {
     }
 
     #[test]
+    fn a_migrated_market_has_no_spans_and_counts_all_work_in_full() {
+        let market = load_from(PREVIOUS_FILE).unwrap().unwrap().snapshot.market;
+        market.assert_consistent();
+        assert!(market.rules().max_span_height == 0 && market.rules().work_scale.is_empty());
+        assert!(market.open_blobs().all(|(batch, _)| market.max_span_height_of(batch) <= Some(0)));
+    }
+
+    #[test]
     fn a_file_that_is_torn_or_damaged_counts_as_none() {
         for place in (0..PREVIOUS_FILE.len()).step_by(997) {
             let mut flipped = PREVIOUS_FILE.to_vec();

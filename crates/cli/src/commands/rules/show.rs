@@ -1,7 +1,7 @@
 //! `coppice rules show`
 
 use coppice_market::{
-    AgreedAmendment, Amendment, AmendmentStatus, RuleValue, Rulebook, Span, SystemStatus,
+    AgreedAmendment, Amendment, AmendmentStatus, RuleValue, Rulebook, Rules, Span, SystemStatus,
 };
 use coppice_proof::Address;
 use serde::Serialize;
@@ -117,6 +117,10 @@ pub(crate) async fn run(Arguments { all, network }: Arguments, output: Output) -
         rules.field(name, value);
     }
     for &SystemStatus { name, is_retired, is_suspended } in &rulebook.systems {
+        let scale = format!("{}{name}", Rules::WORK_SCALE_PREFIX);
+        if rulebook.rules.iter().all(|it| it.name != scale) {
+            rules.field(&scale, Rules::FULL_WORK_SCALE);
+        }
         let state = match (is_retired, is_suspended) {
             (false, false) => "open",
             (true, false) => "retired",
