@@ -63,7 +63,7 @@ fn play(seed: u64) -> [usize; 2] {
     let (random, provers) =
         (&mut StdRng::seed_from_u64(seed), Vec::from_iter((2..14).map(address)));
     let (mut world, tree, mut ledger) = open(random, &provers);
-    let abandon_at = (seed % 4 == 0).then(|| random.random_range(0..60));
+    let abandon_at = seed.is_multiple_of(4).then(|| random.random_range(0..60));
     let mut at_work: Vec<(LeaseTime, Assignment)> = Vec::new();
     for step in 0.. {
         assert!(step < 4_000, "seed {seed} never ends");
