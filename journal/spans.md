@@ -65,8 +65,9 @@ Disk space is still reserved for every job at admission, since an open batch mus
 
 ## Wrong guesses
 
-- **A lease counts against every job that it contains.** The scheduler counts it against its row. Once rivals had proved two leaves under a stalled span, it proposed their merge, and the market refused.
-  Thirty stories passed, and the test of random overlaps found it on its first run. The market now counts rows too.
+- **The scheduler and the market count a job's leases alike.** The scheduler counts a lease against its row, and the market against every job that it contains. Once rivals had proved two leaves
+  under a stalled span, the scheduler proposed their merge, and the market refused. Thirty stories passed, and the test of random overlaps found it on its first run.
+- **So the market can count rows too.** Then the seeded simulation found a merge in three live leases under `duplicate`, which promises two. Now such a merge waits, tick by tick.
 - **An unclaimed span can stay open after a rival proves one of its jobs,** since the reward falls. But then a lease begins on acknowledged work. A win now cancels such offers.
 - **The first format's default can serve a new rule.** Spans must be on in a new network and off in an old one, with one id and no new key, which old clients refuse. So the file's format decides.
 

@@ -325,7 +325,7 @@ impl Batch {
             level.jobs += 1;
             if self.is_proved(position) {
                 level.proved += 1;
-            } else if self.leases_over(position).any(|(_, lease)| lease.is_active()) {
+            } else if self.active_over(position).next().is_some() {
                 level.leased += 1;
             }
         }

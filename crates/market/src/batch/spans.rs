@@ -1,8 +1,7 @@
 //! What a lease over a span of jobs states, pays and competes with.
 //!
 //! Money is counted job by job, so spans pay and bond exactly as their jobs would. A lease is kept in
-//! the contest of its top, and counts against each job of its row. A merge above that row is ready only once
-//! rivals have overtaken the span, so it does not count on the span.
+//! the contest of its top, and counts against each job that it contains.
 
 use std::collections::BTreeMap;
 
@@ -151,14 +150,20 @@ impl Batch {
         })
     }
 
-    /// Those of them that have the job in their row, and so take its inputs.
-    pub(crate) fn leases_on(&self, job: Position) -> impl Iterator<Item = (Position, &Lease)> {
+    /// Those of them on which the job counts.
+    pub(crate) fn active_over(&self, job: Position) -> impl Iterator<Item = &Lease> {
+        self.leases_over(job).map(|(_, lease)| lease).filter(|lease| lease.is_active())
+    }
+
+    /// The open offers and leases that have the job in their row, and so take its inputs.
+    fn leases_on(&self, job: Position) -> impl Iterator<Item = (Position, &Lease)> {
         self.leases_over(job).filter(move |(top, it)| it.terms.span(*top).row_level() == job.level)
     }
 
-    /// Those of them on which the job counts.
-    pub(crate) fn active_on(&self, job: Position) -> impl Iterator<Item = &Lease> {
-        self.leases_on(job).map(|(_, lease)| lease).filter(|lease| lease.is_active())
+    /// Whether the job is a merge above the row of an active span. It is ready only if rivals have overtaken that span.
+    pub(crate) fn is_inside_a_span(&self, job: Position) -> bool {
+        let mut active = self.leases_over(job).filter(|(_, lease)| lease.is_active());
+        active.any(|(top, lease)| lease.terms.span(top).row_level() < job.level)
     }
 
     /// Whether the prover of any open offer or lease may have to fetch this job's inputs.
@@ -170,11 +175,11 @@ impl Batch {
     pub(crate) fn has_room(&self, job: Position, policy: Policy) -> bool {
         let count =
             |(counted, all), lease: &Lease| (counted + usize::from(!lease.is_fetching()), all + 1);
-        let (counted, all) = self.active_on(job).fold((0, 0), count);
+        let (counted, all) = self.active_over(job).fold((0, 0), count);
         policy.has_room(counted, all)
     }
 
-    /// Whether the machine is already answerable for this job.
+    /// Whether the machine already has this job in the row of a lease for which it is answerable.
     pub(crate) fn involves(&self, job: Position, prover: Address, machine: u16) -> bool {
         let mut leases = self.leases_on(job).map(|(_, lease)| lease);
         leases.any(|it| (it.prover, it.machine) == (prover, machine) && it.binds_its_machine())

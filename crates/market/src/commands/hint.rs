@@ -27,7 +27,7 @@ impl Market {
         let Ok((batch, lease)) = self.rollups.find_lease(id) else { return false };
         let now = self.clock.lease_time();
         let row = lease.terms.span(id.job.position).row(batch.tree());
-        let mut rivals = row.flat_map(|job| batch.active_on(job));
+        let mut rivals = row.flat_map(|job| batch.active_over(job));
         lease.takes_a_slot()
             && lease.hinted_by.is_none()
             && !rivals.any(|rival| rival.hinted_by == Some(coordinator) && !rival.is_overdue(now))

@@ -1,5 +1,6 @@
 //! How many offers go out, and whose go first while the coordinators cannot take them all.
 
+use coppice_proof::JobId;
 use coppice_scheduler::Offer;
 
 use crate::Market;
@@ -26,12 +27,22 @@ impl Market {
             let offer = self.widen(offer);
             let prover = self.provers.address(offer.machine.prover);
             let prover = prover.filter(|&it| self.may_offer_span(&offer, it));
-            debug_assert!(prover.is_some(), "the scheduler proposed {offer:?}");
+            debug_assert!(
+                prover.is_some() || self.waits_for_a_span(offer.job),
+                "the scheduler proposed {offer:?}"
+            );
             match prover {
                 Some(prover) => self.offer(&offer, prover),
                 None => self.scheduler.offer_rejected(offer.job),
             }
         }
+    }
+
+    /// Whether spans take the room of a merge above their rows. The scheduler counts a lease only against
+    /// its row, so it proposes such a merge at each tick until one of them ends.
+    fn waits_for_a_span(&self, job: JobId) -> bool {
+        let batch = self.rollups.batch(job.batch);
+        batch.is_inside_a_span(job.position) && !batch.has_room(job.position, self.rules.policy)
     }
 
     /// The `offer`, or one for another rollup if over half of a burst of their backend's checks is booked.

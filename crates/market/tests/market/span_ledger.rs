@@ -59,6 +59,16 @@ fn open(random: &mut StdRng, provers: &[Address]) -> (World, Tree, Ledger) {
     (world, tree, Ledger { work, ..Ledger::default() })
 }
 
+/// No job is in more live leases than the policy allows, whether in their rows or above them.
+fn check_bound(world: &World, provers: &[Address], tree: Tree, ledger: &Ledger) {
+    let live = provers.iter().flat_map(|&it| world.assignments(it));
+    let spans = Vec::from_iter(live.filter(|it| it.expires_at.is_some()).map(|it| it.job_span()));
+    for job in tree.positions().filter(|job| !ledger.paid.contains(job)) {
+        let count = spans.iter().filter(|span| span.contains(job)).count();
+        assert!(count <= world.market.rules().policy.most_live_leases(), "{job} is in {spans:?}");
+    }
+}
+
 fn play(seed: u64) -> [usize; 2] {
     let (random, provers) =
         (&mut StdRng::seed_from_u64(seed), Vec::from_iter((2..14).map(address)));
@@ -76,6 +86,7 @@ fn play(seed: u64) -> [usize; 2] {
                 at_work.push((now + Span(offer.work.0).scaled(percent, 100), offer));
             }
         }
+        check_bound(&world, &provers, tree, &ledger);
         for (_, lease) in Vec::from_iter(at_work.extract_if(.., |(done_at, _)| *done_at <= now)) {
             match world.deliver(&lease) {
                 Ok(Receipt::Delivered(LeaseOutcome::Won { reward })) => {

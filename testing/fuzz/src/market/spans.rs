@@ -15,10 +15,6 @@ pub(super) fn contains(offer: &Assignment, job: JobId) -> bool {
     offer.lease.job.batch == job.batch && offer.job_span().contains(job.position)
 }
 
-pub(super) fn has_in_its_row(offer: &Assignment, job: JobId) -> bool {
-    contains(offer, job) && offer.job_span().row_level() == job.position.level
-}
-
 /// Whether it fetches leaves, and with them any program.
 pub(super) fn runs_leaves(offer: &Assignment) -> bool {
     offer.job_span().row_level() == 0

@@ -9,7 +9,7 @@ use coppice_proof::{Address, BatchId, JobId, JobSpan, RollupName, SystemName};
 
 use self::streams::Stream;
 use super::make_good::{Boots, TimesToMakeGood, has_waited_in_vain, is_cleared_by};
-use super::spans::{check_shape, has_in_its_row, jobs_of, runs_leaves, task_of};
+use super::spans::{check_shape, contains, jobs_of, runs_leaves, task_of};
 
 const KINDS: [RequestKind; 3] =
     [RequestKind::Delivery, RequestKind::GiveBack, RequestKind::OutOfTime];
@@ -264,10 +264,7 @@ impl Stories {
     /// Whether the `command` claims this `offer`, and others hold all the leases that the policy allows.
     fn is_crowded_out(&self, offer: &Assignment, command: &Command, market: &Market) -> bool {
         let held = |job| {
-            self.open
-                .values()
-                .filter(|it| has_in_its_row(it, job) && it.expires_at.is_some())
-                .count()
+            self.open.values().filter(|it| contains(it, job) && it.expires_at.is_some()).count()
         };
         matches!(command, Command::Claim(it) if it.request.lease == offer.lease)
             && offer.expires_at.is_none()
