@@ -16,6 +16,7 @@ pub(crate) enum Purpose {
     Gangs,
     Neighbours,
     Obstacle,
+    Servers,
 }
 
 pub(crate) struct Dice(ChaCha8Rng);

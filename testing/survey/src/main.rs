@@ -37,8 +37,11 @@ struct Options {
     /// Also draw the keys `leaf_spread`, `hurry` and `machines`
     #[arg(long)]
     new_keys: bool,
+    /// Draw every fleet as servers of 4 to 32 slots, beside provers of one
+    #[arg(long)]
+    servers: bool,
     /// Draw the brief's network, with a minority of gangs, in place of the themes
-    #[arg(long, conflicts_with_all = ["new_keys", "theme", "properties"])]
+    #[arg(long, conflicts_with_all = ["new_keys", "servers", "theme", "properties"])]
     gangs: bool,
     /// Add a fleet with rollups of its own, which one of these, or of all four, keeps from the scenario's
     #[arg(long, num_args = 0..=1, value_delimiter = ',', conflicts_with_all = ["gangs", "properties"])]
@@ -81,7 +84,7 @@ fn main() -> Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(options.jobs.unwrap_or(0)).build_global()?;
     let draw = |seed| match options.gangs {
         true => draw::gangs::scenario(seed),
-        false => draw::scenario(seed, options.new_keys),
+        false => draw::scenario(seed, options.new_keys, options.servers),
     };
     let case = |scenario| match options.conditions.as_slice() {
         [] => Case::new(scenario),

@@ -66,6 +66,15 @@ impl Arena {
         }
     }
 
+    /// A gang of servers with eight slots each, or the fleet's if that is more. It has as many slots as the usual one.
+    pub(super) fn servers(&self) -> ProverGroup {
+        let gang = self.gang();
+        let slots = gang.slots.max(8);
+        let count = (gang.count * u32::from(gang.slots)).div_ceil(slots.into());
+        let stake = gang.stake * f64::from(slots) / f64::from(gang.slots);
+        ProverGroup { count, slots, stake, ..gang }
+    }
+
     /// The attacker's rollup: one like the scenario's first, from the start of the attack.
     pub(super) fn rollup(&self) -> RollupGroup {
         let model = self.scenario.rollups[0].clone();

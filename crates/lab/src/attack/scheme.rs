@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppice_market::{FailureCause, LeaseId};
-use coppice_proof::JobId;
+use coppice_proof::{JobId, JobSpan};
 
 use super::arena::Arena;
 pub(crate) use super::arena::is_attacker;
@@ -38,6 +38,11 @@ pub(crate) trait Scheme: Sync {
         Names::default()
     }
 
+    /// The share of the slots that each of its provers announces which it really has.
+    fn true_share_of_slots(&self) -> f64 {
+        1.0
+    }
+
     /// How many times longer a job of its rollup takes than the market was told.
     fn understatement(&self, _job: JobId) -> f64 {
         1.0
@@ -68,13 +73,15 @@ pub(crate) enum Renames {
 /// An offer to one of the attacker's provers.
 pub(crate) struct Offer {
     pub(crate) lease: LeaseId,
+    /// The jobs that it covers.
+    pub(crate) span: JobSpan,
     /// What the prover would do if left to its habits.
     pub(crate) plan: Plan,
     /// How long from now the lease would expire.
     pub(crate) expires_in: Duration,
     /// How long from now it falls due.
     pub(crate) due_in: Duration,
-    /// The job's declared work, over that of its rollup's mean leaf.
+    /// The mean declared work of its row's jobs, over that of its rollup's mean leaf.
     pub(crate) size: f64,
     /// How long the newest copy in honest hands has been running.
     pub(crate) outsider: Option<Duration>,

@@ -95,6 +95,7 @@ fn a_drill_declares_the_leaf_work_that_a_simulation_draws() {
     let rollup = &Cast::draw(&crate::scenario::tests::shipped("uneven-leaves")).rollups[0];
     let (terms, batch) = (rollup.registration(1, 0), rollup.batch(Sequence(3), None).unwrap());
     let manifest = StandIn::default()
+        .recursive()
         .describe(&terms.profile, terms.profile.depth.tree(), terms.start, &batch)
         .unwrap();
     let declared: Vec<_> = (0..256).map(|index| manifest.work(Position::leaf(index))).collect();

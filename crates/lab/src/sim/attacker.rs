@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coppice_market::{Amount, Assignment, Event, FailureCause, LeaseId, LeaseOutcome};
+use coppice_market::{Amount, Assignment, Event, FailureCause, LeaseId, LeaseOutcome, SpanTerms};
 use coppice_proof::JobId;
 use rustc_hash::FxHashMap;
 
@@ -94,20 +94,35 @@ impl World<'_> {
     pub(super) fn scheme(
         &mut self,
         prover: usize,
-        &Assignment { lease, machine, work, .. }: &Assignment,
-        plan: Plan,
+        assignment: &Assignment,
+        (mut plan, width): (Plan, f64),
         expires_in: Duration,
     ) -> Option<(Plan, Duration)> {
         let Some(&Attacker { scheme, ref outsiders, .. }) = self.attacker_of(prover) else {
             return Some((plan, Duration::ZERO));
         };
+        let &Assignment { lease, machine, work, .. } = assignment;
         let outsider = outsiders.get(&lease.job).and_then(|it| Some(self.now - it.last()?.1));
         let rollup = &self.rollups[self.rollup_numbers[&lease.job.batch.rollup]];
-        let size = work.0 as f64 / rollup.settings.leaf_work.0 as f64;
+        let mean_of_row = |span: &SpanTerms| {
+            span.row().map(|it| it.work.0 as f64).sum::<f64>() / span.row().count() as f64
+        };
+        let work = assignment.span.as_ref().map_or(work.0 as f64, mean_of_row);
+        let size = work / rollup.settings.leaf_work.0 as f64;
+        if scheme.true_share_of_slots() < 1.0 {
+            // Its true slots are never idle, and lose nothing by sharing.
+            let slots =
+                f64::from(self.cast.provers[prover].group.slots) * scheme.true_share_of_slots();
+            let booked_until = &mut self.provers[prover].booked_until;
+            *booked_until = self.now.max(*booked_until) + plan.proving.mul_f64(width / slots);
+            plan.delivers_after = plan.delivers_after.map(|it| it.max(*booked_until - self.now));
+        }
         let chance = self.provers[prover].character.chance();
         let due_in = self.time_to_due(lease);
         let has_notice = self.noticed(lease) == Some(prover);
-        let offer = Offer { lease, plan, expires_in, due_in, size, outsider, has_notice, chance };
+        let span = assignment.job_span();
+        let offer =
+            Offer { lease, span, plan, expires_in, due_in, size, outsider, has_notice, chance };
         match scheme.answer(&offer) {
             Answer::Take(plan) => {
                 if plan.delivers_after.is_none() && scheme.names().renames == Renames::AfterMiss {

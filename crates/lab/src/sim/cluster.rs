@@ -51,7 +51,7 @@ pub(super) struct Cluster {
     /// Counts the changes that left the cluster without a leader.
     pub(super) term: u32,
     leader: Option<usize>,
-    last_leader: usize,
+    pub(super) last_leader: usize,
     /// The worker processes of each node.
     workers: u32,
     afflictions: BTreeMap<usize, Affliction>,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::lines::Host;
 use super::{Happening, World};
 use crate::history::Fact;
 use crate::scenario::cut::Party;
@@ -17,7 +18,7 @@ const BACKOFF: Range<Duration> = Duration::ZERO..Duration::from_secs(1);
 const STARTUP: Duration = Duration::from_millis(500);
 
 /// Someone who talks to a gateway.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Client {
     Prover(usize),
     /// A rollup's operator and its reader.
@@ -44,6 +45,17 @@ pub(super) struct Line {
     pub(super) client: Client,
     pub(super) gateway: usize,
     serial: u32,
+}
+
+impl Line {
+    /// From the client to its gateway.
+    pub(super) fn up(self) -> [Host; 2] {
+        [Host::Client(self.client), Host::Node(self.gateway)]
+    }
+
+    pub(super) fn down(self) -> [Host; 2] {
+        [Host::Node(self.gateway), Host::Client(self.client)]
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -120,7 +132,7 @@ impl World<'_> {
         // Clients connect before the run begins. Later it takes a handshake and a read barrier.
         let setting_up = match self.now + delay {
             Duration::ZERO => Duration::ZERO,
-            _ => (0..4).map(|_| self.delays.round_trip()).sum(),
+            _ => self.far_hops(8),
         };
         self.after(delay + setting_up, Happening::Connects(Line { client, gateway: 0, serial }));
     }
@@ -140,13 +152,13 @@ impl World<'_> {
 
     /// How long from now something that was just committed takes to reach a client. The leader tells
     /// the members, they sync and push their digests, and any gateway answers once it has a majority's.
-    pub(super) fn way_back(&mut self) -> Duration {
-        self.delays.majority_write(self.cluster.serving.len()) + self.delays.hop()
+    pub(super) fn way_back(&mut self, line: Line) -> Duration {
+        self.majority_write() + self.hop(line)
     }
 
     /// Sends news of what was just committed down a client's stream.
     pub(super) fn stream(&mut self, line: Line, news: Happening) {
-        let arrives = self.now + self.way_back();
+        let arrives = self.now + self.way_back(line);
         let clear = &mut self.connections.of(line.client).stream_clear;
         *clear = arrives.max(*clear);
         self.agenda.add(*clear, news);
@@ -178,7 +190,7 @@ impl World<'_> {
             self.sign_reading(node, self.now);
         }
         if self.cluster.leader().is_none() {
-            let election = self.delays.election();
+            let election = self.election();
             self.after(election, Happening::Elected { term: self.cluster.term });
         }
         for client in self.connections.clients() {

@@ -56,10 +56,9 @@ impl World<'_> {
     pub(super) fn apply(&mut self, command: Command) -> Result<Receipt, Refusal> {
         self.delays.note_command(self.now);
         let mut events = std::mem::take(&mut self.events);
+        let vetted = self.custody_by_vetting(&command);
         let answer = self.market.apply(command, &mut events);
-        for custody in self.market.ideal_custody() {
-            self.market.apply(custody, &mut events).expect("a member may testify");
-        }
+        self.call_for_custody(vetted, &mut events);
         for event in events.drain(..) {
             self.spy(&event);
             match event {
@@ -97,14 +96,9 @@ impl World<'_> {
         self.cluster.serving.iter().filter_map(verdict).collect()
     }
 
-    /// Between `gateway` and the leader, either way.
-    pub(super) fn relay(&mut self, gateway: usize) -> Duration {
-        self.delays.relay(self.cluster.leader() == Some(gateway))
-    }
-
     /// From a gateway's having a command until it is committed.
     pub(super) fn ordering(&mut self, gateway: usize) -> Duration {
-        self.relay(gateway) + self.delays.majority_write(self.cluster.serving.len())
+        self.relay(gateway) + self.majority_write()
     }
 
     pub(super) fn elect(&mut self, term: u32) {
@@ -113,7 +107,7 @@ impl World<'_> {
         {
             self.cluster.elect(leader);
             for request in std::mem::take(&mut self.unordered) {
-                let again = self.delays.hop() + self.delays.round_trip();
+                let again = self.far_hops(3);
                 self.after(again, request);
             }
         }
@@ -200,7 +194,7 @@ impl World<'_> {
         let noticing =
             MISSED_HEARTBEATS * interval + SLACK - since_last_heartbeat + until_next_look;
         // The gateway first asks its peers whether the prover has merely moved to one of them.
-        let asking = self.delays.hop() + self.delays.round_trip();
+        let asking = self.far_hops(3);
         let logging = asking + self.ordering(suspicion.gateway);
         self.after(delay + noticing + logging, Happening::Hint(suspicion));
     }

@@ -32,8 +32,10 @@ impl World<'_> {
         if self.market.is_tight(lease.job.batch) {
             let merger = self.market.noticed_above(lease.job).map(|it| self.prover_numbers[&it]);
             let merger = merger.and_then(|it| self.connections.line(Client::Prover(it)));
+            // Its bytes are one of the copies that every member gets.
             if merger.is_none_or(|it| it.gateway != line.gateway) {
-                delay += self.delays.transfer(self.proof_bytes(lease.job));
+                let other = merger.map_or(line.gateway, |it| it.gateway);
+                delay += self.copy_arrives([line.gateway, other], self.proof_bytes(lease.job));
             }
             self.after(delay, Happening::Checked(lease, proof.children.map(Box::new)));
         }
@@ -67,7 +69,8 @@ impl World<'_> {
         if let Some(line) = self.connections.line(Client::Prover(prover))
             && self.notices.given.insert(notice.lease.job, given) != Some(given)
         {
-            let delay = self.delays.transfer(notice.input_bytes.unwrap_or(0));
+            // Its inputs are pushed with it, and are timed as it is taken.
+            let delay = self.hop(line);
             self.after(delay, Happening::Notice(line, Notice::Ahead(Box::new(notice))));
         }
     }

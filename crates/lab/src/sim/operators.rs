@@ -111,10 +111,15 @@ impl SimulatedRollup {
         self.rollup.tree(sequence)
     }
 
+    /// Whether its final proof is its root's proof.
+    pub(super) fn is_recursive(&self) -> bool {
+        self.registration.profile.system == StandIn::recursive_name()
+    }
+
     /// The size of the proof of the job at `position`.
     pub(super) fn proof_bytes(&self, position: Position) -> u64 {
-        let is_recursive = self.registration.profile.system == StandIn::recursive_name();
-        let carried = StandIn::most_carried_bytes(1 << position.level) * u64::from(is_recursive);
+        let carried =
+            StandIn::most_carried_bytes(1 << position.level) * u64::from(self.is_recursive());
         carried.max(self.settings.proof_length() as u64)
     }
 
@@ -203,7 +208,8 @@ impl World<'_> {
         let SimulatedRollup { sent, abandoning, .. } = self.rollups[line.client.number()];
         if abandoning.is_some() {
             // The SDK reads the rollup before it signs.
-            let delay = self.delays.round_trip() + self.delays.hop() + self.ordering(line.gateway);
+            let delay =
+                (0..3).map(|_| self.hop(line)).sum::<Duration>() + self.ordering(line.gateway);
             self.after(delay, Happening::Abandon(line));
         } else if sent.is_some() {
             self.submit(line);
@@ -221,7 +227,7 @@ impl World<'_> {
             }
             (answer, _) => Err(answer.expect_err("an abandon has only one kind of receipt")),
         };
-        let way_back = self.way_back();
+        let way_back = self.way_back(line);
         self.after(way_back, Happening::AbandonAnswer(line, Box::new(answer)));
     }
 
@@ -248,8 +254,8 @@ impl World<'_> {
 
     fn submit(&mut self, line: Line) {
         let bytes = self.rollups[line.client.number()].batch_bytes();
-        let storing = self.storing(bytes);
-        let delay = self.delays.transfer(bytes) + storing + self.ordering(line.gateway);
+        let storing = self.storing(line, bytes, self.copies(true));
+        let delay = self.transfer(line.up(), bytes) + storing + self.ordering(line.gateway);
         self.after(delay, Happening::Submission(line));
     }
 
@@ -278,7 +284,7 @@ impl World<'_> {
                 self.admit(line.client.number(), submission)
             }
         };
-        let way_back = self.way_back();
+        let way_back = self.way_back(line);
         self.after(way_back, Happening::Answer(line, Box::new(answer)));
     }
 
@@ -349,7 +355,7 @@ impl World<'_> {
                 let root = batch.job(self.rollups[rollup].tree(batch.sequence).root());
                 let proof = Blob { digest: Digest::ZERO, size: self.proof_bytes(root) };
                 self.delays.bytes_moved += proof.size;
-                let assembly = if is_long(proof) { self.delays.hop() } else { Duration::ZERO };
+                let assembly = if is_long(proof) { self.far_hops(1) } else { Duration::ZERO };
                 self.after(assembly, Happening::Collects(rollup, batch));
             }
         }

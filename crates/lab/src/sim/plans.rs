@@ -68,7 +68,7 @@ impl World<'_> {
             None => (plan, 1.0),
             Some(course) => (plan.along(course), course.effort.div_duration_f64(course.took)),
         };
-        let (plan, hesitation) = self.scheme(prover, offer, plan, expires_in)?;
+        let (plan, hesitation) = self.scheme(prover, offer, (plan, width), expires_in)?;
 
         let first_inputs =
             offer.span.as_ref().map_or(offer.input_digest, |it| it.jobs[0].input_digest);

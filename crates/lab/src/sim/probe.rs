@@ -17,7 +17,7 @@ const RUN_UP: Duration = Duration::from_secs(5);
 impl World<'_> {
     pub(super) fn probe(&mut self) {
         if let Some(line) = self.connections.line(Client::Probe) {
-            let delay = self.delays.hop() + self.ordering(line.gateway);
+            let delay = self.hop(line) + self.ordering(line.gateway);
             self.after(delay, Happening::ProbeOrder(line));
         }
         let faults = self.scenario.faults.iter();

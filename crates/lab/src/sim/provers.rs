@@ -32,6 +32,8 @@ pub(super) struct SimulatedProver {
     visits: Box<dyn Iterator<Item = Visit>>,
     has_joined: bool,
     pub(super) announcements: u64,
+    /// Until when its true slots have work, if an attacker's daemon announces more.
+    pub(super) booked_until: Duration,
     /// Set once an attacker's daemon has used another machine name.
     pub(super) aliases: Option<Box<Aliases>>,
 }
@@ -48,6 +50,7 @@ impl SimulatedProver {
             visits: Box::new(prover.visits()),
             has_joined: !prover.is_first(),
             announcements: 0,
+            booked_until: Duration::ZERO,
             aliases: None,
         }
     }

@@ -7,7 +7,6 @@ use rustc_hash::FxHashSet;
 use super::World;
 use super::coordinators::signed;
 use crate::attack::scheme::{Names, Renames};
-use crate::scenario::stand_in;
 
 /// The names that one daemon has used.
 #[derive(Default)]
@@ -49,7 +48,10 @@ impl World<'_> {
         daemon.announcements += 1;
         let (account, serial) = (daemon.account, daemon.announcements);
         self.prover_numbers.insert((account, machine), prover);
-        let (slots, systems) = (if has_slots { slots.into() } else { 0 }, vec![stand_in()]);
+        let (slots, systems) = (
+            if has_slots { slots.into() } else { 0 },
+            vec![self.cast.provers[prover].group.system],
+        );
         let announcement = Announcement {
             serial,
             slots,

@@ -39,7 +39,7 @@ impl World<'_> {
 
     pub(super) fn send_after(&mut self, wait: Duration, prover: usize, request: Request) {
         if let Some(line) = self.connections.line(Client::Prover(prover)) {
-            let delay = wait + self.delays.hop() + self.ordering(line.gateway);
+            let delay = wait + self.hop(line) + self.ordering(line.gateway);
             self.after(delay, Happening::Request(line, request));
         }
     }
@@ -66,7 +66,7 @@ impl World<'_> {
                 }
             }
         };
-        let way_back = self.way_back();
+        let way_back = self.way_back(line);
         self.after(way_back, Happening::Notice(line, answer));
     }
 

@@ -9,6 +9,7 @@ use coppice_market::{
 };
 use coppice_proof::Digest;
 
+use super::connections::Line;
 use super::{TIMELINE, World};
 
 /// A coordinator gives a proof 250 ms to be decided, and then logs its arrival with the next batch.
@@ -45,23 +46,19 @@ impl World<'_> {
     ///
     /// No member signs while the market's time trails its own clock by more than a tolerance. On long
     /// links that happens in every round of readings, and lasts until the next round is applied.
-    pub(super) fn storing(&mut self, bytes: u64) -> Duration {
+    pub(super) fn storing(&mut self, line: Line, bytes: u64, copies: usize) -> Duration {
         let (rtt, interval) =
             (self.scenario.network.longest_route().rtt, self.market.rules().reading_interval);
         let lag = TIMELINE.timestamp(self.now + rtt / 2) - self.market.now();
         let stale_for = Duration::from(lag - MAX_CLOCK_SKEW - interval.scaled(2, 1));
-        self.delays.store(bytes, self.cluster.serving.len()) + stale_for.min(2 * rtt)
+        self.store(line.gateway, bytes, copies) + stale_for.min(2 * rtt)
     }
 
     /// Sends the coordinators a proof that takes `storing` to reach their disks.
     pub(super) fn vet(&mut self, lease: LeaseId, storing: Duration, is_valid: bool) -> CheckState {
-        let (is_tight, size) = (self.market.is_tight(lease.job.batch), self.proof_bytes(lease.job));
-        let bytes = if is_tight { size } else { 0 };
-        let is_root =
-            self.rollup_of(lease.job).tree(lease.job.batch.sequence).root() == lease.job.position;
-        let everyone = (is_tight || is_root).then_some(self.cluster.serving.len());
+        let is_tight = self.market.is_tight(lease.job.batch);
+        let bytes = if is_tight { self.proof_bytes(lease.job) } else { 0 };
         *self.check_states.entry(lease).or_insert_with(|| {
-            self.delays.count_copies(size, everyone);
             let received_at = Some(self.market.lease_time() + Span::from(storing));
             let held = self
                 .market

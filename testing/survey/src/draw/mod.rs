@@ -66,10 +66,14 @@ struct Stream {
 }
 
 /// The scenario of `seed`. With `new_keys` it may have `leaf_spread`, `hurry` and `machines`.
-pub(crate) fn scenario(seed: u32, new_keys: bool) -> Scenario {
+/// With `servers`, each class of provers is servers beside provers of one slot.
+pub(crate) fn scenario(seed: u32, new_keys: bool, servers: bool) -> Scenario {
     let dice = &mut Dice::new(seed, Purpose::Scenario);
     let mut plan = Plan::plain(dice);
     Theme::of(seed).apply(&mut plan, dice);
+    if servers {
+        plan.add_servers(&mut Dice::new(seed, Purpose::Servers));
+    }
     if new_keys {
         plan.add_new_keys(&mut Dice::new(seed, Purpose::NewKeys));
     }
@@ -101,6 +105,19 @@ impl Plan {
             faults: 0,
             classes: vec![Class { slots: dice.pick(&[1, 1, 1, 2, 8]), ..Class::new("fleet", 1.0) }],
         }
+    }
+
+    /// The fleet keeps its capacity.
+    fn add_servers(&mut self, dice: &mut Dice) {
+        let mut small = Vec::new();
+        for class in &mut self.classes {
+            let share = class.share * dice.within(0.04..0.5);
+            let speed = class.speed * dice.pick(&[0.6, 0.8, 1.0, 1.0]);
+            let name = format!("{}-small", class.name);
+            small.push(Class { name, speed, share, slots: 1, ..*class });
+            (class.share, class.slots) = (class.share - share, dice.pick(&[4, 8, 8, 16, 32]));
+        }
+        self.classes.extend(small);
     }
 
     fn add_new_keys(&mut self, dice: &mut Dice) {

@@ -117,7 +117,8 @@ fn rescaling_work_and_speeds_changes_nothing() {
 
 #[test]
 fn only_the_new_keys_option_draws_the_new_keys() {
-    let files = |new_keys| (0..14).map(|seed| draw::scenario(seed, new_keys).file()).collect();
+    let files =
+        |new_keys| (0..14).map(|seed| draw::scenario(seed, new_keys, false).file()).collect();
     let (base, new): (String, String) = (files(false), files(true));
     for key in ["leaf_spread", "hurry", "machines"] {
         assert!(!base.contains(key) && new.contains(key), "{key}");

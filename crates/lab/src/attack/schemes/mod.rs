@@ -10,6 +10,7 @@ mod excuses;
 mod fake_progress;
 mod false_alarms;
 mod false_reports;
+mod false_slots;
 mod free_riding;
 mod hoarding;
 mod huge_leaves;
@@ -27,6 +28,7 @@ mod short_window;
 mod sleepers;
 mod slow_claims;
 mod slow_proofs;
+mod spans;
 mod throwaways;
 mod understating;
 mod withholding;
@@ -34,7 +36,9 @@ mod withholding;
 use serde::Serialize;
 use strum::{Display, EnumString, VariantArray, VariantNames};
 
+use self::false_slots::FalseSlots;
 use self::machine_names::MachineNames;
+use self::spans::Spans;
 use super::arena::Arena;
 use super::scheme::{Answer, Offer, Race, Scheme};
 use crate::adversary::Plan;
@@ -148,6 +152,22 @@ pub enum Attack {
     ForgingOnNotice,
     /// Withholding a finished root past its expiry, and then making good.
     WithheldRoot,
+    /// Servers that announce twice their slots.
+    InflatedSlots,
+    /// Provers of one slot that announce eight.
+    PosingAsServers,
+    /// Servers that announce each slot as a machine.
+    PosingAsSmall,
+    /// Servers that claim every span, and prove only single jobs.
+    HoardingSpans,
+    /// Withholding a finished subtree past its expiry, and then making good.
+    WithheldSubtree,
+    /// The same with every crown.
+    WithheldCrown,
+    /// Servers that decline all but subtrees.
+    OnlySubtrees,
+    /// Servers that decline every span.
+    OnlySingles,
 }
 
 impl Attack {
@@ -209,6 +229,14 @@ impl Attack {
             Self::DroppingNotices => &notices::Notices::Vanishing,
             Self::ForgingOnNotice => &notices::Notices::Forging,
             Self::WithheldRoot => &withholding::WithheldRoot,
+            Self::InflatedSlots => &FalseSlots::Inflated,
+            Self::PosingAsServers => &FalseSlots::PosingAsServers,
+            Self::PosingAsSmall => &FalseSlots::PosingAsSmall,
+            Self::HoardingSpans => &Spans::Hoarding,
+            Self::WithheldSubtree => &Spans::WithheldSubtree,
+            Self::WithheldCrown => &Spans::WithheldCrown,
+            Self::OnlySubtrees => &Spans::OnlySubtrees,
+            Self::OnlySingles => &Spans::OnlySingles,
         }
     }
 }

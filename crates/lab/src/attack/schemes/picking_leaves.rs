@@ -17,6 +17,10 @@ impl Scheme for Declines {
             Self::Long => offer.size > EXTREME,
             Self::Short => offer.size < 1.0 / EXTREME,
         };
-        if offer.level() == 0 && is_extreme { Answer::Decline } else { Answer::Take(offer.plan) }
+        if offer.span.row_level() == 0 && is_extreme {
+            Answer::Decline
+        } else {
+            Answer::Take(offer.plan)
+        }
     }
 }

@@ -10,7 +10,7 @@ impl History {
         self.grant(at, LeaseId { attempt: 99, ..lease });
     }
 
-    fn grant(&mut self, at: Duration, lease: LeaseId) {
+    pub(super) fn grant(&mut self, at: Duration, lease: LeaseId) {
         let holding = (lease, STRANGER);
         self.add_step(at, holding, offered(Span::seconds(20)));
         self.add_step(at, holding, Step::Claiming);

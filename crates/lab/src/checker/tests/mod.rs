@@ -5,6 +5,7 @@ mod giving_up;
 mod leases;
 mod money;
 mod notices;
+mod spans;
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -32,10 +33,14 @@ const SCENARIO: &str = r#"
 static TRUTH: LazyLock<History> = LazyLock::new(|| played(SCENARIO));
 
 fn played(scenario: &str) -> History {
+    played_under(scenario, Policy::Timeout)
+}
+
+fn played_under(scenario: &str, policy: Policy) -> History {
     let scenario = Scenario::parse(scenario, Overrides::default()).unwrap();
     // Long leases make the first batch late, and leave room to tell lies inside a lease's term.
     let lease_allowance = Span::seconds(13);
-    let rules = Rules { policy: Policy::Timeout, lease_allowance, ..Rules::default() };
+    let rules = Rules { policy, lease_allowance, ..Rules::default() };
     let run = sim::conditions(&scenario, &rules);
     let mut observations = Vec::new();
     sim::play(&run, |parcel| observations.extend(parcel));

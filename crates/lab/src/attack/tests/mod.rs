@@ -1,5 +1,7 @@
 //! The conclusions of `docs/economics.md`, on shorter runs.
 
+mod servers;
+
 use std::time::Duration;
 
 use coppice_market::Amount;

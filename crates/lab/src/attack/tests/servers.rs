@@ -1,0 +1,39 @@
+//! Attacks on a fleet of servers, which lease spans.
+
+use super::*;
+
+/// The attacker's profit over three seeds must not beat that of honest work, and nobody may be late.
+#[track_caller]
+fn does_not_pay_among_servers(attack: Attack) {
+    let play = |seed| {
+        let scenario = Scenario { seed, ..for_minutes(10, "servers") };
+        let Comparison { honest, hostile, .. } = hurts_no_bystander(attack, &scenario);
+        assert_honest_provers_do_well(&scenario, &hostile);
+        [honest, hostile].map(|run| run.attacker.profit() as f64)
+    };
+    let runs: Vec<_> = (1..=3).into_par_iter().map(play).collect();
+    let [fair, foul] = [0, 1].map(|run| runs.iter().map(|it| it[run]).sum::<f64>());
+    assert!(foul < fair * (1.0 + LUCK), "{attack} made {foul}, and honest work {fair}");
+}
+
+macro_rules! do_not_pay_among_servers {
+    ($($test:ident: $attack:ident),* $(,)?) => {$(
+        #[test]
+        fn $test() {
+            does_not_pay_among_servers(Attack::$attack);
+        }
+    )*};
+}
+
+do_not_pay_among_servers! {
+    inflating_slots_does_not_pay: InflatedSlots,
+    posing_as_servers_does_not_pay: PosingAsServers,
+    posing_as_small_provers_does_not_pay: PosingAsSmall,
+    hoarding_spans_does_not_pay: HoardingSpans,
+    withholding_a_subtree_does_not_pay: WithheldSubtree,
+    withholding_a_crown_does_not_pay: WithheldCrown,
+    taking_only_subtrees_does_not_pay: OnlySubtrees,
+    taking_only_single_jobs_does_not_pay: OnlySingles,
+    cherry_picking_does_not_pay: CherryPicking,
+    sleeping_does_not_pay: Sleepers,
+}
