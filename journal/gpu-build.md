@@ -83,3 +83,5 @@ The trial's profile of that leaf: 1.4 s of execution inside the prover, 1.5 s of
 2. Each of those executions is three passes. The prover's own metering could take the segments from the first.
 3. Keep a spare runner warm, so that a cancel costs no start.
 4. A merge is 15 small proofs and 52,000 launches, and gains little from more processes. Try streams in one process, or MPS.
+
+[The next page](gpu-speed.md) has what came of these.

@@ -3,12 +3,12 @@
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use coppice_openvm::OpenVm;
 use coppice_proof::{CheckError, GuestProgram, ProofSystem, ProveError};
-use coppice_zkvm::{Zkvm, ZkvmSystem};
+use coppice_zkvm::{Limits, Zkvm, ZkvmSystem};
 
 use crate::rollup::*;
 
@@ -127,4 +127,22 @@ fn a_cancel_ends_the_process_that_proves() {
     assert_eq!(answer, Err(ProveError::Cancelled));
     assert!(was_running.into_inner());
     assert!(!children().contains(&runner));
+}
+
+#[test]
+#[cfg_attr(not(feature = "cuda"), ignore = "it takes a CPU half an hour")]
+fn a_shared_runner_proves_again_wherever_its_last_job_was_cancelled() {
+    let limits = || Limits { shares_runner: true, ..limits() };
+    let (rollup, system) = (Rollup::counter(1), ZkvmSystem::<OpenVm>::new(limits()));
+    let (task, input) = (rollup.task(0, 0), rollup.input(0));
+    system.prove_leaf(&task, &input, NEVER).unwrap();
+    for milliseconds in [0, 50, 200, 400, 600] {
+        let began = Instant::now();
+        let is_over = || began.elapsed() > Duration::from_millis(milliseconds);
+        assert!(matches!(
+            system.prove_leaf(&task, &input, &is_over),
+            Ok(_) | Err(ProveError::Cancelled)
+        ));
+        system.prove_leaf(&task, &input, NEVER).unwrap();
+    }
 }

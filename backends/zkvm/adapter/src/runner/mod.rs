@@ -9,6 +9,7 @@ mod child;
 mod pool;
 mod process;
 mod protocol;
+mod shared;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use std::{env, io, thread};
 
 pub(crate) use child::serve;
-pub(crate) use pool::{Pool, Runner};
+pub(crate) use pool::Pool;
 
 use crate::Zkvm;
 
@@ -39,12 +40,18 @@ pub struct Limits {
     pub execution_time: Duration,
     /// Whether a guest's output, such as the message of its panic, goes to standard error.
     pub shows_guest_output: bool,
+    /// Whether one more runner makes all proofs, and the others only execute. See `--one-process`.
+    pub shares_runner: bool,
+    /// How long that runner may take to let go of a cancelled job, before it is killed.
+    pub cancel_time: Duration,
     /// Whether runners load and prove on a GPU. No failure of those steps then blames a program.
     pub uses_gpu: bool,
 }
 
 /// Such an execution takes well under a second.
 const EXECUTION_TIME: Duration = Duration::from_secs(10);
+/// The longest step of a proof takes a few seconds on a busy GPU, and a cold start a few more.
+const CANCEL_TIME: Duration = Duration::from_secs(30);
 /// A guest has 512 MiB, and the executor holds copies of the longest witness in 256 MiB each.
 const EXECUTION_MEMORY_BYTES: u64 = 3 << 30;
 
@@ -59,6 +66,8 @@ impl Limits {
             execution_memory_bytes: EXECUTION_MEMORY_BYTES,
             execution_time: EXECUTION_TIME,
             shows_guest_output: false,
+            shares_runner: false,
+            cancel_time: CANCEL_TIME,
             uses_gpu: Vendor::GPUS.is_some(),
         })
     }

@@ -63,6 +63,9 @@ fn the_backend_lists_its_gpus() {
         serde_json::from_slice(&this().arg("gpus").output().unwrap().stdout).unwrap();
     let card = |id, jobs| json!({ "id": id, "name": "Card", "memory_mib": 9, "jobs": jobs });
     assert_eq!(listed, json!([card("GPU-2", 2), card("GPU-5", 5)]));
+    let capped = this().args(["--jobs", "3", "gpus"]).output().unwrap().stdout;
+    let capped: Value = serde_json::from_slice(&capped).unwrap();
+    assert_eq!(capped, json!([card("GPU-2", 2), card("GPU-5", 3)]));
 }
 
 fn more_jobs_than_the_first_gpu_holds_are_refused() {
@@ -74,7 +77,7 @@ fn more_jobs_than_the_first_gpu_holds_are_refused() {
 }
 
 #[track_caller]
-fn assert_unable(answer: Result<impl Debug, ProveError>, reason: &str) {
+pub(crate) fn assert_unable(answer: Result<impl Debug, ProveError>, reason: &str) {
     match answer {
         Err(ProveError::Unable(why)) if why.contains(reason) => {}
         other => panic!("expected a failure for `{reason}`, and got {other:?}"),
