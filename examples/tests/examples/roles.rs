@@ -4,8 +4,9 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use coppice_market::{Amount, Change, Policy, RuleValue, Span};
-use coppice_proof::{Address, BatchId};
+use coppice_client::Operator;
+use coppice_market::{Amount, Change, LeaseOutcome, Policy, Registration, RuleValue, Span};
+use coppice_proof::{Address, BatchId, Depth, Digest, StandInSettings, State, Transactions, Work};
 use coppice_protocol::{GenesisFile, Key, keystore};
 use coppice_testbed::{Cluster, FUNDS, eventually};
 use tokio::process::Command;
@@ -157,5 +158,33 @@ async fn the_prover_stakes_the_minimum_that_is_in_force() -> Result<()> {
     let mut prover = Program::start(command.env("COPPICE_RPC_URL", cluster.urls().join(",")))?;
     let address = prover.line().await?.trim_start_matches("proving as ").parse()?;
     assert_eq!(cluster.client().account(address).await?.stake, Amount(value));
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_prover_wins_spans_of_the_recursive_stand_in() -> Result<()> {
+    let Some(python) = Python::find().await? else { return Ok(()) };
+    let cluster = Cluster::builder(1).genesis(unhurried).start().await;
+    let mut command = python.script("python/prover.py");
+    let mut prover = Program::start(command.env("COPPICE_RPC_URL", cluster.urls().join(",")))?;
+    let address = prover.line().await?.trim_start_matches("proving as ").parse()?;
+
+    let settings = StandInSettings::new(Work(1_000), Work(500));
+    let profile = settings.recursive_profile(Depth::try_from(4)?);
+    let (name, start, window) = ("egret".parse()?, State(Digest::ZERO), Span::seconds(3_600));
+    let terms = Registration { name, profile, start, window, backlog_limit: 1, thrifty: false };
+    let mut operator = Operator::register(cluster.signer().await, terms).await?;
+    operator.submit(&Transactions::new(["alice pays bob"; 16])?).await?;
+    let (client, batch) = (cluster.client(), "egret/0".parse::<BatchId>()?);
+    eventually("finality", async || client.batch(batch).await.ok()?.record.finality).await;
+
+    let leases = client.leases(batch).await?;
+    assert!(
+        leases
+            .ended
+            .iter()
+            .any(|it| it.height > 0 && matches!(it.outcome, LeaseOutcome::Won { .. }))
+    );
+    assert_eq!(client.prover(address).await?.context("it has worked")?.tally.slashed, Amount::ZERO);
     Ok(())
 }

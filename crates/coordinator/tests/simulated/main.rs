@@ -65,6 +65,7 @@ mod slash_lists;
 mod slow_disk;
 mod slow_lines;
 mod space;
+mod span_daemon;
 mod stage;
 mod stamps;
 mod standby;
