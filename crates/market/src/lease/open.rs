@@ -41,6 +41,8 @@ pub struct OpenLease {
     pub make_good_until: Option<LeaseTime>,
     /// The height of its [span](OpenLease::job_span).
     pub height: u8,
+    /// Whether its top has been proved, under any lease on it or on a span above it.
+    pub is_proved: bool,
 }
 
 impl OpenLease {
@@ -74,15 +76,15 @@ pub enum OpenPhase {
 
 impl Batch {
     pub(crate) fn attempts(&self, position: Position, now: LeaseTime) -> Attempts {
-        let job = self.id().job(position);
+        let (job, is_proved) = (self.id().job(position), self.is_proved(position));
         self.contest(position).map_or_else(Attempts::default, |contest| Attempts {
             count: contest.next_attempt,
-            open: contest.leases.iter().map(|lease| view(job, lease, now)).collect(),
+            open: contest.leases.iter().map(|lease| view(job, lease, now, is_proved)).collect(),
         })
     }
 }
 
-fn view(job: JobId, lease: &Lease, now: LeaseTime) -> OpenLease {
+fn view(job: JobId, lease: &Lease, now: LeaseTime, is_proved: bool) -> OpenLease {
     let Lease { attempt, prover, terms: Terms { offered_at, due_at, reward, bond, .. }, .. } =
         *lease;
     let phase = match lease.state {
@@ -107,5 +109,6 @@ fn view(job: JobId, lease: &Lease, now: LeaseTime) -> OpenLease {
         bond,
         make_good_until: lease.make_good_until(),
         height: lease.terms.height,
+        is_proved,
     }
 }

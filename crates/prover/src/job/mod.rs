@@ -5,8 +5,8 @@ mod lease_times;
 mod terms;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use coppice_market::{Assignment, FailureCause, FailureReason, Objection, SpanJob};
@@ -50,7 +50,7 @@ pub struct Job {
     has_slot_since: parking_lot::Mutex<Option<Instant>>,
     /// Whether its time is its own, and not that of the jobs beside it.
     is_timed: AtomicBool,
-    proof_id: OnceLock<ProofId>,
+    proof_id: parking_lot::Mutex<Option<ProofId>>,
 }
 
 /// Inputs that have come whole, and have the digest that their offer names.
@@ -94,7 +94,7 @@ impl Job {
             program: OnceCell::new(),
             has_slot_since: parking_lot::Mutex::default(),
             is_timed: AtomicBool::new(true),
-            proof_id: OnceLock::new(),
+            proof_id: parking_lot::Mutex::default(),
         }
     }
 
@@ -172,11 +172,11 @@ impl Job {
 
     /// Says that its proof has passed its check, which gave this `id`. The merge above it needs that.
     pub fn name_proof(&self, id: ProofId) {
-        _ = self.proof_id.set(id);
+        *self.proof_id.lock() = Some(id);
     }
 
     pub(crate) fn proof_id(&self) -> Option<ProofId> {
-        self.proof_id.get().copied()
+        *self.proof_id.lock()
     }
 
     /// Has it wait for pushed inputs before it fetches any.

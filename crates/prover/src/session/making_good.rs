@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use coppice_client::SpanProof;
-use coppice_market::{Assignment, FailureCause, LeaseId, LeaseOutcome, OpenLease, OpenPhase};
+use coppice_market::{Assignment, FailureCause, LeaseId, OpenLease, OpenPhase};
 use coppice_protocol::{AttemptPage, AttemptsQuery};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
@@ -29,8 +29,6 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 /// The longest wait between two tries at a sound job. It leaves time for one after a fault of minutes.
 const LONGEST_REST: Duration = Duration::from_secs(30);
-/// So many earlier leases of the job are read too, since one of them may be its winner.
-const EARLIER_LEASES: u32 = 16;
 /// How many debts are followed beyond one for each slot, since any operator can submit jobs that fail.
 const SPARE_DEBTS: usize = 256;
 /// How much all debts together keep of their inner proofs.
@@ -130,10 +128,9 @@ impl Session<'_> {
     fn ask_about(&mut self, lease: LeaseId) {
         let debt = self.debts.get_mut(&lease).expect("it is followed");
         let (client, pause) = (self.signer.client().clone(), debt.pause);
-        let from = lease.attempt.saturating_sub(EARLIER_LEASES);
         let question = self.questions.spawn(async move {
             sleep(pause).await;
-            let ask = || client.attempts(AttemptsQuery { job: lease.job, from });
+            let ask = || client.attempts(AttemptsQuery { job: lease.job, from: lease.attempt });
             (lease, until_answered(ask).await.ok())
         });
         debt.question.replace(question).inspect(AbortHandle::abort);
@@ -144,12 +141,12 @@ impl Session<'_> {
     pub(super) fn review_debt(&mut self, lease: LeaseId, page: Option<AttemptPage>) {
         let Some(debt) = self.debts.get_mut(&lease) else { return };
         let (was_new, is_leaving) = (std::mem::take(&mut debt.is_new), self.book.is_draining());
-        let Some(AttemptPage { lease_time, open, ended, .. }) = page else {
+        let Some(AttemptPage { lease_time, open, .. }) = page else {
             debt.holds_up_stop &= !is_leaving;
             self.signer.client().move_on();
             return self.ask_about(lease);
         };
-        let Some(&OpenLease { phase, term, make_good_until, .. }) =
+        let Some(&OpenLease { phase, term, make_good_until, is_proved, .. }) =
             open.iter().find(|it| it.lease == lease)
         else {
             // If that is a lie, a look finds the lease again, and another coordinator is asked.
@@ -159,7 +156,6 @@ impl Session<'_> {
             self.forget_debt(lease);
             return self.promises.doubt_again(lease);
         };
-        let is_proved = ended.iter().any(|it| matches!(it.outcome, LeaseOutcome::Won { .. }));
         if let Some(risk_policy) = self.risk_policy.as_mut().filter(|_| is_proved) {
             risk_policy.proved_by_another(lease);
         }

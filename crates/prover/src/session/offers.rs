@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use super::{Done, Session, endings};
 use crate::retry::until_answered;
 use crate::risk_policy::RiskPolicy;
-use crate::span::shape;
+use crate::span::{most_input_bytes, shape};
 use crate::{DeclineReason, Step};
 
 /// How many offers may wait, and how many requests may be under way, beyond those for the slots.
@@ -41,7 +41,11 @@ impl Session<'_> {
     }
 
     pub(super) fn has_room_for(&self, offer: &Assignment) -> bool {
+        let spans = self.proving.values().map(|(_, it)| it.assignment()).chain([offer]);
+        let rows = spans.filter(|it| it.span.is_some()).filter_map(|it| it.input_bytes);
         self.room() >= self.slots_for(offer)
+            && (offer.span.is_none()
+                || rows.fold(0, u64::saturating_add) <= most_input_bytes(self.slots as usize))
             && self.relisted.is_empty()
             && self.spare_input_bytes() < MOST_SPARE_INPUT_BYTES
     }

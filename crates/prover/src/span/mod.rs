@@ -12,12 +12,13 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_client::SpanProof;
 use coppice_market::{Assignment, Objection, SpanJob};
-use coppice_proof::JobId;
+use coppice_proof::{JobId, MAX_WITNESS_BYTES};
 use coppice_protocol::JobInputs;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,12 +31,20 @@ use self::run::{Run, Timing};
 use self::shape::{Malformed, Node};
 use crate::job::{GaveUp, Job, Terms};
 
+/// How much the rows in hand may have on a device of this `capacity`: two leaves for each slot, each with the
+/// longest witness and as much again in transactions.
+pub(crate) fn most_input_bytes(capacity: usize) -> u64 {
+    (4 * u64::from(MAX_WITNESS_BYTES)).saturating_mul(capacity as u64)
+}
+
 /// The span of an offer or lease in hand.
 #[derive(Debug)]
 pub struct HeldSpan {
     pub(crate) terms: Arc<Terms>,
     /// How many of its jobs run at once.
     slots: usize,
+    /// Beyond so many, no inputs are fetched ahead.
+    most_input_bytes: u64,
     nodes: Result<Vec<Node>, Malformed>,
     /// From the left. Empty if the span is malformed.
     row: Vec<Arc<Job>>,
@@ -72,6 +81,7 @@ impl HeldSpan {
             assignment.expires_at.is_none() && row.iter().any(|it| it.runs_program());
         Self {
             slots: (assignment.slots() as usize).min(capacity).max(1),
+            most_input_bytes: most_input_bytes(capacity),
             must_execute: watch::Sender::new(must_execute),
             is_urgent: terms.began_on_notice(),
             progress: Progress::new(nodes.as_deref().unwrap_or_default()).into(),
@@ -155,10 +165,16 @@ impl HeldSpan {
             let mut queue = self.progress.lock().queue(nodes);
             let order = std::iter::from_fn(|| queue.pop()).filter_map(|at| self.row.get(at));
             let order = Vec::from_iter(order);
+            let held = &AtomicU64::new(0);
             let mut downloads = Vec::new();
             for (earlier, job) in order.iter().zip(order.iter().skip(self.slots)) {
                 downloads.push(async move {
                     earlier.until_fetched().await;
+                    // A gateway can make up any number of jobs, with digests to match.
+                    let bytes = earlier.arrival().map_or(0, |it| it.bytes());
+                    if held.fetch_add(bytes, Ordering::Relaxed) + bytes > self.most_input_bytes {
+                        return;
+                    }
                     // The job meets any failure again in its turn.
                     _ = job.inputs().await;
                 });

@@ -82,13 +82,22 @@ impl Status {
         for performance in &self.performance {
             table.field("record", record(performance));
         }
-        table.field("slots", slots_in_use(assignments.len() as u64, (*slots).into()) + " in use");
+        table.field(
+            "slots",
+            slots_in_use(assignments.iter().map(|it| u64::from(it.slots())).sum(), (*slots).into())
+                + " in use",
+        );
         for job in assignments {
             let kind = if job.expires_at.is_some() { "lease" } else { "offer" };
             let on = job.machine.map(|machine| format!(" on {machine}")).unwrap_or_default();
+            let span = job
+                .span
+                .as_ref()
+                .map(|it| format!(", a span of {} jobs in {} slots", it.jobs.len(), it.slots));
+            let span = span.unwrap_or_default();
             table.field(
                 kind,
-                format!("{}{on}, reward {}, bond {}", job.lease, job.reward, job.bond),
+                format!("{}{on}{span}, reward {}, bond {}", job.lease, job.reward, job.bond),
             );
         }
         for slash in &self.latest_slashes {

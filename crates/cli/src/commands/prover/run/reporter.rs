@@ -26,6 +26,10 @@ pub(super) struct Reporter(Mutex<Counters>);
 #[derive(Default)]
 struct Counters {
     endings: BTreeMap<&'static str, u64>,
+    /// How many jobs each span in hand has, if more than one.
+    spans: BTreeMap<LeaseId, usize>,
+    /// The jobs of the leases that it has won.
+    jobs_won: u64,
     earned: Amount,
     lost: Amount,
     /// The bonds that the market still held at the stop, if it said.
@@ -42,11 +46,21 @@ struct Counters {
 impl Observer for Reporter {
     fn observe(&self, lease: LeaseId, step: Step<'_>) {
         let counters = &mut *self.0.lock();
+        if let Step::Offered(it) | Step::Resumed(it) | Step::Retried(it) = step {
+            counters.spans.extend(it.span.as_ref().map(|span| (lease, span.jobs.len())));
+        }
         match step {
             Step::Offered(_) => counters.is_holding_back = false,
             Step::Resumed(_) => tracing::info!(%lease, "took up a lease from an earlier run"),
             Step::Retried(_) => tracing::info!(%lease, "trying the job again, to save its bond"),
+            Step::ClaimRefused
+            | Step::DeliveryRefused
+            | Step::GivenBack
+            | Step::GiveBackRefused => {
+                counters.spans.remove(&lease);
+            }
             Step::Declined(reason) => {
+                counters.spans.remove(&lease);
                 tracing::warn!(%lease, "left an offer to lapse, at no cost: {reason}");
                 counters.is_holding_back = true;
                 *counters.endings.entry("passed").or_default() += 1;
@@ -54,6 +68,7 @@ impl Observer for Reporter {
             Step::GivingBack(cause) => tracing::warn!(%lease, "giving the job back: {cause}"),
             Step::Ended(outcome) => counters.note(lease, outcome),
             Step::Gone => {
+                counters.spans.remove(&lease);
                 tracing::warn!(%lease, "ended while out of touch; see `coppice prover status`");
             }
             _ => {}
@@ -71,10 +86,14 @@ impl Counters {
     }
 
     fn note(&mut self, lease: LeaseId, outcome: LeaseOutcome) {
+        let jobs = self.spans.remove(&lease).unwrap_or(1);
         let (ending, story) = match outcome {
             LeaseOutcome::Won { reward } => {
                 self.earned = self.earned.saturating_add(reward);
-                ("won", format!("won {reward}"))
+                self.jobs_won += jobs as u64;
+                let span =
+                    if jobs > 1 { format!(" for a span of {jobs} jobs") } else { String::new() };
+                ("won", format!("won {reward}{span}"))
             }
             LeaseOutcome::Discharged => {
                 ("discharged", "late, and another prover won; the bond is safe".into())
@@ -197,6 +216,11 @@ impl Monitored for Reporter {
             "Offers and leases, by how they ended",
             "outcome",
             endings,
+        );
+        scrape.counter(
+            "coppice_prover_jobs_won",
+            "Jobs in the spans that it has won",
+            counters.jobs_won as f64,
         );
         scrape.counter("coppice_prover_earned", "Rewards in this run", counters.earned.0 as f64);
         scrape.counter("coppice_prover_lost", "Slashes in this run", counters.lost.0 as f64);
