@@ -15,6 +15,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [One state machine for the lease, and making good](making-good.md)
 - [Spans in the market: money job by job, one lease by its top](spans.md)
 - [A scale for declared work](work-scale.md)
+- [How a daemon runs a span](daemon-spans.md)
 - [A prover gives a job back, and a panel says whether the job is failing](give-back.md) · `d5db04a`
 - [Each leaf has its own work, and each batch its own tree](uneven-batches.md) · `89595c8`
 - [Any number of leaves, and machines that say what they can do](any-number-of-leaves.md)

@@ -5,6 +5,7 @@
 
 import asyncio
 import contextlib
+import copy
 import time
 
 import grpc
@@ -15,7 +16,7 @@ import recursive
 import stand_in
 from coppice.v1.account_pb2 import AccountQuery
 from coppice.v1.lease_pb2 import Claim, Delivery
-from coppice.v1.proof_pb2 import Proof, Task
+from coppice.v1.proof_pb2 import Proof
 from coppice.v1.request_pb2 import ProofUpload, WorkReport
 from coppice.v1.work_pb2 import STANDING_PAUSED, Announcement, Heartbeat, Hello
 from encoding import blob, terms
@@ -115,7 +116,7 @@ class Prover:
 
     async def prove_span(self, offer) -> Proof:
         """Gives the top's proof. A single job is a span whose row is that job."""
-        tasks = [job.task for job in offer.span.jobs] or [offer.task]
+        tasks = copy.deepcopy([job.task for job in offer.span.jobs] or [offer.task])
         slots = asyncio.Semaphore(offer.span.slots or 1)
 
         async def prove(tasks) -> Proof:
@@ -128,7 +129,7 @@ class Prover:
                 right = [task for task in below if first_leaf(task) >= middle]
                 children = await both(prove(left), prove(right))
                 ids = [self.system(child.task).check(child.bytes) for child in children]
-                top = Task(profile=top.profile, statement=top.statement, children=ids, prover=top.prover)
+                top.children.extend(ids)
             else:
                 children = await self.network.call(lambda stub: self.fetch(stub, top))
             async with slots:

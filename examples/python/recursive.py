@@ -31,9 +31,10 @@ class Job:
 class Carrier:
     """Makes and checks the proof of one task."""
 
-    def __init__(self, genesis: dict, task: Task):
+    def __init__(self, genesis: dict, task: Task) -> None:
         settings = io.BytesIO(task.profile.settings)
-        leaf_work, self.merge_work, self.proof_bytes, check = (read_varint(settings) for _ in range(4))
+        leaf_work, self.merge_work = read_varint(settings), read_varint(settings)
+        self.proof_bytes, check = read_varint(settings), read_varint(settings)
         self.rate = genesis["stand_in"]["hashes_per_second"]
         numbers = self.rate, 0, self.merge_work, self.proof_bytes, check, task.profile.depth
         statement, position = task.statement, task.statement.job.position
@@ -48,7 +49,8 @@ class Carrier:
         place = struct.pack("<QHB?", job.leaf_work, job.index, job.level, bool(job.children))
         hashes = max(128, (self.merge_work if job.level else job.leaf_work) * self.rate // 1000)
         width = next(width for width in itertools.count(1) if hashes <= 2 * 256**width)
-        return blake3(claim + prover + place, key=self.terms).digest(), (2**64 - 1) // hashes * HITS, width
+        seed = blake3(claim + prover + place, key=self.terms).digest()
+        return seed, (2**64 - 1) // hashes * HITS, width
 
     def search(self, number: int) -> bytes:
         """Finds one of the hits. This is where the time goes."""
@@ -60,9 +62,8 @@ class Carrier:
         """The proof with these hits, over the proofs of any children."""
         leaves, body = 1, self.top.transactions + self.top.leaf_work.to_bytes(4, "little")
         if children:
-            headers = [HEADER.unpack_from(child) for child in children]
-            leaves = sum(header[0] for header in headers)
-            body = b"".join(it[HEADER.size :][: header[1]] for it, header in zip(children, headers))
+            leaves = sum(HEADER.unpack_from(child)[0] for child in children)
+            body = b"".join(it[HEADER.size :][: HEADER.unpack_from(it)[1]] for it in children)
         id = blake3(b"".join(nonces), key=self.puzzle(self.top, self.prover)[0]).digest()
         return self.wrap(leaves, body + self.prover + b"".join(nonces), id)
 
@@ -82,7 +83,9 @@ class Carrier:
             raise BadProof("the proof does not show this prover's work on this task")
         return id
 
-    def open(self, body, first: int, leaves: int, before: bytes) -> tuple[Job, bytes, bytes]:
+    def open(
+        self, body: io.BytesIO, first: int, leaves: int, before: bytes
+    ) -> tuple[Job, bytes, bytes]:
         """Reads and checks the job over these leaves. Gives it with its prover and its id."""
         level = (leaves - 1).bit_length()
         if level == 0:
@@ -108,7 +111,7 @@ def draw(seed: bytes, number: int, nonce: bytes) -> int:
     return int.from_bytes(hashed, "little")
 
 
-def take(stream, length: int) -> bytes:
+def take(stream: io.BytesIO, length: int) -> bytes:
     if len(data := stream.read(length)) < length:
         raise BadProof("the proof lacks some of its seals")
     return data

@@ -232,6 +232,8 @@ impl ProofSystem for ExampleVm {
     ) -> Result<Bytes, ProveError> {
         let merged = Statement::merge(&left.task.statement, &right.task.statement);
         require(merged == Ok(task.statement), "the children add up to another statement")?;
+        let ids = [self.check(&left.task, &left.bytes)?, self.check(&right.task, &right.bytes)?];
+        require(task.children == Some(ids), "these are not the task's children")?;
         let leaves = [Body::open(&left.bytes)?.leaves, Body::open(&right.bytes)?.leaves].concat();
         Ok(Body { task: task.clone(), leaves }.seal())
     }

@@ -7,6 +7,8 @@ use coppice_proof::{Digest, JobSpan, Position, ProofId, Task, Tree, Work};
 use tokio::time::sleep;
 
 use super::*;
+use crate::risk_policy::RiskPolicy;
+use crate::{Caution, DeclineReason};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -196,4 +198,55 @@ async fn a_made_up_span_is_given_up_without_a_panic() {
         let Outcome { proof, begun, .. } = prove(&hold(offer, 2), |_, _| Some(SECOND)).await;
         assert!(proof.is_err() && begun.is_empty());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropping_a_span_stops_every_job() {
+    let (span, running) = (hold(subtree(8, 4), 4), Arc::new(()));
+    let mut proving = Box::pin(span.prove_with(|_| {
+        let running = Arc::clone(&running);
+        async move { (pending().await, running).0 }
+    }));
+    assert!(tokio::time::timeout(SECOND, &mut proving).await.is_err());
+    assert_eq!(Arc::strong_count(&running), 5);
+    drop(proving);
+    assert_eq!(Arc::strong_count(&running), 1);
+}
+
+#[test]
+fn a_span_is_judged_by_its_time_on_the_slots_that_the_device_has() {
+    let offer = Assignment { time_allowed: Span::seconds(10), ..subtree(8, 8) };
+    let weigh_on = |slots| {
+        let paces = [(offer.task.profile.system, 1.5)].into();
+        RiskPolicy::new(Caution { paces, max_at_risk: None }).weigh_on(
+            slots,
+            &offer,
+            Instant::now(),
+        )
+    };
+    assert_eq!(weigh_on(8), Ok(()), "its 15 jobs take 4 s side by side");
+    assert!(matches!(weigh_on(2), Err(DeclineReason::TooSlow { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lack_of_memory_rules_out_the_failed_job_s_size_and_not_its_span_s() {
+    let with_large_leaf = |leaves, leaf: usize| {
+        let mut offer = subtree(leaves, 2);
+        offer.span.as_mut().unwrap().jobs[leaf].work = Work(1_500);
+        offer
+    };
+    let mut policy = RiskPolicy::new(Caution::default());
+    for leaf in [0, 1] {
+        let span = hold(with_large_leaf(2, leaf), 2);
+        assert!(
+            prove(&span, |job, _| (job != format!("0.{leaf}")).then_some(SECOND))
+                .await
+                .proof
+                .is_err()
+        );
+        policy.has_failed(&span, Some(FailureCause::OutOfMemory));
+    }
+    let mut weigh = |offer| policy.weigh_on(2, &offer, Instant::now());
+    assert_eq!(weigh(subtree(16, 2)), Ok(()));
+    assert_eq!(weigh(with_large_leaf(4, 3)), Err(DeclineReason::TooLittleMemory));
 }
