@@ -26,8 +26,6 @@ const SLOTS_PER_WAITING: u64 = 16;
 const FAILURES_TO_GO_ALONE: usize = 2;
 /// A span that slows its batch down leaves time to be lost so often.
 const LOSSES: u64 = 2;
-/// So many of the cheapest choices are checked, which bounds an offer's cost.
-const MOST_TRIED: usize = 24;
 
 /// A machine, and what it would get.
 pub(crate) type Choice = (MachineId, Shape);
@@ -58,9 +56,8 @@ pub(crate) fn widen(
     if let Some(noticed) = widening.noticed(chosen) {
         return Some(noticed);
     }
-    let tallest = *spans.last()?;
-    let servers = job.servers(chosen).filter(|_| !tallest.is_single());
-    let best = widening.cheapest([chosen].into_iter().chain(servers))?;
+    let tallest = *spans.last().filter(|it| !it.is_single())?;
+    let best = widening.cheapest([chosen].into_iter().chain(job.servers(chosen)))?;
     let dealt = job.dealt_to(best.0, tallest).and_then(|it| widening.cheapest([it].into_iter()));
     dealt.or(Some(best))
 }
@@ -97,13 +94,16 @@ impl Widening<'_> {
             }
         }
         choices.sort_by_key(|&(price, (score, _), _)| (price, score));
-        let is_sound = |&(_, scored, shape): &(_, Scored, Shape)| {
-            shape.span.is_single() || self.job.can_lose(scored, shape)
-        };
-        let mut tried = choices.into_iter().filter(is_sound).take(MOST_TRIED);
-        tried
-            .find(|&(_, it, shape)| self.leaves_room(it, shape) && (self.allows)((it.1, shape)))
-            .map(|(_, (_, machine), shape)| (machine, shape))
+        // What the market refuses for its bond or its rivals, it refuses on any number of slots.
+        let mut refused = Vec::new();
+        choices.into_iter().find_map(|(_, scored @ (_, machine), shape)| {
+            let is_sound = !refused.contains(&(machine, shape.span))
+                && (shape.span.is_single() || self.job.can_lose(scored, shape))
+                && self.leaves_room(scored, shape);
+            let is_allowed = is_sound && (self.allows)((machine, shape));
+            refused.extend((is_sound && !is_allowed).then_some((machine, shape.span)));
+            is_allowed.then_some((machine, shape))
+        })
     }
 
     /// Each span that the machine may have, with each number of slots that is worth a look.
