@@ -1,15 +1,18 @@
 //! What it costs to lease a job in one shape rather than another.
 //!
-//! A tall span stores few proofs. On many slots it is quick, but leaves them idle during its merges. On few it is slow.
+//! A tall span stores few proofs. On many slots it is quick, but leaves them idle during its merges. On few
+//! it is slow. A batch gladly spends on that what it saves in round trips, but hardly any more.
 
 use coppice_proof::Span;
 
 use crate::Ratio;
 
 /// What a stored proof for each job costs, beside a batch that takes twice as long.
-const PROOF: Ratio = Ratio::of(2, 1);
+const PROOF: Ratio = Ratio::of(8, 10);
+/// What it costs more, if the batch is then slower than with single jobs.
+const SLOWER_THAN_SINGLY: Ratio = Ratio::of(5, 1);
 /// A full fleet makes slots no dearer than this.
-const DEAREST_SLOTS: Ratio = Ratio::of(8, 1);
+const DEAREST_SLOTS: Ratio = Ratio::of(4, 1);
 
 /// What the choices for one job have in common.
 #[derive(Clone, Copy)]
@@ -18,13 +21,16 @@ pub(super) struct Prices {
     pub patience: Span,
     /// The fleet's busy capacity over its free capacity, which is how the wait in a queue grows.
     pub crowding: Ratio,
+    /// The job's level. Each has half the jobs of the one below, but delays the whole batch.
+    pub level: u8,
 }
 
 /// What one choice uses.
 #[derive(Clone, Copy)]
 pub(super) struct Uses {
-    /// By how much it puts its batch off.
+    /// By how much it puts its batch off: beyond what its other spans do, and beyond what single jobs would take.
     pub delay: Span,
+    pub excess: Span,
     /// The time for which it holds slots, over that of the same jobs leased singly.
     pub slots: Ratio,
     /// How many jobs its one proof covers.
@@ -32,9 +38,10 @@ pub(super) struct Uses {
 }
 
 impl Prices {
-    pub(super) fn of(self, Uses { delay, slots, jobs }: Uses) -> Ratio {
-        Ratio::of(delay.0, self.patience.0.max(1))
-            + slots * self.crowding.min(DEAREST_SLOTS)
-            + PROOF.scaled(1, jobs)
+    pub(super) fn of(self, Uses { delay, excess, slots, jobs }: Uses) -> Ratio {
+        let time = Ratio::of((delay + excess * SLOWER_THAN_SINGLY).0, self.patience.0.max(1));
+        // By a square root, so that the step from 8 leaves to 16 still counts beside that from 1 to 2.
+        let proofs = PROOF.scaled(100, (10_000 * jobs).isqrt());
+        time + (slots * self.crowding.min(DEAREST_SLOTS) + proofs).scaled(1, 1 << self.level)
     }
 }

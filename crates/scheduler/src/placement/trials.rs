@@ -8,6 +8,9 @@ use crate::calendar::Calendar;
 use crate::forecast::Forecast;
 use crate::{MachineId, Ratio};
 
+/// Of a rollup's batches, and of its tight ones, which lose round trips by it.
+const BATCHES_PER_TURN: [u64; 2] = [4, 16];
+
 impl Candidate<'_> {
     /// The machine that has been owed a trial for longest, and may take this job. A barred machine gets
     /// no trial, and so stays first in line. The machines behind it are then drawn by lot.
@@ -21,16 +24,29 @@ impl Candidate<'_> {
         turns.min().filter(|&(owed_since, _)| owed_since <= now.lease).map(|(_, id)| id)
     }
 
+    /// Whether the batch is one of those that give up a span for the sake of a trial, which takes a single job.
+    fn has_its_turn(&self) -> bool {
+        let every = BATCHES_PER_TURN[usize::from(self.forecast.is_tight(self.batch))];
+        self.id.batch.sequence.0 % every == every - 1
+    }
+
+    /// Whether the root has to stay outside a span of leaves, so that the batch has a merge for a trial.
+    pub(super) fn keeps_root_for_a_trial(&self) -> bool {
+        self.id.position.is_leaf()
+            && self.batch.trials_left > 0
+            && self.has_its_turn()
+            && self.owed_a_trial().is_some()
+    }
+
     /// For a merge with slack, the machine that has been owed a trial for longest.
     pub(super) fn trial(&self) -> Option<MachineId> {
         let (forecast, level) = (self.forecast, self.id.position.level);
         let lowest = self.batch.depth().min(1);
         let margin = if level == lowest { Ratio::ONE } else { forecast.params.slack_margin };
         let is_fit = self.job.offers == 0 && self.batch.trials_left > 0 && level >= lowest;
-        // It would cost a tight batch its crown.
-        let is_fit = is_fit
-            && !(forecast.is_tight(self.batch)
-                && forecast.tiers(self.batch).is_some_and(|it| it.is_usual));
+        let has_crown = forecast.tiers(self.batch).is_some_and(|it| it.is_usual);
+        let is_fit =
+            is_fit && !(has_crown && forecast.is_tight(self.batch) && !self.has_its_turn());
         let owed = is_fit.then(|| self.owed_a_trial())?;
         owed.filter(|_| {
             self.has_slack_on(forecast.usual_pace() * margin) && self.can_afford_a_trial()

@@ -48,9 +48,12 @@ pub(crate) fn widen(
                 !job.goes_alone && job.timeouts == 0 && job.failures() < FAILURES_TO_GO_ALONE
             })
     };
-    let spans = Vec::from_iter(batch.spans_around(at, tiers, may_join));
     let place = batch.place(at, need);
     let job = Candidate::new(forecast, shares, reserve, (id, batch), place, &untouched);
+    let is_kept = |span: &JobSpan| {
+        span.top.level == batch.depth() && !span.is_single() && job.keeps_root_for_a_trial()
+    };
+    let spans = Vec::from_iter(batch.spans_around(at, tiers, may_join).filter(|it| !is_kept(it)));
     let chosen = (forecast.fleet.score(single.machine, forecast.params), single.machine);
     let widening = Widening { job: &job, reserve, spans: &spans, allows: &allows };
     if let Some(noticed) = widening.noticed(chosen) {
@@ -153,9 +156,10 @@ impl Candidate<'_> {
         (is_first && !fleet.is_small(server) && !forecast.is_tight(self.batch)).then_some(())?;
         let (sizes, score) = (fleet.sizes()?, fleet.score(server, params));
         let is_begun = self.batch.dealt.is_some_and(|it| it.contains(self.id.position));
-        let enough = match is_begun {
-            true => 1,
-            false => (sizes.small_slots / SLOTS_PER_WAITING).clamp(1, 1 << row.height),
+        // What is left of a row would fit the best server, so the small machines get a margin there.
+        let (enough, score) = match is_begun {
+            true => (1, score * SLOWER_FOR_WIDTH),
+            false => ((sizes.small_slots / SLOTS_PER_WAITING).clamp(1, 1 << row.height), score),
         };
         let better = self.idle.smaller_than(sizes.usual, params).take_while(|it| it.0 <= score);
         let better = better.take(params.search_limit.max(enough as usize));
@@ -176,6 +180,7 @@ impl Candidate<'_> {
         Prices {
             patience: forecast.path_from(batch, 0).max(age).max(spare),
             crowding: if forecast.is_tight(batch) { Ratio::ZERO } else { busy / free },
+            level: self.id.position.level,
         }
     }
 
@@ -192,8 +197,18 @@ impl Candidate<'_> {
             batch.origin
         };
         let end = origin + forecast.path_from(batch, 0) + batch.span_lag;
-        let delay = forecast.now.lease + self.way_on(score, shape) - end;
-        Uses { delay, slots: Ratio::of(held.0, singly.0.max(1)), jobs }
+        let root_at = forecast.now.lease + self.way_on(score, shape);
+        // A stall costs the time of the lease that stalls, and fewer leases have fewer.
+        let stall = |work, row: u64| {
+            let chance = forecast.timing.miss_rate.scaled(batch.leaves().into(), row);
+            let counts = self.id.position.is_leaf() && self.job.offers == 0;
+            forecast.expected(work, forecast.usual_pace())
+                * chance.min(Ratio::ONE).times(counts.into())
+        };
+        let singly_at = origin + forecast.path_singly(batch) + stall(batch.mean_leaf, 1);
+        let excess = root_at + stall(shape.work, jobs.div_ceil(2)) - singly_at;
+        let (delay, excess) = (root_at - end, excess.scaled(forecast.rollup.terms.hurry.into(), 1));
+        Uses { delay, excess, slots: Ratio::of(held.0, singly.0.max(1)), jobs }
     }
 
     /// From now until the root is proved, if the shape starts on a machine of this `score`.
