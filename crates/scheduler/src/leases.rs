@@ -180,7 +180,12 @@ impl Pool {
             .filter(|_| self.fleet.is_small(machine) && !forecast.is_tight(batch));
         let dealt = tiers.map(|it| Position { level: it.top(0), index: first.index >> it.top(0) });
 
+        let is_lone = shape.span.is_single()
+            && forecast.tiers(batch).is_some()
+            && !self.fleet.is_small(machine);
+
         let batch = self.batch_mut(id);
+        batch.lone_leaves += u16::from(is_lone);
         batch.origin = batch.origin + wait;
         batch.dealt = dealt.map(JobSpan::subtree).or(batch.dealt);
         if !shape.span.is_single() {

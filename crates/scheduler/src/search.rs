@@ -61,11 +61,18 @@ impl Pool {
     }
 
     /// See [`crate::Scheduler::widen`].
-    pub(crate) fn widen(&self, single: Offer, allows: impl Fn(&Offer) -> bool) -> Offer {
+    pub(crate) fn widen(
+        &self,
+        single: Offer,
+        are_offers_scarce: bool,
+        allows: impl Fn(&Offer) -> bool,
+    ) -> Offer {
         let (batch, forecast) = (single.job.batch, self.forecast(single.job.batch.rollup));
         let terms = |(machine, shape)| self.terms(batch, shape, machine, single.purpose);
-        placement::widen(forecast, &self.shares, &self.reserve, &single, |it| allows(&terms(it)))
-            .map_or(single, terms)
+        placement::widen(forecast, &self.shares, &self.reserve, &single, are_offers_scarce, |it| {
+            allows(&terms(it))
+        })
+        .map_or(single, terms)
     }
 
     /// Takes a waiting job out of its queue for a tick, so that it holds up none behind it.

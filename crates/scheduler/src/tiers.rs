@@ -13,11 +13,11 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Tiers {
     /// The top level of the lowest tier.
-    first: u8,
+    pub first: u8,
     /// How many levels each other tier has.
-    levels: u8,
-    depth: u8,
-    /// Whether most of the fleet's slots are servers', so that a job can count on a span.
+    pub levels: u8,
+    pub depth: u8,
+    /// Whether a job can count on a span: most of the fleet's slots are servers', and they have got spans of this batch.
     pub is_usual: bool,
 }
 

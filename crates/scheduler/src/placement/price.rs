@@ -11,6 +11,8 @@ use crate::Ratio;
 const PROOF: Ratio = Ratio::of(8, 10);
 /// What it costs more, if the batch is then slower than with single jobs.
 const SLOWER_THAN_SINGLY: Ratio = Ratio::of(5, 1);
+/// Proofs are so many times dearer while jobs wait for the coordinators.
+const SCARCE_PROOFS: u64 = 16;
 /// A full fleet makes slots no dearer than this.
 const DEAREST_SLOTS: Ratio = Ratio::of(4, 1);
 
@@ -21,6 +23,8 @@ pub(super) struct Prices {
     pub patience: Span,
     /// The fleet's busy capacity over its free capacity, which is how the wait in a queue grows.
     pub crowding: Ratio,
+    /// Whether the coordinators, and not the machines, limit the work.
+    pub are_offers_scarce: bool,
     /// The job's level. Each has half the jobs of the one below, but delays the whole batch.
     pub level: u8,
 }
@@ -42,6 +46,7 @@ impl Prices {
         let time = Ratio::of((delay + excess * SLOWER_THAN_SINGLY).0, self.patience.0.max(1));
         // By a square root, so that the step from 8 leaves to 16 still counts beside that from 1 to 2.
         let proofs = PROOF.scaled(100, (10_000 * jobs).isqrt());
+        let proofs = proofs.times(if self.are_offers_scarce { SCARCE_PROOFS } else { 1 });
         time + (slots * self.crowding.min(DEAREST_SLOTS) + proofs).scaled(1, 1 << self.level)
     }
 }

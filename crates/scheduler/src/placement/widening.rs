@@ -36,6 +36,7 @@ pub(crate) fn widen(
     shares: &Shares,
     reserve: &Reserve,
     single: &Offer,
+    are_offers_scarce: bool,
     allows: impl Fn(Choice) -> bool,
 ) -> Option<Choice> {
     let (id, at) = (single.job.batch, single.job.position);
@@ -55,7 +56,8 @@ pub(crate) fn widen(
     };
     let spans = Vec::from_iter(batch.spans_around(at, tiers, may_join).filter(|it| !is_kept(it)));
     let chosen = (forecast.fleet.score(single.machine, forecast.params), single.machine);
-    let widening = Widening { job: &job, reserve, spans: &spans, allows: &allows };
+    let prices = job.prices(are_offers_scarce);
+    let widening = Widening { job: &job, reserve, prices, spans: &spans, allows: &allows };
     if let Some(noticed) = widening.noticed(chosen) {
         return Some(noticed);
     }
@@ -68,6 +70,7 @@ pub(crate) fn widen(
 struct Widening<'a> {
     job: &'a Candidate<'a>,
     reserve: &'a Reserve,
+    prices: Prices,
     /// Those around the job whose rows are waiting, from the job alone upwards.
     spans: &'a [JobSpan],
     allows: &'a dyn Fn(Choice) -> bool,
@@ -87,7 +90,7 @@ impl Widening<'_> {
 
     fn cheapest(&self, machines: impl Iterator<Item = Scored>) -> Option<Choice> {
         let (mut shapes, mut choices) = (Vec::<Shape>::new(), Vec::new());
-        let (Candidate { forecast, batch, .. }, prices) = (*self.job, self.job.prices());
+        let (Candidate { forecast, batch, .. }, prices) = (*self.job, self.prices);
         for scored in machines {
             for (span, slots) in self.fitting(scored) {
                 let known = shapes.iter().find(|it| (it.span, it.slots) == (span, slots)).copied();
@@ -172,7 +175,7 @@ impl Candidate<'_> {
         is_enough.then_some(best)
     }
 
-    fn prices(&self) -> Prices {
+    fn prices(&self, are_offers_scarce: bool) -> Prices {
         let (forecast @ Forecast { params, fleet, .. }, batch) = (self.forecast, self.batch);
         let age = batch.window - (batch.deadline - forecast.now.time);
         let spare = batch.window * params.lend_until.times((!forecast.rollup.terms.hurry).into());
@@ -180,6 +183,7 @@ impl Candidate<'_> {
         Prices {
             patience: forecast.path_from(batch, 0).max(age).max(spare),
             crowding: if forecast.is_tight(batch) { Ratio::ZERO } else { busy / free },
+            are_offers_scarce,
             level: self.id.position.level,
         }
     }

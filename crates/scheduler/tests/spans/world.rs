@@ -145,7 +145,7 @@ impl World {
 
     fn make_offers(&mut self) {
         while let Some(single) = self.scheduler.next_offer(|_| true) {
-            let offer = self.scheduler.widen(single, |it| !self.involves(it));
+            let offer = self.scheduler.widen(single, false, |it| !self.involves(it));
             let (span, (tree, proved)) = (span_of(&offer), &self.batches[&offer.job.batch]);
             let row = span.row(*tree).count() as u32;
             assert!(span.fits(*tree) && offer.height <= self.max_height && offer.slots <= row);

@@ -7,7 +7,7 @@ use super::tree::Tree;
 pub(super) fn step(state: &mut Tree) -> Result<(), String> {
     let (pools, nothing) = (format!("{MARKET}.scheduler.pools.*"), Vec::<()>::new());
     let batches = format!("{pools}.rollups.*.batches.*");
-    for field in ["work.max_height", "longest_span", "span_lag"] {
+    for field in ["work.max_height", "longest_span", "span_lag", "lone_leaves"] {
         insert(state, &format!("{batches}.{field}"), 0)?;
     }
     insert(state, &format!("{batches}.proved"), &nothing)?;
