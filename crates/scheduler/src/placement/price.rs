@@ -8,13 +8,15 @@ use coppice_proof::Span;
 use crate::Ratio;
 
 /// What a stored proof for each job costs, beside a batch that takes twice as long.
-const PROOF: Ratio = Ratio::of(8, 10);
+const PROOF: Ratio = Ratio::of(2, 1);
 /// What it costs more, if the batch is then slower than with single jobs.
-const SLOWER_THAN_SINGLY: Ratio = Ratio::of(5, 1);
+const SLOWER_THAN_SINGLY: Ratio = Ratio::of(10, 1);
 /// Proofs are so many times dearer while jobs wait for the coordinators.
 const SCARCE_PROOFS: u64 = 16;
+/// What the slots of single jobs cost, in a fleet that is half busy.
+const SLOTS: Ratio = Ratio::of(3, 2);
 /// A full fleet makes slots no dearer than this.
-const DEAREST_SLOTS: Ratio = Ratio::of(4, 1);
+const DEAREST_SLOTS: Ratio = Ratio::of(6, 1);
 
 /// What the choices for one job have in common.
 #[derive(Clone, Copy)]
@@ -32,7 +34,7 @@ pub(super) struct Prices {
 /// What one choice uses.
 #[derive(Clone, Copy)]
 pub(super) struct Uses {
-    /// By how much it puts its batch off: beyond what its other spans do, and beyond what single jobs would take.
+    /// By how much it puts its batch off: beyond its critical path, and beyond what single jobs would take.
     pub delay: Span,
     pub excess: Span,
     /// The time for which it holds slots, over that of the same jobs leased singly.
@@ -47,6 +49,7 @@ impl Prices {
         // By a square root, so that the step from 8 leaves to 16 still counts beside that from 1 to 2.
         let proofs = PROOF.scaled(100, (10_000 * jobs).isqrt());
         let proofs = proofs.times(if self.are_offers_scarce { SCARCE_PROOFS } else { 1 });
-        time + (slots * self.crowding.min(DEAREST_SLOTS) + proofs).scaled(1, 1 << self.level)
+        time + (slots * (self.crowding * SLOTS).min(DEAREST_SLOTS) + proofs)
+            .scaled(1, 1 << self.level)
     }
 }

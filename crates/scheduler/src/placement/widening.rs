@@ -61,7 +61,7 @@ pub(crate) fn widen(
     if let Some(noticed) = widening.noticed(chosen) {
         return Some(noticed);
     }
-    let tallest = *spans.last().filter(|it| !it.is_single())?;
+    let tallest = *spans.last().filter(|it| !it.is_single() || job.is_being_dealt())?;
     let best = widening.cheapest([chosen].into_iter().chain(job.servers(chosen)))?;
     let dealt = job.dealt_to(best.0, tallest).and_then(|it| widening.cheapest([it].into_iter()));
     dealt.or(Some(best))
@@ -152,15 +152,19 @@ impl Candidate<'_> {
         best.chain(self.by_lot(draws).filter(is_fit))
     }
 
+    fn is_being_dealt(&self) -> bool {
+        self.id.position.is_leaf()
+            && self.batch.dealt.is_some_and(|it| it.contains(self.id.position))
+    }
+
     /// The small machine that gets a leaf of this `row` in place of the `server`.
     fn dealt_to(&self, server: MachineId, row: JobSpan) -> Option<Scored> {
         let forecast @ Forecast { params, fleet, .. } = self.forecast;
         let is_first = self.id.position.is_leaf() && self.job.offers == 0;
         (is_first && !fleet.is_small(server) && !forecast.is_tight(self.batch)).then_some(())?;
         let (sizes, score) = (fleet.sizes()?, fleet.score(server, params));
-        let is_begun = self.batch.dealt.is_some_and(|it| it.contains(self.id.position));
         // What is left of a row would fit the best server, so the small machines get a margin there.
-        let (enough, score) = match is_begun {
+        let (enough, score) = match self.is_being_dealt() {
             true => (1, score * SLOWER_FOR_WIDTH),
             false => ((sizes.small_slots / SLOTS_PER_WAITING).clamp(1, 1 << row.height), score),
         };
@@ -200,7 +204,7 @@ impl Candidate<'_> {
         } else {
             batch.origin
         };
-        let end = origin + forecast.path_from(batch, 0) + batch.span_lag;
+        let end = origin + forecast.path_from(batch, 0);
         let root_at = forecast.now.lease + self.way_on(score, shape);
         // A stall costs the time of the lease that stalls, and fewer leases have fewer.
         let stall = |work, row: u64| {
