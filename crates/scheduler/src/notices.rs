@@ -46,8 +46,9 @@ impl Forecast<'_> {
         let proving = attempt.work(self.work(batch, position)) * pace;
         // A claim takes 3.5 round trips. A proof takes 4.5 and its proving. After a notice it
         // takes 1.5 and its proving, and at least 3.
+        // A span's time includes a margin for its slowest slot.
         let wait = if attempt.part.is_some() {
-            claim.scaled(9, 7) + proving.scaled(5, 4)
+            claim.scaled(9, 7) + proving
         } else if proving > claim {
             claim.scaled(9, 7) + proving.scaled(2, 1)
         } else if batch.had_notice(position, attempt) {

@@ -181,5 +181,8 @@ fn time_in_flight(forecast: Forecast<'_>, batch: &Batch) -> Span {
     let slowed = |path| factor.map_or(guess(path), |factor| path * factor);
     let (whole, rest) = (slowed(forecast.path_from(batch, 0)), forecast.path_from(batch, level));
     let elapsed = if batch.queued[0] > 0 { Span::ZERO } else { forecast.now.lease - batch.origin };
-    (whole - elapsed).min(slowed(rest) + stall).max(rest.scaled(1, 2))
+    // A batch in spans is so quick that the round trips before its first offer and after its root count.
+    let has_spans = forecast.tiers(batch).is_some_and(|it| it.is_usual);
+    let ends = forecast.overhead().scaled(has_spans.into(), 2);
+    (whole - elapsed).min(slowed(rest) + stall).max(rest.scaled(1, 2)) + ends
 }
