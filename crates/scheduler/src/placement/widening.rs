@@ -162,7 +162,8 @@ impl Candidate<'_> {
         let forecast @ Forecast { params, fleet, .. } = self.forecast;
         let is_first = self.id.position.is_leaf() && self.job.offers == 0;
         (is_first && !fleet.is_small(server) && !forecast.is_tight(self.batch)).then_some(())?;
-        let (sizes, score) = (fleet.sizes()?, fleet.score(server, params));
+        // Nothing shows that a machine ranks before a server that has yet to be measured.
+        let (sizes, score) = (fleet.sizes()?, fleet.get(server).score?);
         // What is left of a row would fit the best server, so the small machines get a margin there.
         let (enough, score) = match self.is_being_dealt() {
             true => (1, score * SLOWER_FOR_WIDTH),
@@ -184,6 +185,9 @@ impl Candidate<'_> {
         let age = batch.window - (batch.deadline - forecast.now.time);
         let spare = batch.window * params.lend_until.times((!forecast.rollup.terms.hurry).into());
         let [busy, free] = fleet.capacity(params);
+        // The batch's other jobs want slots too, and would have slower ones.
+        let wanted = Ratio::of(batch.queue.len() as u64, 1) / forecast.usual_pace();
+        let [busy, free] = [busy + wanted, free - wanted];
         Prices {
             patience: forecast.path_from(batch, 0).max(age).max(spare),
             crowding: if forecast.is_tight(batch) { Ratio::ZERO } else { busy / free },
