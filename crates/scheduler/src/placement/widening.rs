@@ -162,8 +162,9 @@ impl Candidate<'_> {
         let forecast @ Forecast { params, fleet, .. } = self.forecast;
         let is_first = self.id.position.is_leaf() && self.job.offers == 0;
         (is_first && !fleet.is_small(server) && !forecast.is_tight(self.batch)).then_some(())?;
-        // Nothing shows that a machine ranks before a server that has yet to be measured.
-        let (sizes, score) = (fleet.sizes()?, fleet.get(server).score?);
+        // In a new fleet nothing ranks the machines, and the largest are measured first.
+        fleet.first_pace.get()?;
+        let (sizes, score) = (fleet.sizes()?, fleet.score(server, params));
         // What is left of a row would fit the best server, so the small machines get a margin there.
         let (enough, score) = match self.is_being_dealt() {
             true => (1, score * SLOWER_FOR_WIDTH),
@@ -183,13 +184,15 @@ impl Candidate<'_> {
     fn prices(&self, are_offers_scarce: bool) -> Prices {
         let (forecast @ Forecast { params, fleet, .. }, batch) = (self.forecast, self.batch);
         let age = batch.window - (batch.deadline - forecast.now.time);
+        // Before the first claim the path has no overhead, and may be next to nothing.
+        let least = forecast.network.tick.scaled(u64::from(batch.depth()) + 1, 1);
         let spare = batch.window * params.lend_until.times((!forecast.rollup.terms.hurry).into());
         let [busy, free] = fleet.capacity(params);
         // The batch's other jobs want slots too, and would have slower ones.
         let wanted = Ratio::of(batch.queue.len() as u64, 1) / forecast.usual_pace();
         let [busy, free] = [busy + wanted, free - wanted];
         Prices {
-            patience: forecast.path_from(batch, 0).max(age).max(spare),
+            patience: forecast.path_from(batch, 0).max(age).max(spare).max(least),
             crowding: if forecast.is_tight(batch) { Ratio::ZERO } else { busy / free },
             are_offers_scarce,
             level: self.id.position.level,

@@ -147,7 +147,7 @@ fn small_machines_get_their_part_of_a_busy_fleet_s_leaves() {
     let small = first.filter(|it| world.slots_of(it.machine) == 1 && it.job.position.is_leaf());
     let (small, all) = (small.count(), world.offers.len());
     assert!(small >= 40 * 128 / 8 * 7 / 10, "{small}");
-    assert!(all <= 40 * 255 * 3 / 10, "{all}");
+    assert!(all <= 40 * 255 / 2, "{all}");
 }
 
 /// The world checks each offer, and the scheduler's indexes at every tick.
