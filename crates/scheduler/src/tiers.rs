@@ -17,7 +17,7 @@ pub(crate) struct Tiers {
     /// How many levels each other tier has.
     pub levels: u8,
     pub depth: u8,
-    /// Whether a job can count on a span: most of the fleet's slots are servers', and they have got spans of this batch.
+    /// Whether a job can count on a span: most of the fleet's slots are servers', they have got spans of this batch, and its merges are short.
     pub is_usual: bool,
 }
 

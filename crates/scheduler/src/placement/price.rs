@@ -12,7 +12,10 @@ const PROOF: Ratio = Ratio::of(2, 1);
 /// What it costs more, if the batch is then slower than with single jobs.
 const SLOWER_THAN_SINGLY: Ratio = Ratio::of(10, 1);
 /// Proofs are so many times dearer while jobs wait for the coordinators.
-const SCARCE_PROOFS: u64 = 16;
+const SCARCE_PROOFS: Ratio = Ratio::of(16, 1);
+/// Below this overhead they are cheaper in proportion, but no more than so.
+const HEAVY_OVERHEAD: Ratio = Ratio::of(1, 12);
+const LIGHT_PROOFS: Ratio = Ratio::of(1, 4);
 /// What the slots of single jobs cost, in a fleet that is half busy.
 const SLOTS: Ratio = Ratio::of(3, 2);
 /// A full fleet makes slots no dearer than this.
@@ -25,6 +28,8 @@ pub(super) struct Prices {
     pub patience: Span,
     /// The fleet's busy capacity over its free capacity, which is how the wait in a queue grows.
     pub crowding: Ratio,
+    /// What a lease costs besides proving, over a leaf's time.
+    pub overhead: Ratio,
     /// Whether the coordinators, and not the machines, limit the work.
     pub are_offers_scarce: bool,
     /// The job's level. Each has half the jobs of the one below, but delays the whole batch.
@@ -48,7 +53,10 @@ impl Prices {
         let time = Ratio::of((delay + excess * SLOWER_THAN_SINGLY).0, self.patience.0.max(1));
         // By a square root, so that the step from 8 leaves to 16 still counts beside that from 1 to 2.
         let proofs = PROOF.scaled(100, (10_000 * jobs).isqrt());
-        let proofs = proofs.times(if self.are_offers_scarce { SCARCE_PROOFS } else { 1 });
+        let proofs = match self.are_offers_scarce {
+            true => proofs * SCARCE_PROOFS,
+            false => proofs * (self.overhead / HEAVY_OVERHEAD).clamp(LIGHT_PROOFS, Ratio::ONE),
+        };
         time + (slots * (self.crowding * SLOTS).min(DEAREST_SLOTS) + proofs)
             .scaled(1, 1 << self.level)
     }

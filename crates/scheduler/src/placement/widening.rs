@@ -185,7 +185,7 @@ impl Candidate<'_> {
         let (forecast @ Forecast { params, fleet, .. }, batch) = (self.forecast, self.batch);
         let age = batch.window - (batch.deadline - forecast.now.time);
         // Before the first claim the path has no overhead, and may be next to nothing.
-        let least = forecast.network.tick.scaled(u64::from(batch.depth()) + 1, 1);
+        let least = forecast.least_overhead().scaled(u64::from(batch.depth()) + 1, 1);
         let spare = batch.window * params.lend_until.times((!forecast.rollup.terms.hurry).into());
         let [busy, free] = fleet.capacity(params);
         // The batch's other jobs want slots too, and would have slower ones.
@@ -194,6 +194,10 @@ impl Candidate<'_> {
         Prices {
             patience: forecast.path_from(batch, 0).max(age).max(spare).max(least),
             crowding: if forecast.is_tight(batch) { Ratio::ZERO } else { busy / free },
+            overhead: Ratio::of(
+                forecast.least_overhead().0,
+                (batch.mean_leaf * forecast.usual_pace()).0.max(1),
+            ),
             are_offers_scarce,
             level: self.id.position.level,
         }
