@@ -6,7 +6,7 @@
 //! That alone would starve small machines. So a row is *dealt* to them once enough of them are idle that
 //! rank before the server which would get it. They are then as busy as they would be without spans.
 
-use coppice_proof::{JobSpan, Span};
+use coppice_proof::{JobSpan, LeaseTime, Span};
 
 use super::Candidate;
 use super::price::{Prices, Uses};
@@ -56,7 +56,8 @@ pub(crate) fn widen(
     };
     let spans = Vec::from_iter(batch.spans_around(at, tiers, may_join).filter(|it| !is_kept(it)));
     let chosen = (forecast.fleet.score(single.machine, forecast.params), single.machine);
-    let prices = job.prices(are_offers_scarce);
+    let row = spans.last().map_or(1, |it| it.row(batch.tree()).count());
+    let prices = job.prices(row, are_offers_scarce);
     let widening = Widening { job: &job, reserve, prices, spans: &spans, allows: &allows };
     if let Some(noticed) = widening.noticed(chosen) {
         return Some(noticed);
@@ -181,7 +182,8 @@ impl Candidate<'_> {
         is_enough.then_some(best)
     }
 
-    fn prices(&self, are_offers_scarce: bool) -> Prices {
+    /// For a job whose longest `row` has so many jobs.
+    fn prices(&self, row: usize, are_offers_scarce: bool) -> Prices {
         let (forecast @ Forecast { params, fleet, .. }, batch) = (self.forecast, self.batch);
         let age = batch.window - (batch.deadline - forecast.now.time);
         // Before the first claim the path has no overhead, and may be next to nothing.
@@ -189,7 +191,7 @@ impl Candidate<'_> {
         let spare = batch.window * params.lend_until.times((!forecast.rollup.terms.hurry).into());
         let [busy, free] = fleet.capacity(params);
         // The batch's other jobs want slots too, and would have slower ones.
-        let wanted = Ratio::of(batch.queue.len() as u64, 1) / forecast.usual_pace();
+        let wanted = Ratio::of((batch.queue.len() - row) as u64, 1) / forecast.usual_pace();
         let [busy, free] = [busy + wanted, free - wanted];
         Prices {
             patience: forecast.path_from(batch, 0).max(age).max(spare).max(least),
@@ -209,12 +211,7 @@ impl Candidate<'_> {
         let held = forecast.expected(shape.work, score).scaled(shape.slots.into(), 1);
         let work = shape.total.scaled(shape.work.0, shape.declared.0);
         let singly = work * score + forecast.overhead().scaled(jobs, 1);
-        // The batch ends no sooner than if its leaves that wait were started now.
-        let origin = if batch.queued[0] > 0 && self.job.offers == 0 {
-            forecast.now.lease
-        } else {
-            batch.origin
-        };
+        let origin = self.last_wave_at();
         let end = origin + forecast.path_from(batch, 0);
         let root_at = forecast.now.lease + self.way_on(score, shape);
         // A stall costs the time of the lease that stalls, and fewer leases have fewer.
@@ -228,6 +225,17 @@ impl Candidate<'_> {
         let excess = root_at + stall(shape.work, jobs.div_ceil(2)) - singly_at;
         let (delay, excess) = (root_at - end, excess.scaled(forecast.rollup.terms.hurry.into(), 1));
         Uses { delay, excess, slots: Ratio::of(held.0, singly.0.max(1)), jobs }
+    }
+
+    /// When the batch's last leaves start at the earliest. Where the fleet takes many waves, a long span delays nothing.
+    fn last_wave_at(&self) -> LeaseTime {
+        let (forecast, batch) = (self.forecast, self.batch);
+        if batch.queued[0] == 0 || self.job.offers > 0 {
+            return batch.origin;
+        }
+        let [busy, free] = forecast.fleet.capacity(forecast.params);
+        let all = batch.mean_leaf.scaled(batch.queued[0].into(), 1) / (busy + free);
+        forecast.now.lease + (all - batch.mean_leaf * forecast.usual_pace())
     }
 
     /// From now until the root is proved, if the shape starts on a machine of this `score`.
