@@ -28,8 +28,8 @@ pub(super) struct Prices {
     pub patience: Span,
     /// The fleet's busy capacity over its free capacity, which is how the wait in a queue grows.
     pub crowding: Ratio,
-    /// What a lease costs besides proving, over a leaf's time.
-    pub overhead: Ratio,
+    /// What a lease costs besides proving, over a leaf's time, once that is known.
+    pub overhead: Option<Ratio>,
     /// Whether the coordinators, and not the machines, limit the work.
     pub are_offers_scarce: bool,
     /// The job's level. Each has half the jobs of the one below, but delays the whole batch.
@@ -53,9 +53,10 @@ impl Prices {
         let time = Ratio::of((delay + excess * SLOWER_THAN_SINGLY).0, self.patience.0.max(1));
         // By a square root, so that the step from 8 leaves to 16 still counts beside that from 1 to 2.
         let proofs = PROOF.scaled(100, (10_000 * jobs).isqrt());
-        let proofs = match self.are_offers_scarce {
-            true => proofs * SCARCE_PROOFS,
-            false => proofs * (self.overhead / HEAVY_OVERHEAD).clamp(LIGHT_PROOFS, Ratio::ONE),
+        let proofs = match self.overhead {
+            _ if self.are_offers_scarce => proofs * SCARCE_PROOFS,
+            None => proofs,
+            Some(overhead) => proofs * (overhead / HEAVY_OVERHEAD).clamp(LIGHT_PROOFS, Ratio::ONE),
         };
         time + (slots * (self.crowding * SLOTS).min(DEAREST_SLOTS) + proofs)
             .scaled(1, 1 << self.level)

@@ -196,10 +196,12 @@ impl Candidate<'_> {
         Prices {
             patience: forecast.path_from(batch, 0).max(age).max(spare).max(least),
             crowding: if forecast.is_tight(batch) { Ratio::ZERO } else { busy / free },
-            overhead: Ratio::of(
-                forecast.least_overhead().0,
-                (batch.mean_leaf * forecast.usual_pace()).0.max(1),
-            ),
+            overhead: forecast.known_claim_delay().map(|_| {
+                Ratio::of(
+                    forecast.least_overhead().0,
+                    (batch.mean_leaf * forecast.usual_pace()).0.max(1),
+                )
+            }),
             are_offers_scarce,
             level: self.id.position.level,
         }
@@ -212,6 +214,10 @@ impl Candidate<'_> {
         let work = shape.total.scaled(shape.work.0, shape.declared.0);
         let singly = work * score + forecast.overhead().scaled(jobs, 1);
         let origin = self.last_wave_at();
+        // As many single jobs would wait for their slowest too.
+        let straggling =
+            forecast.work(batch, self.id.position) * score * forecast.straggling(shape.slots);
+        let origin = origin + straggling;
         let end = origin + forecast.path_from(batch, 0);
         let root_at = forecast.now.lease + self.way_on(score, shape);
         // A stall costs the time of the lease that stalls, and fewer leases have fewer.
