@@ -250,7 +250,7 @@ fn a_span_s_bond_may_be_above_the_working_stake_and_leaves_no_slot_short_of_stak
     let offered = |stake, machines: u64| {
         let mut genesis = genesis_with_spans(Policy::Race);
         genesis.rules.minimum_stake = Amount(100_000);
-        let mut world = World::starting_from(&genesis, 4);
+        let mut world = World::starting_from(&genesis, 1 + machines as u8);
         world.order(ADA, Instruction::Stake(Amount(stake))).unwrap();
         for number in 0..machines {
             let (machine, capabilities) = (format!("m{number}").parse().ok(), Capabilities::ALL);
