@@ -43,10 +43,15 @@ pub(crate) fn widen(
     let (batch, untouched) = (&*forecast.rollup.batches[&id], Job::default());
     let tiers = forecast.tiers(batch).filter(|_| single.purpose != Purpose::Trial)?;
     let need = if single.purpose == Purpose::Race { Need::Race } else { Need::Machine };
+    // Jobs that are mostly overhead are late in a jam, which single jobs would make worse.
+    let is_brief =
+        forecast.work(batch, at) * forecast.usual_pace() < forecast.least_overhead().scaled(1, 4);
     let may_join = |it| {
         batch.need(it).is_some_and(|own| (own == Need::Machine) == (need == Need::Machine))
             && batch.jobs.get(&it).is_none_or(|job| {
-                !job.goes_alone && job.timeouts == 0 && job.failures() < FAILURES_TO_GO_ALONE
+                !job.goes_alone
+                    && job.timeouts == 0
+                    && (is_brief || job.failures() < FAILURES_TO_GO_ALONE)
             })
     };
     let place = batch.place(at, need);
