@@ -63,6 +63,11 @@ A batch burns its fee at admission, when nobody knows how many proofs it will st
 The price is that a rollup never gets back what its last batches saved, and that a quote's handling fee can fall before the batch comes.
 Disk space is still reserved for every job at admission, since an open batch must be able to finish on machines of one slot. A span's win frees its jobs' part.
 
+## What it costs a single job
+
+Cachegrind counted the instructions of the market's benchmark, with 600 provers of one slot: 28.97 billion before spans, and 29.05 billion with the market's part of them.
+With the scheduler's part, the prepaid fee and the work scale it is 31.17 billion, and nearly all the rise is in the scheduler and its maps. Timings on that machine varied by more.
+
 ## Wrong guesses
 
 - **The scheduler and the market count a job's leases alike.** The scheduler counts a lease against its row, and the market against every job that it contains. Once rivals had proved two leaves

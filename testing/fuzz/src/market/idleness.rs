@@ -6,6 +6,7 @@
 //! | the machine is kept free for shorter windows | with the leases on the rest of the fleet |
 //! | its prover has objected to one of the rollup's leaves | by a retry, or with a suspension |
 //! | its own lease of the batch has expired | when that is slashed or excused |
+//! | its row, which could go as a span, awaits a witness | within a quarter of the window |
 //! | the job is failing | within a window |
 //! | the system is suspended, or its checkers are behind | when the coordinators say so |
 //!
@@ -84,7 +85,8 @@ impl Idleness {
         for (&batch, demand) in self.batches.iter().filter(|_| is_ordinary) {
             if let Some(prover) = self.idle_beside(batch, demand, market) {
                 let since = earlier.get(&batch).copied().unwrap_or(now);
-                assert!(now - since < LONGEST_WAIT, "{batch} waits, and {prover} is idle");
+                let longest = LONGEST_WAIT + time_to_gather(batch, market);
+                assert!(now - since < longest, "{batch} waits, and {prover} is idle");
                 self.neglected.insert(batch, since);
             }
         }
@@ -118,6 +120,13 @@ impl Idleness {
         }
         idle
     }
+}
+
+/// For how long a leaf of the batch may wait for its neighbours' witnesses.
+fn time_to_gather(batch: BatchId, market: &Market) -> Span {
+    let takes_spans = market.max_span_height_of(batch) > Some(0);
+    let view = market.batch(batch).filter(|it| takes_spans && !it.awaiting_witness.is_empty());
+    view.map_or(Span::ZERO, |it| (it.record.admission.deadline - it.record.sealed_at).scaled(1, 4))
 }
 
 /// Whether a job is ready and has no lease. Only the lowest level that is unproved is looked at.
