@@ -336,7 +336,10 @@ fn every_command_that_calls_a_batch_final_says_whether_a_rewind_has_orphaned_it(
 fn a_long_list_of_the_latest_entries_is_the_end_of_the_list_from_the_start() {
     let network = Network::start(1);
     let (operator, _prover) = (network.newcomer(), network.prover());
-    operator.run("coppice rollup register demo --depth 7 --leaf-work 1ms --merge-work 1ms");
+    // Single jobs, each of which has an entry.
+    operator.run(
+        "coppice rollup register demo --system stand-in --depth 7 --leaf-work 1ms --merge-work 1ms",
+    );
     operator.run("seq 200 > batch.txt; coppice batch submit --wait batch.txt");
     let list = |flags: &str| {
         let listed = operator.json(&format!("coppice ledger list {flags}"));
