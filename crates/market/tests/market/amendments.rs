@@ -1,7 +1,7 @@
 //! A majority changes the rules and the proof systems, and nobody's open terms change with them.
 
 use coppice_market::*;
-use coppice_proof::{Address, BatchId, Digest, Sequence, SystemName};
+use coppice_proof::{Address, BatchId, Digest, Sequence, StandIn, SystemName};
 
 use crate::world::*;
 
@@ -394,4 +394,27 @@ fn a_suspension_cancels_a_pending_resumption_and_the_amendments_behind_it() {
     assert_eq!(refused(world.submit(kestrel(0))), RefusalCode::SystemSuspended);
     world.amend(&resume);
     world.submit(kestrel(0)).unwrap();
+}
+
+#[test]
+fn a_rollup_takes_the_recursive_stand_in_only_while_spans_are_on_and_then_keeps_it() {
+    let (mut genesis, recursive) = (genesis(Policy::Race), StandIn::recursive_name());
+    genesis.systems.insert(recursive);
+    genesis.rules.max_span_height = 0;
+    let mut world = World::starting_from(&genesis, 1);
+    let terms = BatchTerms { system: recursive, ..registration(tern(0).rollup, 1).terms() };
+    let change = |BatchId { rollup, .. }, backlog_limit| {
+        let terms = BatchTerms { backlog_limit, ..terms.clone() };
+        Instruction::SetTerms(TermsChange { rollup, from: Sequence(0), terms })
+    };
+    assert_eq!(refused(world.register_tern(recursive)), RefusalCode::SpansAreOff);
+    assert_eq!(refused(world.order(OPERATOR, change(kestrel(0), 3))), RefusalCode::SpansAreOff);
+    assert_eq!(world.market.rulebook().preferred_stand_in(), system());
+
+    world.amend(&[set("max_span_height", 3)]);
+    assert_eq!(world.market.rulebook().preferred_stand_in(), recursive);
+    world.register_tern(recursive).unwrap();
+
+    world.amend(&[set("max_span_height", 0)]);
+    world.order(OPERATOR, change(tern(0), 9)).unwrap();
 }
