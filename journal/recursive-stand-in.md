@@ -1,0 +1,62 @@
+# A stand-in that carries its seals, and what spans leave of the profile
+
+## The problem
+
+A span delivers one proof. The plain stand-in's merge says nothing of its children, so a span's holder could have skipped all its inner jobs. Its final proof also needs every job's seal, and a span stores only the top's.
+So every benchmark, scenario and dev network would have stayed at single jobs.
+
+## The options
+
+| | for | against |
+|---|---|---|
+| Sample the inner seals, by a Merkle root | Short proofs | One skipped job among 511 nearly always passes, and a test of forgeries needs certainty |
+| Carry the plain stand-in's seals as they are (a prototype) | No new format | 202 kB for 256 leaves, checked in 2 ms. Nothing binds an inner leaf's declared work |
+| **Carry shorter seals, and bind the work into the state** | 52 kB for 256 leaves at the default difficulty, and under 740 kB for 1,024 at the hardest | A batch's end state differs between the two stand-ins |
+| Bind the work into each leaf's commitment | The same states | The manifest would need each leaf's plain digest too: 32 more bytes a leaf, in the log and in the market |
+
+Three things make the proof short. A nonce has only the bytes that its difficulty needs, so 1 and not 5 by default. Only the top has a checksum, since a damaged inner nonce changes an id, and so its parent's puzzle.
+And a leaf carries no states: the check runs the leaves from its task's first state, and must arrive at the last.
+
+A task does not tell how many leaves are under it in an uneven tree, so the proof says. A false count cannot reach the task's last state.
+
+## The default
+
+- `rollup register` asks the network's rulebook, and a repeat keeps what the rollup has registered. Otherwise the same command would fail after the amendment that turns spans on.
+- `batch verify` is offline, and commands that 0.3.0 printed name no system. So without `--system` the proof's form decides, and the JSON says which it was.
+- *We first meant to add the system to an upgraded market at that amendment.* But a daemon announces all that its genesis file offers, and one unknown name refuses the whole announcement. So the migration adds it,
+  and the rule only keeps rollups from taking it. A network that still runs 0.3.0 does refuse the name, and the daemon then announces itself without.
+- One of the three rollups of `coppice dev` keeps the plain stand-in, so that a prover which was written for 0.3.0 finds work there.
+
+## Measured
+
+On 12 cores of a machine with a load of 60 to 180, so only CPU time means anything, and that to about a fifth. One run each, of 5 or 6 s. The 0.3.0 rows have its own fleet, of 600 provers with two slots.
+
+TABLE
+
+Where the CPU goes with `--slots 8` and tiny proofs:
+
+| | coordinators | provers and operators |
+|---|--:|--:|
+| The stand-in's seals | 14% | 35% |
+| The market, its pages and the scheduler | 13% | |
+| Signatures | 10% | 3% |
+| The kernel | 13% | 15% |
+| Allocating and copying | 11% | 11% |
+
+The rest is flat. A seal's check is 64 hashes, about 1.5 µs with AVX2, and a seal is checked again in each proof above it.
+
+- *Not built: 16 hits where a puzzle is trivial anyway.* It would save three quarters of the lanes' time, or about 10% of all CPU with spans and 3% without (*derived*). It makes the benchmark's stand-in cheaper, and no real proof.
+- *Not built: AVX-512.* The crate that we use asks for `xsaves` too, which this virtual machine hides.
+
+## Witnesses
+
+`coppice bench --slots 8 --witness-bytes 1000000 --workers 1` cost the workers 17 ms for each MB, against a floor of 5.7. A profile of them, less its own overhead:
+
+| | share |
+|---|--:|
+| Copies in the process, and their page faults | 30% |
+| Sockets | 25% |
+| Files | 20% |
+| Digests and ciphers | 12% |
+
+An upload is copied by the read-ahead buffer, by TLS, by HTTP/2, by gRPC's decoder and into its blob. A plain stream would save two of the five, and so at most an eighth of the total. **It was not built,** and the cost is what it was.
