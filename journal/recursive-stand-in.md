@@ -29,9 +29,23 @@ A task does not tell how many leaves are under it in an uneven tree, so the proo
 
 ## Measured
 
-On 12 cores of a machine with a load of 60 to 180, so only CPU time means anything, and that to about a fifth. One run each, of 5 or 6 s. The 0.3.0 rows have its own fleet, of 600 provers with two slots.
+At `b44d59df`, on 12 cores of a machine with a load of 80 to 180. Each pair ran side by side, once, for 5 or 6 s, and release 0.3.0 had its own fleet of 600 provers with two slots.
+**These are no capacities.** A starved coordinator spends more on each job, which hurts the build that does fewer. [The benchmarks](../docs/benchmarks.md) have runs on a quiet machine.
 
-TABLE
+| proofs | ms of all processes' CPU for a leaf: 0.3.0 | `--slots 8` | proofs stored for a leaf, against 2 |
+|---|--:|--:|--:|
+| tiny | 12.8 | 1.4 | 0.07 |
+| tiny, in turn at a lower load, on an earlier build | 6.0 | 0.8 | 0.07 |
+| 250 kB | 32 | 1.9 | 0.08 |
+| 1.3 MB | 156 | 5.4 | 0.06 |
+
+Spans of 16 leaves and one crown make 17 proofs of 511, so whatever goes by proofs falls 30 times. With tiny proofs that leaves the seals, and the market's work for each job.
+
+**Single jobs cost more than they did.** Over the same 64 batches, with `--no-spans`, the coordinators took 20 and 22% more samples than 0.3.0 in two pairs of runs, and the provers 26 and 17%. The first pair had an incremental build.
+The carried seals are 2 to 3 points of the coordinators' share. Most of the rest is on the threads that apply commands, and flat: more lookups in the market's pages and the scheduler's. `coppice bench market` took 15% more CPU time.
+Each of these provers also announces two systems, and so is in two of the scheduler's pools. That was not measured apart.
+
+Aztec's broker did 1,600, 270 and 60 jobs a second at the three sizes with six drivers, which together used under one core. With one driver it did 1,350, 230 and 57 on a quiet machine. *We had guessed that the driver was its limit,* and it is not.
 
 Where the CPU goes with `--slots 8` and tiny proofs:
 
@@ -43,18 +57,18 @@ Where the CPU goes with `--slots 8` and tiny proofs:
 | The kernel | 13% | 15% |
 | Allocating and copying | 11% | 11% |
 
-The rest is flat. A seal's check is 64 hashes, about 1.5 µs with AVX2, and a seal is checked again in each proof above it.
+The rest is flat. A seal's check is 64 hashes, and a seal is checked again in each proof above it.
 
 - *Not built: 16 hits where a puzzle is trivial anyway.* It would save three quarters of the lanes' time, or about 10% of all CPU with spans and 3% without (*derived*). It makes the benchmark's stand-in cheaper, and no real proof.
 - *Not built: AVX-512.* The crate that we use asks for `xsaves` too, which this virtual machine hides.
 
 ## Witnesses
 
-`coppice bench --slots 8 --witness-bytes 1000000 --workers 1` cost the workers 17 ms for each MB, against a floor of 5.7. A profile of them, less its own overhead:
+`coppice bench --slots 8 --witness-bytes 1000000 --workers 1` cost the workers 17 ms for each MB, against a floor of 5.7. One profile of them, without a third of its samples, which lay in other parts of the kernel and probably in the profiler:
 
 | | share |
 |---|--:|
-| Copies in the process, and their page faults | 30% |
+| Copies in the process, and their page faults | 29% |
 | Sockets | 25% |
 | Files | 20% |
 | Digests and ciphers | 12% |

@@ -13,9 +13,16 @@ fn system() -> StandIn {
 /// Its leaves declare from 1 s to several minutes, so their nonces have several widths.
 fn proved(leaves: u16, settings: StandInSettings) -> ProvedTree {
     let work = Vec::from_iter((0..leaves).map(|leaf| Work(1_000 + u64::from(leaf % 7) * 30_000)));
-    let transactions = Transactions::new(payments(50)).unwrap().with_leaf_work(&work).unwrap();
+    let transactions = Transactions::new(payments(50))
+        .and_then(|it| it.with_leaf_work(&work))
+        .expect("a valid batch");
     let profile = settings.recursive_profile(Depth::DEFAULT);
-    ProvedTree::prove_in(Tree::new(leaves).unwrap(), &profile, batch("kestrel", 7), transactions)
+    ProvedTree::prove_in(
+        Tree::new(leaves).expect("a valid tree"),
+        &profile,
+        batch("kestrel", 7),
+        transactions,
+    )
 }
 
 fn root(tree: &ProvedTree) -> Proof {
@@ -32,7 +39,7 @@ fn redo(tree: &ProvedTree, position: Position, cheat: &dyn Fn(&mut Task)) -> Pro
     task.children = children.as_ref().map(|pair| pair.each_ref().map(id));
     cheat(&mut task);
     let below = Vec::from_iter(children.iter().flatten().map(|child| &child.bytes[..]));
-    Proof { bytes: system().solve_over(&task, &below, NEVER).unwrap(), task }
+    Proof { bytes: system().solve_over(&task, &below, NEVER).expect("the profile is valid"), task }
 }
 
 /// A span's holder names its top's children itself, so only the statement is the checker's own.
