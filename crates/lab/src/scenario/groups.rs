@@ -221,7 +221,7 @@ fn reference_speed() -> [f64; 2] {
     [1.0, 1.0]
 }
 
-pub(crate) fn stand_in() -> SystemName {
+fn stand_in() -> SystemName {
     StandIn::recursive_name()
 }
 

@@ -16,7 +16,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use fault::{Fault, FaultKind, Offset, Role, Target};
-pub(crate) use groups::stand_in;
 pub use groups::{Leaves, ProverGroup, RollupGroup};
 pub use network::{Network, Route, Site, Tcp};
 

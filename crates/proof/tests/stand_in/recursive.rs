@@ -132,6 +132,17 @@ fn a_sound_tree_whose_leaves_had_less_than_their_declared_work_is_rejected() {
 }
 
 #[test]
+fn a_leaf_whose_nonces_are_no_hits_is_named() {
+    let tree = proved(2, settings());
+    let ([left, right], task) = ([0, 1].map(|it| tree.proof(at(0, it)).bytes), root(&tree).task);
+    let mut idle = right.to_vec();
+    idle[right.len() - 64..].fill(0);
+    let merged = system().solve_over(&task, &[&left, &idle], NEVER).unwrap();
+    let reason = system().check(&task, &merged).unwrap_err().to_string();
+    assert!(reason.contains("job 0.1"), "{reason}");
+}
+
+#[test]
 fn a_merge_that_skips_swaps_or_repeats_a_child_is_rejected() {
     let tree = proved(8, settings());
     let [left, right, part] = [at(2, 0), at(2, 1), at(1, 2)].map(|it| tree.proof(it).bytes);
