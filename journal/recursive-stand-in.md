@@ -74,3 +74,5 @@ The rest is flat. A seal's check is 64 hashes, and a seal is checked again in ea
 | Digests and ciphers | 12% |
 
 An upload is copied by the read-ahead buffer, by TLS, by HTTP/2, by gRPC's decoder and into its blob. A plain stream would save two of the five, and so at most an eighth of the total. **It was not built,** and the cost is what it was.
+
+*We guessed that the allocator gave pages back too soon.* With `MIMALLOC_PURGE_DELAY=10000` a whole run had 1.42 million page faults for 1.69, and took the same CPU time: 70 s for 69.
