@@ -1,19 +1,21 @@
 //! What programs of release 0.3.0 cannot do on a network with spans.
 //!
-//! They lack the recursive stand-in. A worker would abstain on its proofs, and an audit would call the
-//! slash for its forgery unfounded. So no such worker is linked once there are spans, and no such audit
-//! is shown that slash.
+//! They lack the recursive stand-in, and take no bond to be above a single job's. A worker would abstain on
+//! such proofs, and an audit would call such slashes unfounded. So no such worker is linked once there are
+//! spans, and no such audit is shown those slashes.
 
+use std::slice;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    Amendment, AmendmentConsent, AmendmentStatus, Change, Evidence, Market, Refusal, Signed, Slash,
+    Amendment, AmendmentConsent, AmendmentStatus, Change, Evidence, Market, Refusal, Rules, Signed,
+    Slash,
 };
 use coppice_proof::{MachineName, StandIn};
 use coppice_protocol::{ApiError, ErrorCode, codec};
 
-use super::Writes;
+use super::{Reads, Writes};
 use crate::peers::Topic;
 use crate::replica::Replica;
 
@@ -23,18 +25,44 @@ pub(crate) const WORKER_REFUSAL: &str =
 /// How long a member has to name its workers.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Fails if an audit of release 0.3.0 would misjudge the `slash`.
-pub(crate) fn check_can_judge(slash: &Slash) -> Result<(), ApiError> {
-    match &slash.evidence {
-        Evidence::Forgery { task, .. } if task.profile.system == StandIn::recursive_name() => {
-            let advice = format!(
-                "release 0.3.0 cannot check the slash for {}, since it lacks {}; upgrade this program",
-                slash.lease, task.profile.system
-            );
-            Err(ApiError::new(ErrorCode::Unsupported, advice))
+impl Reads {
+    /// Fails if an audit of release 0.3.0 could misjudge any of the `slashes`. The network began with the `first` rules.
+    pub(crate) async fn check_previous_can_judge(
+        &self,
+        slashes: &[Slash],
+        first: &Rules,
+    ) -> Result<(), ApiError> {
+        let mildest = self.replica.look(|market| mildest_rules(market, first)).await;
+        for Slash { lease, amount, evidence, .. } in slashes {
+            let (is_known, most) = match evidence {
+                Evidence::Expiry { .. } => (true, mildest.working_stake()),
+                Evidence::Forgery { task, .. } => (
+                    task.profile.system != StandIn::recursive_name(),
+                    mildest.forgery_slash(mildest.working_stake()),
+                ),
+            };
+            if !is_known
+                || *amount > most
+                    && self.storage.lease(*lease).await?.is_some_and(|it| it.height > 0)
+            {
+                let advice = format!(
+                    "release 0.3.0 cannot check the slash for {lease}; upgrade this program"
+                );
+                return Err(ApiError::new(ErrorCode::Unsupported, advice));
+            }
         }
-        _ => Ok(()),
+        Ok(())
     }
+}
+
+/// Of all the rules that have been in force, those that allow the smallest slashes.
+fn mildest_rules(market: &Market, first: &Rules) -> Rules {
+    let (mut rules, mut mildest) = (first.clone(), first.clone());
+    for agreed in market.amendments() {
+        rules = rules.amended_by(slice::from_ref(agreed));
+        mildest.minimum_stake = mildest.minimum_stake.min(rules.minimum_stake);
+    }
+    mildest
 }
 
 fn allows_spans(amendment: &Amendment) -> bool {
