@@ -30,6 +30,7 @@ mod check;
 mod courier;
 mod dispatch;
 mod duty_rota;
+mod early_custody;
 mod examine;
 mod gather;
 mod group;

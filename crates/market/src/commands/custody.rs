@@ -3,6 +3,8 @@
 //! Its parts may lie on workers, and each on another majority. So when every batch before it is proved
 //! too, it *awaits custody*: each member assembles the final proof, syncs it on its own disk, and gives a
 //! verdict that names its digest. Until a majority's verdicts agree the batch is open, and can be abandoned.
+//! Where the final proof is the root's proof, a member gives that verdict along with its verdict on the root.
+//! It counts if the root wins and the batch's turn has come, and the batch is then final in the same entry.
 //! A member that cannot get the parts says so, which is a report of the root's
 //! [missing inputs](super::missing_inputs).
 
@@ -52,6 +54,15 @@ impl Market {
     /// Whether the batch is open only because it, or one before it, has no majority's custody yet.
     pub fn awaits_custody(&self, batch: BatchId) -> bool {
         self.custodians.contains_key(&batch)
+    }
+
+    /// Whether the proof that wins this `job` will be the final proof of its open batch.
+    pub fn awaits_final_proof(&self, job: JobId) -> bool {
+        self.rollups.find_batch(job.batch).is_some_and(|batch| {
+            job.position == batch.tree().root()
+                && batch.needs_proof(job.position)
+                && self.span_systems.contains(&batch.profile.system)
+        })
     }
 
     /// The latest batch of its rollup that awaits custody, if `job` is the root of one that does.
@@ -119,6 +130,12 @@ impl Market {
             self.note_missing_inputs(verdict.coordinator, verdict.received_at, root);
             return Ok(Receipt::Applied);
         };
+        // A member may have taken custody of a root that a rival has beaten.
+        let proved = self.rollups.batch(batch);
+        let root = proved.proof(proved.tree().root()).map(|it| it.blob);
+        if self.span_systems.contains(&proved.profile.system) && root != Some(final_proof) {
+            return Ok(Receipt::Applied);
+        }
         // A replay takes no later verdict's place.
         let outlasts = |(_, it): &(Blob, Verdict)| {
             it.boot == verdict.boot && it.expires_at >= verdict.expires_at

@@ -1,10 +1,10 @@
 //! What coordinators sign.
 
 use coppice_market::{
-    Anchoring, ArrivalBatch, BatchFinding, BootId, Checkup, ClearanceVote, Custody,
+    Anchoring, ArrivalBatch, BatchFinding, Blob, BootId, Checkup, ClearanceVote, Custody,
     DeclarationVote, Hint, LeaseTime, ProofFinding, Readiness, Reading, Verdict,
 };
-use coppice_proof::{Address, Digest};
+use coppice_proof::{Address, BatchId, Digest};
 use serde::{Deserialize, Serialize};
 
 use super::MAX_GROUP;
@@ -158,6 +158,12 @@ pub struct Attestation {
 }
 
 impl Attestation {
+    /// The subject by which a coordinator says that it has [custody](coppice_market::Custody) of a root
+    /// `proof`, which will be the final proof of its `batch` if it wins.
+    pub fn custody_subject(batch: BatchId, proof: Blob) -> Digest {
+        Digest::of_value("custody", &(batch, proof))
+    }
+
     pub(super) fn verdict(&self, subject: Digest) -> Option<Verdict> {
         let Attestation { coordinator, boot, expires_at, ref subjects } = *self;
         let &(_, received_at) = subjects.iter().find(|(attested, _)| *attested == subject)?;
