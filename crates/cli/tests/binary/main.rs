@@ -26,6 +26,7 @@ mod rollbacks;
 mod settlement;
 mod sim;
 mod slips;
+mod spans;
 mod systemd;
 mod unread_output;
 mod user;

@@ -5,6 +5,7 @@
 mod browser;
 mod history;
 mod rollup;
+mod spans;
 mod ways_in;
 
 use std::sync::Arc;

@@ -66,6 +66,7 @@ mod slow_disk;
 mod slow_lines;
 mod space;
 mod span_daemon;
+mod spans;
 mod stage;
 mod stamps;
 mod standby;
