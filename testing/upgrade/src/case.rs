@@ -22,6 +22,8 @@ pub(crate) enum Case {
     Moved,
     /// A lease is open, and another in doubt, while nodes are down or have lost their disks
     Doubts,
+    /// An amendment turns spans on, beside a worker, a daemon and an audit of the previous release
+    Spans,
     /// As `rolling`, on a network that 0.1.0 founded. It needs --every-release
     FromFirst,
     /// As `rolling`, on a network that 0.2.0 founded. It needs --every-release

@@ -43,7 +43,7 @@ impl Case {
             Self::Split => trial.split().await,
             Self::Crashed => trial.crashed().await,
             Self::Benchmark => trial.benchmark().await,
-            Self::Doubts | Self::Inherited | Self::Lone | Self::Moved => {
+            Self::Doubts | Self::Inherited | Self::Lone | Self::Moved | Self::Spans => {
                 unreachable!("a network with no load needs no trial")
             }
         }

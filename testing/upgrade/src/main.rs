@@ -15,6 +15,7 @@ mod network;
 mod old_users;
 mod older;
 mod run;
+mod spans;
 mod steps;
 mod terminal;
 mod trial;

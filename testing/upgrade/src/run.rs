@@ -21,7 +21,7 @@ use crate::terminal::wait_for;
 use crate::trial::{Narrator, Trial};
 use crate::trio::{SPEEDUP, Setup};
 use crate::verdict::{self, Past};
-use crate::{Options, doubts, inherited, lone, moved, older};
+use crate::{Options, doubts, inherited, lone, moved, older, spans};
 
 const PROVERS_PER_PROCESS: usize = 50;
 /// A case that passes without having been staged is played again. One that fails never is.
@@ -53,6 +53,7 @@ async fn play(case: Case, options: &Options, directory: &Path, first_port: u16) 
     match case {
         Case::Lone => lone::play(&setup).await?,
         Case::Moved => moved::play(&setup).await?,
+        Case::Spans => spans::play(&setup).await?,
         Case::Doubts => doubts::play(&setup).await?,
         Case::Inherited => inherited::play(&setup).await?,
         _ => return play_under_load(&setup).await,
