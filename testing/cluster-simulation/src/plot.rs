@@ -9,7 +9,7 @@ use coppice_lab::history::Timeline;
 use coppice_lab::live::{Pace, Stage};
 use coppice_lab::scenario::{Leaves, Overrides, Scenario};
 use coppice_market::{Membership, Policy, Rules, Span, Timestamp};
-use coppice_proof::{Address, Depth, JobId, Tree};
+use coppice_proof::{Address, Depth, JobId, StandIn, SystemName, Tree};
 use coppice_protocol::{GenesisFile, Key, Member};
 use coppice_testbed::Lie;
 use rand::Rng;
@@ -58,6 +58,8 @@ const SLOW_HOST_SEEDS: Range<u64> = 150_000_000..160_000_000;
 const ROLLBACK_SEEDS: Range<u64> = 160_000_000..170_000_000;
 /// These add paths that drop long packets.
 const LONG_PACKET_SEEDS: Range<u64> = 170_000_000..180_000_000;
+/// These lease spans. Each also draws one of the kinds above, and apart from that its slots, uneven trees and witnesses.
+const SPAN_SEEDS: Range<u64> = 200_000_000..300_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -77,6 +79,8 @@ pub(crate) struct Widening {
 pub(crate) struct Plot {
     pub(crate) wide: Widening,
     pub(crate) seed: Seed,
+    /// The number by which the ranges above choose its features.
+    kind: u64,
     pub(crate) stage: Stage,
     pub(crate) genesis: GenesisFile,
     /// The keys of the founders, and then of the spares.
@@ -93,17 +97,19 @@ pub(crate) struct Plot {
 
 impl Plot {
     pub(crate) fn draw(seed: Seed) -> Self {
-        let draws = &mut seed.draws("plot", 0);
+        let (kind, draws) = (kind_of(seed), &mut seed.draws("plot", 0));
         let size = pick(draws, [3, 3, 3, 3, 3, 5, 5, 5, 5, 7]);
-        let (is_wide, extra) = (WIDE_SEEDS.contains(&seed.0), &mut seed.draws("wide", 0));
+        let (is_wide, extra) = (WIDE_SEEDS.contains(&kind), &mut seed.draws("wide", 0));
         let [casualties, churn, half_disks, has_old_disks, has_odd_size, relocations] =
             [0.6, 0.5, 0.3, 0.4, 0.25, 0.5].map(|chance| is_wide && extra.random_bool(chance));
-        let ambushes = AIMED_SEEDS.contains(&seed.0);
-        let has_restores = RESTORE_SEEDS.contains(&seed.0);
+        let ambushes = AIMED_SEEDS.contains(&kind);
+        let has_restores = RESTORE_SEEDS.contains(&kind);
         let churn = churn || ambushes || has_restores;
         let wide = Widening { casualties, churn, half_disks, relocations, ambushes };
         let size = if has_odd_size { pick(extra, [1, 2, 4, 4, 6]) } else { size };
         let size = if has_restores { pick(extra, [1, 1, 2, 3, 3, 3, 3, 5]) } else { size };
+        // A smaller network is one that release 0.3 founded, which has no spans before an amendment.
+        let size = if SPAN_SEEDS.contains(&seed.0) { size.max(3) } else { size };
         let spares = if churn { 2 * SPARES } else { SPARES };
         let [tick, jitter, sync_time] = [[4, 5, 10], [0, 5, 30], [1, 10, 40]]
             .map(|choices| Duration::from_millis(pick(draws, choices)));
@@ -111,39 +117,33 @@ impl Plot {
         let mut scenario = scenario(size, draws);
         (scenario.seed, scenario.duration) = (seed.0, CHAOS);
         (scenario.network.rtt, scenario.network.jitter) = (4 * tick + 2 * sync_time, 2 * jitter);
-        if PROGRAM_SEEDS.contains(&seed.0) {
+        if PROGRAM_SEEDS.contains(&kind) {
             scenario.work.witness_bytes = pick(extra, [0, 1_000, 10_000]);
         }
-        if TIGHT_SEEDS.contains(&seed.0) {
+        if TIGHT_SEEDS.contains(&kind) {
             let window = Duration::from_secs(extra.random_range(4..=6));
             scenario.rollups.iter_mut().for_each(|rollup| rollup.window = window);
             // The short merges are proved before their offers come, and the long ones after.
             scenario.work.merge = Duration::from_millis(pick(extra, [2, 10, 40, 300]));
         }
-        if STRANDING_SEEDS.contains(&seed.0) {
+        if STRANDING_SEEDS.contains(&kind) {
             scenario.work.proof_bytes = PLACED_BYTES;
         }
-        if has_workers(seed) {
+        if has_workers(seed, kind) {
             scenario.work.proof_bytes = PLACED_BYTES;
             scenario.work.witness_bytes = pick(extra, [0, 0, PLACED_BYTES]);
         }
-        let mut stage = Stage::new(scenario, Pace::REAL);
-        let depth = Depth::new(draws.random_range(1..=3)).expect("that is not too deep");
-        stage.cast.rollups.iter_mut().for_each(|rollup| rollup.group.depth = Some(depth));
-        if UNEVEN_SEEDS.contains(&seed.0) {
-            let trees = [1, 11].map(|leaves| Tree::new(leaves).expect("that is a tree"));
-            stage.cast.rollups.iter_mut().for_each(|it| it.group.leaves = Some(Leaves(trees)));
-        }
+        let stage = stage(scenario, seed, draws);
 
         let key = |number| Key::from_seed(&seed.bytes("coordinator", number));
         let keys: Vec<_> = (0..size + spares).map(key).collect();
         let mut rules = rules(draws);
-        if checks_stakes(seed) {
+        if checks_stakes(kind) {
             // A daemon needs the usual times to get past a failed coordinator.
             let lease_allowance = Rules::default().lease_allowance;
             rules = Rules { lease_allowance, ..rules };
         }
-        if AMENDMENT_SEEDS.contains(&seed.0) {
+        if AMENDMENT_SEEDS.contains(&kind) {
             // A notice period outlasts every open lease, and should end while the faults go on.
             rules.unbonding_delay = Span::seconds(2);
             rules.scheduler.first_expiry = rules.scheduler.expiry;
@@ -165,70 +165,91 @@ impl Plot {
         if is_wide {
             tracing::info!(size, ?wide, old_disks = ?genesis.old_disks, "a wide seed");
         }
-        Self { wide, seed, stage, genesis, keys, settings, tick, jitter, sync_time, check_time }
+        Self {
+            wide,
+            seed,
+            kind,
+            stage,
+            genesis,
+            keys,
+            settings,
+            tick,
+            jitter,
+            sync_time,
+            check_time,
+        }
     }
 
     pub(crate) fn has_failing_disks(&self) -> bool {
-        FAILING_DISK_SEEDS.contains(&self.seed.0)
+        FAILING_DISK_SEEDS.contains(&self.kind)
     }
 
     pub(crate) fn has_workers(&self) -> bool {
-        has_workers(self.seed)
+        has_workers(self.seed, self.kind)
     }
 
     pub(crate) fn has_troubled_drains(&self) -> bool {
-        DRAIN_SEEDS.contains(&self.seed.0)
+        DRAIN_SEEDS.contains(&self.kind)
     }
 
     /// What the first founder tells provers that is not so.
     pub(crate) fn lie(&self) -> Option<Lie> {
         let lies = [Lie::NO_PUSHES, Lie::FALSE_PUSHES, Lie::FALSE_CHILDREN, Lie::SWAPPED_NOTICES];
-        let has_liar = TIGHT_SEEDS.contains(&self.seed.0) && self.seed.0 % 4 == 2;
+        let has_liar = TIGHT_SEEDS.contains(&self.kind) && self.kind % 4 == 2;
         has_liar.then(|| pick(&mut self.seed.draws("lie", 0), lies))
     }
 
     pub(crate) fn checks_stakes(&self) -> bool {
-        checks_stakes(self.seed)
+        checks_stakes(self.kind)
     }
 
     pub(crate) fn drops_long_packets(&self) -> bool {
-        LONG_PACKET_SEEDS.contains(&self.seed.0)
+        LONG_PACKET_SEEDS.contains(&self.kind)
     }
 
     pub(crate) fn strands_proofs(&self) -> bool {
-        STRANDING_SEEDS.contains(&self.seed.0)
+        STRANDING_SEEDS.contains(&self.kind)
     }
 
     pub(crate) fn has_history_stores(&self) -> bool {
-        STORE_SEEDS.contains(&self.seed.0) || adds_to_rollbacks(self.seed, "stores")
+        STORE_SEEDS.contains(&self.kind) || adds_to_rollbacks(self.seed, self.kind, "stores")
     }
 
     pub(crate) fn has_rollbacks(&self) -> bool {
-        ROLLBACK_SEEDS.contains(&self.seed.0)
+        ROLLBACK_SEEDS.contains(&self.kind)
     }
 
     pub(crate) fn has_slow_hosts(&self) -> bool {
-        SLOW_HOST_SEEDS.contains(&self.seed.0)
+        SLOW_HOST_SEEDS.contains(&self.kind)
     }
 
     pub(crate) fn has_programs(&self) -> bool {
-        PROGRAM_SEEDS.contains(&self.seed.0)
+        PROGRAM_SEEDS.contains(&self.kind)
     }
 
     pub(crate) fn has_amendments(&self) -> bool {
-        AMENDMENT_SEEDS.contains(&self.seed.0)
+        AMENDMENT_SEEDS.contains(&self.kind)
     }
 
     pub(crate) fn is_wide(&self) -> bool {
-        WIDE_SEEDS.contains(&self.seed.0) || self.has_restores()
+        WIDE_SEEDS.contains(&self.kind) || self.has_restores()
     }
 
     pub(crate) fn has_restores(&self) -> bool {
-        RESTORE_SEEDS.contains(&self.seed.0)
+        RESTORE_SEEDS.contains(&self.kind)
     }
 
     pub(crate) fn is_hostile(&self) -> bool {
-        HOSTILE_SEEDS.contains(&self.seed.0)
+        HOSTILE_SEEDS.contains(&self.kind)
+    }
+
+    /// The proof system of every rollup.
+    pub(crate) fn system(&self) -> SystemName {
+        self.stage.cast.rollups[0].group.system
+    }
+
+    pub(crate) fn has_spans(&self) -> bool {
+        SPAN_SEEDS.contains(&self.seed.0)
     }
 
     /// How many times longer `job` takes than its operator has declared.
@@ -254,20 +275,79 @@ impl Plot {
     }
 }
 
-fn has_workers(Seed(seed): Seed) -> bool {
-    WORKER_SEEDS.contains(&seed)
-        || TIGHT_SEEDS.contains(&seed) && seed % 2 == 1
-        || adds_to_rollbacks(Seed(seed), "workers")
+fn stage(mut scenario: Scenario, seed: Seed, draws: &mut Draws) -> Stage {
+    if SPAN_SEEDS.contains(&seed.0) {
+        allow_spans(&mut scenario, &mut seed.draws("spans", 0));
+        return Stage::new(scenario, Pace::REAL);
+    }
+    let mut stage = Stage::new(scenario, Pace::REAL);
+    let depth = Depth::new(draws.random_range(1..=3)).expect("that is not too deep");
+    stage.cast.rollups.iter_mut().for_each(|rollup| rollup.group.depth = Some(depth));
+    if UNEVEN_SEEDS.contains(&seed.0) {
+        let trees = [1, 11].map(|leaves| Tree::new(leaves).expect("that is a tree"));
+        stage.cast.rollups.iter_mut().for_each(|it| it.group.leaves = Some(Leaves(trees)));
+    }
+    stage
 }
 
-fn adds_to_rollbacks(seed: Seed, feature: &str) -> bool {
-    ROLLBACK_SEEDS.contains(&seed.0) && seed.draws(feature, 0).random_ratio(1, 3)
+/// The seed itself, or for one with spans a seed of any other kind.
+fn kind_of(seed: Seed) -> u64 {
+    if !SPAN_SEEDS.contains(&seed.0) {
+        return seed.0;
+    }
+    let draws = &mut seed.draws("kind", 0);
+    let kinds = [
+        0..WIDE_SEEDS.start,
+        WIDE_SEEDS,
+        HOSTILE_SEEDS,
+        RESTORE_SEEDS,
+        FAILING_DISK_SEEDS,
+        WORKER_SEEDS,
+        STRANDING_SEEDS,
+        PROGRAM_SEEDS,
+        TIGHT_SEEDS,
+        TIGHT_SEEDS,
+        AMENDMENT_SEEDS,
+        STORE_SEEDS,
+        SLOW_HOST_SEEDS,
+        ROLLBACK_SEEDS,
+        LONG_PACKET_SEEDS,
+    ];
+    let kind = kinds.choose(draws).expect("there are kinds").clone();
+    draws.random_range(kind)
 }
 
-fn checks_stakes(Seed(seed): Seed) -> bool {
+/// Gives the rollups the recursive stand-in and larger trees, and all but the farm's machines the slots for spans.
+fn allow_spans(scenario: &mut Scenario, draws: &mut Draws) {
+    let depth = Depth::new(draws.random_range(2..=4)).expect("that is not too deep");
+    let trees = [1, 19].map(|leaves| Tree::new(leaves).expect("that is a tree"));
+    let leaves = draws.random_bool(0.5).then_some(Leaves(trees));
+    for rollup in &mut scenario.rollups {
+        (rollup.system, rollup.depth, rollup.leaves) =
+            (StandIn::recursive_name(), Some(depth), leaves);
+    }
+    for group in scenario.provers.iter_mut().filter(|it| it.machines == 1) {
+        group.slots = pick(draws, [2, 4, 4, 8]);
+    }
+    if draws.random_ratio(1, 3) {
+        scenario.work.witness_bytes = pick(draws, [1_000, PLACED_BYTES]);
+    }
+}
+
+fn has_workers(seed: Seed, kind: u64) -> bool {
+    WORKER_SEEDS.contains(&kind)
+        || TIGHT_SEEDS.contains(&kind) && kind % 2 == 1
+        || adds_to_rollbacks(seed, kind, "workers")
+}
+
+fn adds_to_rollbacks(seed: Seed, kind: u64, feature: &str) -> bool {
+    ROLLBACK_SEEDS.contains(&kind) && seed.draws(feature, 0).random_ratio(1, 3)
+}
+
+fn checks_stakes(kind: u64) -> bool {
     [HOSTILE_SEEDS, WORKER_SEEDS, STRANDING_SEEDS, TIGHT_SEEDS]
         .iter()
-        .any(|seeds| seeds.contains(&seed))
+        .any(|seeds| seeds.contains(&kind))
 }
 
 pub(crate) fn pick<T: Copy, const N: usize>(draws: &mut Draws, choices: [T; N]) -> T {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use coppice_client::{Client, Error, Signer};
 use coppice_lab::cast::Draws;
-use coppice_market::{AmendmentStatus, Change, NewSystem, RefusalCode, RuleValue, Rules};
-use coppice_proof::{Digest, StandIn};
+use coppice_market::{AmendmentStatus, Change, NewSystem, RefusalCode, RuleValue};
+use coppice_proof::Digest;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
@@ -21,7 +21,7 @@ pub(super) async fn amend(plot: &Plot, readers: &[Client]) -> Result<()> {
         return Ok(());
     }
     let draws = &mut first_draws(plot);
-    let agenda = agenda(&plot.genesis.rules, draws)?;
+    let agenda = agenda(plot, draws)?;
     for (changes, client) in agenda.iter().zip(readers.iter().cycle()) {
         sleep(Duration::from_millis(draws.random_range(0..4_000))).await;
         agree(plot, client, changes.clone()).await?;
@@ -44,9 +44,9 @@ pub(super) async fn amend(plot: &Plot, readers: &[Client]) -> Result<()> {
     Ok(())
 }
 
-/// The audit must explain every amount by the rules of its time.
+/// The audit must explain every amount by the rules of its time, and find each job of a span paid once.
 pub(super) async fn audit(plot: &Plot, client: &Client) -> Result<()> {
-    if plot.has_amendments() {
+    if plot.has_amendments() || plot.has_spans() && !plot.has_rollbacks() {
         let objections = coppice_audit::audit(client).await?.objections;
         ensure!(objections.is_empty(), "the audit objects: {objections:?}");
     }
@@ -58,17 +58,16 @@ pub(super) fn is_planned_suspension(plot: &Plot, error: &Error) -> bool {
     let suspends = |change: &Change| matches!(change, Change::SuspendSystem(_));
     error.is(RefusalCode::SystemSuspended)
         && plot.has_amendments()
-        && agenda(&plot.genesis.rules, &mut first_draws(plot))
-            .is_ok_and(|it| it.iter().flatten().any(suspends))
+        && agenda(plot, &mut first_draws(plot)).is_ok_and(|it| it.iter().flatten().any(suspends))
 }
 
 fn first_draws(plot: &Plot) -> Draws {
     plot.seed.draws("amendments", 0)
 }
 
-fn agenda(first: &Rules, draws: &mut Draws) -> Result<Vec<Vec<Change>>> {
+fn agenda(plot: &Plot, draws: &mut Draws) -> Result<Vec<Vec<Change>>> {
     let set = |name: &str, value| Change::Set(RuleValue { name: name.into(), value });
-    let (stand_in, name) = (StandIn::NAME.parse()?, "added".parse()?);
+    let (first, stand_in, name) = (&plot.genesis.rules, plot.system(), "added".parse()?);
     let mut agenda = vec![
         vec![
             set("price", first.price.0 * pick(draws, [1, 3, 4]) / 2),
@@ -82,6 +81,9 @@ fn agenda(first: &Rules, draws: &mut Draws) -> Result<Vec<Vec<Change>>> {
             set("max_proof_bytes", first.max_proof_bytes * 2),
         ],
     ];
+    if plot.has_spans() {
+        agenda.push(vec![set("max_span_height", pick(draws, [1, 2, 4]))]);
+    }
     agenda.shuffle(draws);
     if draws.random() {
         let pause = [Change::SuspendSystem(stand_in), Change::ResumeSystem(stand_in)];
