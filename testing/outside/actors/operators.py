@@ -14,8 +14,12 @@ ROLLUPS = {"kestrel": (5, 0, 120_000, 40, 200, 4, 1, [1, 7, 31, 33, 2000]), "mos
            "swift": (2, 0, 5000, 2, 1200, 1, 1, [1, 20])}  # Uses the command line.
 
 
+IN_SPANS = ("kestrel", "mossgate", "tern", "heron", "wren", "osprey")  # In a run with spans, these have the recursive stand-in.
+SYSTEMS = {}  # By rollup, its proof system, unless that is the plain stand-in.
+
+
 def registration(name, depth, padding, window, limit, work):
-    profile = pb.Profile(system="stand-in", depth=depth, settings=b"".join(map(varint, [work, work // 2, padding, 0])))
+    profile = pb.Profile(system=SYSTEMS.get(name, "stand-in"), depth=depth, settings=b"".join(map(varint, [work, work // 2, padding, 0])))
     return pb.Registration(name=name, profile=profile, start=bytes(32), window=window, backlog_limit=limit)
 
 

@@ -2,6 +2,8 @@
 import asyncio, time
 
 from wire import *
+from proofs import RECURSIVE, climb, is_recursive, job_of, prove, row_of
+from .operators import SYSTEMS
 from .tasks import Tasks
 
 STAKE = 1_000_000
@@ -9,6 +11,7 @@ PROVERS = {"honest": 9, "patient": 4, "forger": 3, "staller": 2, "doubler": 3, "
 # Whoever misbehaves is soon passed over, so those kinds come in several generations.
 GENERATIONS = 4
 OLD_KINDS = ("farm", "mistaken")  # These announce no capability, as a prover of release 0.1.0.
+NO_SPANS = ("patient",)  # These run both stand-ins, and take only single jobs.
 CONDITIONS = {"choosy": dict(refused_rollups=["kestrel", "heron"]), "dear": dict(min_price=2000)}
 
 
@@ -18,6 +21,8 @@ class Prover:
     def __init__(self, me, tasks, overheard, slots=3, machine=None):
         self.me, self.tasks, self.overheard, self.slots, self.jobs, self.seen = me, tasks, overheard, slots, {}, set()
         self.kind, self.speed, self.machine = me.name.split("/")[0], me.rng.uniform(0.1, 1), machine
+        self.tops = {}  # By lease, the task that it delivers, and the proofs of that task's children.
+        if SYSTEMS and self.kind not in OLD_KINDS: self.slots = me.rng.choice([1, 2, 4, 4, 8])
         self.outbox, self.errands, self.ordering = [], [], asyncio.Lock()
         self.attending, self.asleep = None, 0  # So many of its jobs only wait for an expiry, perhaps of a lease that has ended.
 
@@ -59,6 +64,7 @@ class Prover:
 
     async def announce(self):
         can = dict(systems=["stand-in"], capabilities=[] if self.kind in OLD_KINDS else ["uneven_trees", "witnesses"])
+        if SYSTEMS and self.kind not in OLD_KINDS: can = dict(systems=["stand-in", RECURSIVE], capabilities=can["capabilities"] + ["spans"] * (self.kind not in NO_SPANS))
         said = dict(serial=int(time.time() * 1000), slots=self.slots, machine=self.machine, **can)
         action = dict(announce_conditional=dict(announcement=said, **CONDITIONS[self.kind])) if self.kind in CONDITIONS else dict(announce=said)
         await self.me.call("Send", self.me.sign(**action))
@@ -68,10 +74,27 @@ class Prover:
             await self.me.order(withdraw=amount)
             await asyncio.sleep(1)
 
-    def deliver(self, offer, proof, node=None, **how):
-        return self.me.call("Deliver", self.me.sign(deliver=dict(lease=offer.lease, proof=blob(proof), terms=terms(offer)), **how), proof, node)
+    async def prove(self, offer, fetches=False, skips=False):
+        """The proof, or None if it needs inputs that are gone. A span's prover that `skips` leaves one inner job undone."""
+        needs_inputs = is_recursive(offer.task) and bool(row_of(offer)[0].task.children)
+        calls = await asyncio.gather(*(self.me.call("GetInputs", job.task.statement.job) for job in row_of(offer) if fetches or needs_inputs))
+        if needs_inputs and any(c.answer is None for c in calls): return None
+        inputs = [[c.answer.merge.left.bytes, c.answer.merge.right.bytes] for c in calls] if needs_inputs else [[]] * len(row_of(offer))
+        skipped = job_of(self.me.rng.choice(offer.span.jobs[:-1])) if skips else None
+        self.tops[lease_key(offer.lease)] = task, children = climb(offer, inputs, skipped) if offer.HasField("span") else (offer.task, inputs[0])
+        return prove(task, 0, children)
 
-    def forge(self, task, proof):
+    def delivery(self, offer, proof, **other):
+        task, _ = self.tops.get(lease_key(offer.lease), (pb.Task(children=[bytes(32)] * 2), ()))
+        return dict(lease=offer.lease, proof=blob(proof), terms=terms(offer), children=task.children if offer.HasField("span") else []) | other
+
+    def deliver(self, offer, proof, node=None, other={}, **how):
+        return self.me.call("Deliver", self.me.sign(deliver=self.delivery(offer, proof, **other), **how), proof, node)
+
+    def swapped(self, offer): return dict(children=self.tops[lease_key(offer.lease)][0].children[::-1])
+
+    def forge(self, offer, proof):
+        task, children = self.tops[lease_key(offer.lease)]
         other = pb.Task.FromString(task.SerializeToString())
         match self.me.rng.randrange(8):
             case 0: return self.me.rng.randbytes(len(proof))
@@ -82,7 +105,7 @@ class Prover:
             case 5: other.statement.job.batch.epoch = abs(other.statement.job.batch.epoch - 1)
             case 6 if task.children: other.children.reverse()
             case _: other.statement.after = bytes(32)
-        return prove(other)
+        return prove(other, 0, children)
 
     async def give_back(self, offer, wait=0):
         """Reads when the lease is due, gives it back to two nodes, reads the lease clock, and then tries to deliver after all."""
@@ -93,13 +116,13 @@ class Prover:
         await me.call("Send", request)
         await asyncio.gather(me.once(me.home, "ListAttempts", query), me.call("Send", request, node=me.anywhere()))
         self.overheard.append(("Send", request, None, offer))
-        if me.rng.random() < 0.5: await self.deliver(offer, prove(offer.task))
+        if me.rng.random() < 0.5 and (proof := await self.prove(offer)): await self.deliver(offer, proof)
 
     async def deliver_and_revoke(self, offer, proof):
         """Delivers by a new hot key, and revokes that key at the same moment, or else just before."""
         me, rng, hot = self.me, self.me.rng, self.me.with_hot_key()
-        if rng.random() < 0.2: proof = self.forge(offer.task, proof)
-        delivery = hot.sign(deliver=dict(lease=offer.lease, proof=blob(proof), terms=terms(offer)))
+        if rng.random() < 0.2: proof = self.forge(offer, proof)
+        delivery = hot.sign(deliver=self.delivery(offer, proof))
         async def soon(op, *request):
             await asyncio.sleep(rng.uniform(0, 0.02))
             await me.call(op, *request, node=me.anywhere())
@@ -121,26 +144,30 @@ class Prover:
             await asyncio.sleep(rng.uniform(0, 4))
             if not cheats: return
         if self.kind == "claimless":  # Its deliveries are its claims. Now and then one is bad, or never sent.
-            proof = self.forge(offer.task, prove(offer.task)) if rng.random() < 0.05 else prove(offer.task)
+            if not (proof := await self.prove(offer)): return
+            if rng.random() < 0.05: proof = self.forge(offer, proof)
             if rng.random() < 0.05: return
-            return await me.call("Deliver", me.sign(deliver=dict(lease=offer.lease, proof=blob(proof), terms=claiming_terms(offer))), proof)
+            return await self.deliver(offer, proof, other=dict(terms=claiming_terms(offer)))
         if self.kind == "mistaken": await me.call("Send", me.sign(claim=dict(lease=offer.lease, terms=rng.randbytes(32))))
         claims = await asyncio.gather(*(me.call("Send", claim, node=n) for n in (nodes[:3] if self.kind == "doubler" else [None])))
         if not any(call.answer and kind(call.answer) == "leased" for call in claims): return
         self.overheard.append(("Send", claim, None, offer))
         if self.kind == "quitter" and cheats: return await self.give_back(offer, rng.choice([0, 0, 0.5, 3]))
-        await me.call("GetInputs", offer.task.statement.job)
-        proof = prove(offer.task)
+        is_span = offer.HasField("span")
+        trick = rng.choice(["skip", "swap", None]) if is_span and self.kind == "forger" and cheats else None
+        if not (proof := await self.prove(offer, fetches=True, skips=trick == "skip")): return
         await asyncio.sleep(offer.work / 1000 * self.speed)
         if self.kind == "mistaken": await me.call("Deliver", me.sign(deliver=dict(lease=offer.lease, proof=blob(b"junk"), terms=rng.randbytes(32))), b"junk")
         if self.kind == "doubler":  # The same bytes, another encoding, another valid proof, now and then a bad one, and errands.
-            rival = self.forge(offer.task, proof) if rng.random() < 0.01 else prove(offer.task, 1000)
+            task, children = self.tops[lease_key(offer.lease)]
+            rival = self.forge(offer, proof) if rng.random() < 0.01 else prove(task, 1000, children)
+            if is_span and rng.random() < 0.1: self.tasks.create_task(self.deliver(offer, proof, nodes[4 % len(nodes)], self.swapped(offer)))
             calls = await asyncio.gather(self.deliver(offer, rival, nodes[0]), self.deliver(offer, proof, nodes[1]),
                                          self.deliver(offer, proof, nodes[2]), self.deliver(offer, proof, nodes[3], disguise=b"\x78\x01"))
             if cheats and len(proof) < 8192: self.tasks.create_task(self.errand(*rng.choice([(claim,), (calls[1].request, proof)])))
             return
         if self.kind == "revoker" and cheats: return await self.deliver_and_revoke(offer, proof)
-        if self.kind == "patient": return await me.everywhere("Deliver", me.sign(deliver=dict(lease=offer.lease, proof=blob(proof), terms=terms(offer))), proof)
+        if self.kind == "patient": return await me.everywhere("Deliver", me.sign(deliver=self.delivery(offer, proof)), proof)
         if self.kind == "replayer":  # Frames the holder of a fresh lease, and sends again something that it overheard.
             victim, account = self.overheard[-rng.randint(1, min(4, len(self.overheard)))][3], rng.random() < 0.5
             if victim.task.prover != me.address:
@@ -159,8 +186,8 @@ class Prover:
             self.asleep += 1
             try: await asyncio.sleep(claims[0].start + offer.time_allowed / 1000 + rng.uniform(-2, 2) - time.time())
             finally: self.asleep -= 1
-        if self.kind in ("forger", "absconder") and cheats: proof = self.forge(offer.task, proof)
-        self.overheard.append(("Deliver", (await self.deliver(offer, proof)).request, proof, offer))
+        if self.kind in ("forger", "absconder") and cheats and not trick: proof = self.forge(offer, proof)
+        self.overheard.append(("Deliver", (await self.deliver(offer, proof, other=self.swapped(offer) if trick == "swap" else {})).request, proof, offer))
 
 
 async def farm(machines, tasks, overheard, until):

@@ -90,11 +90,11 @@ def proofs_of_jobs(r, want):
     for key, calls in r.deliveries.items():
         for c in calls:
             if c.answer is None: continue
-            want((kind(c.answer.delivered) == "forged") != bool(proof_id(r.offers[key].task, c.data)), "P11 the verdict on a proof is right", key)
+            want((kind(c.answer.delivered) == "forged") != bool(proof_id(r.task(key, c), c.data)), "P11 the verdict on a proof is right", key)
             if kind(c.answer.delivered) == "won": won[key[:4]] = c.data
-    fetchers = {(c.who, lease_key(offer.lease)[:4]): offer for c, offer in r.told}
+    fetchers = {(c.who, job_of(job)): job for c, offer in r.told for job in row_of(offer)}
     holder = {lease_key(offer.lease): c.who for c, offer in r.told}  # Others may replay its delivery.
-    delivered = {(c.who, key[:4]): c.start for key, calls in r.deliveries.items() for c in calls if c.answer is not None and c.who == holder[key]}
+    delivered = {(c.who, job_of(job)): c.start for key, calls in r.deliveries.items() for c in calls if c.answer is not None and c.who == holder[key] for job in row_of(r.offers[key])}
     for c in r.calls["GetInputs"]:
         job = job_key(c.request)
         if delivered.get((c.who, job), 0) > c.end: want(not c.refusal, "P36 the inputs can be fetched while the lease is held", job, c.refusal, c.node)
@@ -116,15 +116,16 @@ def lease_records(r, want):
     for key, calls in r.claims.items():
         for expiry in {c.answer.leased.expires_at for c in calls if c.answer is not None and kind(c.answer) == "leased"} if r.rested else ():
             want(key in r.leases and r.leases[key].term.expires_at == expiry, "P4 an acknowledged claim is in the lease's record", key)
-    for job, leases in grouped((key[:4], lease) for key, lease in r.leases.items()).items():
+    for job, leases in grouped((job, lease) for lease in r.leases.values() for job in r.jobs_in(lease)).items():
         held, winner, batch = [lease for lease in leases if lease.HasField("term")], r.winners.get(job), r.batches.get(job[:2], pb.Batch())
         want(all(sum(b.term.claimed_at <= a.term.claimed_at < min(b.ended_at, b.term.expires_at) for b in held) <= 18 for a in held), "P14 a job has at most 18 live leases", job)
         if winner:
             want(all(lease.term.claimed_at <= winner.ended_at for lease in held), "P14 a proved job gets no new lease", job)
             want(all(lease.offered_at <= winner.ended_at for lease in leases), "P12 accepted work is never offered again", job)
-        for child in [(*job[:2], *position) for position in tree(leaves_of(batch.admission))[job[2:]]]:
-            want(child in r.winners and r.winners[child].ended_at <= min(lease.offered_at for lease in leases), "P11 a merge is offered only over accepted children", job)
-        for lease in held:
+        in_a_row = [lease.offered_at for lease in leases if lease.lease.job.position.level - lease.height == job[2]]
+        for child in [(*job[:2], *position) for position in tree(leaves_of(batch.admission))[job[2:]] if in_a_row]:
+            want(child in r.wins and r.wins[child].ended_at <= min(in_a_row), "P11 a merge is offered only over accepted children", job)
+        for lease in [it for it in held if job_key(it.lease.job) == job]:
             key, outcome = lease_key(lease.lease), kind(lease.outcome)
             want(lease.term.expires_at - lease.term.claimed_at >= 10_000, "P39 a lease lasts at least 10 s", key)
             want(outcome != "excused", "P44 no proof of the stand-in goes unchecked", key, *["it raced a revocation, and was in doubt"] * (key in r.in_doubt))
@@ -146,10 +147,11 @@ def give_backs(r, want):
         if not (taken := min((c.end for c in calls if c.answer is not None), default=0)) or key not in r.leases: continue
         lease, dues = r.leases[key], [it.due_at for c in looks[key] for it in c.answer.open if lease_key(it.lease) == key]
         then = min((c.answer.lease_time for c in looks[key] if c.start > taken), default=math.inf)
-        if not lease.HasField("term") or dues and then < lease.offered_at + (min(dues) - lease.offered_at) // 4:
+        if is_early := not lease.HasField("term") or dues and then < lease.offered_at + (min(dues) - lease.offered_at) // 4:
             want(key not in r.slashes, "P38 an early give-back is free", key)
         if key in r.slashes:
             want(kind(lease.outcome) == "expired" and key[:4] in r.winners, "P38 a late give-back costs the bond only if the job is proved", key)
             want(lease.ended_at >= lease.term.expires_at, "P7 a late give-back is not slashed before its expiry", key, f"{lease.term.expires_at - lease.ended_at} ms early")
         for c in r.deliveries[key]:
-            if c.start > taken: want(c.answer is None, "P38 no delivery is taken after a give-back", key)
+            is_free = is_early or kind(lease.outcome) == "given_back"
+            if c.start > taken and is_free: want(c.answer is None, "P38 no delivery is taken after a free give-back", key)

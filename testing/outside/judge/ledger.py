@@ -3,6 +3,7 @@ import math
 from collections import Counter
 
 from actors import STAKE
+from carried import body_of
 from record import *
 from .verdict import check
 
@@ -72,17 +73,21 @@ def orders(r, want):
 @check
 def rewards(r, want):
     paid = grouped((job_key(e.reason.reward.job), e) for e in r.entries["reward"])
-    for job in paid.keys() | r.winners.keys() if r.rested else paid.keys() & r.winners.keys():
-        if not want(len(paid[job]) == 1 and job in r.winners, "P5 each proved job pays one reward", job): continue
+    for job in paid.keys() | r.wins.keys() if r.rested else paid.keys() & r.wins.keys():
+        if not want(len(paid[job]) == 1 and job in r.wins and r.winners[job] is r.wins[job], "P5 each proved job pays one reward", job): continue
         key, e, winner = lease_key(paid[job][0].reason.reward), paid[job][0], r.winners[job]
         want((e.reason.reward, e.to.balance, e.amount, pot(source(e))) == (winner.lease, winner.prover, winner.outcome.won.reward, ("escrow", job[:2])), "P5 the reward goes from the batch to the winner", key)
-        if key in r.offers: want(e.amount == r.offers[key].reward and any(blob(c.data) == winner.proof for c in r.valid(key)), "P5 the reward is the offer's, for a valid proof", key)
+        is_shared = any(r.winners[it] is not winner for it in r.jobs_in(winner))  # Promise 161 has the amount then.
+        if key in r.offers: want((e.amount < r.offers[key].reward if is_shared else e.amount == r.offers[key].reward) and any(blob(c.data) == winner.proof for c in r.valid(key)), "P5 the reward is the offer's, for a valid proof", key)
+    superseded = {job for lease in r.wins.values() for job in r.jobs_in(lease)[:-1]}  # A span that was held already has proved it too.
     for key, calls in r.deliveries.items() if r.rested else []:
         for c in calls:
             if c.answer is None or kind(c.answer.delivered) != "won": continue
             batch = r.batches.get(key[:2], pb.Batch())
             place = sum(position < key[2:4] for position in tree(leaves_of(batch.admission)))
-            kept = batch.HasField("abandonment") or r.proofs.get((rollup_of(key), key[1]), b"")[place * SEAL:][:SEAL] == c.data[:SEAL]
+            final = r.proofs.get((rollup_of(key), key[1]), b"")
+            kept = body_of(c.data) in final or key[:4] in superseded if r.system(key) == RECURSIVE else final[place * SEAL:][:SEAL] == c.data[:SEAL]
+            kept = kept or batch.HasField("abandonment")
             want(kept and [lease_key(e.reason.reward) for e in paid[key[:4]]] == [key], "P4 an acknowledged proof is paid and kept", key)
 
 
@@ -104,12 +109,13 @@ def slashes(r, want):
         claimed = offer and (r.claims[key] or kind(slash.evidence) == "forgery" and r.claiming(key))
         if not want(claimed and offer.task.prover == places[0][1], "P7 the slashed prover claimed the lease", key): continue
         if kind(slash.evidence) == "forgery":
-            want(any(c.data == r.reports[key].proof and not proof_id(offer.task, c.data) for c in r.deliveries[key]), "P7 a forgery was signed for, and bad", key)
+            want(any(c.data == r.reports[key].proof and not proof_id(r.task(key, c), c.data) for c in r.deliveries[key]), "P7 a forgery was signed for, and bad", key)
             full = max(10 * offer.bond, STAKE)  # It leaves the bonds of other leases, which here come to less than a tenth of that.
             want(amount == full or offer.bond <= amount < full and left[key] < STAKE // 10, "P6 a forgery costs the minimum stake, as far as there is any", key, amount)
             continue
         want(amount == offer.bond, "P6 an expiry costs the bond, even after unbonding", key, amount)
         expiry = min(c.start for c in r.claims[key]) + offer.time_allowed / 1000  # At the earliest, by the outside clock.
+        if not r.batches.get(key[:2], pb.Batch(late=True)).late: expiry += r.make_good
         if r.give_backs[key]: continue
         want(slash.time / 1000 >= expiry or not r.true_clocks(expiry - 10, expiry + 60), "P7 only a lease that has expired is slashed", key, who)
         offered = [c for c in r.valid(key) if c.start < expiry - IN_TIME and who != "owner" and key not in revoked]  # The owner's hot key may have been revoked.

@@ -23,8 +23,8 @@ def witnesses(r, want):
     uploads = grouped(((batch_key(it.target.witness), c.data), c) for c in r.calls["upload"] if (it := action(c).upload).blob == blob(c.data))
     def sent(key, it): return min((c.start for c in uploads[key, it]), default=math.inf)
     def stored(key, it): return min((c.end for c in uploads[key, it] if c.answer is not None), default=math.inf)
-    for c, offer in r.told:
-        if (it := witness(job := lease_key(offer.lease)[:4])) is None: continue
+    for c, offer in ((c, job) for c, lease in r.told for job in row_of(lease)):
+        if (it := witness(job := job_of(offer))) is None: continue
         if it: want(sent(job[:2], it) < c.end, "P95 no leaf is offered before its witness has come", job)
         want((offer.input_digest, offer.input_bytes) == (planned_digest(*inputs(job)), sum(map(len, inputs(job)))), "P95 an offer covers its witness", job)
     for c in r.good("GetInputs"):

@@ -2,6 +2,7 @@
 import io, itertools, math
 from collections import Counter
 
+import carried
 from actors import ROLLUPS
 from record import *
 from .verdict import check
@@ -60,9 +61,9 @@ def sightings(r):
 def batches(r, want):
     for c in r.good("GetFinalProof"): want.same("P2 a batch has one final proof", (c.request.rollup, c.request.sequence), c.answer.bytes, c.node)
     for (name, n), b in r.finals.items():
-        key, profile = key_of(b), pb.Profile(system="stand-in", depth=b.admission.depth, settings=r.rules((name, n)).profile.settings)
+        key, profile = key_of(b), pb.Profile(system=r.system((name, n)), depth=b.admission.depth, settings=r.rules((name, n)).profile.settings)
         if (name, n) not in r.proofs: continue
-        checked = (key, b.data.digest) in r.sent and check_final(profile, key, b.admission.start, r.sent[key, b.data.digest], r.proofs[name, n], leaves_of(b.admission))
+        checked = (key, b.data.digest) in r.sent and (carried.check_final if profile.system == RECURSIVE else check_final)(profile, key, b.admission.start, r.sent[key, b.data.digest], r.proofs[name, n], leaves_of(b.admission))
         want(checked and checked[0] == b.admission.end, "P1 the proof covers exactly the batch", key)
     for c, now in sightings(r):
         if not (b := r.batches.get(key := key_of(now))): continue
@@ -91,22 +92,31 @@ def fees(r, want):
         if rollup_of(key) == "plover": work = read_varint(io.BytesIO(r.rules(key, time).profile.settings))
         escrow = sum(max(each, 200) * rate // 1000 * 3 // 2 for each in [*(works or [work] * leaves), *[work // 2] * (leaves - 1)])
         return escrow, 10_000 * (size + (2 * leaves - 1) * max(padding, 1024)) // 2**20
+    def fits(key, found, prices):
+        """Spans may have taken something off the handling fee: promise 163 has how much."""
+        return any(found[0] == fee and (found[1] == handling or r.system(key) == RECURSIVE and found[1] < handling) for fee, handling in prices)
+    saved, taken_off = Counter(), Counter()
     for c in r.good("GetQuote"):
         leaves = c.request.leaf_count or 2**(c.request.depth if c.request.HasField("depth") else ROLLUPS[c.request.rollup][0])
-        want((c.answer.fee, c.answer.handling_fee) in [price(rate, (c.request.rollup, c.answer.batch.sequence), leaves, c.request.data_bytes + c.request.witness_bytes, c.request.leaves, c.start) for rate in r.prices_during(c.start, c.end)],
+        want(fits((c.request.rollup,), (c.answer.fee, c.answer.handling_fee), [price(rate, (c.request.rollup, c.answer.batch.sequence), leaves, c.request.data_bytes + c.request.witness_bytes, c.request.leaves, c.start) for rate in r.prices_during(c.start, c.end)]),
              "P31 a quote is exact", c.request.rollup, leaves)
     charged = {batch_key(e.to.escrow): [r.price_at(e.serial)] for e in r.entries["fee"]}
     for key, b in r.batches.items():
         works, size = declared(r.transactions(key)), b.data.size + witness_bytes(r.transactions(key))
-        want((b.admission.fee, b.admission.handling_fee) in [price(rate, key, leaves_of(b.admission), size, works) for rate in charged.get(key, r.prices.values())],
-             "P31 the fees follow the formula", key)
+        prices = [price(rate, key, leaves_of(b.admission), size, works) for rate in charged.get(key, r.prices.values())]
+        want(fits(key, (b.admission.fee, b.admission.handling_fee), prices), "P31 the fees follow the formula", key)
+        taken_off[rollup_of(key)] += prices[0][1] - b.admission.handling_fee
+    for job, winner in r.winners.items():
+        if job != job_key(winner.lease.job): saved[rollup_of(job)] += 10_000 * max(0, ROLLUPS[rollup_of(job)][1] - 1024) / 2**20
+    for name in r.setup.get("systems", ()) if r.rested else ():
+        want(taken_off[name] <= saved[name], "P163 no more is taken off handling fees than spans have saved", name, taken_off[name], saved[name])
     for key, calls in grouped((batch_key(action(c).submit.batch), c) for c in r.calls["submit"]).items():
         if key in charged and (answered := [c.end for c in calls if c.answer is not None]):  # By the outside clock, and not by the nodes' `first_entry`.
             want(charged[key][0] in r.prices_during(min(c.start for c in calls), min(answered)), "P132 a batch pays the price that readers saw meanwhile", key)
     if not r.rested: return
     def charges(e, batch): return batch_key(batch), source(e).balance, e.amount
     for found, field in ([charges(e, e.to.escrow) for e in r.entries["fee"]], "fee"), ([charges(e, e.reason.handling_fee) for e in r.entries["handling_fee"]], "handling_fee"):
-        due = Counter((key, r.payer(key), getattr(b.admission, field)) for key, b in r.batches.items())
+        due = Counter((key, r.payer(key), getattr(b.admission, field)) for key, b in r.batches.items() if getattr(b.admission, field))
         want(Counter(found) == due, "P31 each batch is charged once, and no other", field, list((Counter(found) - due) + (due - Counter(found)))[:3])
     earned, refunds = (grouped((batch_key(source(e).escrow), e) for e in r.entries[reason]) for reason in ("reward", "refund"))
     for key, b in r.batches.items():

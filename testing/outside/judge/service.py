@@ -57,7 +57,7 @@ def recoveries(r, want):
     for c in r.calls["recovery"] + r.calls["at rest"]: want(not c.answer["dead"], "P24 no process exits", c.request, c.answer["dead"])
     for c in r.calls["stop"]: want(c.answer["status"] == 0, "P24 a node stops cleanly when it is asked to", c.request, c.answer, r.after(c.end))
     want(r.rested, "P24 the market comes to rest")
-    limit = max([r.calls["setup"][0].end + r.setup["seconds"], *(c.end for c in r.calls["recovery"])]) + REST_LIMIT
+    limit = max([r.calls["setup"][0].end + r.setup["seconds"], *(c.end for c in r.calls["recovery"])]) + REST_LIMIT + r.make_good
     then = min((c.answer.lease_time for c in r.good("GetMarket") if c.start > limit), default=max(c.answer.lease_time for c in r.good("GetMarket")))
     for key, lease in r.leases.items() if r.rested else []:
         if not lease.HasField("term"): continue
