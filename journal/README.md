@@ -21,6 +21,8 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Any number of leaves, and machines that say what they can do](any-number-of-leaves.md)
 - [Racing a first batch, and an offer that has no answer](early-races.md)
 - [A level in three round trips: pushed inputs, deliveries that claim, and notices](notices.md)
+- [What a span asks of coordinators, history and the audit](spans-in-coordinators.md)
+- [A root's verdicts are its custody](early-custody.md)
 - [What drills of real time showed: cold connections, late races, and a coarse clock](real-time-drills.md)
 - [What short windows change in racing](short-windows.md)
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
