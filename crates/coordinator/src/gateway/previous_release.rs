@@ -48,7 +48,8 @@ impl Reads {
                 let advice = format!(
                     "release 0.3.0 cannot check the slash for {lease}; upgrade this program"
                 );
-                return Err(ApiError::new(ErrorCode::Unsupported, advice));
+                // After `Unsupported` it would go on asking the others for the evidence.
+                return Err(ApiError::new(ErrorCode::Unknown, advice));
             }
         }
         Ok(())
