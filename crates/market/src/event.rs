@@ -63,6 +63,8 @@ pub enum Event {
     Amended(u64),
     /// The lease that has just [ended](Event::Ended) as expired was never given back.
     Stalled(LeaseId),
+    /// The lease that has just [ended](Event::Ended) by a delivery had been given back before.
+    Recanted(LeaseId),
 }
 
 /// One step in a rollup's story, as its readers follow it.

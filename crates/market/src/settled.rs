@@ -164,19 +164,16 @@ impl LeaseRecord {
         }
     }
 
-    /// The answer to a report on this lease. A late report can end as an expiry, so the record alone does
-    /// not say whether the lease [has stalled](crate::Event::Stalled).
+    /// The answer to a report on this lease. A late report can end as an expiry or a delivery, so the record
+    /// alone does not say whether the lease `was_given_back`.
     pub fn answer_give_back(
         &self,
         report: &Signed<GiveBack>,
-        has_stalled: bool,
+        was_given_back: bool,
     ) -> Result<Receipt, Refusal> {
         self.check_holder(report.account)?;
-        match self.outcome {
-            LeaseOutcome::GivenBack => Ok(Receipt::Applied),
-            LeaseOutcome::Expired { .. } if !has_stalled => Ok(Receipt::Applied),
-            outcome => Err(Refusal::LeaseEnded { lease: self.lease, outcome }),
-        }
+        let ended = Refusal::LeaseEnded { lease: self.lease, outcome: self.outcome };
+        if was_given_back { Ok(Receipt::Applied) } else { Err(ended) }
     }
 
     fn check_holder(&self, account: Address) -> Result<(), Refusal> {

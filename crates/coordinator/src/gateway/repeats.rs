@@ -4,7 +4,7 @@
 //! Records do not name their signer, so a repeat is answered for any key that the account has had.
 //! Releases before 0.3 forgot their revoked keys, so what may date from their time is answered for any key.
 
-use coppice_market::{Abandon, LeaseOutcome, Market, Preview, Receipt, Refusal, UploadTarget};
+use coppice_market::{Abandon, Market, Preview, Receipt, Refusal, UploadTarget};
 use coppice_proof::{BatchId, Sequence};
 use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
@@ -55,15 +55,10 @@ impl Writes {
         }
     }
 
-    /// History has a receipt for the give-back of any ended lease, but only some endings follow one.
+    /// History has a receipt for the give-back of any lease that has left no record.
     async fn may_have_applied(&self, request: &Request) -> Result<bool, ApiError> {
-        use LeaseOutcome::*;
         let Request::GiveBack(signed) = request else { return Ok(true) };
-        let record = self.storage.lease(signed.request.lease).await?;
-        Ok(record.is_some_and(|record| match record.outcome {
-            GivenBack | Expired { .. } | Excused => true,
-            Won { .. } | Discharged | Cancelled | Lapsed | Forged { .. } | Unknown => false,
-        }))
+        Ok(self.storage.lease(signed.request.lease).await?.is_some())
     }
 }
 

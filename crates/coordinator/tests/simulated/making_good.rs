@@ -70,3 +70,21 @@ async fn a_proof_after_a_late_give_back_saves_the_bond() {
     let answer = stage.deliver(1, &prover, lease, proof_for(&leases[0])).await;
     assert!(matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Won { .. }))), "{answer:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_give_back_keeps_its_answer_once_the_lease_is_made_good() {
+    let (stage, prover, leases) = two_leases().await;
+    until_long_expired(&leases).await;
+    let reports = [&leases[0], &leases[1]].map(|&Assignment { lease, .. }| {
+        let cause = FailureCause::Other;
+        stage.sign(&prover, GiveBack { lease, terms: None, cause, objection: None })
+    });
+    let [repeated, new] = reports;
+    assert_eq!(stage.nodes[0].writes.send(repeated.clone()).await, Ok(Receipt::Applied));
+    for held in &leases[..2] {
+        stage.deliver(1, &prover, held.lease, proof_for(held)).await.unwrap();
+    }
+    assert_eq!(stage.nodes[2].writes.send(repeated).await, Ok(Receipt::Applied));
+    let refusal = stage.nodes[2].writes.send(new).await.unwrap_err();
+    assert!(refusal.is(RefusalCode::LeaseEnded), "{refusal}");
+}

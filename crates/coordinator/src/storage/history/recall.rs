@@ -50,8 +50,11 @@ impl Storage {
             }
             Request::GiveBack(signed) => {
                 let record = lease(signed.request.lease).await?;
-                let stalled = self.has_stalled(signed.request.lease).await?;
-                Some(record.map_or(Ok(Receipt::Applied), |it| it.answer_give_back(signed, stalled)))
+                let is_repeat = self.was_given_back(signed.request.lease).await?;
+                Some(
+                    record
+                        .map_or(Ok(Receipt::Applied), |it| it.answer_give_back(signed, is_repeat)),
+                )
             }
             Request::Deliver(signed) => {
                 let id = signed.request.lease;

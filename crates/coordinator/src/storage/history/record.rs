@@ -1,7 +1,9 @@
 //! The things that history holds, and the topics under which each is found.
 
 use bytes::Bytes;
-use coppice_market::{Blob, Evidence, LeaseId, LeaseRecord, Pot, ProvedBatch, Reason, RollupEvent};
+use coppice_market::{
+    Blob, Evidence, LeaseId, LeaseOutcome, LeaseRecord, Pot, ProvedBatch, Reason, RollupEvent,
+};
 use coppice_proof::{BatchId, Epoch, Tree};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +47,8 @@ pub(super) enum Record {
     SpanLease(Box<SpanLeaseV1>),
     /// A final batch's accepted proofs, if it has fewer of them than jobs.
     ProvedInSpans(Box<ProvedInSpansV1>),
+    /// A lease, of one job or several, that was given back and then delivered after all.
+    RecantedLease(Box<SpanLeaseV1>),
 }
 
 /// What one abandon did, so that answering it again reads none of its other batches.
@@ -65,14 +69,18 @@ impl Record {
         }
     }
 
-    /// The lease that it records, and whether that expired and was never given back.
+    /// The lease that it records, and whether that was given back.
     pub(super) fn lease(&self) -> Option<(LeaseRecord, bool)> {
-        match self {
-            Record::Lease(it) | Record::LaterLease(it) => Some(((*it).load(), false)),
-            Record::StalledLease(it) => Some(((*it).load(), true)),
-            Record::SpanLease(it) => Some(((**it).load(), it.has_stalled)),
-            _ => None,
-        }
+        let (lease, has_stalled): (LeaseRecord, _) = match self {
+            Record::Lease(it) | Record::LaterLease(it) => ((*it).load(), false),
+            Record::StalledLease(it) => ((*it).load(), true),
+            Record::SpanLease(it) => ((**it).load(), it.has_stalled),
+            Record::RecantedLease(it) => return Some(((**it).load(), true)),
+            _ => return None,
+        };
+        let is_unproved =
+            matches!(lease.outcome, LeaseOutcome::GivenBack | LeaseOutcome::Expired { .. });
+        Some((lease, is_unproved && !has_stalled))
     }
 
     pub(super) fn of_proved(proved: &ProvedBatch) -> Record {
@@ -168,7 +176,7 @@ impl Record {
             Record::Unfinished(view) => alone(Topic::Unfinished(view.record.admission.batch)),
             Record::Lease(record) => alone(Topic::Lease(record.lease)),
             Record::LaterLease(record) | Record::StalledLease(record) => of_lease(record.lease),
-            Record::SpanLease(span) => of_lease(span.record.lease),
+            Record::SpanLease(span) | Record::RecantedLease(span) => of_lease(span.record.lease),
             Record::Slash { slash, .. } => alone(Topic::Slash(slash.lease)),
             Record::Verdicts(lease, _) => alone(Topic::Verdicts(*lease)),
             Record::EndOfEpoch(end) => alone(Topic::EndOfEpoch(end.receipt.next.rollup, end.epoch)),
