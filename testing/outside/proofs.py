@@ -28,7 +28,7 @@ def climb(offer: "pb.Assignment", inputs: list[list[bytes]], skipped: Job | None
         (level, index), task, below = job_of(job)[2:], job.task, inputs[place] if place < len(inputs) else None
         if below is None:
             right = next(it for step in range(level) if (it := (level - 1 - step, (2 * index + 1) << step)) in made)
-            below, ids = zip(made[level - 1, 2 * index], made[right])
+            below, ids = zip(made[level - 1, 2 * index], made[right], strict=True)
             task = with_children(task, ids)
         if job is jobs[-1]: return task, list(below)
         made[level, index] = carried.seal(task, below, is_skipped=job_of(job) == skipped)

@@ -121,7 +121,7 @@ async def main():
     for n in MACHINES:
         start_machine(n, "hot")
     for name in ROLLUPS:
-        await coppice("rollup", "register", name, "--leaf-work", "10s", "--merge-work", "4s", "--account", name)
+        await coppice("rollup", "register", name, "--system", "stand-in", "--leaf-work", "10s", "--merge-work", "4s", "--account", name)
     load = L.create_task(seal_batches())
     await change_everything()
     load.cancel()

@@ -26,7 +26,7 @@ async def main():
     L.wallets("default", "bob")
     L.found(L.funds, ["--burn"])
     assert await L.healthy() is not None
-    await L.must("rollup", "register", "heron", "--depth", 2, "--leaf-work", "1s", "--merge-work", "2s", "--proof-bytes", 20_000)
+    await L.must("rollup", "register", "heron", "--system", "stand-in", "--depth", 2, "--leaf-work", "1s", "--merge-work", "2s", "--proof-bytes", 20_000)
     await L.must("batch", "submit", file := L.file("transactions", range(300)))
     await prove_without(2 if CONTROL else 1, lambda: proved()[0] >= 1)
     await prove_without(2, lambda: proved()[1] == 2)

@@ -16,7 +16,7 @@ async def main():
     L.wallet("daemon"), L.wallet("default")
     L.put("batch", "a\nb\n")
     assert await L.up() is not None
-    assert (said := L.tool("rollup", "register", "kestrel", "--depth", 0)).startswith("rc=0"), said
+    assert (said := L.tool("rollup", "register", "kestrel", "--system", "stand-in", "--depth", 0)).startswith("rc=0"), said
 
     def start_daemon():
         network = "--rpc-url", L.urls().split(",")[0], "--network", f"0x{L.network}"

@@ -116,7 +116,7 @@ async def main():
         async def batches():
             return (await rollup()).next_sequence
 
-        await expect(["rollup", "register", user, "--depth", 1, "--leaf-work", "200ms", "--merge-work", "200ms"], nonce)
+        await expect(["rollup", "register", user, "--system", "stand-in", "--depth", 1, "--leaf-work", "200ms", "--merge-work", "200ms"], nonce)
         while time.time() < until:
             await expect(["wallet", "transfer", f"0x{bytes([7] * 20).hex()}", 5], nonce)
             await expect(["wallet", "transfer", f"0x{bytes([7] * 20).hex()}", 10**15], nonce, [3])

@@ -10,7 +10,7 @@ async def main():
     (lab.folder / "batch").write_text("a\nb\n")
     def tool(words): return asyncio.to_thread(lab.tool, *words.split(), timeout=25)
     async def must(words): assert (said := await tool(words)).startswith("rc=0"), said
-    await must("rollup register kestrel --depth 1 --leaf-work 10ms --merge-work 10ms")
+    await must("rollup register kestrel --system stand-in --depth 1 --leaf-work 10ms --merge-work 10ms")
     lab.daemon("prover", 4)
     for _ in range(2): await must("batch submit batch --wait")
     lab.running["prover"].terminate(), lab.running["prover"].wait()

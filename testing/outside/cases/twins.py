@@ -46,7 +46,7 @@ async def main():
         return count
 
     account, rollup = pb.AccountQuery(address=user), pb.RollupQuery(name="heron")
-    await twins(reading("GetAccount", account, "next_nonce"), "rollup", "register", "heron", "--depth", 0)
+    await twins(reading("GetAccount", account, "next_nonce"), "rollup", "register", "heron", "--system", "stand-in", "--depth", 0)
     await twins(reading("GetAccount", account, "stake", 10**6), "stake", "deposit", 10**6)
     await twins(reading("GetAccount", account, "unbonding", 10**5), "stake", "unbond", 10**5)
     await twins(reading("GetAccount", account, "next_nonce"), "stake", "unbond")

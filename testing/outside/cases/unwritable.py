@@ -26,7 +26,7 @@ async def main():
     reader, user, broken = L.client("reader"), L.wallet("default"), []
     L.wallet("daemon")
     assert await L.up() is not None
-    assert L.tool("rollup", "register", "heron", "--depth", 0).startswith("rc=0")
+    assert L.tool("rollup", "register", "heron", "--system", "stand-in", "--depth", 0).startswith("rc=0")
     L.put("batch", "a\n")
     network = "--rpc-url", L.urls()
 

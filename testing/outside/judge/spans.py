@@ -22,7 +22,7 @@ def pay_for_spans(r: Record, want: Verdict) -> None:
         lease = r.leases.get(key := lease_key(e.reason.reward))
         if not lease or r.system(key) != RECURSIVE: continue
         new, work = [job for job in r.jobs_in(lease) if job not in paid], ROLLUPS[rollup_of(key)][4]
-        works = declared(r.transactions(key[:2])) or defaultdict(lambda: work)
+        works = declared(r.transactions(key[:2])) or defaultdict(lambda work=work: work)
         rewards = [max(work // 2 if level else works[index], 200) * rates[key[:2]] // 1000 for *_, level, index in new]
         want(key[:4] in new and e.amount in (sum(rewards), sum(it * 3 // 2 for it in rewards)), "P161 each job is paid once, whichever spans overlap it", key, e.amount, rewards)
         paid.update(new)
