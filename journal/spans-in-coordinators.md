@@ -58,3 +58,12 @@ A worker of 0.3.0 states no release until its first heartbeat, when it is too la
 But that coordinator ignores the name in the greeting, and goes by the certificate. So a newer worker puts its release there.
 
 The refusal of a consent is the gateway's, which asks the member that signed. In the command line it would have missed the SDK, and the command line of 0.3.0.
+
+## What the fault harnesses found
+
+| where | what | fix |
+|---|---|---|
+| The simulation, in a third of its first 34 seeds with spans | Under the policy `duplicate`, a merge inside two held spans got a third lease once rivals had proved its children | The market counts a span against every job that it contains |
+| The outside checker, seed 12, its first with the shipped `make_good` | Twice in 8,842 repeats, a late give-back that had since been made good got `lease_ended`. Spans had no part in it | History records that such a lease was given back. To answer `applied` for every delivered lease would have been simpler, and untrue of a first give-back |
+
+The same seed twice met a known limit, [a proof in doubt](bugs/withheld-proof-in-doubt.md).
