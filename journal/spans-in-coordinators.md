@@ -52,7 +52,7 @@ So children are read only for a slash under rules 8 or later.
 |---|---|
 | No span's bond is above a single job's | Built, and taken out: long leaves would never get spans |
 | Refuse that release altogether once spans are on | Not built. Its daemons and operators are promised to work |
-| **Refuse it just those slashes, with `unknown`** | chosen. The audit stops at once, and says to upgrade. With `unsupported`, tried first, it asked again until its timeout. It is known by its user agent, so other clients are not refused |
+| **Refuse it just those slashes, with `unsupported`** | chosen. The audit stops, and says to upgrade: at once for a forgery, and after its timeout for an expiry, which it reads from a list that it asks for again whatever the error. It is known by its user agent, so other clients are not refused |
 
 A worker of 0.3.0 states no release until its first heartbeat, when it is too late to tell it why it is refused. The greeting cannot gain a field, since a coordinator of 0.3.0 would not decode it.
 But that coordinator ignores the name in the greeting, and goes by the certificate. So a newer worker puts its release there.

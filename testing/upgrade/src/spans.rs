@@ -67,7 +67,7 @@ pub(crate) async fn play(setup: &Setup<'_>) -> Result<()> {
     let refusal =
         operator.run(previous, "audit").await.err().context("it lacks the proof system")?;
     let said = refusal.to_string();
-    ensure!(said.contains("error[unknown]") && said.contains("upgrade this program"), said);
+    ensure!(said.contains("upgrade this program") && !said.contains("audit_failed"), said);
     let audit = operator.run(latest, "audit --full --json").await?.replace(char::is_whitespace, "");
     ensure!(audit.contains(r#""rewards":46,"slashes":1"#), "the audit says {audit}");
     narrator.say("passed: a new daemon has won spans, an old one single jobs, and no audit errs");

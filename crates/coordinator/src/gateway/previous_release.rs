@@ -29,7 +29,7 @@ impl Reads {
     /// Fails if an audit of release 0.3.0 could misjudge any of the `slashes`. The network began with the `first` rules.
     pub(crate) async fn check_previous_can_judge(
         &self,
-        slashes: &[Slash],
+        slashes: Vec<&Slash>,
         first: &Rules,
     ) -> Result<(), ApiError> {
         let mildest = self.replica.look(|market| mildest_rules(market, first)).await;
@@ -48,8 +48,7 @@ impl Reads {
                 let advice = format!(
                     "release 0.3.0 cannot check the slash for {lease}; upgrade this program"
                 );
-                // After `Unsupported` it would go on asking the others for the evidence.
-                return Err(ApiError::new(ErrorCode::Unknown, advice));
+                return Err(ApiError::new(ErrorCode::Unsupported, advice));
             }
         }
         Ok(())
