@@ -26,6 +26,7 @@ pub(crate) const OTHER_SEEDS: &[(u32, u32)] = &[
     (150_000_000, 20),
     (160_000_000, 30),
     (170_000_000, 20),
+    (200_000_000, 20),
 ];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.
