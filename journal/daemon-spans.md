@@ -36,6 +36,16 @@ If stuck jobs fill every slot, the oldest is stopped after its share of the leas
 
 In the unit test, four leaves and three merges of 1 s on four slots take 3 s, and under 5.5 s with any one job hung for good.
 
+## What it costs
+
+In `coppice bench --slots 8`, all the provers and operators together took 216 µs of CPU a job, against the coordinators' 513 µs. The daemon's own functions were 1.3% of all samples.
+Waking threads was about 5%, in all processes, so a job keeps its own blocking thread. That is one run of 8 s under `perf`, in the dev profile, on an overloaded machine.
+
+## Cheating
+
+In a drill of 40 s with 30 forging servers, the lab delivered spans that skipped a job (8), swapped two (4), had one made with too little work (4) or stated false children (4).
+All were slashed as forgeries, but for two whose leases a rival's win cancelled. With Plonky2, three short drills drew each of the four kinds, and every forgery that they delivered was slashed.
+
 ## What else a span changed
 
 - **A covered job has no winner among its attempts.** The daemon learnt that a job which it had given back needed a proof by finding `won` there. Under a rival's span it would have waited for its last

@@ -305,3 +305,22 @@ fn a_root_that_a_span_has_proved_is_failing_if_its_proof_is_lost() {
     let failing = Failing { position: TREE.root(), cause: FailureCause::InputsLost };
     assert_eq!(world.market.batch(kestrel(0)).unwrap().record.failing, Some(failing));
 }
+
+#[test]
+fn an_owed_lease_shows_that_a_rival_s_span_has_proved_its_job() {
+    let mut genesis = crate::spans::genesis_with_spans(Policy::Race);
+    genesis.rules.make_good = Rules::default().make_good;
+    let mut world = World::starting_from(&genesis, 2);
+    let span = world.lease_the_tree();
+    world.join(BEN, 1);
+    let single = world.await_offer(BEN);
+    world.claim(&single).unwrap();
+    world.announce(BEN, 0).unwrap();
+    world.wait(single.time_allowed + Span::seconds(1));
+    let is_proved =
+        |world: &World| world.market.attempts(single.lease.job).unwrap().open[0].is_proved;
+    assert!(!is_proved(&world));
+
+    world.deliver(&span).unwrap();
+    assert!(is_proved(&world));
+}

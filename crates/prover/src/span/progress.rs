@@ -14,7 +14,7 @@ pub(crate) struct Progress(Vec<State>);
 #[derive(Clone, Debug)]
 enum State {
     Open,
-    Proved(Proof, ProofId),
+    Proved(Box<Proof>, ProofId),
     Merged,
 }
 
@@ -63,13 +63,13 @@ impl Progress {
 
     pub(super) fn proof(&self, job: usize) -> (Proof, ProofId) {
         match &self.0[job] {
-            State::Proved(proof, id) => (proof.clone(), *id),
+            State::Proved(proof, id) => (Proof::clone(proof), *id),
             other => unreachable!("the child of a ready merge is {other:?}"),
         }
     }
 
     pub(super) fn proved(&mut self, nodes: &[Node], job: usize, proof: Proof, id: ProofId) {
-        self.0[job] = State::Proved(proof, id);
+        self.0[job] = State::Proved(Box::new(proof), id);
         nodes[job].children.iter().flatten().for_each(|&child| self.0[child] = State::Merged);
     }
 }

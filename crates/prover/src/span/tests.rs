@@ -79,7 +79,7 @@ async fn prove(span: &HeldSpan, time: impl Fn(&str, usize) -> Option<Duration>) 
         job.name_proof(id(proof.as_bytes()));
         Ok(proof.into())
     };
-    let proof = span.prove_with(|job| prove(job)).await;
+    let proof = span.prove_with(prove).await;
     assert_eq!(Arc::strong_count(&running), 1, "a job runs on");
     Outcome { proof, begun: begun.into_inner().join(" "), took: began.elapsed() }
 }
