@@ -135,6 +135,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A failover that follows the round trip](election-timeout.md)
 - [One block over real TCP](real-tcp.md)
 - [`gigagas.toml` on separate machines](gigagas.md)
+- [The target, in the simulator](half-the-cost.md)
 - [The figures of release 0.1.0, and what a hundred times the load would need](figures-of-0.1.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`

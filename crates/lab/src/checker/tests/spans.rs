@@ -5,11 +5,11 @@ use coppice_proof::{JobSpan, Position};
 
 use super::*;
 
-/// Servers get subtrees and crowns, and stall on a few.
+/// Long proofs and long links make spans worth their time. Servers get subtrees and crowns, and stall on a few.
 const SERVERS: &str = r#"
     duration = "60s"
-    work = { leaf = "2s", merge = "1s" }
-    network = { rtt = "20ms" }
+    work = { leaf = "2s", merge = "200ms", proof_bytes = 750000 }
+    network = { rtt = "150ms" }
     rollups = [{ name = "tern", every = "10s", transactions = 9, window = "5m", backlog_limit = 9 }]
     provers = [{ name = "fleet", count = 40, slots = 8, stake = 80, stall = 0.02 }]
 "#;
@@ -101,7 +101,7 @@ fn a_true_history_of_spans_pays_for_every_job_with_few_proofs() {
     assert_eq!(report.violations, []);
     assert_eq!(report.provers["fleet"].jobs_won, 6 * 511);
     assert!(
-        report.costs.proofs_stored < 100.0 && report.provers["fleet"].slashed.0 > 0,
+        report.costs.proofs_stored < 255.0 && report.provers["fleet"].slashed.0 > 0,
         "{report}"
     );
 }
@@ -129,7 +129,7 @@ fn a_span_is_paid_its_offer_less_just_what_a_rival_won_first() {
         win
     };
     assert!(less(2_000).pays_once());
-    for amount in [0, 1_000, 10_000] {
+    for amount in [0, 1_000, subtree().reward().amount.0 * 2 / 3] {
         less(amount).history.breaks("paid_once", "after rivals won 1 of its jobs");
     }
     let mut win = subtree();

@@ -1,6 +1,7 @@
 //! What spans take and cost.
 
 use super::*;
+use crate::report::Costs;
 
 /// One batch of eight leaves at a time, on one server, with no spread.
 fn on_a_server(more: &str) -> Report {
@@ -12,16 +13,19 @@ fn on_a_server(more: &str) -> Report {
 }
 
 #[test]
-fn a_server_stores_one_proof_where_single_jobs_store_all() {
+fn a_server_stores_few_proofs_where_single_jobs_store_all() {
     let (spans, singles) = (on_a_server(""), on_a_server("lacks = ['spans']"));
-    assert_eq!((spans.costs.proofs_stored, singles.costs.proofs_stored), (1.0, 15.0));
+    // The first batch goes in smaller pieces, since the server is not yet measured.
+    assert!(spans.costs.proofs_stored < 3.0 && singles.costs.proofs_stored == 15.0, "{spans}");
     assert_eq!(spans.provers["fleet"], singles.provers["fleet"]);
     // A leaf of 2 s, and three merges of 1 s, on all eight slots.
     assert_eq!(spans.service.critical_path_s.unwrap().proving, 5.0);
     assert!((40.0..44.0).contains(&spans.costs.slot_seconds), "{spans}");
     // A witness goes up, to two more members and down, and two gateways in five pull it. A root goes to everyone.
-    assert_eq!(spans.costs.bytes_per_leaf, Some(4_400_000 + 6 * 100_000 / 8));
-    assert_eq!(singles.costs.bytes_per_leaf, Some(4_400_000 + (14 * 440_000 + 600_000) / 8));
+    for Costs { proofs_stored, bytes_per_leaf, .. } in [spans.costs, singles.costs] {
+        let proofs = (proofs_stored - 1.0) * 440_000.0 + 600_000.0;
+        assert_eq!(bytes_per_leaf, Some(4_400_000 + (proofs / 8.0) as u64));
+    }
 }
 
 #[test]
@@ -29,7 +33,7 @@ fn a_job_that_hangs_inside_a_span_costs_time_and_no_bond() {
     let (sound, hanging) = (on_a_server(""), on_a_server("stall_inner = 0.05"));
     assert_eq!(
         (hanging.costs.proofs_stored, hanging.provers["fleet"].slashed),
-        (1.0, Amount::ZERO)
+        (sound.costs.proofs_stored, Amount::ZERO)
     );
     let delay = hanging.service.seal_to_final_s.max - sound.service.seal_to_final_s.max;
     assert!((2.0..12.0).contains(&delay), "{hanging}");

@@ -33,8 +33,8 @@ fn a_batch_waits_for_its_witnesses_and_workers_shorten_the_wait() {
     let mut scenario = scenario("");
     scenario.provers[0].count = 600;
     let without = finishes(&scenario).stretch_p99;
-    // 1 GB takes 3.8 s over two connections, beside a critical path of 10 s.
-    scenario.work.witness_bytes = 4_000_000;
+    // 2 GB take 4.1 s to reach two built-in workers, beside a critical path of 10 s.
+    scenario.work.witness_bytes = 8_000_000;
     let with = finishes(&scenario).stretch_p99;
     assert!((0.3..0.6).contains(&(with - without)), "{without}, {with}");
     scenario.workers = 4;
