@@ -45,7 +45,8 @@ A late give-back for lack of time costs the bond only if the winner was quick. A
 | Judge by the top's winner | That is one quick merge, so an honest span with one hard leaf is slashed |
 | Free if any winner was late | Some job of 63 is nearly always late, so stalling is free |
 | Lose each quick job's bond | The honest span with one hard leaf loses 62 of 63 |
-| **Time the span again,** with the work by which each winner was late | One leaf a little late excuses nothing, and one that outlasts the lease excuses all |
+| Time the span again, with the work by which each winner was late, and slash if it fits in the lease | Built first. With jobs of three times their declared work, an honest fleet of `heavy.toml` lost 56 million: its machines differ in speed, and a span that only just fits for one does not for another |
+| **The same, and slash only if that adds at most an eighth** | Noise among many winners excuses nothing, and a hard job excuses all |
 
 One bond waits for each prover and job, and a newer give-back frees the older. With spans, a staller could have swapped a span's bond for that of its top merge. So a lower span frees no higher one.
 

@@ -6,6 +6,9 @@ use super::Terms;
 use crate::Span;
 use crate::batch::{Batch, Win};
 
+/// Among many winners some are a little late. That explains nothing unless it adds over one part in so many to the span.
+const NOISE_DIVISOR: u64 = 8;
+
 /// One winner, as it compares with the lease that ran out of time.
 struct Comparison {
     /// Its declared work on its slots, in milliseconds. It is never zero.
@@ -27,7 +30,7 @@ impl Batch {
     ///
     /// A winner of the same span must have fitted in the lease. And since it may just be a faster machine, it
     /// must have been in time itself. Winners of other spans say only how hard their own jobs were. So the lease
-    /// is timed again, as if each job had all the work by which its winner was late.
+    /// is timed again, as if each job had all the work by which its winner was late. It too must then be in time.
     pub(crate) fn had_enough_time(&self, top: Position, terms: &Terms) -> bool {
         let (span, usable) = (terms.span(top), terms.time_allowed.scaled(9, 10));
         let declared = self.work_on(span, terms.slots).0.max(1);
@@ -45,6 +48,6 @@ impl Batch {
         let work =
             |job| self.manifest.work(job).0.saturating_add(compare(winner(job)).undeclared_work());
         let needed = span.makespan(self.tree(), terms.slots, work);
-        needed <= declared || terms.time_to_due().scaled(needed, declared) <= usable
+        needed <= declared.saturating_add(declared / NOISE_DIVISOR)
     }
 }

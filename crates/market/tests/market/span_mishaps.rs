@@ -121,20 +121,20 @@ fn a_late_give_back_of_its_top_alone_does_not_stand_in_for_that_of_a_span() {
 fn a_span_that_ran_out_of_time_keeps_its_bond_only_if_one_of_its_jobs_was_hard_enough_to_explain_it()
  {
     // How long the first leaf then takes. The others take no time.
-    let outcome = |taken: fn(&Assignment) -> Span| {
+    let outcome = |taken: Span| {
         let (mut world, lease) = ada_holds_the_tree(with_time_to_make_good(Span::seconds(3_000)));
         world.wait(Span(lease.work.0));
         give_back(&mut world, &lease, OutOfTime).unwrap();
         world.join(BEN, 1);
         let leaf = world.take(BEN);
-        world.wait_in_steps(taken(&lease), SECOND);
+        world.wait_in_steps(taken, SECOND);
         world.deliver(&leaf).unwrap();
         world.finish_with(BEN, 1);
         (outcome_in_the_end(world, &lease), lease.bond)
     };
-    let (a_little_late, slashed) = outcome(|_| Span(3 * LEAF.0));
+    let (a_little_late, slashed) = outcome(Span(LEAF.0 + 3_000));
     assert_eq!(a_little_late, Expired { slashed });
-    assert_eq!(outcome(|span| span.time_allowed.scaled(3, 2)).0, GivenBack);
+    assert_eq!(outcome(Span(3 * LEAF.0)).0, GivenBack);
 }
 
 #[test]
