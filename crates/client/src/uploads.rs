@@ -2,35 +2,22 @@
 //!
 //! So an upload resumes after any failure, and no one coordinator's receipt ends it. A witness is signed
 //! with no look and no expiry, and can apply only while its batch is open. So a refusal leaves it in doubt until then.
-//!
-//! Uploads share the client's line, and a coordinator drops one that is too slow. So their number
-//! starts at one, and grows only while they end quickly, as in TCP's slow start. The next batch goes on from there.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{Blob, Upload, UploadTarget};
-use coppice_proof::{BatchId, BatchQuery, MAX_WITNESS_BYTES, Transactions};
+use coppice_proof::{BatchId, BatchQuery, Transactions};
 use coppice_protocol::ApiError;
 use futures::StreamExt;
 use futures::future::RemoteHandle;
 use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
-use tokio::time::Instant;
 
 use crate::finality::in_background;
-use crate::upload_line::{Place, UploadLine};
+use crate::upload_line::Room;
 use crate::{Error, Signer};
 
-/// How many uploads run side by side, and how many bytes they may have together. The second is what
-/// a coordinator lets any account have on its way.
-const MOST_IN_FLIGHT: u64 = 256;
-const BYTES_IN_FLIGHT: u64 = 2 * MAX_WITNESS_BYTES as u64;
-/// An upload that ends within this time shows that the line has room for one more. A coordinator
-/// waits 10 s for any upload, however slow.
-const QUICK: Duration = Duration::from_secs(3);
 /// Enough to get past the largest minority of a seven-node network, with one to spare.
 const MOST_ROUNDS: usize = 5;
 
@@ -169,61 +156,60 @@ impl Signer {
         bytes_of: impl Fn(Blob) -> Bytes,
         mut progress: impl FnMut(UploadProgress),
     ) -> Result<Result<(), Error>, Error> {
-        let sizes = || uploads.iter().map(|upload| upload.blob.size);
-        let largest = sizes().fold(1, u64::max);
-        let widest = (BYTES_IN_FLIGHT / largest).clamp(1, MOST_IN_FLIGHT) as usize;
-        let mut left = UploadProgress { witnesses_left: uploads.len(), bytes_left: sizes().sum() };
-        let line @ UploadLine { window, .. } = &*self.client().upload_line;
-        let width = || ((window.load(Ordering::Relaxed) / largest) as usize).clamp(1, widest);
-        let mut place = uploads.first().and_then(|upload| match upload.target {
-            UploadTarget::Witness(batch) => Some(line.join(batch)),
-            UploadTarget::Program(_) => None,
-        });
-        let (mut unsent, mut running) = (uploads.into_iter(), FuturesUnordered::new());
-        loop {
-            progress(left);
-            if let Some(place) = &place
-                && running.is_empty()
-            {
-                place.wait_for_turn().await;
-            }
-            while running.len() < width()
-                && (running.is_empty() || place.as_ref().is_none_or(Place::has_turn))
-                && let Some(upload) = unsent.next()
-            {
-                let bytes = bytes_of(upload.blob);
-                if Blob::of(&bytes) != upload.blob {
-                    return Err(ApiError::digest_mismatch(upload.blob).into());
-                }
-                running.push(self.upload_one(upload, bytes, is_alone));
-            }
-            place.take_if(|_| unsent.len() == 0);
-            let (blob, took) = match running.next().await {
-                Some(Ok(sent)) => sent,
-                ended => {
-                    let ended =
-                        ended.transpose().inspect_err(|_| window.store(0, Ordering::Relaxed));
-                    return Ok(ended.map(drop));
-                }
+        let bytes_left = uploads.iter().map(|upload| upload.blob.size).sum();
+        let mut left = UploadProgress { witnesses_left: uploads.len(), bytes_left };
+        progress(left);
+        let Some(&Upload { target: UploadTarget::Witness(batch), .. }) = uploads.first() else {
+            return Ok(Ok(()));
+        };
+        let line = &*self.client().upload_line;
+        let (mut place, mut unsent) = (Some(line.join(batch)), &uploads[..]);
+        let mut running = FuturesUnordered::new();
+        while left.witnesses_left > 0 {
+            let next = async {
+                let upload = *unsent.first()?;
+                Some((upload, place.as_ref()?.room_for(upload.blob.size).await))
             };
-            let width = if took < QUICK { width() + 1 } else { width() - 1 }.clamp(1, widest);
-            window.store(width as u64 * largest, Ordering::Relaxed);
-            left.witnesses_left -= 1;
-            left.bytes_left -= blob.size;
+            tokio::select! {
+                biased;
+                Some(ended) = running.next() => {
+                    let blob: Blob = match ended {
+                        Ok(blob) => blob,
+                        Err(error) => {
+                            line.narrow();
+                            return Ok(Err(error));
+                        }
+                    };
+                    left.witnesses_left -= 1;
+                    left.bytes_left -= blob.size;
+                    progress(left);
+                }
+                Some((upload, room)) = next => {
+                    let bytes = bytes_of(upload.blob);
+                    if Blob::of(&bytes) != upload.blob {
+                        return Err(ApiError::digest_mismatch(upload.blob).into());
+                    }
+                    running.push(self.upload_one(upload, bytes, is_alone, room));
+                    unsent = &unsent[1..];
+                    place.take_if(|_| unsent.is_empty());
+                }
+            }
         }
+        Ok(Ok(()))
     }
 
-    /// Gives the blob and the time that it took, on one coordinator's word.
+    /// Gives the blob once it is stored, on one coordinator's word.
     async fn upload_one(
         &self,
         upload: Upload,
         bytes: Bytes,
         is_alone: bool,
-    ) -> Result<(Blob, Duration), Error> {
-        let (request, began) = (self.sign(upload).await?, Instant::now());
+        room: Room<'_>,
+    ) -> Result<Blob, Error> {
+        let request = self.sign(upload).await?;
         match self.client().upload_blob((upload, &request), &bytes, is_alone).await {
             Err(Error::Api(refusal)) => Err(Error::Unsettled(refusal)),
-            answer => answer.map(|_| (upload.blob, began.elapsed())),
+            answer => answer.map(|_| room.note_stored()).map(|()| upload.blob),
         }
     }
 }

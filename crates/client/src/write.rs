@@ -47,7 +47,9 @@ impl Client {
         let is_placed = matches!(upload.target, UploadTarget::Witness(_)) && is_long(upload.blob);
         let transport = &self.transport;
         let send = |index, stub: Stub, progress| async move {
-            let by_worker = if is_placed { transport.upload_stub(index).await } else { None };
+            let road =
+                if is_placed { transport.upload_stub(index, upload.blob.size).await } else { None };
+            let (by_worker, _load) = road.unzip();
             let pieces = pieces(request.clone(), data.clone(), progress);
             decode(by_worker.unwrap_or(stub).upload_blob(pieces).await?.into_inner())
         };
