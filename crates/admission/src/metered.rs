@@ -10,14 +10,14 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::{Debt, Visitor};
+use crate::{Counted, Debt, Visitor};
 
 /// Waking up for a few bytes costs more than the bytes.
 const LEAST_READ_COST: u64 = 1 << 10;
 
 /// A socket whose traffic is charged to a [`Visitor`].
 pub struct Metered<Socket> {
-    socket: Socket,
+    socket: Counted<Socket>,
     visitor: Arc<Visitor>,
     debt: Option<Debt>,
     is_exempt: bool,
@@ -26,13 +26,13 @@ pub struct Metered<Socket> {
 impl<Socket: Unpin> Metered<Socket> {
     /// Charges the traffic of `socket` to `visitor`.
     pub fn new(socket: Socket, visitor: Arc<Visitor>) -> Self {
-        Metered { socket, visitor, debt: None, is_exempt: false }
+        Metered { socket: Counted(socket), visitor, debt: None, is_exempt: false }
     }
 
     /// Charges nothing from now on, and gives the socket.
     pub fn exempt(&mut self) -> &mut Socket {
         (self.debt, self.is_exempt) = (None, true);
-        &mut self.socket
+        &mut self.socket.0
     }
 
     fn sent(&self, count: usize) -> usize {
@@ -40,7 +40,7 @@ impl<Socket: Unpin> Metered<Socket> {
         count
     }
 
-    fn socket(self: Pin<&mut Self>) -> Pin<&mut Socket> {
+    fn socket(self: Pin<&mut Self>) -> Pin<&mut Counted<Socket>> {
         Pin::new(&mut self.get_mut().socket)
     }
 }

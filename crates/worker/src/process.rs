@@ -120,6 +120,12 @@ impl Monitored for Process {
         let (deliveries, reads) = (self.deliveries.get() as f64, self.input_reads.get() as f64);
         scrape.counter("coppice_worker_deliveries", "Those that came to its own port", deliveries);
         scrape.counter("coppice_worker_input_reads", "Those that its own port answered", reads);
+        let bytes = coppice_admission::port_bytes() as f64;
+        scrape.counter(
+            "coppice_port_bytes",
+            "Both ways, on the connections that it accepted",
+            bytes,
+        );
         let uploads = self.blob_uploads.get() as f64;
         scrape.counter("coppice_worker_uploads", "Witnesses that came to its own port", uploads);
         let delay = Duration::from(status.disk_delay).as_secs_f64();

@@ -112,6 +112,30 @@ fn leaves_with_witnesses_are_proved_though_a_disk_is_lost() {
     assert_eq!(code, Some(0));
 }
 
+/// Whether this user may have all that real TCP takes.
+fn has_rights_for_real_tcp() -> bool {
+    let script = "ip tuntap add mode tun && echo 1 > /proc/sys/net/ipv4/tcp_slow_start_after_idle && nsenter -V";
+    let trial = Command::new("unshare").args(["--net", "sh", "-c", script]).output();
+    trial.is_ok_and(|it| it.status.success())
+}
+
+#[test]
+fn a_drill_over_real_tcp_counts_its_costs_or_else_says_what_it_lacks() {
+    let mut drill = Drill::start("regions.toml", "--provers-per-process 4");
+    if !has_rights_for_real_tcp() {
+        let output = wait_within(LONGEST_DRILL, "the drill", &mut drill.process);
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        return assert!(!output.status.success() && said.contains("real TCP"), "{said}");
+    }
+    let (code, report, _) = drill.finish();
+
+    assert_eq!(report["violations"], json!([]));
+    assert_eq!((code, &report["finalized"]), (Some(0), &json!(2)));
+    // A witness is uploaded, copied and downloaded.
+    assert!(report["bytes_per_leaf"].as_f64().unwrap() > 3.0 * 200_000.0);
+    assert!(report["network_cpu_s_per_leaf"].as_f64().unwrap() > 0.0);
+}
+
 #[test]
 fn the_machines_of_a_farm_each_prove_their_own_jobs() {
     let (code, report, _) =

@@ -83,6 +83,11 @@ fn two_shares_outlast_a_blackout_and_are_judged_together() {
     let (code, report) = check("1.history 0.history --faults faults");
     assert_eq!((code, &report["violations"]), (0, &json!([])));
     assert_eq!(report["finalized"], 4);
+    assert!(
+        ["bytes_per_leaf", "network_cpu_s_per_leaf"]
+            .iter()
+            .all(|it| report[it].as_f64() > Some(0.0))
+    );
     assert_eq!(report["provers"]["fleet"]["jobs_won"], 4 * 511);
     assert!(report["faults"][0]["longest_gap_s"].as_f64().unwrap() >= 0.5);
     assert_eq!(run("drill history 0.history 1.history").1.matches("Joined").count(), 7);

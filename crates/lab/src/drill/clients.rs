@@ -12,17 +12,18 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::Probe;
-use crate::live::network::Uplink;
+use crate::live::network::{ClientHost, Uplink};
 use crate::live::operator::Operator;
 
 use crate::live::{Recorder, Stage, prover_key};
+use crate::scenario::Site;
 
 const SETUP_TIMEOUT: Duration = Duration::from_mins(2);
 const SETTLING_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Clients {
-    /// Their links to the coordinators, if the scenario needs any.
-    pub(super) uplink: Option<Uplink>,
+    /// The links of each operator's host, and then of the readers', if the scenario needs any.
+    pub(super) uplinks: Vec<Uplink>,
     /// A client for each node, which it prefers.
     pub(super) readers: Vec<Client>,
     pub(super) probe: Probe,
@@ -35,23 +36,28 @@ impl Clients {
     /// Connects, and registers the cast's rollups.
     pub(super) async fn open(stage: &Stage, genesis: &GenesisFile) -> Result<Self> {
         let (seed, urls) = (stage.cast.seed, genesis.urls());
-        let uplink =
-            |conditions| Uplink::new(&urls, conditions, seed.draws("operators' uplink", 0));
-        let uplink = stage.network().map(uplink);
-        let client = |number: usize| {
+        let (conditions, rollups) = (stage.network(), stage.cast.rollups.len());
+        let sites = stage.cast.rollups.iter().map(|rollup| rollup.site).chain([Site::default()]);
+        let uplinks = Vec::from_iter(sites.enumerate().filter_map(|(index, site)| {
+            let host = ClientHost { site, number: stage.cast.provers.len() + index };
+            let draws = seed.draws("operators' uplink", index as u64);
+            Some(Uplink::new(&urls, conditions.as_ref()?, host, draws))
+        }));
+        let client_on = |host: usize, number: usize| {
             let client = Client::builder(&urls).trusting_one().network(genesis.id());
             let client = client.patience(Duration::MAX).seed(number as u64);
-            Uplink::attach(uplink.as_ref(), client).build()
+            Uplink::attach(uplinks.get(host), client).build()
         };
+        let client = |number| client_on(rollups, number);
         let open = async {
-            let operators = Operator::open_all(stage, client).await?;
+            let operators = Operator::open_all(stage, |number| client_on(number, number)).await?;
             try_join_all(operators.into_iter().map(Operator::through_the_sdk)).await
         };
         let operators = timeout(SETUP_TIMEOUT, open).await;
         let operators = operators.context("the rollups' registrations were never answered")??;
         let readers = (0..urls.len()).map(client).collect::<Result<_, _>>()?;
         let probe = Probe::new(seed, client(0)?);
-        Ok(Self { uplink, readers, probe, operators, stopped: CancellationToken::new() })
+        Ok(Self { uplinks, readers, probe, operators, stopped: CancellationToken::new() })
     }
 
     /// Plays the rollups until the scenario's `duration` is over and every proof has been checked.

@@ -148,10 +148,13 @@ impl<'a> Faults<'a> {
         if !cuts.set(index, cut) {
             return Ok(());
         }
-        let links = self.drill.mesh.as_ref().zip(self.drill.load.clients.uplink.as_ref());
-        let (mesh, operators) = links.expect("faults call for links");
-        mesh.reach(|from, to| cuts.reaches(Party::Node(from), Party::Node(to)));
-        operators.reach(|node| cuts.reaches(Party::Operators, Party::Node(node)));
+        if let Some(mesh) = &self.drill.mesh {
+            mesh.reach(|from, to| cuts.reaches(Party::Node(from), Party::Node(to)));
+        }
+        self.drill.namespaces.iter().for_each(|namespaces| namespaces.cut(&cuts));
+        for uplink in &self.drill.load.clients.uplinks {
+            uplink.reach(|node| cuts.reaches(Party::Operators, Party::Node(node)));
+        }
         self.drill
             .load
             .fleet

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::cast::{Cast, Prover, Rollup, Seed};
 use crate::live::Backends;
 use crate::live::network::Conditions;
-use crate::scenario::{Route, Scenario};
+use crate::scenario::{Network, Scenario};
 
 /// Enough that no operator ever runs short, however long the run.
 const OPERATOR_FUNDS: Amount = Amount(100_000_000_000_000);
@@ -97,9 +97,13 @@ impl Stage {
 
     /// What lies between processes. Nothing does unless it is slow or can be cut.
     pub(crate) fn network(&self) -> Option<Conditions> {
-        let network = self.scenario.network.longest_route();
-        let conditions = Conditions { network, speedup: self.pace.speedup };
-        (network != Route::default() || !self.scenario.faults.is_empty()).then_some(conditions)
+        let Scenario { network, coordinators, faults, .. } = &self.scenario;
+        let (speedup, coordinators) = (self.pace.speedup, *coordinators);
+        (*network != Network::default() || !faults.is_empty()).then(|| Conditions {
+            network: network.clone(),
+            speedup,
+            coordinators,
+        })
     }
 
     fn stand_in(&self) -> StandInConfig {

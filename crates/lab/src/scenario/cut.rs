@@ -46,7 +46,7 @@ impl Cut {
 }
 
 /// The cuts in force, by the index of the fault that made each.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Cuts(BTreeMap<usize, Cut>);
 
 impl Cuts {

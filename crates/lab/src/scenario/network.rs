@@ -70,6 +70,11 @@ impl Network {
         Route { rtt, jitter: self.jitter, loss: self.loss }
     }
 
+    /// Whether a drill on one machine puts it between network namespaces. Only there do hosts have lines.
+    pub(crate) fn needs_real_tcp(&self) -> bool {
+        self.tcp.is_some() || self.mbit.is_some()
+    }
+
     /// Where a coordinator and its workers are. The sites get runs of neighbouring numbers.
     pub fn site_of_node(&self, node: usize, coordinators: usize) -> Site {
         Site(node * self.sites.len() / coordinators)

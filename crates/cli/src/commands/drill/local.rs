@@ -27,6 +27,7 @@ pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
         backends,
         provers_per_process: arguments.packing.provers_per_process.get(),
     };
+    drill::prepare_process(&scenario).map_err(|error| Failure::bad_input("bad_scenario", error))?;
     block_on(async {
         let outcome = unless_stopped(drill::run(scenario, &options, progress_printer())).await??;
         if let Some(logs) = outcome.logs {

@@ -29,6 +29,12 @@ impl Monitored for Node {
     fn measure(&self, scrape: &mut Scrape) {
         self.measure_condition(scrape);
         self.measure_disk(scrape);
+        let bytes = coppice_admission::port_bytes() as f64;
+        scrape.counter(
+            "coppice_port_bytes",
+            "Both ways, on the connections that it accepted",
+            bytes,
+        );
         if let Some(store) = self.core.storage.history_store() {
             measure_history_store(&store, scrape);
         }

@@ -56,7 +56,7 @@ const LIMITS: Limits = Limits {
     regular_memory: u64::MAX,
 };
 
-type Stream = TlsStream<BufReader<TcpStream>>;
+type Stream = TlsStream<BufReader<admission::Counted<TcpStream>>>;
 
 /// Where the port's work is done.
 #[derive(Clone)]
@@ -139,7 +139,7 @@ async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
 ) -> Option<()> {
     socket.peek(&mut [0]).await.ok().filter(|count| *count > 0)?;
     visitor.turn_to_shake_hands().await;
-    let mut stream = tls.accept(buffered(socket)).await.ok()?;
+    let mut stream = tls.accept(buffered(admission::Counted(socket))).await.ok()?;
     if let Some(name @ (LINK_NAME | PEER_NAME)) = stream.get_ref().1.server_name() {
         let purpose = if name == LINK_NAME { Purpose::Link } else { Purpose::Transfers };
         return attend_worker(host.workers()?, purpose, heavy, visitor, stream).await;
@@ -159,7 +159,7 @@ async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
     let _never_idle = visitor.hold(1);
     let is_heavy = stream.get_ref().1.server_name() == Some(HEAVY_NAME);
     let runtime = if is_heavy { heavy } else { urgent };
-    move_socket(stream.get_mut().0.get_mut(), &runtime).ok()?;
+    move_socket(&mut stream.get_mut().0.get_mut().0, &runtime).ok()?;
     AbortOnDropHandle::new(runtime.spawn(talk(stream, sender, visitor))).await.ok()?
 }
 
@@ -173,7 +173,7 @@ async fn attend_worker(
     let caller = peer_name(stream.get_ref().1.peer_certificates())?;
     door.admits(caller, purpose, &mut stream).await.then_some(())?;
     let _seat = seat(&visitor, caller);
-    move_socket(stream.get_mut().0.get_mut(), &heavy).ok()?;
+    move_socket(&mut stream.get_mut().0.get_mut().0, &heavy).ok()?;
     let service = heavy.spawn(async move { door.serve(caller, purpose, stream).await });
     AbortOnDropHandle::new(service).await.ok()
 }
@@ -186,7 +186,7 @@ async fn converse(
     visitor: Arc<Visitor>,
     room: PeerQuota,
 ) -> Option<()> {
-    let (source, first) = (stream.get_ref().0.get_ref().peer_addr().ok()?.ip(), Once::new());
+    let (source, first) = (stream.get_ref().0.get_ref().0.peer_addr().ok()?.ip(), Once::new());
     let service = service_fn(|call| {
         if let Some(stated) = call.headers().get(LISTENS_AT) {
             let hear = |place: SocketAddr| node.core.peers.hear_place(sender, &place.to_string());

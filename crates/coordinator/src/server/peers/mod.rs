@@ -15,8 +15,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use coppice_protocol::MAX_RESPONSE_BYTES;
 use http_body_util::BodyExt;
 use hyper::body::Body;
-use tokio::io::BufReader;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, BufReader};
 
 pub(super) use self::answer::{Runtimes, serve};
 pub(super) use self::dial::Dialler;
@@ -34,7 +33,7 @@ const FRAME_BYTES: u32 = 256 << 10;
 const READ_BYTES: usize = 128 << 10;
 
 /// TLS asks for 4 kB at a time, which would be sixty system calls for one proof.
-fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
+fn buffered<Socket: AsyncRead>(socket: Socket) -> BufReader<Socket> {
     BufReader::with_capacity(READ_BYTES, socket)
 }
 

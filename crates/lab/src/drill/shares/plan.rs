@@ -48,7 +48,10 @@ impl Plan {
         found_at(directory, genesis, sites).await?;
 
         let &Stage { pace, hashes_per_second, .. } = stage;
-        let terms = Terms { shares, pace, hashes_per_second, scenario: stage.scenario.clone() };
+        let mut scenario = stage.scenario.clone();
+        // Real machines have their own lines and settings.
+        (scenario.network.mbit, scenario.network.tcp) = (None, None);
+        let terms = Terms { shares, pace, hashes_per_second, scenario };
         Ok(fs::write(directory.join(TERMS), serde_json::to_vec_pretty(&terms)?)?)
     }
 

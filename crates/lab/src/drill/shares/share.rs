@@ -13,7 +13,7 @@ use super::Plan;
 use super::file::{Heading, Writer};
 use super::meeting::{Meetings, Occasion};
 use super::scribe::Scribe;
-use crate::drill::{Auditor, Clients, Progress, closing_timeout, watchdog};
+use crate::drill::{Auditor, Clients, Progress, Spending, closing_timeout, watchdog};
 use crate::history::Timeline;
 use crate::live::fleet::{self, Fleet};
 use crate::live::{Clock, Recorder, RunDirectory, Stage};
@@ -102,7 +102,8 @@ impl Share {
             self.clients.wait_for_last_lease(&self.hand).await
         };
         if self.is_first {
-            self.clients.probe.write_during(rollups, &self.recorder).await
+            let probed = self.clients.probe.write_during(rollups, &self.recorder);
+            Spending::new(&self.plan.genesis, &self.recorder)?.during(probed).await
         } else {
             rollups.await
         }

@@ -8,11 +8,9 @@ use std::str::FromStr;
 use anyhow::Result;
 use coppice_coordinator::Config;
 use coppice_protocol::{GenesisFile, Key, Member, keystore, tcp};
-use coppice_worker::link::MAX_WORKERS;
 
 use super::{DEFAULT_PORT, GENESIS, Node, PASSWORD, Worker, home};
-
-const FIRST_WORKER_PORT: u16 = 7410;
+use crate::live::network::worker_port;
 
 /// Where one coordinator is reached. It is written `host` or `host:port`, and peers then use the
 /// port after the clients'.
@@ -29,7 +27,7 @@ impl Site {
     /// Adds a worker on `host`, or else beside the coordinator. The port follows from the
     /// coordinator's `number` and the worker's, so any workers may share a host.
     pub fn add_worker(&mut self, number: usize, host: Option<String>) {
-        let port = FIRST_WORKER_PORT + (number * MAX_WORKERS + self.workers.len()) as u16;
+        let port = worker_port(number, self.workers.len());
         self.workers.push((host.unwrap_or_else(|| self.host.clone()), port));
     }
 

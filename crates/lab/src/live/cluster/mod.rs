@@ -35,7 +35,7 @@ pub(crate) use supervised::Supervised;
 pub(crate) use worker::Worker;
 
 use crate::live::Backends;
-use crate::live::network::Mesh;
+use crate::live::network::{Conditions, Mesh, Namespaces};
 use crate::live::process;
 
 /// Where a coordinator serves its clients, unless it is told otherwise.
@@ -87,18 +87,50 @@ impl Cluster {
         Ok(Self { _ports: block, ..Self::open(&directory)? })
     }
 
+    /// The same for a cluster whose every server has one of the `namespaces`.
+    pub(crate) async fn found_in(
+        directory: &Path,
+        genesis: GenesisFile,
+        conditions: &Conditions,
+        workers: usize,
+        namespaces: &Namespaces,
+    ) -> Result<Self> {
+        let address = |node, seat| conditions.server_address(node, seat);
+        let site = |node| {
+            let mut site: Site = address(node, 0).to_string().parse().expect("it is a host");
+            (1..=workers)
+                .for_each(|seat| site.add_worker(node, Some(address(node, seat).to_string())));
+            site
+        };
+        let directory = std::path::absolute(directory)?;
+        found_at(&directory, genesis, &Vec::from_iter((0..conditions.coordinators).map(site)))
+            .await?;
+        let mut cluster = Self::open(&directory)?;
+        for (number, node) in cluster.nodes.iter_mut().enumerate() {
+            // They still share one disk.
+            node.config.ballast = false;
+            node.save_config()?;
+            node.process.namespace = Some(namespaces.path(address(number, 0)));
+            for (seat, worker) in (1..).zip(&mut node.workers) {
+                worker.configure(|config| config.ballast = false)?;
+                worker.process.namespace = Some(namespaces.path(address(number, seat)));
+            }
+        }
+        Ok(cluster)
+    }
+
     /// Opens the cluster that was founded in `directory`, with its data and its ports.
     pub(crate) fn open(directory: &Path) -> Result<Self> {
         let genesis = GenesisFile::load(&directory.join(GENESIS))?;
         let (mut nodes, mut consoles) = (Vec::new(), Vec::new());
-        for (number, member) in genesis.coordinators.iter().enumerate() {
+        for (number, url) in genesis.urls().iter().enumerate() {
             let home = home(directory, number);
             let config = Config::load(&home.join(Node::CONFIG))?;
             let mut node = Node::new(home.clone(), config);
             node.vouch()?;
             node.workers = Worker::open_all(&home)?;
             nodes.push(node);
-            consoles.push(Client::new([&member.rpc_url])?.trusting_one());
+            consoles.push(Client::new([url])?.trusting_one());
         }
         Ok(Self { genesis, nodes, consoles, _ports: None })
     }

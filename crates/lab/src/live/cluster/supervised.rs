@@ -3,6 +3,7 @@
 //! Faults may overlap, so each is counted: a process killed twice starts again only after both faults
 //! have ended, and one that starts during a pause is frozen at once.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -20,6 +21,8 @@ pub(crate) struct Supervised {
     config: PathBuf,
     /// The cores that it may use. If unset, it may use its parent's.
     pub(super) cores: parking_lot::Mutex<Option<Vec<String>>>,
+    /// The network namespace that it runs in. If unset, that is its parent's.
+    pub(super) namespace: Option<PathBuf>,
     state: Mutex<State>,
 }
 
@@ -33,7 +36,14 @@ struct State {
 impl Supervised {
     /// Its log is beside its `config` file.
     pub(super) fn new(noun: &'static str, subcommand: &'static [&str], config: PathBuf) -> Self {
-        Self { noun, subcommand, config, cores: Default::default(), state: Mutex::default() }
+        Self {
+            noun,
+            subcommand,
+            config,
+            cores: Default::default(),
+            namespace: None,
+            state: Mutex::default(),
+        }
     }
 
     fn log(&self) -> PathBuf {
@@ -45,12 +55,16 @@ impl Supervised {
     }
 
     async fn spawn(&self, program: &Path, state: &mut State) -> Result<()> {
-        let cores = self.cores.lock().as_ref().map(|cores| cores.join(","));
-        let first = if cores.is_some() { Path::new("taskset") } else { program };
-        let mut command = process::command(first, &self.log())?;
-        if let Some(cores) = &cores {
-            command.args(["--cpu-list", cores]).arg(program);
+        let mut words = Vec::<OsString>::new();
+        if let Some(namespace) = &self.namespace {
+            words.extend(["nsenter".into(), format!("--net={}", namespace.display()).into()]);
         }
+        if let Some(cores) = &*self.cores.lock() {
+            words.extend(["taskset", "--cpu-list", &cores.join(",")].map(OsString::from));
+        }
+        words.push(program.into());
+        let mut command = process::command(Path::new(&words[0]), &self.log())?;
+        command.args(&words[1..]);
         command.args(self.subcommand).arg("--config").arg(&self.config);
         command.env("COPPICE_PASSWORD", PASSWORD);
         let process = Process::spawn(command).await;

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use super::channel::{self, Cue};
 use super::life::Life;
 use crate::history::Observation;
-use crate::live::network::Uplink;
+use crate::live::network::{ClientHost, Uplink};
 use crate::live::{Clock, Recorder};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,8 +38,10 @@ async fn serve() -> Result<()> {
     let (troupe, recorder) = (Arc::new(*troupe), Recorder::new(Clock::of(timeline)));
     let (mut lives, mut uplinks) = (JoinSet::new(), Vec::new());
     for prover in &troupe.provers {
-        let uplink = |conditions| Uplink::new(&troupe.urls, conditions, prover.draws("uplink"));
-        let uplink = troupe.conditions.map(uplink);
+        let host = ClientHost { site: prover.site, number: prover.number as usize };
+        let uplink =
+            |conditions| Uplink::new(&troupe.urls, conditions, host, prover.draws("uplink"));
+        let uplink = troupe.conditions.as_ref().map(uplink);
         uplinks.extend(uplink.clone());
         let (prover, troupe, recorder) = (prover.clone(), Arc::clone(&troupe), recorder.clone());
         let dialer = uplink.clone().map_or(Arc::new(Tcp) as Arc<dyn Dial>, |it| Arc::new(it));

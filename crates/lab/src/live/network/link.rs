@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -17,13 +16,6 @@ const CHUNK_BYTES: usize = 16 << 10;
 /// Eight megabytes in flight each way, like a wide TCP window. Beyond it the sender has to wait.
 const CHUNKS_IN_FLIGHT: usize = 512;
 
-/// A scenario's network, and what divides its delays. That includes the wait for a retransmission.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Conditions {
-    pub(crate) network: Route,
-    pub(crate) speedup: u32,
-}
-
 /// Carries the connections that one process dials to another. Clones are the same link.
 ///
 /// A cut link is silent. It neither delivers nor closes anything, so each end has to notice by
@@ -33,14 +25,21 @@ pub(crate) struct Link(Arc<Shared>);
 
 #[derive(Debug)]
 struct Shared {
-    conditions: Conditions,
+    route: Route,
+    /// Divides every delay, and the wait for a retransmission too.
+    speedup: u32,
     draws: Mutex<Draws>,
     open: watch::Sender<bool>,
 }
 
 impl Link {
-    pub(crate) fn new(conditions: Conditions, draws: Draws) -> Self {
-        Self(Arc::new(Shared { conditions, draws: draws.into(), open: watch::Sender::new(true) }))
+    pub(crate) fn new(route: Route, speedup: u32, draws: Draws) -> Self {
+        Self(Arc::new(Shared {
+            route,
+            speedup,
+            draws: draws.into(),
+            open: watch::Sender::new(true),
+        }))
     }
 
     pub(crate) fn set_open(&self, open: bool) {
@@ -95,8 +94,7 @@ impl Link {
 
     /// When something sent now should arrive.
     fn due(&self) -> Instant {
-        let Conditions { network, speedup } = self.0.conditions;
-        Instant::now() + network.one_way(&mut *self.0.draws.lock()) / speedup
+        Instant::now() + self.0.route.one_way(&mut *self.0.draws.lock()) / self.0.speedup
     }
 
     async fn arrival(&self, due: Instant) {
@@ -124,7 +122,7 @@ mod tests {
     use crate::cast::Seed;
 
     fn connect(network: Route) -> (Link, DuplexStream, DuplexStream) {
-        let link = Link::new(Conditions { network, speedup: 1 }, Seed(1).draws("link", 0));
+        let link = Link::new(network, 1, Seed(1).draws("link", 0));
         let ((client, near), (far, server)) = (duplex(1024), duplex(1024));
         let relay = link.clone();
         tokio::spawn(async move { relay.relay(near, far).await });
@@ -149,7 +147,7 @@ mod tests {
     async fn the_speedup_divides_the_wait_for_a_retransmission() {
         let network = Route { loss: 0.5, ..Route::default() };
         let [real, sped_up] = [1, 4].map(|speedup| {
-            let link = Link::new(Conditions { network, speedup }, Seed(1).draws("link", 0));
+            let link = Link::new(network, speedup, Seed(1).draws("link", 0));
             (0..20).map(|_| link.due() - Instant::now()).sum::<Duration>()
         });
         assert!(!real.is_zero());

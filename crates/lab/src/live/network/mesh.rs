@@ -24,20 +24,27 @@ pub struct Mesh {
 impl Mesh {
     /// Starts proxies that can be cut, and add no delay.
     pub async fn without_delay(nodes: &[SocketAddr]) -> io::Result<Self> {
-        Self::start(nodes, Conditions { network: Default::default(), speedup: 1 }, Seed(0)).await
+        let network = Default::default();
+        Self::start(nodes, &Conditions { network, speedup: 1, coordinators: nodes.len() }, Seed(0))
+            .await
     }
 
     /// Starts proxies between the coordinators that listen for their peers at `nodes`.
     pub(crate) async fn start(
         nodes: &[SocketAddr],
-        conditions: Conditions,
+        conditions: &Conditions,
         seed: Seed,
     ) -> io::Result<Self> {
         let (mut proxies, mut tasks) = (BTreeMap::new(), JoinSet::new());
         for from in 0..nodes.len() {
             for to in (0..nodes.len()).filter(|&to| to != from) {
                 let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-                let link = Link::new(conditions, seed.draws("peer link", proxies.len() as u64));
+                let route = conditions.route(conditions.site_of_node(from), to);
+                let link = Link::new(
+                    route,
+                    conditions.speedup,
+                    seed.draws("peer link", proxies.len() as u64),
+                );
                 proxies.insert((from, to), (listener.local_addr()?, link.clone()));
                 tasks.spawn(proxy(listener, link, nodes[to]));
             }

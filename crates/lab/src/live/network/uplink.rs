@@ -1,15 +1,18 @@
 //! One client's links to every coordinator.
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use coppice_client::{Builder, Connection, Dial, Tcp};
 use rand::SeedableRng;
+use tokio::net::TcpSocket;
 use tokio::sync::watch;
 
-use super::{Conditions, Link};
+use super::conditions::coordinator_of_worker;
+use super::{ClientHost, Conditions, Link};
 use crate::cast::Draws;
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -20,15 +23,46 @@ const LONGEST_SILENCE: Duration = Duration::from_mins(5);
 #[derive(Clone, Debug)]
 pub(crate) struct Uplink {
     links: Arc<[(String, Link)]>,
+    /// Its host's address, under real TCP.
+    source: Option<Ipv4Addr>,
     silences: watch::Sender<()>,
 }
 
 impl Uplink {
-    /// Links to the coordinators at `urls`, which are in the order of their numbers.
-    pub(crate) fn new(urls: &[String], conditions: Conditions, mut draws: Draws) -> Self {
-        let mut link = || Link::new(conditions, Draws::from_rng(&mut draws));
-        let links = urls.iter().map(|url| (url.clone(), link())).collect();
-        Self { links, silences: watch::Sender::new(()) }
+    /// Links from a `host` to the coordinators at `urls`, which are in the order of their numbers.
+    pub(crate) fn new(
+        urls: &[String],
+        conditions: &Conditions,
+        host: ClientHost,
+        mut draws: Draws,
+    ) -> Self {
+        let link = |(node, url): (usize, &String)| {
+            let route = conditions.route(host.site, node);
+            (url.clone(), Link::new(route, conditions.speedup, Draws::from_rng(&mut draws)))
+        };
+        let source = conditions.network.needs_real_tcp().then(|| host.address());
+        Self {
+            links: urls.iter().enumerate().map(link).collect(),
+            source,
+            silences: watch::Sender::new(()),
+        }
+    }
+
+    /// The link to the coordinator at `address`, or to the one whose worker is there.
+    fn link_to(&self, address: &str) -> &Link {
+        let port = &address[address.rfind(':').unwrap_or(0)..];
+        let ending = |end: &str| self.links.iter().find(|(url, _)| url.ends_with(end));
+        let by_number = || self.links.get(coordinator_of_worker(port.get(1..)?.parse().ok()?)?);
+        // A worker on loopback has its coordinator's port.
+        &ending(address).or_else(|| ending(port)).or_else(by_number).unwrap_or(&self.links[0]).1
+    }
+
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
+        let Some(source) = self.source else { return Tcp.dial(address).await };
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((source, 0).into())?;
+        socket.set_nodelay(true)?;
+        Ok(Box::new(socket.connect(address.parse().map_err(io::Error::other)?).await?))
     }
 
     /// Makes `client` dial through `uplink`, if there is one.
@@ -55,14 +89,11 @@ impl Uplink {
 #[async_trait]
 impl Dial for Uplink {
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        // A local worker has its coordinator's port. Between machines no link is ever cut.
-        let ending = |end: &str| self.links.iter().find(|(url, _)| url.ends_with(end));
-        let known = ending(address).or_else(|| ending(&address[address.rfind(':')?..]));
-        let link = known.unwrap_or(&self.links[0]).1.clone();
+        let link = self.link_to(address).clone();
         let silences = self.silences.clone();
         let mut silenced = silences.subscribe();
         link.handshake().await;
-        let mut far = Tcp.dial(address).await?;
+        let mut far = self.connect(address).await?;
         let (client, near) = tokio::io::duplex(BUFFER_BYTES);
         tokio::spawn(async move {
             tokio::select! {
