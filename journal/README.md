@@ -149,6 +149,9 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Where an acknowledgement's time goes, and the market's lock](market-lock.md) · `e1348aa`
 - [A job's calls ride on its work stream](errands.md) · `a46862c`
 - [20,000 provers on five machines](scale.md) · `ed98954`
+- [The network measures what its lines carry](full-lines.md)
+- [One rollup could not send 256 witnesses a second across an ocean](witness-window.md)
+- [Drills over real TCP, and what they count](drills-over-tcp.md)
 - [Where five coordinators break](breaking-point.md) · `e678a89`
 - [After 100,000 batches](longevity.md) · `6bba395`
 - [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md) · `4a4c517`

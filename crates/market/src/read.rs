@@ -64,6 +64,17 @@ impl Market {
         self.backpressure.offers_made()
     }
 
+    /// Whether a majority has found the lines thin, and leases take over half of the room on them.
+    pub fn are_lines_busy(&self) -> bool {
+        self.backpressure.are_lines_busy()
+    }
+
+    /// The bytes that the lines have carried for accepted proofs and witnesses, counted as
+    /// [`Workload::bytes_per_second`](crate::Workload::bytes_per_second) is. It wraps around.
+    pub fn bytes_carried(&self) -> u64 {
+        self.backpressure.bytes_carried()
+    }
+
     /// The best state that a majority of the coordinators is in. An absent one has no space.
     pub fn space(&self) -> Space {
         self.backpressure.space()

@@ -1,20 +1,16 @@
-//! Which rollup goes first while checks, and not machines, are short.
+//! Which rollup goes first while the coordinators' checks, CPU or lines, and not machines, are short.
 //!
-//! Turns go by the need for machines, so a flood would take every check. Instead this is start-time fair
-//! queueing (Goyal et al., 1996) of the checking time that offers book. It needs no job's length.
+//! Turns go by the need for machines, so a flood would take all of those. Instead this is start-time fair
+//! queueing (Goyal et al., 1996) of the time that offers book, each where it books most. It needs no job's length.
 
-use coppice_proof::BatchId;
+use coppice_proof::RollupName;
 
 use crate::pool::Pool;
 use crate::{Offer, Ratio};
 
 impl Pool {
-    /// See [`crate::Scheduler::for_scarce_checks`].
-    pub(crate) fn for_scarce_checks(
-        &mut self,
-        offer: Offer,
-        cost: impl Fn(BatchId) -> u64,
-    ) -> Offer {
+    /// See [`crate::Scheduler::in_fair_turn`].
+    pub(crate) fn in_fair_turn(&mut self, offer: Offer) -> Offer {
         let first = self.params.search_limit;
         let lead = |name| (self.shares.get(name).checks_ahead, name);
         let own = lead(offer.job.batch.rollup).0;
@@ -29,9 +25,11 @@ impl Pool {
         for (lead, name) in rivals.into_iter().filter(|it| it.0.min(served) > Ratio::ZERO) {
             self.shares.update(name, |share| share.checks_ahead = lead - served);
         }
-        let name = offer.job.batch.rollup;
-        let booked = Ratio::of(cost(offer.job.batch), 1);
-        self.shares.update(name, |share| share.checks_ahead = booked / share.weight());
         offer
+    }
+
+    pub(crate) fn charge_turn(&mut self, name: RollupName, microseconds: u64) {
+        let booked = Ratio::of(microseconds.max(1), 1);
+        self.shares.update(name, |share| share.checks_ahead = booked / share.weight());
     }
 }

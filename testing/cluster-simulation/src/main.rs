@@ -28,7 +28,8 @@ struct Arguments {
     /// 80000000 each batch draws its number of leaves. From 90000000 every batch is tight. From
     /// 100000000 the rules are amended. From 130000000 old history moves to stores, which fail too.
     /// From 150000000 hosts take up to 1.5 s for each sync. From 160000000 every disk is lost, and the
-    /// members roll back. From 170000000 paths drop long packets. From 200000000 jobs are leased in
+    /// members roll back. From 170000000 paths drop long packets. From 180000000 lines fill.
+    /// From 200000000 jobs are leased in
     /// spans, and each seed draws any of those kinds
     #[arg(long, default_value_t = 0)]
     first: u64,

@@ -58,7 +58,9 @@ const SLOW_HOST_SEEDS: Range<u64> = 150_000_000..160_000_000;
 const ROLLBACK_SEEDS: Range<u64> = 160_000_000..170_000_000;
 /// These add paths that drop long packets.
 const LONG_PACKET_SEEDS: Range<u64> = 170_000_000..180_000_000;
-/// These lease spans. Each also draws one of the kinds above, and apart from that its slots, uneven trees and witnesses.
+/// These add lines that fill, and proofs that are long enough to fill them.
+const THIN_LINE_SEEDS: Range<u64> = 180_000_000..190_000_000;
+/// These lease spans. Each also draws one of the other kinds, and apart from that its slots, uneven trees and witnesses.
 const SPAN_SEEDS: Range<u64> = 200_000_000..300_000_000;
 
 /// What a wide seed adds to the usual run.
@@ -128,6 +130,9 @@ impl Plot {
         }
         if STRANDING_SEEDS.contains(&kind) {
             scenario.work.proof_bytes = PLACED_BYTES;
+        }
+        if THIN_LINE_SEEDS.contains(&seed.0) {
+            scenario.work.proof_bytes = 5 * PLACED_BYTES;
         }
         if has_workers(seed, kind) {
             scenario.work.proof_bytes = PLACED_BYTES;
@@ -205,6 +210,10 @@ impl Plot {
 
     pub(crate) fn drops_long_packets(&self) -> bool {
         LONG_PACKET_SEEDS.contains(&self.kind)
+    }
+
+    pub(crate) fn has_thin_lines(&self) -> bool {
+        THIN_LINE_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn strands_proofs(&self) -> bool {

@@ -44,6 +44,8 @@ struct TruceState {
     elections: u32,
     /// When it first granted a pre-vote after the latest of those.
     gave_way: Option<Instant>,
+    /// Until when a leader's silence is taken for a jam.
+    patient_until: Option<Instant>,
 }
 
 impl TruceState {
@@ -104,6 +106,16 @@ impl Truce {
         if state.elections > 0 {
             state.gave_way.get_or_insert_with(Instant::now);
         }
+    }
+
+    pub(crate) fn be_patient(&self, length: Duration) {
+        self.0.lock().patient_until = Some(Instant::now() + length);
+    }
+
+    /// Whether it may stand against a leader that is merely silent.
+    pub(super) fn check_patience(&self) -> Answer<()> {
+        let is_over = self.0.lock().patient_until.is_none_or(|it| it <= Instant::now());
+        is_over.then_some(()).ok_or(Refusal::Electing)
     }
 
     /// Whether it may ask for pre-votes, and count them.

@@ -337,6 +337,7 @@ impl RaftNetworkV2<Types> for Link {
         ballot: VoteRequest<Types>,
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
+        sent(self.network.truce.check_patience())?;
         // Others give way to a node that asks, so it asks only if it would stand.
         sent(self.network.truce.check_standing())?;
         let applied = self.network.lineage.lock().clone();

@@ -23,6 +23,9 @@ use crate::strain::Strain;
 /// backlog behind it fit with room to spare, or the loss of a leader would hang up on every prover.
 const LEAST_PATIENCE: Duration = Duration::from_millis(2_500);
 const MOST_PATIENCE: Duration = Duration::from_secs(10);
+/// A full line loses packets, and TCP takes about this long to get over three losses in a row. A silent leader
+/// has so long from this node's last reading, while the lines are busy.
+const SILENCE_IN_A_JAM: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// Tells a log that has stopped from one that is slow, by how long readings have lately taken.
@@ -78,6 +81,9 @@ impl Timekeeper {
             patience.learn(started.elapsed());
             self.replica.activity.note_commit(started.elapsed());
             self.strain.note_commit(started.elapsed());
+            if self.replica.market().are_lines_busy() {
+                self.log.consensus.bear_with_silence(SILENCE_IN_A_JAM);
+            }
             let has_time = self.replica.market().now() > Timestamp::default();
             if has_time {
                 // A reading is short, and may pass where no batch or proof would.
@@ -106,7 +112,7 @@ impl Timekeeper {
 
     fn read(&self, clock: &mut MonotonicClock, booted: Instant) -> Reading {
         let (coordinator, market) = (self.replica.own, self.replica.market());
-        let serial = market.coordinator(coordinator).unwrap_or_default().next_serial;
+        let last = market.coordinator(coordinator).unwrap_or_default();
         let provers = self.replica.switchboard.lock().provers();
         self.strain.note_pulls(self.storage.workers.pull_delay());
         let (delay, bearable) = self.strain.assess(&market, provers);
@@ -120,6 +126,7 @@ impl Timekeeper {
                 .workers
                 .checks_per_second(None, market.rules())
                 .min(bearable),
+            bytes_per_second: self.strain.bytes_per_second(&market, last.workload.bytes_per_second),
             delay: delay.into(),
             space,
             ..frontier::report(&self.replica, &market, synced)
@@ -127,7 +134,7 @@ impl Timekeeper {
         Reading {
             coordinator,
             boot: self.identity.boot,
-            serial,
+            serial: last.next_serial,
             time: self.replica.wall_time(),
             market_time: market.now(),
             monotonic: clock.read(booted.elapsed().into(), &market),

@@ -6,9 +6,10 @@
 //! with expired leases. So work in hand is finished first, and the rest waits as unoffered jobs,
 //! which cost nothing.
 //!
-//! The `governor` sets the rate of offers. The `tempo` spaces out what provers cost even when idle.
+//! The `governor` sets the rate of offers, and `lines` that of their bytes. The `tempo` spaces out what provers cost even when idle.
 
 mod governor;
+mod lines;
 mod links;
 mod tempo;
 
@@ -25,6 +26,7 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::governor::{Governor, Progress};
+use self::lines::{Lines, Push};
 use self::links::Links;
 use self::tempo::Tempo;
 
@@ -62,6 +64,7 @@ struct Gauges {
     /// Recent commits that no later one has beaten, so the first is the quickest.
     quickest_commits: VecDeque<(Instant, Duration)>,
     governor: Governor,
+    lines: Lines,
     /// The delay, smoothed over about a second.
     mean_delay: Duration,
     /// The longest delay of a recent overload, and when that was.
@@ -127,6 +130,19 @@ impl Strain {
     /// Counts the pushes of a group of proofs to `peer` as under way, until `due_at` is dropped.
     pub(crate) fn watch_pushes(&self, peer: Address, due_at: &Arc<Instant>) {
         self.gauges.lock().links.watch(peer, due_at);
+    }
+
+    /// Times the push of a proof of so many `bytes` to `peer`.
+    pub(crate) fn time_push(&self, peer: Address, bytes: u64) -> Push {
+        let Gauges { lines, quickest_commits, .. } = &mut *self.gauges.lock();
+        // A follower's record goes to the leader, to a majority, and back.
+        let round_trip = quickest_commits.front().map_or(TARGET, |it| it.1 / 2);
+        lines.push(peer, bytes, round_trip)
+    }
+
+    /// See [`coppice_market::Workload::bytes_per_second`]. This node `reported` that last.
+    pub(crate) fn bytes_per_second(&self, market: &Market, reported: Option<u64>) -> Option<u64> {
+        self.gauges.lock().lines.limit(market.bytes_carried(), reported)
     }
 
     /// Learns how long the workers' pulls now `wait` behind each other.

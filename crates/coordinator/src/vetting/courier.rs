@@ -210,16 +210,18 @@ impl Courier {
 
     /// Says how long the push waited, if it arrived. The log's acceptance of a placed blob ends its push.
     async fn push(&self, case: &Case, to: Source) -> Option<Duration> {
-        let Gatherer { replica, workers, .. } = &*self.gatherer;
+        let Gatherer { replica, workers, strain, .. } = &*self.gatherer;
         let lane = if self.is_for_proofs() { worker::Lane::Proofs } else { worker::Lane::Bulk };
-        let from = case.worker(workers);
-        let push = from.worker.push(case.body.blob(), to, lane);
+        let (from, blob) = (case.worker(workers), case.body.blob());
+        let push = from.worker.push(blob, to, lane);
+        let timer = self.is_for_proofs().then(|| strain.time_push(self.peer, blob.size));
         let pushed = if has_majority_copies(&case.request) {
             let check_state = replica.holdings.lock().check_state(&case.request)?;
             check_state.accepted.run_until_cancelled(push).await?
         } else {
             push.await
         };
+        timer.filter(|_| pushed.is_ok()).into_iter().for_each(|timer| timer.arrived());
         pushed.ok().map(Duration::from)
     }
 }

@@ -25,6 +25,7 @@ mod expiry;
 mod expiry_of_disks;
 mod false_arrivals;
 mod forgotten_members;
+mod full_lines;
 mod gaps;
 mod giving_back;
 mod grace;

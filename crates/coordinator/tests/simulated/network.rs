@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::pending;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -17,6 +17,7 @@ use coppice_worker::Transport;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::full_lines::ThinLines;
 use crate::stage::PROOF_BYTES;
 use crate::worker_host::{WorkerLinks, WorkerPlug};
 
@@ -97,6 +98,8 @@ pub(crate) struct Links {
     /// A node that asks for the testimony of one that is cut off gets its own. So the network grows
     /// without the absent one, as under earlier releases.
     pub(crate) grows_without_absentees: Mutex<bool>,
+    /// Once set, all that sound nodes say to each other shares these.
+    pub(crate) thin_lines: OnceLock<ThinLines>,
     pub(crate) workers: WorkerLinks,
 }
 
@@ -180,6 +183,12 @@ impl Network for Plug {
 }
 
 impl Plug {
+    async fn cross(&self, ends: [Address; 2], bytes: usize) {
+        if let Some(lines) = self.links.thin_lines.get() {
+            lines.carry(ends.map(Some), bytes).await;
+        }
+    }
+
     async fn carry(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
         if *self.links.grows_without_absentees.lock()
             && message[size_of::<NetworkId>() + 1] == TESTIMONY
@@ -229,11 +238,13 @@ impl Plug {
             }
             _ => {
                 let one_way = ONE_WAY + *self.links.distance.lock();
+                self.cross([self.owner, peer], message.len()).await;
                 sleep(one_way).await;
                 let answer = node.answer_peer(self.owner, message).await;
                 if answer.as_ref().is_ok_and(|answer| answer.len() >= PROOF_BYTES as usize) {
                     *self.links.pulled_proofs.lock() += 1;
                 }
+                self.cross([peer, self.owner], answer.as_ref().map_or(0, Bytes::len)).await;
                 sleep(one_way).await;
                 answer
             }

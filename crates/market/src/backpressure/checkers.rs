@@ -79,6 +79,11 @@ impl Checkers {
         self.0.get(&system).is_none_or(|it| can_book(it.booked_until, it.rate, horizon))
     }
 
+    /// The microseconds that one of the system's checks books.
+    pub(super) fn cost(&self, system: SystemName, declaration: Option<Declaration>) -> u64 {
+        self.0.get(&system).map_or(0, |panel| panel.cost(declaration))
+    }
+
     pub(super) fn book(
         &mut self,
         system: SystemName,

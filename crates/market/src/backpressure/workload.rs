@@ -26,6 +26,8 @@ pub struct Workload {
     pub synced: u64,
     /// How many proofs it can take in and check in a second, or zero while it works off a backlog.
     pub checks_per_second: u32,
+    /// How many [bytes](super::lines) of new leases the lines can take in a second, if it has seen them full.
+    pub bytes_per_second: Option<u64>,
     /// How long a request now waits in its queues.
     pub delay: Span,
     /// How much disk space it has.
@@ -58,7 +60,10 @@ impl Workload {
         let reported = |member| clock.coordinator(member).workload;
         let delay = presence.reached_by_majority(clock, NO_ANSWER, |member| reported(member).delay);
         let space = presence.reached_by_majority(clock, None, |it| Some(reported(it).space));
+        let bytes = |member| reported(member).bytes_per_second.unwrap_or(u64::MAX);
         Workload {
+            bytes_per_second: Some(presence.reached_by_majority(clock, 0, bytes))
+                .filter(|&rate| rate < u64::MAX),
             checks_per_second: presence
                 .reached_by_majority(clock, 0, |member| reported(member).checks_per_second),
             delay: if delay == NO_ANSWER { self.delay } else { delay },

@@ -41,6 +41,8 @@ impl Market {
                     self.scheduler.release_leaf(id.job(Position::leaf(leaf)));
                 }
                 self.recount_space(id);
+                let bytes = self.bytes_of_copies(blob.size);
+                self.backpressure.note_carried(bytes);
             }
         }
         Ok(Receipt::Applied)

@@ -13,12 +13,12 @@ const BYTES_PER_MILLISECOND: u64 = 20_000;
 const SLACK_DIVISOR: u64 = 4;
 
 impl Market {
-    /// Spares a new lease whose proof takes longer to move than to make, while its batch has time to spare.
+    /// Spares a new lease while its batch has time to spare, if the lines are busy, or its proof takes longer to move than to make.
     pub(super) fn spare_if_mostly_bytes(&mut self, id: LeaseId) {
         let Ok((batch, lease)) = self.rollups.find_lease(id) else { return };
         let to_move = batch.proof_costs(&self.rules).billed_bytes / BYTES_PER_MILLISECOND;
         let work = batch.work_on(lease.terms.span(id.job.position), lease.terms.slots);
-        if to_move > batch.tariff.billed(work).0 {
+        if self.backpressure.are_lines_busy() || to_move > batch.tariff.billed(work).0 {
             let levels = u64::from(batch.tree().depth().get()) + 1;
             let time_left = batch.record.admission.deadline - self.clock.now();
             let wait = time_left.scaled(1, SLACK_DIVISOR * levels).min(lease.terms.time_allowed);

@@ -23,6 +23,7 @@ mod ghosts;
 mod give_back;
 mod leases;
 mod ledger;
+mod lines;
 mod long_proofs;
 mod make_good;
 mod membership;

@@ -39,6 +39,7 @@ mod slow_hosts;
 mod stranded_proof;
 mod strike;
 pub(crate) mod theft;
+mod thin_lines;
 mod wipe;
 mod worker;
 
@@ -93,6 +94,9 @@ const STORE_FAULTS: [(&str, Fault); 4] = faults![history_store, history_store, h
 /// Those that a seed with narrow paths adds.
 const PATH_FAULTS: [(&str, Fault); 3] = faults![long_packets, long_packets, long_packets];
 
+/// Those that a seed with lines that fill adds.
+const LINE_FAULTS: [(&str, Fault); 3] = faults![thin_lines, thin_lines, thin_lines];
+
 /// The faults of one run that have yet to end.
 pub(crate) struct Faults<'a>(Vec<LocalBoxFuture<'a, ()>>);
 
@@ -127,6 +131,9 @@ impl<'a> Faults<'a> {
         }
         if world.plot.drops_long_packets() {
             kinds.extend(&PATH_FAULTS);
+        }
+        if world.plot.has_thin_lines() {
+            kinds.extend(&LINE_FAULTS);
         }
         if world.plot.has_rollbacks() {
             kinds = ROLLBACK_FAULTS.iter().collect();

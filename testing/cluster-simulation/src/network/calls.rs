@@ -116,6 +116,11 @@ impl Network {
         }
         let is_stubborn = wires.draws.random_bool(STUBBORN_SHARE);
         drop(wires);
-        self.send(link, if is_stubborn { Kind::Stubborn } else { Kind::Fleeting }, arrive);
+        self.send_bytes(
+            link,
+            if is_stubborn { Kind::Stubborn } else { Kind::Fleeting },
+            length,
+            arrive,
+        );
     }
 }

@@ -6,6 +6,7 @@
 
 mod calls;
 mod censor;
+mod lines;
 mod streams;
 mod visitor;
 mod workers;
@@ -24,6 +25,7 @@ use tokio::sync::mpsc;
 
 pub(crate) use self::calls::Caller;
 pub(crate) use self::censor::Censor;
+use self::lines::Lines;
 pub(crate) use self::streams::{Dialer, Stream};
 pub(crate) use self::visitor::Visitor;
 pub(crate) use self::workers::{WorkerDialer, worker_address};
@@ -100,6 +102,7 @@ struct Wires {
     impairments: BTreeMap<usize, Impairment>,
     /// For each fault, the links on which coordinators' messages are lost if they are long.
     narrow_links: BTreeMap<usize, BTreeSet<Link>>,
+    lines: Lines,
     listeners: BTreeMap<Place, Listener>,
     /// Where the connections to and from workers are accepted.
     worker_ports: BTreeMap<Place, mpsc::UnboundedSender<(Visitor, Stream)>>,
@@ -121,6 +124,7 @@ impl Network {
             sent: 0,
             impairments: BTreeMap::new(),
             narrow_links: BTreeMap::new(),
+            lines: Lines::default(),
             listeners: BTreeMap::new(),
             worker_ports: BTreeMap::new(),
             thieves: BTreeMap::new(),
@@ -153,7 +157,17 @@ impl Network {
     }
 
     fn send(&self, link: Link, kind: Kind, arrive: impl FnOnce(&Network) + Send + 'static) {
-        let mut wires = self.0.lock();
+        self.send_bytes(link, kind, 0, arrive);
+    }
+
+    fn send_bytes(
+        &self,
+        link: Link,
+        kind: Kind,
+        bytes: usize,
+        arrive: impl FnOnce(&Network) + Send + 'static,
+    ) {
+        let wires = &mut *self.0.lock();
         if wires.dark.contains(&link.0) {
             return;
         }
@@ -162,7 +176,8 @@ impl Network {
             Kind::Segment => longest / 2,
             _ => wires.draws.random_range(Duration::ZERO..=longest),
         };
-        wires.launch(Packet { link, kind, arrive: Box::new(arrive) }, delay);
+        let queued = wires.lines.cross(link, bytes, wires.horizon);
+        wires.launch(Packet { link, kind, arrive: Box::new(arrive) }, queued + delay);
     }
 
     pub(crate) fn impair(&self, fault: usize, impairment: Impairment) {

@@ -97,7 +97,7 @@ impl Stream {
         let (near, far, number) = (self.near.clone(), self.far.clone(), self.sent);
         let back = (self.link.1, self.link.0);
         self.sent += 1;
-        self.network.send(self.link, Kind::Segment, move |network| {
+        self.network.send_bytes(self.link, Kind::Segment, segment.len(), move |network| {
             let mut far = far.lock();
             if far.is_closed {
                 let reset = move |_: &Network| near.lock().change(|inbox| inbox.is_reset = true);

@@ -83,6 +83,7 @@ impl Clients {
     fn fall_behind(&mut self, dice: &mut Dice) {
         let cleared_until = LeaseTime(dice.edge());
         let workload = Workload {
+            bytes_per_second: None,
             cleared_until,
             journal_loss: None,
             synced: 0,
