@@ -4,7 +4,8 @@
 
 use coppice_proof::{BatchId, JobId, JobSpan, LeaseId, LeaseTime, Position, Span};
 
-use crate::batch::{Attempt, Batch, Known, State};
+use crate::attempt::{Attempt, Known, State};
+use crate::batch::Batch;
 use crate::check_queue::Delivery;
 use crate::forecast::{Forecast, Limits};
 use crate::learn::{Learner, Lesson};

@@ -9,7 +9,8 @@
 
 use coppice_proof::{BatchId, Capabilities, JobId, JobSpan, LeaseId, LeaseTime, Position, Span};
 
-use crate::batch::{Attempt, Batch};
+use crate::attempt::Attempt;
+use crate::batch::Batch;
 use crate::forecast::Forecast;
 use crate::pool::Pool;
 use crate::shape::{Shape, lead};

@@ -7,7 +7,8 @@
 
 use coppice_proof::LeaseId;
 
-use crate::batch::{Attempt, Batch, Known};
+use crate::attempt::{Attempt, Known};
+use crate::batch::Batch;
 use crate::forecast::Forecast;
 use crate::pool::Pool;
 use crate::{LeaseEvent, Purpose};

@@ -6,7 +6,7 @@
 use coppice_proof::{JobId, LeaseTime, RollupName};
 use serde::{Deserialize, Serialize};
 
-use crate::batch::State;
+use crate::attempt::State;
 use crate::pool::Pool;
 use crate::shares::Demand;
 use crate::{Now, Ratio};

@@ -10,9 +10,9 @@ use coppice_proof::{JobSpan, LeaseTime, Span};
 
 use super::Candidate;
 use super::price::{Prices, Uses};
-use crate::batch::{Job, Need};
+use crate::batch::{Batch, Job, Need};
 use crate::fleet::Scored;
-use crate::forecast::Forecast;
+use crate::forecast::{Forecast, LEAF};
 use crate::reserve::Reserve;
 use crate::shape::{Shape, lead};
 use crate::shares::Shares;
@@ -42,6 +42,9 @@ pub(crate) fn widen(
     let (id, at) = (single.job.batch, single.job.position);
     let (batch, untouched) = (&*forecast.rollup.batches[&id], Job::default());
     let tiers = forecast.tiers(batch).filter(|_| single.purpose != Purpose::Trial)?;
+    if !are_offers_scarce && is_better_singly(forecast, batch) {
+        return None;
+    }
     let need = if single.purpose == Purpose::Race { Need::Race } else { Need::Machine };
     // Jobs that are mostly overhead are late in a jam, which single jobs would make worse.
     let is_brief =
@@ -71,6 +74,12 @@ pub(crate) fn widen(
     let best = widening.cheapest([chosen].into_iter().chain(job.servers(chosen)))?;
     let dealt = job.dealt_to(best.0, tallest).and_then(|it| widening.cheapest([it].into_iter()));
     dealt.or(Some(best))
+}
+
+/// A hurried batch that will probably have a stall finds it sooner in a single job. With long merges, spans do not make up for that.
+fn is_better_singly(forecast: Forecast<'_>, batch: &Batch) -> bool {
+    let stalls = forecast.rollup.timing.overdue[LEAF].times(2 * u64::from(batch.leaves()));
+    forecast.rollup.terms.hurry && stalls >= Ratio::ONE && forecast.are_merges_long(batch)
 }
 
 struct Widening<'a> {
