@@ -13,6 +13,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A survey of feasible scenarios, with a separate reference scheduler](feasible-survey.md)
 - [Attacking the market's money and records](economics.md) · `56f0070`
 - [One state machine for the lease, and making good](making-good.md)
+- [Scheduling spans: a price for each shape, and the tail that stayed](scheduling-spans.md)
 - [Spans in the market: money job by job, one lease by its top](spans.md)
 - [A scale for declared work](work-scale.md)
 - [How a daemon runs a span](daemon-spans.md)
