@@ -21,6 +21,10 @@ impl Forecast<'_> {
         row.any(|it| !batch.is_ready(it)).then_some(())?;
         // Witnesses come at their operator's pace. A merge's neighbours are on their way, or are raced.
         let wait = match at.is_leaf() {
+            // Single jobs would cost a tight batch the overhead at every level, so it waits even with no time to spare.
+            true if self.is_tight(batch) => {
+                self.overhead().scaled(2, 1).max(self.time_to_fail(batch, at).scaled(1, 4))
+            }
             true => self.fresh_start(batch, at).min(self.time_to_fail(batch, at).scaled(1, 4)),
             false => batch.window.scaled(1, 2),
         };
