@@ -71,6 +71,7 @@ A window with no room to find a stall, such as `l1` in `half-the-cost.toml`, get
 | Unmeasured small machines rank with unmeasured servers | A new fleet dealt its whole first batch to slow machines: 35 s for 21 in `few-gpus.toml` | Nothing is dealt before the first proof |
 | Then deal only past measured servers | The marginal servers are never measured, so small provers fell to 6.8% | As above |
 | A dealt row finishes by itself | Every second leaf had no neighbour left, and went to a server: 24 proofs for 19 | A row that is begun is dealt to its end |
+| A leaf waits for its row only with time to spare | With a region lost, tight blocks had none, went singly, and were nearly all late | They wait for at least twice the overhead |
 
 ## What is left
 

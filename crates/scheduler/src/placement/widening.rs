@@ -59,7 +59,13 @@ pub(crate) fn widen(
     };
     let place = batch.place(at, need);
     let job = Candidate::new(forecast, shares, reserve, (id, batch), place, &untouched);
+    // A fleet's first long jobs measure its machines, which a part of a tree would put off.
+    let is_first = forecast.fleet.first_pace.get().is_none()
+        && forecast.work(batch, at) * forecast.fleet.reference_pace() > forecast.params.long_wait;
     let is_kept = |span: &JobSpan| {
+        if is_first && !span.is_single() && span.top.level < batch.depth() {
+            return true;
+        }
         span.top.level == batch.depth() && !span.is_single() && job.keeps_root_for_a_trial()
     };
     let spans = Vec::from_iter(batch.spans_around(at, tiers, may_join).filter(|it| !is_kept(it)));
