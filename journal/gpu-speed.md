@@ -1,6 +1,6 @@
 # Keeping a GPU busy
 
-**Nothing on this page has been timed on a GPU.** None was to be had while it was written. The figures for an H200 are the trial's, from [before](gpu-build.md).
+One H200 beside 16 cores, and one run of each. The trial is [the earlier one](gpu-build.md).
 
 ## The problem
 
@@ -20,7 +20,7 @@ One execution of that leaf, on one core of an EPYC, took 4.1 s:
 | Recording, as the prover does | 2.5 s | what only the prover refuses, such as a store that is not aligned |
 | Setting up and freeing | 0.9 s | |
 
-So this saves about 4 s of one core and of one slot for each leaf. On the trial's network a leaf and a merge held a slot for 40 s, so expect a tenth at most: 6.0 s, and 154 GPUs. That cannot beat 5.8 s.
+So this saves about 4 s of one core and of one slot for each leaf. On the trial's network a leaf and a merge held a slot for 40 s, so it gains a tenth at most. That is derived: it was not timed by itself on a GPU.
 
 | also considered | |
 |---|---|
@@ -35,21 +35,44 @@ So this saves about 4 s of one core and of one slot for each leaf. On the trial'
 A GPU runs one process at a time. A merge is 52,000 small launches with waits between, and four processes took 2.0 s for each, against 2.1 s for one. So processes cannot reach the aim.
 Threads can run side by side, but the trial's four took 1.8 s for a merge and 4.2 s for a leaf. OpenVM's source suggests why:
 
-| suspect | the cure to try |
-|---|---|
-| Each STARK proof makes a new stream, and the pool of GPU memory joins free regions only within a stream. It then maps pages of 2 MiB anew, under one lock for all threads | `VPMM_PAGE_SIZE=1099511627776` sends every allocation to CUDA's own pool. Raise that pool's release threshold too |
-| Streams share eight hardware queues | `CUDA_DEVICE_MAX_CONNECTIONS=32` |
-| Every copy is from or to pageable memory, and may hold the driver's lock while it waits for kernels | Wrap `cudaMemcpyAsync` when linking, and stage through pinned buffers |
-| One job's short parallel steps wait in Rayon's common pool, behind another's curve tables | A pool for each job. This is done |
-| Every wait for the GPU spins on a core | The context's flag to yield |
+- Each STARK proof makes a new stream, and the pool of GPU memory joins free regions only within a stream. It then maps pages of 2 MiB anew, under one lock for all threads.
+- Streams share eight hardware queues.
+- Every copy is from or to pageable memory, and may hold the driver's lock while it waits for kernels.
+- One job's short parallel steps wait in Rayon's common pool, behind another's curve tables. Every wait for the GPU spins on a core.
 
-`--one-process` is the design that these would need. Each job's runner only executes, under the limits on a hostile program. One more process proves, with a thread for each job and one copy of the keys.
-It cannot be killed for a cancel, so the backend now has its own loop over the segments, which looks for a cancel between steps. It is tested over the stand-in, and is off until a GPU shows that it is faster:
+Six threads with one copy of the keys, no network, and six jobs for each figure. Each row adds to the one above:
 
-```sh
-COPPICE_ZKVM_ONE_PROCESS=true backends/openvm/tests/on-gpu FOLDER
-```
+| seconds of the machine for each | merge | leaf | kept |
+|---|--:|--:|---|
+| One job at a time | 1.97 | 5.55 | |
+| Six threads | 1.53 | | yes |
+| CUDA's own pool, which keeps its memory, and 32 queues | 1.12 | | yes |
+| Waiting for the stream before each copy | 1.15 | | no |
+| Copying through pinned buffers instead, by wrapping `cudaMemcpyAsync` | 1.09 | 2.72 | no: a wrong guess, and unsafe code for 3% |
+| A Rayon pool for each job, waits that yield, and huge pages | 0.98 | 2.61 | all but the huge pages |
 
-NVIDIA's MPS would let processes run side by side with no new code. It was not chosen: to kill one of its clients during a kernel can spoil the others, and a kill is how a runner is cancelled.
+Changes in one row were not timed apart. With the last row, six threads that mixed leaves and merges took **2.89 s for a pair**, with the GPU busy for 79% of the time, and 27 s of CPU.
+That is less than the two columns' sum: six leaves that start together all make traces on the CPU, and then all want the GPU.
+
+So one process proves, with a *lane* for each job. Each job's own runner only executes, under the limits on a hostile program. The price is that one crash costs every job its progress.
+That process cannot be killed for a cancel, so the backend has its own loop over the segments, which looks for a cancel between steps.
+
+## Through a network
+
+Five coordinators on the same 16 cores, one batch of 32 leaves, and spans. The programs were not yet loaded.
+
+| | for each leaf | GPU busy | GPU memory |
+|---|--:|--:|--:|
+| The trial: 64 leaves, six processes, no spans | 6.6 s | 64% | 100 GiB |
+| 7 slots on 7 lanes | stopped by our own time limit, with 24 leaves proved after 87 s | 51% | 104 GiB |
+| 12 slots on 6 lanes | **4.37 s**, and 41 s of CPU | 58% | 83 GiB |
+
+That is 112 GPUs for 25.6 leaves a second, where the trial needed 170. The aim is missed. A leaf takes 19 s of CPU to prove, most of it for the curve tables, and 4 s to execute. The log of the first run shows the rest:
+a span executes its whole row before it proves any, so its leaves move in step, and its slots are idle while its top is merged. The batch's start and its last merges leave the GPU idle too.
+More slots than lanes seem to gain little, so they are equal. Try next: a second batch in flight, spans whose leaves start as each is executed, and curve tables that are filled on the GPU.
+
+A runner had a seventh of the cores at first, and so took 17 s for the sample's key at each start. Each now has up to 16 threads.
+
+NVIDIA's MPS would let processes run side by side with no new code. It was not chosen: to kill one of its clients during a kernel can spoil the others, and a kill was how a runner was cancelled.
 
 The trial found that segments of 4 GiB make a leaf a third slower, and that 40 GiB gain nothing over 15. That stands.

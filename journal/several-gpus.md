@@ -34,7 +34,7 @@ The evidence is now the job's proof on another GPU, which is better: the job is 
 A wrong guess: that a rest which doubles would be enough for a GPU that passes its self-test and fails every job. It took four jobs each time that it woke, and wasted 48 tries in a simulated hour.
 It now gets one job until it has proved one.
 
-All of this has run on fakes only: in simulated time in `device/tests/gpus.rs`, and with real processes in the command line's tests. One real GPU was at hand.
+All that takes two GPUs has run on fakes only: in simulated time in `device/tests/gpus.rs`, and with real processes in the command line's tests. One real GPU was at hand.
 
 ## Left open
 

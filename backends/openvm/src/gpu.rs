@@ -8,10 +8,13 @@ use coppice_zkvm::Gpu;
 /// OpenVM's estimate of memory at which the GPU ends a segment. Each segment has a fixed cost:
 /// 4 GiB make a leaf over a third slower, and 40 GiB gain nothing.
 pub(crate) const SEGMENT_MEMORY_BYTES: usize = 15 << 30;
-/// Such a segment, with a runner's keys and programs. A runner keeps its peak until it ends.
-const JOB_MEMORY_MIB: u64 = 21 << 10;
-/// OpenVM opens the card before `main`, and so also in the backend's own process.
-const BACKEND_MEMORY_MIB: u64 = 1 << 10;
+/// Such a segment, with a lane's programs and the runner that executes for it. Seven jobs took 104 GiB.
+const JOB_MEMORY_MIB: u64 = 18 << 10;
+/// The proving keys. OpenVM also opens the card before `main`, and so in the backend's own process.
+const BACKEND_MEMORY_MIB: u64 = 5 << 10;
+
+const CU_MEMPOOL_ATTR_RELEASE_THRESHOLD: c_int = 4;
+const CU_CTX_SCHED_YIELD: u32 = 2;
 
 // SAFETY: these are the signatures in `cuda.h`, with references for the pointers to results.
 #[expect(unsafe_code, reason = "OpenVM has no call that lists the cards")]
@@ -23,6 +26,19 @@ unsafe extern "C" {
     safe fn cuDeviceGetUuid_v2(uuid: &mut [u8; 16], device: c_int) -> c_int;
     safe fn cuDeviceTotalMem_v2(bytes: &mut usize, device: c_int) -> c_int;
     fn cuDeviceGetName(name: *mut u8, length: c_int, device: c_int) -> c_int;
+    safe fn cuDeviceGetDefaultMemPool(pool: &mut usize, device: c_int) -> c_int;
+    fn cuMemPoolSetAttribute(pool: usize, attribute: c_int, value: &u64) -> c_int;
+    safe fn cuDevicePrimaryCtxSetFlags_v2(device: c_int, flags: u32) -> c_int;
+}
+
+/// CUDA's pool keeps what a proof frees, for the next. A thread that waits for the GPU yields its core.
+pub(crate) fn tune() -> Result<()> {
+    let mut pool = 0;
+    check(cuDeviceGetDefaultMemPool(&mut pool, 0))?;
+    // SAFETY: the pool is the driver's, and this attribute has 64 bits.
+    #[expect(unsafe_code, reason = "the driver takes its own pointer back")]
+    check(unsafe { cuMemPoolSetAttribute(pool, CU_MEMPOOL_ATTR_RELEASE_THRESHOLD, &u64::MAX) })?;
+    check(cuDevicePrimaryCtxSetFlags_v2(0, CU_CTX_SCHED_YIELD))
 }
 
 pub(crate) fn list() -> Result<Vec<Gpu>> {

@@ -11,7 +11,7 @@ use std::{env, process::ExitCode, thread};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use coppice_guest::{Claim, Hash, keccak256, leaf_claim, merge_claim};
-use coppice_proof::{Digest, Work};
+use coppice_proof::{Cancelled, Digest, Work};
 use coppice_zkvm::{ChildProof, Costs, Execution, Prover, Verifier, Zkvm};
 
 const MERGE_KEY: Hash = [1; 32];
@@ -106,11 +106,16 @@ impl Prover for Native {
         Ok(Execution { output: claim.output().into(), cycles: inputs[1].len() as u64 })
     }
 
-    fn prove_leaf(&self, key: &Hash, inputs: &[Bytes]) -> Result<Vec<u8>> {
+    fn prove_leaf(&self, key: &Hash, inputs: &[Bytes], _: Cancelled<'_>) -> Result<Vec<u8>> {
         Ok(seal(key, &self.execute(key, inputs, u64::MAX)?.output))
     }
 
-    fn prove_merge(&self, inputs: &[Bytes], _: &[ChildProof; 2]) -> Result<Vec<u8>> {
+    fn prove_merge(
+        &self,
+        inputs: &[Bytes],
+        _: &[ChildProof; 2],
+        _: Cancelled<'_>,
+    ) -> Result<Vec<u8>> {
         while env::var_os("EVM_TEST_HOLD").is_some_and(|file| Path::new(&file).exists()) {
             thread::sleep(Duration::from_millis(20));
         }

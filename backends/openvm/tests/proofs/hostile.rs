@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use coppice_openvm::OpenVm;
 use coppice_proof::{CheckError, GuestProgram, ProofSystem, ProveError};
-use coppice_zkvm::{Limits, Zkvm, ZkvmSystem};
+use coppice_zkvm::{Zkvm, ZkvmSystem};
 
 use crate::rollup::*;
 
@@ -104,6 +104,7 @@ fn a_program_that_takes_the_hosts_time_is_killed() {
 }
 
 #[test]
+#[cfg_attr(feature = "cuda", ignore = "a GPU's runner outlives a cancel")]
 fn a_cancel_ends_the_process_that_proves() {
     // Each thread has its own list of children, and the shared system's runner may be on this one's.
     let list = fs::canonicalize("/proc/thread-self").unwrap().join("children");
@@ -130,9 +131,8 @@ fn a_cancel_ends_the_process_that_proves() {
 }
 
 #[test]
-#[cfg_attr(not(feature = "cuda"), ignore = "it takes a CPU half an hour")]
+#[cfg_attr(not(feature = "cuda"), ignore = "a CPU's runner is killed")]
 fn a_shared_runner_proves_again_wherever_its_last_job_was_cancelled() {
-    let limits = || Limits { shares_runner: true, ..limits() };
     let (rollup, system) = (Rollup::counter(1), ZkvmSystem::<OpenVm>::new(limits()));
     let (task, input) = (rollup.task(0, 0), rollup.input(0));
     system.prove_leaf(&task, &input, NEVER).unwrap();

@@ -220,7 +220,7 @@ fn a_span_that_skips_or_swaps_an_inner_job_is_slashed() {
     let rollup = Rollup::counter(2);
     let (top, [left, right]) = (rollup.task(1, 0), [0, 1].map(|index| honest(&rollup, 0, index)));
     let claims = [0, 1].map(|index| rollup.claim(&rollup.task(0, index)));
-    for verified in [[left.clone(), left.clone()], [right, left]] {
+    for verified in [vec![], vec![right, left]] {
         let forged = dishonest::merge_with_a_lie(&claims, top.prover.0, &verified);
         assert_publishes(&rollup, &forged, &top);
         assert_rejected(&rollup, &top, &forged, "deferral");

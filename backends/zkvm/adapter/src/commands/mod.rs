@@ -17,6 +17,9 @@ use coppice_proof::{GuestProgram, ProofSystem};
 use crate::runner::{self, Limits};
 use crate::{Gpu, Zkvm, ZkvmSystem, build_guest};
 
+/// More have not been tried, and a server has that many for each GPU.
+const GPU_THREADS: usize = 16;
+
 /// A Coppice backend that proves rollups' own Rust programs in a zkVM. It is unaudited.
 ///
 /// Without a command it speaks the backend protocol on its standard input and output, so give its
@@ -26,18 +29,12 @@ struct Arguments {
     /// The most jobs to prove at once. Give the prover as many --slots [default: 1, or all that fit the GPU]
     #[arg(long, env = "COPPICE_ZKVM_JOBS")]
     jobs: Option<NonZeroUsize>,
-    /// Threads for each job [default: the cores divided by the jobs]
+    /// Threads for each job [default: the cores divided by the jobs. On a GPU, all up to 16]
     #[arg(long, env = "COPPICE_ZKVM_THREADS")]
     threads: Option<NonZeroUsize>,
     /// A job that takes more of the host's memory is stopped [default: what the largest leaf needs]
     #[arg(long, env = "COPPICE_ZKVM_MEMORY_GIB", value_name = "GIB")]
     memory_gib: Option<u16>,
-    /// On a GPU, prove all jobs in one process. This has not run on a real GPU
-    // Their kernels could then run side by side, the keys are on the GPU once, and a cancel restarts nothing.
-    // It is off since that is unmeasured, and one crash costs every job its progress. Turn it on if
-    // `backends/openvm/tests/on-gpu` is faster with it. See journal/gpu-speed.md.
-    #[arg(long, env = "COPPICE_ZKVM_ONE_PROCESS")]
-    one_process: bool,
     #[command(subcommand)]
     command: Option<Command>,
 }
@@ -80,12 +77,14 @@ fn run<Vendor: Zkvm>(arguments: Arguments) -> Result<()> {
         None => jobs_that_fit::<Vendor>(arguments.jobs)?,
         Some(_) => arguments.jobs.unwrap_or(NonZeroUsize::MIN),
     };
-    let share = NonZeroUsize::new(usual.threads.get() / jobs);
+    // A GPU's job needs the cores only in bursts.
+    let cores = usual.threads.get();
+    let share =
+        NonZeroUsize::new(if usual.uses_gpu { cores.min(GPU_THREADS) } else { cores / jobs });
     let limits = Limits {
         jobs,
         threads: arguments.threads.or(share).unwrap_or(NonZeroUsize::MIN),
         memory_bytes: arguments.memory_gib.map_or(usual.memory_bytes, |gib| u64::from(gib) << 30),
-        shares_runner: arguments.one_process && usual.uses_gpu,
         shows_guest_output: arguments.command.is_some(),
         ..usual
     };

@@ -4,6 +4,7 @@
 //! allocate without bound. So the backend's own process never touches a program. It sends requests
 //! to a *runner*, which is the same executable, and kills the runner to cancel a job or to enforce
 //! a limit. A runner that finishes its job is kept, with its proving keys and its recent programs.
+//! On a GPU those runners only execute, and one `shared` runner makes all proofs.
 
 mod child;
 mod pool;
@@ -40,9 +41,7 @@ pub struct Limits {
     pub execution_time: Duration,
     /// Whether a guest's output, such as the message of its panic, goes to standard error.
     pub shows_guest_output: bool,
-    /// Whether one more runner makes all proofs, and the others only execute. See `--one-process`.
-    pub shares_runner: bool,
-    /// How long that runner may take to let go of a cancelled job, before it is killed.
+    /// How long a GPU's shared runner may take to let go of a cancelled job, before it is killed.
     pub cancel_time: Duration,
     /// Whether runners load and prove on a GPU. No failure of those steps then blames a program.
     pub uses_gpu: bool,
@@ -66,7 +65,6 @@ impl Limits {
             execution_memory_bytes: EXECUTION_MEMORY_BYTES,
             execution_time: EXECUTION_TIME,
             shows_guest_output: false,
-            shares_runner: false,
             cancel_time: CANCEL_TIME,
             uses_gpu: Vendor::GPUS.is_some(),
         })

@@ -37,7 +37,7 @@ pub(crate) struct Pool {
 impl Pool {
     pub(crate) fn new(limits: Limits) -> Self {
         let free = (0..limits.jobs.get()).map(|_| None).collect();
-        let shared = limits.shares_runner.then(|| SharedRunner::new(&limits));
+        let shared = limits.uses_gpu.then(|| SharedRunner::new(&limits));
         Self { limits, shared, free: Mutex::new(free), freed: Condvar::new() }
     }
 

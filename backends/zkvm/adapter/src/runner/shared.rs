@@ -1,4 +1,4 @@
-//! With `--one-process`, the runner that makes all of a GPU's proofs, with a lane for each job.
+//! The runner that makes all of a GPU's proofs, with a lane for each job.
 //!
 //! A GPU runs one process's kernels at a time, and those of its threads side by side. This runner is not
 //! killed for a cancel, and gets no program that another has not executed. No failure here blames a job.
@@ -46,12 +46,8 @@ enum LaneState {
 
 impl SharedRunner {
     pub(super) fn new(limits: &Limits) -> Self {
-        let threads = limits.threads.saturating_mul(limits.jobs);
         let memory_bytes = limits.memory_bytes.saturating_mul(limits.jobs.get() as u64);
-        Self {
-            limits: Limits { threads, memory_bytes, ..limits.clone() },
-            latest: Mutex::default(),
-        }
+        Self { limits: Limits { memory_bytes, ..limits.clone() }, latest: Mutex::default() }
     }
 
     /// Waits for a lane, and for its reply. If the process ends meanwhile, the job gets one new process.

@@ -21,6 +21,7 @@ pub(crate) const TESTS: &[fn()] = &[
 
 fn a_sound_gpu_proves_the_sample() {
     let mut rollup = Rollup::on_gpu("behave", 4);
+    rollup.system.warm_up().unwrap();
     rollup.batch = rollup.system.sample(4).unwrap().unwrap();
     rollup.check_final(&rollup.batch.transactions, &rollup.final_proof().unwrap()).unwrap();
 }
@@ -77,7 +78,7 @@ fn more_jobs_than_the_first_gpu_holds_are_refused() {
 }
 
 #[track_caller]
-pub(crate) fn assert_unable(answer: Result<impl Debug, ProveError>, reason: &str) {
+fn assert_unable(answer: Result<impl Debug, ProveError>, reason: &str) {
     match answer {
         Err(ProveError::Unable(why)) if why.contains(reason) => {}
         other => panic!("expected a failure for `{reason}`, and got {other:?}"),

@@ -1,4 +1,4 @@
-//! Which process does what: a leaf is executed once, and one process can make all of a GPU's proofs.
+//! Which process does what: a leaf is executed once, and one process makes all of a GPU's proofs.
 
 use std::num::NonZeroUsize;
 use std::time::Duration;
@@ -11,13 +11,11 @@ use nix::unistd::Pid;
 use tempfile::TempDir;
 
 use crate::fake::{Fake, FakeOnGpu};
-use crate::gpu::assert_unable;
 use crate::rollup::Rollup;
 
 pub(crate) const TESTS: &[fn()] = &[
     a_leaf_is_executed_again_only_if_something_differs,
     a_gpu_s_jobs_share_a_process_that_executes_nothing_and_outlives_a_failure,
-    no_failure_of_that_process_blames_a_program,
     a_cancel_ends_no_process_and_frees_its_lane,
     a_process_that_ignores_a_cancel_is_replaced,
     a_job_that_fails_alone_gets_a_new_process_next,
@@ -38,12 +36,7 @@ impl Watched {
 
     fn on_gpu(jobs: usize, cancel_time: Duration) -> Self {
         let jobs = NonZeroUsize::new(jobs).unwrap();
-        Self::new(Limits {
-            jobs,
-            cancel_time,
-            shares_runner: true,
-            ..Limits::new::<FakeOnGpu>().unwrap()
-        })
+        Self::new(Limits { jobs, cancel_time, ..Limits::new::<FakeOnGpu>().unwrap() })
     }
 
     fn make(&self, file: &str) {
@@ -118,18 +111,6 @@ fn a_gpu_s_jobs_share_a_process_that_executes_nothing_and_outlives_a_failure() {
     let provers = watched.processes("prove");
     assert_eq!(provers, [provers[0]; 3]);
     assert!(!watched.processes("execute").contains(&provers[0]));
-}
-
-fn no_failure_of_that_process_blames_a_program() {
-    let limits = Limits { shares_runner: true, ..Limits::new::<FakeOnGpu>().unwrap() };
-    let rollup = |program| Rollup::within(limits.clone(), program, 3);
-    for program in ["fail late", "abort late", "spoil the proof"] {
-        assert_unable(rollup(program).final_proof(), "the GPU did not prove the leaf");
-    }
-    assert_unable(rollup("run out late").final_proof(), "out of memory");
-    let sound = rollup("behave");
-    sound.system.warm_up().unwrap();
-    sound.check_final(&sound.batch.transactions, &sound.final_proof().unwrap()).unwrap();
 }
 
 fn a_cancel_ends_no_process_and_frees_its_lane() {
