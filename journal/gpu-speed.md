@@ -73,6 +73,8 @@ More slots than lanes seem to gain little, so they are equal. Try next: a second
 
 A runner had a seventh of the cores at first, and so took 17 s for the sample's key at each start. Each now has up to 16 threads.
 
+The H200 was taken away before the final build ran. That build differs from the measured one in its threads, in its seven slots, and in setting its tuning itself.
+
 NVIDIA's MPS would let processes run side by side with no new code. It was not chosen: to kill one of its clients during a kernel can spoil the others, and a kill was how a runner was cancelled.
 
 The trial found that segments of 4 GiB make a leaf a third slower, and that 40 GiB gain nothing over 15. That stands.
