@@ -29,18 +29,19 @@ fn hash_each(key: &[u8; 32], messages: &[u64; LANES]) -> [u64; LANES] {
     }
     start[8..12].copy_from_slice(&IV);
     (start[14], start[15]) = (MESSAGE_BYTES as u32, FLAGS);
-    let mut hashes = *messages;
-    // The compiler vectorizes this loop, as long as `compress` has no loop of its own.
-    for hash in &mut hashes {
-        *hash = compress(start, *hash);
+    let [mut lows, mut highs] = [0, 32].map(|shift| messages.map(|it| (it >> shift) as u32));
+    // The compiler vectorizes this loop, as long as `compress` has no loop of its own. A `u64` in it
+    // would leave half of the lanes empty.
+    for (low, high) in lows.iter_mut().zip(&mut highs) {
+        [*low, *high] = compress(start, [*low, *high]);
     }
-    hashes
+    std::array::from_fn(|lane| u64::from(lows[lane]) | u64::from(highs[lane]) << 32)
 }
 
 #[inline(always)]
-fn compress(mut state: [u32; 16], message: u64) -> u64 {
+fn compress(mut state: [u32; 16], message: [u32; 2]) -> [u32; 2] {
     let mut block = [0; 16];
-    (block[0], block[1]) = (message as u32, (message >> 32) as u32);
+    [block[0], block[1]] = message;
     round(&mut state, &mut block);
     round(&mut state, &mut block);
     round(&mut state, &mut block);
@@ -48,7 +49,7 @@ fn compress(mut state: [u32; 16], message: u64) -> u64 {
     round(&mut state, &mut block);
     round(&mut state, &mut block);
     round(&mut state, &mut block);
-    u64::from(state[0] ^ state[8]) | u64::from(state[1] ^ state[9]) << 32
+    [state[0] ^ state[8], state[1] ^ state[9]]
 }
 
 #[inline(always)]
