@@ -43,7 +43,7 @@ Spans of 16 leaves and one crown make 17 proofs of 511, so whatever goes by proo
 
 **Single jobs cost more than they did.** Over the same 64 batches, with `--no-spans`, the coordinators took 20 and 22% more samples than 0.3.0 in two pairs of runs, and the provers 26 and 17%. The first pair had an incremental build.
 The carried seals are 2 to 3 points of the coordinators' share. Most of the rest is on the threads that apply commands, and flat: more lookups in the market's pages and the scheduler's. `coppice bench market` took 15% more CPU time.
-Each of these provers also announces two systems, and so is in two of the scheduler's pools. That was not measured apart.
+Each of these provers also announces two systems, and so is in two of the scheduler's pools. That was not measured apart. [A later profile](single-jobs-cost.md) gives the market less of the blame.
 
 Aztec's broker did 1,600, 270 and 60 jobs a second at the three sizes with six drivers, which together used under one core. With one driver it did 1,350, 230 and 57 on a quiet machine. *We had guessed that the driver was its limit,* and it is not.
 
