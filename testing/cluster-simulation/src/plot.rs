@@ -119,25 +119,7 @@ impl Plot {
         let mut scenario = scenario(size, draws);
         (scenario.seed, scenario.duration) = (seed.0, CHAOS);
         (scenario.network.rtt, scenario.network.jitter) = (4 * tick + 2 * sync_time, 2 * jitter);
-        if PROGRAM_SEEDS.contains(&kind) {
-            scenario.work.witness_bytes = pick(extra, [0, 1_000, 10_000]);
-        }
-        if TIGHT_SEEDS.contains(&kind) {
-            let window = Duration::from_secs(extra.random_range(4..=6));
-            scenario.rollups.iter_mut().for_each(|rollup| rollup.window = window);
-            // The short merges are proved before their offers come, and the long ones after.
-            scenario.work.merge = Duration::from_millis(pick(extra, [2, 10, 40, 300]));
-        }
-        if STRANDING_SEEDS.contains(&kind) {
-            scenario.work.proof_bytes = PLACED_BYTES;
-        }
-        if THIN_LINE_SEEDS.contains(&seed.0) {
-            scenario.work.proof_bytes = 5 * PLACED_BYTES;
-        }
-        if has_workers(seed, kind) {
-            scenario.work.proof_bytes = PLACED_BYTES;
-            scenario.work.witness_bytes = pick(extra, [0, 0, PLACED_BYTES]);
-        }
+        fit_to_kind(&mut scenario, seed, extra);
         let stage = stage(scenario, seed, draws);
 
         let key = |number| Key::from_seed(&seed.bytes("coordinator", number));
@@ -382,6 +364,30 @@ fn rules(draws: &mut Draws) -> Rules {
         make_good: Span::seconds(10),
         unbonding_delay: Span::seconds(10),
         ..Rules::default()
+    }
+}
+
+/// Gives the load the windows, proofs and witnesses that its kind of seed is about.
+fn fit_to_kind(scenario: &mut Scenario, seed: Seed, extra: &mut Draws) {
+    let kind = kind_of(seed);
+    if PROGRAM_SEEDS.contains(&kind) {
+        scenario.work.witness_bytes = pick(extra, [0, 1_000, 10_000]);
+    }
+    if TIGHT_SEEDS.contains(&kind) {
+        let window = Duration::from_secs(extra.random_range(4..=6));
+        scenario.rollups.iter_mut().for_each(|rollup| rollup.window = window);
+        // The short merges are proved before their offers come, and the long ones after.
+        scenario.work.merge = Duration::from_millis(pick(extra, [2, 10, 40, 300]));
+    }
+    if STRANDING_SEEDS.contains(&kind) {
+        scenario.work.proof_bytes = PLACED_BYTES;
+    }
+    if THIN_LINE_SEEDS.contains(&seed.0) {
+        scenario.work.proof_bytes = 5 * PLACED_BYTES;
+    }
+    if has_workers(seed, kind) {
+        scenario.work.proof_bytes = PLACED_BYTES;
+        scenario.work.witness_bytes = pick(extra, [0, 0, PLACED_BYTES]);
     }
 }
 

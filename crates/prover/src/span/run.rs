@@ -23,7 +23,7 @@ use crate::job::{GaveUp, Job, Terms};
 
 /// A busy machine can hold any job up for this long.
 const LEAST_PATIENCE: Duration = Duration::from_millis(200);
-/// Time is counted in ticks, so that a pause of the whole machine is no part of it. A span's work has so many.
+/// Time is counted in ticks, so that a pause of the whole machine is no part of it. A span has about so many.
 const TICKS: u64 = 32;
 const SHORTEST_TICK: Duration = Duration::from_millis(50);
 
@@ -88,7 +88,10 @@ impl Run<'_> {
     where
         Proving: Future<Output = Result<Bytes, GaveUp>>,
     {
-        let tick = SHORTEST_TICK.max(Duration::from_millis(self.terms.assignment().work.0 / TICKS));
+        let offer = self.terms.assignment();
+        // Declared work can be thousands of times the true one. The lease's length has been scaled.
+        let time = offer.work.0.min(offer.time_allowed.0 / 3);
+        let tick = SHORTEST_TICK.max(Duration::from_millis(time / TICKS));
         let (mut queue, mut begun) =
             (self.progress.lock().queue(self.nodes), vec![0; self.nodes.len()]);
         let (mut tries, mut proofs) = (Vec::<Try>::new(), FuturesUnordered::new());

@@ -126,6 +126,18 @@ async fn a_stuck_job_gets_a_twin_and_no_other_job_is_repeated() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stuck_job_gets_its_twin_soon_though_its_work_is_declared_for_far_slower_machines() {
+    let mut offer = subtree(4, 4);
+    offer.work.0 *= 10_000;
+    offer.span.as_mut().unwrap().jobs.iter_mut().for_each(|job| job.work.0 *= 10_000);
+    let time = |job: &str, tries| {
+        Some(if (job, tries) == ("0.2", 0) { Duration::from_hours(1) } else { SECOND })
+    };
+    let Outcome { proof, took, .. } = prove(&hold(offer, 4), time).await;
+    assert!(proof.is_ok() && took < 8 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn stuck_jobs_that_fill_every_slot_are_stopped_within_the_lease() {
     for slots in [1, 2] {
         let time = |job: &str, tries| {

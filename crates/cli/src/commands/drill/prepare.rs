@@ -61,6 +61,7 @@ pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
     let (last_node, last_share) = (wanted - 1, shares.get() - 1);
     let text = format!(
         "Copy {directory} to every machine. Start each coordinator, N from 0 to {last_node}:\n  \
+         coppice coordinator resume --config {directory}/node-N/node.toml\n  \
          COPPICE_PASSWORD={PASSWORD} coppice node --config {directory}/node-N/node.toml\n\
          Then each of its workers, if the scenario has any:\n  \
          coppice worker run --config {directory}/node-N/worker-W\n\

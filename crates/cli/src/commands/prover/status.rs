@@ -74,7 +74,7 @@ impl Status {
         let mut table = self.account.table();
         let Some(ProverView { slots, tally, assignments, .. }) = &self.prover else { return table };
         let Tally { won, expired, forged, rewards, slashed, .. } = tally;
-        table.field("earned", format!("{rewards} for {won} jobs"));
+        table.field("earned", format!("{rewards} for {won} leases"));
         table.field(
             "lost",
             format!("{slashed} for {expired} expired leases and {forged} bad proofs"),
