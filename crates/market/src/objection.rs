@@ -59,6 +59,8 @@ pub struct Objection {
     pub input_digest: Digest,
     /// What the backend said.
     pub reason: FailureReason,
+    /// The leaf's index, if the lease is a span. Two leaves can have the same inputs, and other states.
+    pub leaf: Option<u16>,
 }
 
 /// What provers say of one unproved leaf. It is their word, which no coordinator has checked.

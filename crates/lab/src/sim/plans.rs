@@ -25,8 +25,8 @@ pub(super) struct Intent {
     pub(super) hesitation: Duration,
     /// What it will say, if it gives the job back.
     pub(super) cause: FailureCause,
-    /// The digest of a leaf's inputs, if that is an objection.
-    pub(super) objects_to: Option<Digest>,
+    /// A leaf and the digest of its inputs, if that is an objection.
+    pub(super) objects_to: Option<(u16, Digest)>,
 }
 
 /// An honest daemon that is still proving just before expiry gives the job back for lack of time.
@@ -70,9 +70,9 @@ impl World<'_> {
         };
         let (plan, hesitation) = self.scheme(prover, offer, (plan, width), expires_in)?;
 
-        let first_inputs =
-            offer.span.as_ref().map_or(offer.input_digest, |it| it.jobs[0].input_digest);
-        let objects_to = first_inputs.filter(|_| objects);
+        let first = offer.span.as_ref().map(|it| (it.jobs[0].position(), it.jobs[0].input_digest));
+        let (first, inputs) = first.unwrap_or((offer.lease.job.position, offer.input_digest));
+        let objects_to = objects.then_some(first.index).zip(inputs);
         let plan = match objects_to {
             Some(_) => plan.given_back_after(Conduct::Honest, plan.proving / RUNS_PER_PROOF),
             None => plan,

@@ -22,7 +22,7 @@ pub(super) enum Request {
     Rename(Option<MachineName>),
     Claim(LeaseId),
     /// An objection also has the digest of the inputs.
-    GiveBack(LeaseId, FailureCause, Option<Digest>),
+    GiveBack(LeaseId, FailureCause, Option<(u16, Digest)>),
     Deliver {
         lease: LeaseId,
         proof: Box<Proof>,
@@ -53,7 +53,11 @@ impl World<'_> {
             Request::Claim(lease) => self.commit_claim(prover, lease),
             Request::GiveBack(lease, cause, inputs) => {
                 let reason = FailureReason::new("the scenario fails this job");
-                let objection = inputs.map(|input_digest| Objection { input_digest, reason });
+                let objection = inputs.map(|(leaf, input_digest)| Objection {
+                    input_digest,
+                    reason,
+                    leaf: Some(leaf),
+                });
                 self.commit_give_back(prover, GiveBack { lease, terms: None, cause, objection })
             }
             Request::Deliver { lease, proof, is_claim, received } => {

@@ -31,7 +31,7 @@ fn join(world: &mut World, prover: Address) {
 
 fn objection_to(offer: &Assignment, cause: FailureCause) -> Signed<GiveBack> {
     let (input_digest, reason) = (offer.input_digest.unwrap(), FailureReason::new(REASON));
-    let objection = Some(Objection { input_digest, reason });
+    let objection = Some(Objection { input_digest, reason, leaf: None });
     let give_back = GiveBack { lease: offer.lease, terms: None, cause, objection };
     signed(offer.prover(), give_back)
 }

@@ -16,8 +16,13 @@ fn give_back(world: &mut World, lease: &Assignment, cause: FailureCause) -> Answ
     world.apply(Command::GiveBack(signed(lease.prover(), report)))
 }
 
-fn object(world: &mut World, lease: &Assignment, input_digest: Digest) -> Answer {
-    let objection = Some(Objection { input_digest, reason: FailureReason::new("it traps") });
+fn object(
+    world: &mut World,
+    lease: &Assignment,
+    leaf: Option<u16>,
+    input_digest: Digest,
+) -> Answer {
+    let objection = Some(Objection { input_digest, reason: FailureReason::new("it traps"), leaf });
     let report = GiveBack { lease: lease.lease, terms: None, cause: InvalidInput, objection };
     world.apply(Command::GiveBack(signed(lease.prover(), report)))
 }
@@ -164,8 +169,9 @@ fn an_objection_from_a_span_is_free_and_to_one_leaf_and_the_rest_are_offered_aga
     let (mut world, lease) = ada_holds_the_tree(with_a_program());
     world.wait(Span(lease.work.0));
     let whole = lease.input_digest.unwrap();
-    assert_eq!(refused(object(&mut world, &lease, whole)), RefusalCode::WrongTerms);
-    object(&mut world, &lease, lease.span.as_ref().unwrap().jobs[2].input_digest.unwrap()).unwrap();
+    assert_eq!(refused(object(&mut world, &lease, Some(2), whole)), RefusalCode::WrongTerms);
+    object(&mut world, &lease, Some(2), lease.span.as_ref().unwrap().jobs[2].input_digest.unwrap())
+        .unwrap();
     assert_eq!(world.outcome(&lease), Some(GivenBack));
     let objection = world.market.batch(kestrel(0)).unwrap().objection.unwrap();
     assert_eq!((objection.position, objection.provers), (Position::leaf(2), 1));
@@ -173,6 +179,25 @@ fn an_objection_from_a_span_is_free_and_to_one_leaf_and_the_rest_are_offered_aga
     world.finish_with(BEN, 4);
     let later = world.offers().skip(1).filter(|it| it.job_span().contains(objection.position));
     assert!(later.map(|it| it.job_span().height).eq([0]) && world.slashes().is_empty());
+}
+
+#[test]
+fn an_objection_is_to_the_leaf_that_it_names_though_others_have_the_same_inputs() {
+    let mut world = with_a_program();
+    world.join(ADA, 4);
+    let mut batch = world.submission(kestrel(0), "four equal leaves");
+    batch.finding.manifest.leaves.iter_mut().for_each(|leaf| leaf.transactions = Digest::ZERO);
+    world.apply(Command::Submit(batch)).unwrap();
+    let lease = world.take(ADA);
+    let jobs = &lease.span.as_ref().unwrap().jobs;
+    assert_eq!(jobs[0].input_digest, jobs[3].input_digest);
+    let inputs = jobs[3].input_digest.unwrap();
+    for unnamed in [None, Some(4)] {
+        assert_eq!(refused(object(&mut world, &lease, unnamed, inputs)), RefusalCode::WrongTerms);
+    }
+    object(&mut world, &lease, Some(3), inputs).unwrap();
+    let objection = world.market.batch(kestrel(0)).unwrap().objection.unwrap();
+    assert_eq!(objection.position, Position::leaf(3));
 }
 
 #[test]

@@ -230,7 +230,8 @@ impl Job {
         let may_object = failure.may_be_the_jobs_fault && self.runs_program();
         failure.cause.filter(|&cause| cause != FailureCause::OutOfTime && may_object)?;
         let input_digest = self.arrival.borrow().as_ref()?.digest;
-        Some(Objection { input_digest, reason: FailureReason::new(&failure.reason) })
+        let leaf = self.assignment().span.is_some().then_some(self.id().position.index);
+        Some(Objection { input_digest, reason: FailureReason::new(&failure.reason), leaf })
     }
 
     /// Whether it has yet to fetch a program. The lease has no time for that, so the claim waits.

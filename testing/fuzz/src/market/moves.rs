@@ -349,7 +349,7 @@ impl Clients {
         let reason = FailureReason::new("it fails");
         let objection = inputs_to_object_to(&offer)
             .filter(|_| dice.one_in(2))
-            .map(|input_digest| Objection { input_digest, reason });
+            .map(|(leaf, input_digest)| Objection { input_digest, reason, leaf });
         let cause = if dice.one_in(4) { FailureCause::InvalidInput } else { cause };
         let report = signed(offer.prover(), GiveBack { lease, terms, cause, objection });
         let report = impersonate(report, dice);

@@ -20,9 +20,11 @@ pub(super) fn runs_leaves(offer: &Assignment) -> bool {
     offer.job_span().row_level() == 0
 }
 
-/// What an objection may name: the inputs of some job in its row.
-pub(super) fn inputs_to_object_to(offer: &Assignment) -> Option<Digest> {
-    offer.span.as_ref().map_or(offer.input_digest, |span| span.row().last()?.input_digest)
+/// What an objection may name: some job in its row, and that job's inputs.
+pub(super) fn inputs_to_object_to(offer: &Assignment) -> Option<(Option<u16>, Digest)> {
+    let Some(span) = &offer.span else { return Some((None, offer.input_digest?)) };
+    let job = span.row().last()?;
+    Some((Some(job.position().index), job.input_digest?))
 }
 
 /// The children that its prover names in a delivery.
