@@ -241,6 +241,7 @@ impl Operator {
     ) -> Result<(Admission, WitnessUpload), Error> {
         let Self { signer, lookahead, next: batch, .. } = self;
         let (submission, data) = signer.draw_up(options, *batch, transactions, sealed_at).await?;
+        signer.client().upload_line.prepare_for(self.registration.window.into());
         let (upload, stage) = WitnessUpload::start(signer, *batch, transactions, witness);
         let head_start =
             lookahead.take(&submission, signer).map(|seen| HeadStart { seen, stage: &stage });

@@ -22,6 +22,9 @@ const WIDEST_BYTES: u64 = 384 << 20;
 const LEAST_BYTES: u64 = 256 << 10;
 /// The most by which the window is multiplied while one window's uploads end.
 const FASTEST_GROWTH: f64 = 8.0;
+/// A batch that must be final within this has no time to find out how wide the line is, so it starts with so many bytes.
+const SHORT_DEADLINE: Duration = Duration::from_secs(30);
+const HURRIED_BYTES: u64 = 64 << 20;
 
 /// The state of a client's uploads.
 #[derive(Debug, Default)]
@@ -31,6 +34,8 @@ pub(crate) struct UploadLine(watch::Sender<State>);
 struct State {
     /// In bytes. A rollup with nothing on its way may send one witness of any size.
     window: u64,
+    /// Whether an upload has ended. From then on, only uploads set the window.
+    is_tried: bool,
     on_their_way: BTreeMap<RollupName, u64>,
     /// The batches that have witnesses left to send.
     queue: BTreeSet<BatchId>,
@@ -56,6 +61,13 @@ impl UploadLine {
     pub(crate) fn join(&self, batch: BatchId) -> Place<'_> {
         self.0.send_modify(|state| _ = state.queue.insert(batch));
         Place { line: self, batch }
+    }
+
+    /// Takes an untried line for a wide one, if a batch has only a short `time` to become final.
+    pub(crate) fn prepare_for(&self, time: Duration) {
+        if time <= SHORT_DEADLINE && !self.0.borrow().is_tried {
+            self.0.send_modify(|state| state.window = HURRIED_BYTES);
+        }
     }
 
     /// Starts from one upload again, after a failure.
@@ -101,7 +113,8 @@ impl Room<'_> {
 
 impl Drop for Room<'_> {
     fn drop(&mut self) {
-        self.line.0.send_modify(|State { on_their_way, .. }| {
+        self.line.0.send_modify(|State { on_their_way, is_tried, .. }| {
+            *is_tried = true;
             let left = on_their_way.remove(&self.rollup).unwrap_or(0) - self.bytes;
             on_their_way.extend((left > 0).then_some((self.rollup, left)));
         });
@@ -157,6 +170,16 @@ mod tests {
             let (seconds, _) = send(&UploadLine::default(), a_second * 60, size, 5e8).await;
             assert!(seconds < 60.0, "a minute's witnesses of {size} bytes took {seconds} s");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_first_batch_with_a_short_deadline_goes_at_once_unless_the_line_has_failed() {
+        let line = UploadLine::default();
+        line.prepare_for(Duration::from_secs(10));
+        assert!(send(&line, 64, 1_000_000, 5e8).await.0 < 1.0);
+        line.narrow();
+        line.prepare_for(Duration::from_secs(10));
+        assert!(send(&line, 64, 1_000_000, 5e8).await.0 > 2.0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -311,11 +311,13 @@ impl World<'_> {
             Err(_) => rollup.outbox.refused(),
         }
         let accepted = answer.is_ok().then(|| rollup.rollup.tree(batch.sequence).leaves());
-        let answer = answer.map_err(code);
+        let (answer, window) = (answer.map_err(code), rollup.rollup.group.window);
         let (quoted, data, is_poisoned) = (rollup.quoted, data.digest, poison.is_some());
         let submitted = Submitted { batch, sealed, sent, quoted, data, is_poisoned, answer };
         self.observe(Fact::Submitted(Box::new(submitted)));
-        accepted.into_iter().for_each(|leaves| self.upload_witnesses(number, batch, leaves));
+        accepted
+            .into_iter()
+            .for_each(|leaves| self.upload_witnesses(number, batch, leaves, window));
         self.await_seal(number);
     }
 
