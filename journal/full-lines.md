@@ -18,7 +18,7 @@ So the bound is replicated state, no one coordinator can set it, and the estimat
 | Measure in the market, from the times in verdicts | They are good to 100 ms, and one coordinator's false date would look like a jam |
 | The log's delay as the signal | A slow sync looks the same, and so fat lines would get a limit |
 
-The price is that **lines which have never carried a long proof have no limit.** One batch of 16 leaves was enough to find it.
+The price is that **lines which have not lately carried a long proof have no limit.** One batch of 16 leaves was enough to find it.
 
 ## What each step gained
 
@@ -39,6 +39,9 @@ The flood ran with single jobs. With spans it no longer fills the lines.
   A window alone would not do either: it must cover the proving time, and all those proofs would come at once.
 - **That the best second, doubled while pushes are quick, is a safe estimate.** Proofs are accepted in bunches. It gave 14 MB/s, where the lines have 6.
 - **That bounded bytes would end the elections.** A few full connections are enough to lose packets, and two losses in a row outlast the 0.9 s that a leader had.
+- **That a full window may stop all offers.** Silent leases look like a jam. One server that died on 16 witnesses of 8 MB stopped every rollup for 562 s, and an offer that was only renewed did so with no bond.
+  Now a lease leaves the window when it is due, and a full window only slows offers to a quarter. A cap on one lease's bytes was argued and not built: long honest leases would then overfill the lines.
+- **That a rate should outlast any quiet.** One stall of the CPU could then bound fat lines for good. It lapses after 10 minutes, and a wait that the threads' queues explain is not counted.
 - **That the congestion grace could go.** It also covers a jam of the CPU, and a burst on lines that were never measured. It stays, as does the governor.
   The turns that only a backend's checks had now serve the lines and the CPU too.
 

@@ -51,8 +51,7 @@ impl Market {
         let needed = self.rollups.batches().map(|it| it.space_needed(&self.rules));
         assert_eq!(self.space_reserved(), needed.sum());
         let slotted = held.values().flatten().filter(|it| it.1.takes_a_slot());
-        let flows = slotted.map(|it| u64::from(it.1.terms.flow));
-        assert_eq!(self.backpressure.flow_under_lease(), flows.sum::<u64>());
+        self.backpressure.assert_flows(slotted.map(|it| &it.1.terms));
         assert_eq!(self.highest_price, self.find_highest_price());
         self.rollups.assert_consistent();
         self.ledger.assert_consistent();

@@ -5,7 +5,8 @@
 //!
 //! - The *capacity* is the best rate that has been carried, and more if no push had waited for a while.
 //! - While the wait is over its target, the lines are full. So the capacity sinks to what they carry, and less is asked for.
-//! - There is a limit only while the lines are known to be [thin](Kind). A quiet time neither raises nor ends it.
+//! - There is a limit only while the lines are known to be [thin](Kind). A quiet time does not raise it, but a long one ends it.
+//! - A wait that a lack of CPU explains says nothing of the lines.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -42,6 +43,10 @@ const FIRST_WINDOW_BYTES: u64 = 14_000;
 const TELLING_BYTES: u64 = 512_000;
 /// They do not for this long after the lines were full.
 const WARINESS: Duration = Duration::from_secs(30);
+/// A limit lapses when no push has waited for this long, since the lines may have changed, or never have been the cause.
+const LAPSE: Duration = Duration::from_mins(10);
+/// How often a push may go to the back of a thread's queue, at both of its ends.
+const TURNS_PER_PUSH: u32 = 32;
 /// What five fat lines carry at the least.
 const FAT_CAPACITY: f64 = 5.0 * HEALTHY_BYTES_PER_SECOND;
 
@@ -83,6 +88,8 @@ pub(super) struct Lines {
     /// When a wait was last noticeable, and when one was last over the target.
     waited_at: Option<Instant>,
     full_at: Option<Instant>,
+    /// The longest that a task of this node has lately waited for its turn on a thread.
+    pub(super) longest_turn: Duration,
 }
 
 /// What a healthy line needs for so many `bytes`, even on a cold connection.
@@ -107,15 +114,20 @@ impl Lines {
             self.carried.push_back((now, carried));
             self.capacity = reported.unwrap_or(0) as f64;
             self.kind = reported.map_or(Kind::Unknown, |_| Kind::Thin);
+            self.waited_at = reported.map(|_| now);
             return reported;
         };
         let (step, rate) = ((now - then).min(MEMORY).as_secs_f64(), self.rate(carried, now));
         let (mut wait, peers) = self.wait(now);
+        wait = wait.saturating_sub(self.longest_turn * TURNS_PER_PUSH);
         if self.transfers.iter().map(|it| it.bytes).sum::<u64>() < LEAST_JAM_BYTES {
             wait = Duration::ZERO;
         }
         if peers > 1 {
             self.note_wait(wait, now);
+        }
+        if self.kind == Kind::Thin && self.waited_at.is_some_and(|at| now - at >= LAPSE) {
+            self.kind = Kind::Unknown;
         }
         let load = wait.div_duration_f64(TARGET);
         if load <= 1.0 {
@@ -240,16 +252,29 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_limit_is_about_what_thin_lines_carried_and_outlasts_a_quiet_day_and_a_restart() {
+    async fn the_limit_is_about_what_thin_lines_carried_and_outlasts_a_restart_but_not_a_long_quiet()
+     {
         let mut node = Node::default();
         for _ in 0..4 {
             node.push(&[600; 4], 0, 6_000_000).await;
         }
-        let limit = node.rest(Duration::from_hours(24)).await;
+        let limit = node.rest(Duration::from_mins(9)).await;
         assert!(limit.is_some_and(|it| (5_900_000..6_100_000).contains(&it)), "{limit:?}");
 
         let mut restarted = Lines::default();
         assert_eq!([restarted.limit(9, limit), restarted.limit(9, limit)], [limit; 2]);
+        assert_eq!(node.rest(Duration::from_mins(1)).await, None);
+        advance(LAPSE).await;
+        assert_eq!(restarted.limit(9, limit), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pushes_that_wait_for_the_cpu_set_no_limit() {
+        for (turn, is_limited) in [(100, false), (1, true)] {
+            let mut node = Node::default();
+            node.lines.longest_turn = Duration::from_millis(turn);
+            assert_eq!(node.push(&[3_000; 4], 0, 1_000_000).await.is_some(), is_limited);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -142,7 +142,9 @@ impl Strain {
 
     /// See [`coppice_market::Workload::bytes_per_second`]. This node `reported` that last.
     pub(crate) fn bytes_per_second(&self, market: &Market, reported: Option<u64>) -> Option<u64> {
-        self.gauges.lock().lines.limit(market.bytes_carried(), reported)
+        let Gauges { lines, threads, .. } = &mut *self.gauges.lock();
+        lines.longest_turn = threads.iter().flat_map(|it| it.0).max().unwrap_or_default();
+        lines.limit(market.bytes_carried(), reported)
     }
 
     /// Learns how long the workers' pulls now `wait` behind each other.

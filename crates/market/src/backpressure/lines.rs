@@ -1,15 +1,19 @@
 //! Bounds the bytes that leases put on the coordinators' lines, by the rate that a majority reports.
 //!
-//! An offer, and a race too, needs room in both of these. With no rate reported there is no bound: see `journal/full-lines.md`.
+//! They hold for a race too. With no rate reported there is no bound: see `journal/full-lines.md`.
 //!
 //! - A leaky *bucket* spaces offers out, so that their proofs do not all come at once. A quiet time only empties it.
-//! - A *window* holds the bytes under lease, each lease's as a [flow]. So when proofs stop coming, offers stop too.
+//! - A *window* holds the bytes under lease, each lease's as a [flow], until it is due. So when proofs stop coming, offers slow down.
+//!   They never stop for it, since silent leases look like a jam, and anyone can hold those.
 //!
 //! Bytes are counted for the whole network: a download once, and an upload once for each copy that a majority keeps.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::MICROSECONDS_PER_SECOND;
+use crate::lease::Terms;
 use crate::{LeaseTime, Span};
 
 /// The bucket holds a second of its rate for each so many bytes a second. The log shares a full line
@@ -20,14 +24,18 @@ const LEAST_DEPTH: u64 = 1_000;
 const MOST_DEPTH: u64 = 5_000;
 /// The window has room for each lease's bytes to take this long, besides its proving.
 const TIME_IN_TRANSIT: Span = Span(1_500);
+/// While the window is full, offers go out at the rate divided by this.
+const TRICKLE_DIVISOR: u64 = 4;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Lines {
     /// In bytes.
     level: u64,
     drained_at: LeaseTime,
-    /// The sum of the flows of the leases that take a slot.
-    pub(super) under_lease: u64,
+    /// The flows of the leases that take a slot, by the second in which they are due. None is before that of `drained_at`.
+    flows: BTreeMap<u64, u64>,
+    /// The sum of those.
+    under_lease: u64,
     /// The bytes of all the leases and witnesses that have been seen through. It wraps around.
     pub(super) carried: u64,
 }
@@ -43,22 +51,52 @@ pub(crate) fn flow(bytes: u64, proving: Span) -> u32 {
     (bytes.saturating_mul(1_000) / (proving + TIME_IN_TRANSIT).0).try_into().unwrap_or(u32::MAX)
 }
 
+fn second(time: LeaseTime) -> u64 {
+    time.0 / 1_000
+}
+
 impl Lines {
     pub(super) fn drain(&mut self, rate: Option<u64>, now: LeaseTime) {
         let drained = |rate: u64| rate.saturating_mul((now - self.drained_at).0) / 1_000;
         self.level = rate.map_or(0, |rate| self.level.saturating_sub(drained(rate)));
         self.drained_at = now;
+        while let Some(past) = self.flows.first_entry().filter(|it| *it.key() < second(now)) {
+            self.under_lease -= past.remove();
+        }
+    }
+
+    fn counts(&self, terms: &Terms) -> bool {
+        terms.flow > 0 && second(terms.due_at) >= second(self.drained_at)
+    }
+
+    /// A lease takes a slot from now on if it `has_begun`, and otherwise no longer.
+    pub(super) fn count_flow(&mut self, terms: &Terms, has_begun: bool) {
+        if self.counts(terms) {
+            let flow = u64::from(terms.flow);
+            for sum in [self.flows.entry(second(terms.due_at)).or_default(), &mut self.under_lease]
+            {
+                *sum = if has_begun { *sum + flow } else { *sum - flow };
+            }
+        }
+    }
+
+    /// Checks the window against the terms of all the leases that take a slot.
+    pub(super) fn assert_holds<'a>(&self, leases: impl Iterator<Item = &'a Terms>) {
+        let flows = leases.filter(|it| self.counts(it)).map(|it| u64::from(it.flow));
+        assert_eq!([flows.sum::<u64>(), self.flows.values().sum()], [self.under_lease; 2]);
     }
 
     /// Adds an offer's `bytes`, and gives the microseconds that they take to drain.
     pub(super) fn add(&mut self, bytes: u64, rate: Option<u64>) -> u64 {
         let Some(rate) = rate else { return 0 };
-        self.level = self.level.saturating_add(bytes);
+        let pause = bytes.saturating_mul(TRICKLE_DIVISOR - 1).min(size(rate));
+        let pause = if self.under_lease > rate { pause } else { 0 };
+        self.level = self.level.saturating_add(bytes).saturating_add(pause);
         bytes.saturating_mul(MICROSECONDS_PER_SECOND) / rate.max(1)
     }
 
     pub(super) fn is_full(&self, rate: Option<u64>) -> bool {
-        rate.is_some_and(|rate| self.level > size(rate) || self.under_lease > rate)
+        rate.is_some_and(|rate| self.level > if self.under_lease > rate { 0 } else { size(rate) })
     }
 
     pub(super) fn is_half_full(&self, rate: Option<u64>) -> bool {

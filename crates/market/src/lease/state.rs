@@ -142,7 +142,7 @@ impl Market {
         let (prover, machine, terms) = (lease.prover, lease.machine, lease.terms);
         if holds[0] != holds[1] {
             if holds.contains(&Hold::BondAndSlot) {
-                self.backpressure.count_flow(terms.flow, holds[1] == Hold::BondAndSlot);
+                self.backpressure.count_flow(&terms, holds[1] == Hold::BondAndSlot);
             }
             self.update_prover(prover, |it, _| it.hold(id, machine, &terms, holds));
         }

@@ -1,7 +1,7 @@
 //! Offers go out no faster than a majority says that the lines can carry their bytes.
 
 use coppice_market::*;
-use coppice_proof::{BatchId, Depth, Sequence, StandInSettings};
+use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings};
 
 use crate::world::*;
 
@@ -60,18 +60,92 @@ fn a_burst_starts_with_a_second_of_the_lines_however_long_the_quiet_and_a_minori
 }
 
 #[test]
-fn while_no_proof_comes_neither_a_job_nor_a_race_is_offered() {
+fn while_no_proof_comes_offers_slow_to_a_quarter() {
     let mut world = flooded(5, thin);
-    let held = claim_for(&mut world, 12);
-    assert_eq!(held.len(), 117, "that is a leaf's 10 s of the lines, and 1.5 s");
-    assert_eq!(claim_for(&mut world, 6).len(), 117);
+    assert_eq!(claim_for(&mut world, 11).len(), 117, "a leaf's 10 s of the lines, and 1.5 s");
+    let before = claim_for(&mut world, 14).len();
+    let trickled = claim_for(&mut world, 10).len() - before;
+    assert!((15..=26).contains(&trickled), "{trickled} offers, where the lines carry 101");
+}
 
+#[test]
+fn proofs_make_room_in_the_window_at_once() {
+    let mut world = flooded(5, thin);
+    let held = claim_for(&mut world, 11);
     held[..5].iter().for_each(|lease| _ = world.deliver(lease).unwrap());
-    let offered = claim_for(&mut world, 1)
-        .into_iter()
-        .filter(|it| held.iter().all(|old| old.lease != it.lease));
-    // The five proofs make room for at least one merge, and for at most 14 leaves that seem three times as long.
-    assert!((1..=14).contains(&offered.count()));
+    // They make room for at least one merge, and for at most 14 leaves that seem three times as long.
+    assert!((1..=14).contains(&(world.market.offers_made() - 117)));
+}
+
+/// Ada takes what she can of a batch with this `witness` for each leaf, and claims it or only `renews` it.
+/// Gives the seconds until Ben, who comes later with a small rollup, has an offer of its.
+fn seconds_held_up(rate: u64, depth: u8, witness: u64, slots: u32, renews: bool) -> u64 {
+    let mut world = World::starting_from(&crate::spans::genesis_with_spans(Policy::Race), depth);
+    report(&mut world, 5, |it| it.bytes_per_second = Some(rate));
+    world.join(ADA, slots);
+    let blob = |leaf| Blob { digest: Digest([leaf; 32]), size: witness };
+    let blobs = Vec::from_iter((0..1_u8 << depth).map(blob));
+    let mut vetted = world.submission(kestrel(0), "planned");
+    let plans = blobs.iter().map(|&it| LeafPlan { budget: 7, witness: Some(it) });
+    vetted.finding.plans = LeafPlans(plans.collect());
+    world.apply(Command::Submit(vetted)).unwrap();
+    blobs.iter().for_each(|&it| _ = world.upload(UploadTarget::Witness(kestrel(0)), it).unwrap());
+    let mut served = None;
+    for tick in 0..1_000 {
+        for offer in world.assignments(ADA).iter().filter(|it| it.expires_at.is_none()) {
+            let extra_time = renews.then_some(Span::seconds(3_600));
+            let claim = Claim { is_renewal: renews, extra_time, ..Claim::from(offer) };
+            _ = world.apply(Command::Claim(signed(ADA, claim)));
+        }
+        if tick == 100 {
+            world.join(BEN, 256);
+            submit(&mut world, "small", 2);
+        }
+        for offer in if tick >= 100 { world.assignments(BEN) } else { Vec::new() } {
+            if offer.lease.job.batch.rollup.as_str() == "small" {
+                served.get_or_insert((tick - 100) / 4);
+            }
+        }
+        if served.is_some() {
+            break;
+        }
+        world.wait(Span(250));
+    }
+    served.unwrap_or(u64::MAX)
+}
+
+#[test]
+fn a_silent_or_renewed_lease_holds_other_rollups_up_only_while_its_bytes_would_move() {
+    let cases = [
+        (RATE, 0, 64 << 20, 1),
+        (12_500_000, 2, 64 << 20, 4),
+        (RATE, 4, 8 << 20, 8),
+        (RATE, 7, 1_300_000, 64),
+        (500_000, 4, 1_300_000, 8),
+    ];
+    for (rate, depth, witness, slots) in cases {
+        for renews in [false, true] {
+            let seconds = seconds_held_up(rate, depth, witness, slots, renews);
+            assert!(seconds <= (witness << depth) / rate, "{seconds} s at {rate}, depth {depth}");
+        }
+    }
+}
+
+#[test]
+fn leases_that_are_due_leave_the_window() {
+    let mut world = World::without_rollups(&genesis(Policy::Race));
+    report(&mut world, 5, thin);
+    world.join(ADA, 100);
+    submit(&mut world, "flood", 8);
+    let mut wait = |seconds: u64| {
+        for _ in 0..4 * seconds {
+            let offers = world.assignments(ADA).into_iter().filter(|it| it.expires_at.is_none());
+            offers.for_each(|it| _ = world.claim(&it));
+            world.wait(Span(250));
+        }
+        (world.assignments(ADA).len(), world.market.are_lines_busy())
+    };
+    assert_eq!([wait(11), wait(80)], [(100, true), (100, false)]);
 }
 
 #[test]

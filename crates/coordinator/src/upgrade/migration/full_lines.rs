@@ -13,5 +13,6 @@ pub(super) fn step(state: &mut Tree) -> Result<(), String> {
     each_batch(state, &mut |batch| insert(batch, "jobs.*.contest.leases.*.terms.flow", 0))?;
     let empty =
         BTreeMap::from([("level", 0), ("drained_at", 0), ("under_lease", 0), ("carried", 0)]);
-    insert(state, &format!("{MARKET}.backpressure.lines"), empty)
+    insert(state, &format!("{MARKET}.backpressure.lines"), empty)?;
+    insert(state, &format!("{MARKET}.backpressure.lines.flows"), BTreeMap::<u64, u64>::new())
 }
