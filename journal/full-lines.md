@@ -40,7 +40,7 @@ The flood ran with single jobs. With spans it no longer fills the lines.
 - **That the best second, doubled while pushes are quick, is a safe estimate.** Proofs are accepted in bunches. It gave 14 MB/s, where the lines have 6.
 - **That bounded bytes would end the elections.** A few full connections are enough to lose packets, and two losses in a row outlast the 0.9 s that a leader had.
 - **That a full window may stop all offers.** Silent leases look like a jam. One server that died on 16 witnesses of 8 MB stopped every rollup for 562 s, and an offer that was only renewed did so with no bond.
-  Now a lease leaves the window when it is due, and a full window only slows offers to a quarter. A cap on one lease's bytes was argued and not built: long honest leases would then overfill the lines.
+  Now a lease leaves the window 10 s after it is due, and a window that has been full for 10 s only slows offers to a quarter. Without those 10 s, the simulated burst had an election again. A cap on one lease's bytes was argued and not built: long honest leases would then overfill the lines.
 - **That a rate should outlast any quiet.** One stall of the CPU could then bound fat lines for good. It lapses after 10 minutes, and a wait that the threads' queues explain is not counted.
 - **That the congestion grace could go.** It also covers a jam of the CPU, and a burst on lines that were never measured. It stays, as does the governor.
   The turns that only a backend's checks had now serve the lines and the CPU too.

@@ -3,8 +3,8 @@
 //! They hold for a race too. With no rate reported there is no bound: see `journal/full-lines.md`.
 //!
 //! - A leaky *bucket* spaces offers out, so that their proofs do not all come at once. A quiet time only empties it.
-//! - A *window* holds the bytes under lease, each lease's as a [flow], until it is due. So when proofs stop coming, offers slow down.
-//!   They never stop for it, since silent leases look like a jam, and anyone can hold those.
+//! - A *window* holds the bytes under lease, each lease's as a [flow], until it is well overdue. So when proofs stop coming, offers stop too.
+//!   But anyone can hold silent leases, so after a [while](PATIENCE) they only slow down.
 //!
 //! Bytes are counted for the whole network: a download once, and an upload once for each copy that a majority keeps.
 
@@ -24,7 +24,9 @@ const LEAST_DEPTH: u64 = 1_000;
 const MOST_DEPTH: u64 = 5_000;
 /// The window has room for each lease's bytes to take this long, besides its proving.
 const TIME_IN_TRANSIT: Span = Span(1_500);
-/// While the window is full, offers go out at the rate divided by this.
+/// A jam may hold a proof up for this long. A lease that is later, or a window that stays full for longer, is taken for silent.
+const PATIENCE: Span = Span::seconds(10);
+/// While a full window is silent, offers go out at the rate divided by this.
 const TRICKLE_DIVISOR: u64 = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,10 +34,12 @@ pub(super) struct Lines {
     /// In bytes.
     level: u64,
     drained_at: LeaseTime,
-    /// The flows of the leases that take a slot, by the second in which they are due. None is before that of `drained_at`.
+    /// The flows of the leases that take a slot, by the second in which they stop counting. None is before that of `drained_at`.
     flows: BTreeMap<u64, u64>,
     /// The sum of those.
     under_lease: u64,
+    /// When the window was last half empty, or the end of a lease left room in it.
+    moved_at: LeaseTime,
     /// The bytes of all the leases and witnesses that have been seen through. It wraps around.
     pub(super) carried: u64,
 }
@@ -63,19 +67,27 @@ impl Lines {
         while let Some(past) = self.flows.first_entry().filter(|it| *it.key() < second(now)) {
             self.under_lease -= past.remove();
         }
+        if rate.is_none_or(|rate| self.under_lease <= rate / 2) {
+            self.moved_at = now;
+        }
     }
 
     fn counts(&self, terms: &Terms) -> bool {
-        terms.flow > 0 && second(terms.due_at) >= second(self.drained_at)
+        terms.flow > 0 && second(terms.due_at + PATIENCE) >= second(self.drained_at)
     }
 
     /// A lease takes a slot from now on if it `has_begun`, and otherwise no longer.
-    pub(super) fn count_flow(&mut self, terms: &Terms, has_begun: bool) {
+    pub(super) fn count_flow(&mut self, terms: &Terms, has_begun: bool, rate: Option<u64>) {
         if self.counts(terms) {
             let flow = u64::from(terms.flow);
-            for sum in [self.flows.entry(second(terms.due_at)).or_default(), &mut self.under_lease]
-            {
+            for sum in [
+                self.flows.entry(second(terms.due_at + PATIENCE)).or_default(),
+                &mut self.under_lease,
+            ] {
                 *sum = if has_begun { *sum + flow } else { *sum - flow };
+            }
+            if !has_begun && rate.is_none_or(|rate| self.under_lease <= rate) {
+                self.moved_at = self.drained_at;
             }
         }
     }
@@ -96,7 +108,8 @@ impl Lines {
     }
 
     pub(super) fn is_full(&self, rate: Option<u64>) -> bool {
-        rate.is_some_and(|rate| self.level > if self.under_lease > rate { 0 } else { size(rate) })
+        let may_trickle = self.level == 0 && self.drained_at - self.moved_at >= PATIENCE;
+        rate.is_some_and(|rate| self.level > size(rate) || self.under_lease > rate && !may_trickle)
     }
 
     pub(super) fn is_half_full(&self, rate: Option<u64>) -> bool {

@@ -132,7 +132,7 @@ fn a_silent_or_renewed_lease_holds_other_rollups_up_only_while_its_bytes_would_m
 }
 
 #[test]
-fn leases_that_are_due_leave_the_window() {
+fn leases_that_are_well_overdue_leave_the_window() {
     let mut world = World::without_rollups(&genesis(Policy::Race));
     report(&mut world, 5, thin);
     world.join(ADA, 100);
