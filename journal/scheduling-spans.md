@@ -72,6 +72,8 @@ A window with no room to find a stall, such as `l1` in `half-the-cost.toml`, get
 | Then deal only past measured servers | The marginal servers are never measured, so small provers fell to 6.8% | As above |
 | A dealt row finishes by itself | Every second leaf had no neighbour left, and went to a server: 24 proofs for 19 | A row that is begun is dealt to its end |
 | A leaf waits for its row only with time to spare | With a region lost, tight blocks had none, went singly, and were nearly all late | They wait for at least twice the overhead |
+| A thrifty batch of long leaves loses nothing by spans on a few GPUs | `gpus-and-cpus-one-owner.toml` had a late batch, and `gpus-and-cpus-outages.toml` 18% of extra work | Where servers have under half of the slots, leaves of over 30 s go singly |
+| One miss is enough for a crown's dropped notice | Dropping paid on three seeds of five. The old test could not show it, since its gang was too small to get a crown | It counts as two, and pays on none. As four it did no better |
 
 ## What is left
 

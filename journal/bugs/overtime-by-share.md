@@ -19,6 +19,7 @@
 
 - Where a rollup's share of a busy fleet is a few slots, stallers can hold them all, for a bond each. Until its lease ends a staller looks like an honest prover on an endless job, so more slots for the one are more for the other.
   `no_minority_keeps_a_hard_job_from_its_overtime_in_a_busy_fleet` is expected to fail.
+  It tries the gang at every place in the fleet, since overtime goes by lot: of six gangs of seven, two made the job late.
 - Overtime that was granted in an idle fleet runs to its end. To take it back would break a lease's terms, and cost an honest prover hours of work. `an_endless_job_that_had_the_fleet_to_itself_goes_back_to_its_share` is expected to fail.
 
 **Tried for both:** a smaller `OVERTIME_GROWTH`, which is 64.

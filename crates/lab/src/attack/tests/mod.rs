@@ -1,5 +1,6 @@
 //! The conclusions of `docs/economics.md`, on shorter runs.
 
+mod notices;
 mod servers;
 
 use std::time::Duration;
@@ -117,18 +118,6 @@ do_not_pay! {
     slow_claims_do_not_pay: SlowClaims,
     slow_proofs_do_not_pay: SlowProofs,
     loafing_does_not_pay: Loafing,
-}
-
-#[test]
-fn neither_dropping_notices_nor_forging_on_them_pays() {
-    let scenario = for_minutes(3, "real-time");
-    for attack in [Attack::DroppingNotices, Attack::ForgingOnNotice] {
-        let Comparison { honest, hostile, .. } = attack.compare(&scenario, &Rules::default());
-        assert_eq!(hostile.report.violations, []);
-        assert!(hostile.attacker.profit() < honest.attacker.profit(), "{attack} paid");
-        assert!(hostile.attacker_share_at_end < honest.attacker_share_at_end / 2.0);
-        assert_honest_provers_do_well(&scenario, &hostile);
-    }
 }
 
 // Known issue: with windows of 10 s, a new name after each job earns about 7% more than honest work.

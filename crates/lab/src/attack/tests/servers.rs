@@ -28,6 +28,7 @@ macro_rules! do_not_pay_among_servers {
 do_not_pay_among_servers! {
     inflating_slots_does_not_pay: InflatedSlots,
     posing_as_servers_does_not_pay: PosingAsServers,
+    posing_as_small_provers_does_not_pay: PosingAsSmall,
     hoarding_spans_does_not_pay: HoardingSpans,
     withholding_a_subtree_does_not_pay: WithheldSubtree,
     withholding_a_crown_does_not_pay: WithheldCrown,
@@ -35,13 +36,6 @@ do_not_pay_among_servers! {
     taking_only_single_jobs_does_not_pay: OnlySingles,
     cherry_picking_does_not_pay: CherryPicking,
     sleeping_does_not_pay: Sleepers,
-}
-
-// Known issue: it earns about 5% more than honest work.
-#[test]
-#[should_panic(expected = "it pays")]
-fn posing_as_small_provers_does_not_pay() {
-    does_not_pay_among_servers(Attack::PosingAsSmall);
 }
 
 // Known issue: slow servers earn over twice as much under a new name for each lease.
