@@ -356,15 +356,18 @@ fn an_endless_job_that_had_the_fleet_to_itself_goes_back_to_its_share() {
 #[test]
 #[should_panic(expected = "stallers have made the hard job late")]
 fn no_minority_keeps_a_hard_job_from_its_overtime_in_a_busy_fleet() {
-    let is_in_time = |gang| {
-        let story = Story::new(16, HOUR.scaled(2, 1), Some(50));
-        let mut story = story.with_gang(gang, Trick::PleadAndStall);
+    let is_in_time = |first, count| {
+        let mut story = Story::new(16, HOUR.scaled(2, 1), Some(50));
+        let gang = story.fleet.honest.iter().skip(first).take(count);
+        story.gang = gang.map(|&it| (it, Trick::PleadAndStall)).collect();
         let batch = story.fleet.submit("hard", 0, LEAF, MERGE);
         slots_in_a_busy_fleet(&mut story, 2);
         story.outcome(batch) == Some(BatchChange::Final)
     };
-    assert!(is_in_time(0));
-    assert!((1..8).rev().all(is_in_time), "stallers have made the hard job late");
+    assert!(is_in_time(0, 0));
+    // Overtime goes by lot, so one gang may miss it by luck.
+    let no_gang_can = |count| (0..=16 - count).all(|first| is_in_time(first, count));
+    assert!((1..8).rev().all(no_gang_can), "stallers have made the hard job late");
 }
 
 #[test]
