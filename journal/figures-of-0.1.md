@@ -324,3 +324,18 @@ the unbonding delay of two minutes, so each market needs its own headroom for bu
 At 10× and beyond, history also has to leave the coordinators' own disks. Chapters and final proofs
 never change and are the same on every node, so old ones can go to an object store under a digest
 that the coordinators keep: one coded copy, in place of five.
+
+## Single jobs in release 0.3.0
+
+Three rounds of the same sizes with no spans, in turn with release 0.1.0 (`5f755797`). Every final proof was valid. **The host was busy,** most of all in the first round, so compare runs of the same round.
+
+| proofs | build | jobs/s | p99 acknowledgement, ms | coordinators' CPU for a job, ms |
+|---|---|---|---|---|
+| tiny | 0.1.0 | 3,777, 4,261, 5,923 | 314, 279, 212 | 3.5, 3.4, 3.0 |
+| | `fb6fc130` | **3,634, 4,482, 6,016** | 368, 289, 223 | 3.6, 3.2, 2.9 |
+| 250 kB | 0.1.0 | 685, 947, 881 | 1,866, 1,199, 1,684 | 19, 14, 14 |
+| | `fb6fc130` | **659, 1,193, 1,242** | 1,485, 998, 1,082 | 16, 12, 12 |
+| 1.3 MB | 0.1.0, second round only | 27 | 10,121 | 577 |
+| | `fb6fc130` | **232, 235, 228** | 5,540, 1,454, 1,165 | 48, 44, 46 |
+
+About 3.1 bytes are written for each byte of a long proof. [On a quiet host](data-plane-speed.md#with-the-new-governor), single runs of `49d2493b` won 1,794 jobs/s at 250 kB, against 654 for release 0.1.0, and 297 at 1.3 MB.

@@ -2,6 +2,7 @@
 //!
 //! The market cannot tell a staller from a prover that was paused, cut off or let down by its device. So it asks
 //! only whether the work gets done. A proof binds its prover, so the winner's is of no help.
+//! A span's proof binds only the prover of its top: see `journal/bugs/span-made-good-by-one-merge.md`.
 //!
 //! Nothing waits for such a proof: the job is offered again, and the miss is on the record. It is paid only if
 //! it is the job's first. The time ends when the batch goes late with the job unproved, or a prover could
