@@ -94,7 +94,8 @@ fn the_rollup_follows_its_chain_through_restarts_and_reorgs() {
 
 #[test]
 fn a_batch_that_its_operator_abandons_is_submitted_again_with_its_witnesses() {
-    let (anvil, network) = (Anvil::start(), Network::start());
+    // Leaves inside a span are never shown as proved, so these machines have one slot each.
+    let (anvil, network) = (Anvil::start(), Network::with_machines(4, 1));
     network.hold();
     traffic(&anvil, 4);
     let mut batcher = network.batcher(&anvil, "");

@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(240);
 const SCENARIO: &str = include_str!("../../../../zkvm/network.toml");
 
 pub(crate) struct Network {
-    _prover: Running,
+    _provers: Vec<Running>,
     _dev: Running,
     _ports: TcpListener,
     setting: Setting,
@@ -39,7 +39,13 @@ pub(crate) struct Running {
 }
 
 impl Network {
+    /// One server proves, and takes spans.
     pub(crate) fn start() -> Self {
+        Self::with_machines(1, 8)
+    }
+
+    /// Merges that are held keep their slots, and must leave some for the leaves.
+    pub(crate) fn with_machines(machines: u32, slots: u32) -> Self {
         let mut setting = Setting { folder: tempfile::tempdir().unwrap(), port: 0 };
         fs::write(setting.path("scenario.toml"), SCENARIO).unwrap();
         fs::write(setting.path("guest.elf"), "the native backend runs no file").unwrap();
@@ -50,10 +56,13 @@ impl Network {
         dev.wait_for("is running");
         setting.run("wallet new");
         setting.run("wallet faucet");
-        // Merges that are held keep their slots, and must leave some for the leaves.
-        let mut prover = setting.command(&coppice(), "prover run --stake 10000000 --slots 8");
-        let prover = Running::start(prover.env("COPPICE_ZKVM_JOBS", "8"));
-        Self { _prover: prover, _dev: dev, _ports: lock, setting }
+        setting.run("stake deposit 10000000");
+        let start = |machine| {
+            let arguments = format!("prover run --machine m{machine} --slots {slots}");
+            let mut prover = setting.command(&coppice(), &arguments);
+            Running::start(prover.env("COPPICE_ZKVM_JOBS", slots.to_string()))
+        };
+        Self { _provers: (0..machines).map(start).collect(), _dev: dev, _ports: lock, setting }
     }
 
     pub(crate) fn batcher(&self, anvil: &Anvil, arguments: &str) -> Running {
