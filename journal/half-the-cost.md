@@ -45,14 +45,14 @@ Slot-seconds count stalled leases too, until their expiry. All are means over se
 |---|--:|--:|--:|
 | **Missed:** `storm.toml`, extra work | 1.02 | 1.0 | 1.23 |
 | **Missed:** `block-s03.toml`, p99 | 0.75 | 0.6 | 0.90 |
-| `gigagas.toml`: proofs stored; slot-seconds | 0.15; 1.05 | 0.1; 1.0 | 0.108; 1.018 |
-| `gigagas-mixed.toml`: proofs stored; one-slot provers' pay | 0.3; 0.7 | 0.2; 0.85 | 0.17; 0.98 |
+| `gigagas.toml`: proofs stored; slot-seconds | 0.15; 1.05 | 0.1; 1.0 | 0.097; 1.011 |
+| `gigagas-mixed.toml`: proofs stored; one-slot provers' pay | 0.3; 0.7 | 0.2; 0.85 | 0.16; 1.0 |
 | `stragglers.toml`: median; extra work | 1.02 | 1.0 | 1.004; 0.99 |
 | `sabotage.toml`: the same | 1.02 | 1.0 | 1.011; 0.98 |
 | `storm.toml`: median | 1.02 | 1.0 | 1.001 |
 
 `storm.toml` has no spans. Its extra work is proofs that make good: with `make_good = "0s"` the ratio is 0.96.
-The largest rollup of `gigagas.toml` pays for spans in its tail: its p99 goes from 21 s to 28 s.
+The largest rollup of `gigagas.toml` pays for spans in its tail: its p99 goes from 21 s to 27 s.
 
 ## Does the simulator agree with drills?
 
