@@ -13,6 +13,9 @@
 | **Not shown:** a node with an empty disk, after the return | | whole in 5 minutes | It has no disks |
 | Extra work | 0.6% | 6% | 2.5% |
 
+**That whole run has not been repeated** since a tight batch's leaves wait for their row, and a client's first window is wider.
+With both, its first seven minutes have 26 late batches of 3,097. The worst rollup has 70% on time, a batch stores 37 proofs, and a leaf moves 6.3 MB. The next section is of the earlier code.
+
 ## Why batches are late
 
 324 of 18,215 are marked late. The three rollups with windows of 10 s are the ones that miss. We traced every lease of theirs over the first seven minutes, in which 32 of 99 blocks took over 10 s.
