@@ -14,11 +14,12 @@ use tokio::time::{Instant, timeout};
 use super::peers::{Neighbours, PROBE_PATIENCE, Request};
 
 /// Repair has 64 downloads at once, which then need 4 kB a second together.
-const LEAST_PIECE_BYTES: usize = 2 << 10;
+const LEAST_PIECE_BYTES: usize = 1 << 10;
 const MOST_PIECE_BYTES: usize = 1 << 20;
 /// The time that a piece should take. It is long beside any round trip.
 const PIECE_TIME: Duration = Duration::from_secs(2);
-const PIECE_PATIENCE: Duration = Duration::from_secs(30);
+/// An answer that is lost holds its download up for this long, even if the path has healed.
+const PIECE_PATIENCE: Duration = Duration::from_secs(15);
 /// After this long another holder is asked as well, since it may be the peer that is slow, and not the line.
 const HEAD_START: Duration = Duration::from_secs(60);
 
