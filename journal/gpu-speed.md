@@ -78,3 +78,5 @@ The H200 was taken away before the final build ran. That build differs from the 
 NVIDIA's MPS would let processes run side by side with no new code. It was not chosen: to kill one of its clients during a kernel can spoil the others, and a kill was how a runner was cancelled.
 
 The trial found that segments of 4 GiB make a leaf a third slower, and that 40 GiB gain nothing over 15. That stands.
+
+The experiments, with their variables, are commit `db81a571`.
