@@ -57,6 +57,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A zkVM's budget counts all that a prover does, and its final proof needs no plan](zkvm-port.md)
 - [Real proofs among cheaters](zkvm-cheaters.md)
 - [A GPU proves, and only the CPU judges a program](gpu-build.md)
+- [One daemon drives all of a server's GPUs](several-gpus.md)
 - [The EVM rollup's state is a block hash](evm-state.md)
 - [The EVM batcher has no database](evm-batcher.md)
 - [What a client signs, and how errors travel](signed-requests.md) · `cce2f08`

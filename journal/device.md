@@ -17,7 +17,7 @@ Each guessed from times and from batches, and none knew how many jobs the backen
 
 One `Device` gives out turns. A turn belongs to the thread that waits for the backend, so a slot is busy until the backend has answered. Every failure goes to the device,
 which rules out crowding, then the process, then the hardware, and only then blames the job. [The manual](../docs/backends.md#a-provers-device) has the rules.
-The device holds no global state, so a daemon can have one for each card.
+[Several GPUs](several-gpus.md) came later.
 
 | option | why not |
 |---|---|

@@ -80,6 +80,31 @@ start_network() {
   coppice wallet faucet > /dev/null
 }
 
+# start_network_for_gpus [MAX_SPAN_HEIGHT]: the same, with work billed at a hundredth.
+# $nodes are the ids of the coordinators, whose ports count up from the first.
+start_network_for_gpus() {
+  local number members=() urls=() flags
+  for number in {0..4}; do
+    coppice wallet new "node-$number" > /dev/null
+    local rpc=127.0.0.1:$((first_port + number)) peer=127.0.0.1:$((first_port + 5 + number))
+    members+=(--coordinator "$(coppice wallet address "node-$number"),$rpc,$peer")
+    urls+=("https://$rpc")
+  done
+  coppice genesis new --name gpus --faucet 100000000 --work-scale openvm=10000 "${members[@]}" > /dev/null
+  [[ ! ${1:-} ]] || sed -i "s/^max_span_height = .*/max_span_height = $1/" genesis.toml
+  for number in {0..4}; do
+    flags=(--genesis genesis.toml --data-dir "data-$number" --account "node-$number")
+    coppice genesis found "${flags[@]}" > /dev/null
+    coppice node "${flags[@]}" &> "node-$number.log" &
+    nodes+=($!)
+  done
+  COPPICE_RPC_URL=$(IFS=, && echo "${urls[*]}")
+  export COPPICE_RPC_URL
+  coppice status --wait > /dev/null
+  coppice wallet new > /dev/null
+  coppice wallet faucet > /dev/null
+}
+
 # start_prover NAME [ARGUMENTS]: a prover with its own account. Its log is NAME.log.
 start_prover() {
   [[ -e keystores/$1 ]] || coppice wallet new --account "$1" > /dev/null
@@ -93,15 +118,20 @@ wait_for_prover() { until_true 1800 is_ready "$1"; }
 is_ready() { [[ $(coppice prover status "$1" --json 2>&1) == *'"systems":["openvm"]'* ]]; }
 
 # Puts the cheater's backend here, and the hostile guest with which it forges.
+# On a machine with no compiler, COPPICE_ZKVM_HOSTILE names that guest.
 build_cheater() {
   [[ ${COPPICE_ZKVM_CHEATER:-} ]] || build backends/openvm --example cheater
   ln -s "${COPPICE_ZKVM_CHEATER:-$root/backends/openvm/target/release/examples/cheater}" cheater
-  coppice-openvm build "$root/backends/openvm/tests/hostile-guest" --out hostile.elf
+  if [[ ${COPPICE_ZKVM_HOSTILE:-} ]]; then
+    cp "$COPPICE_ZKVM_HOSTILE" hostile.elf
+  else
+    coppice-openvm build "$root/backends/openvm/tests/hostile-guest" --out hostile.elf
+  fi
 }
 
 # A prover that forges one leaf. It is then killed, since each forgery costs as much as a proof.
 start_forger() {
-  start_prover forger --backend 'openvm=./cheater forge hostile.elf'
+  start_prover forger --backend 'openvm=./cheater forge hostile.elf' "$@"
   local forger=$!
   { wait_for $forger 'the proof was bad' forger.log && kill -KILL $forger; } &
 }

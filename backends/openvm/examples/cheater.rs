@@ -69,7 +69,7 @@ fn forge(elf: &[u8], claim: &Claim) -> Result<Vec<u8>> {
     let attack = framing::encode(["publish the witness"]).into();
     let inputs = leaf_inputs(claim, attack, claim.output().to_vec().into());
     let prover = OpenVmProver::start()?;
-    prover.prove_leaf(&prover.load(elf)?.0, &inputs)
+    prover.prove_leaf(&prover.load(elf)?.0, &inputs, &|| false)
 }
 
 fn stall(cancelled: Cancelled<'_>) -> ProveError {

@@ -53,7 +53,7 @@ fn main() -> Result<()> {
         let inputs = leaf_inputs(&claim, transactions, witness.unwrap_or_default().into());
         timed("execute", || prover.execute(&program, &inputs, budget))?;
         let name = format!("leaf of {budget} cycles");
-        let proof = Bytes::from(timed(&name, || prover.prove_leaf(&program, &inputs))?);
+        let proof = Bytes::from(timed(&name, || prover.prove_leaf(&program, &inputs, &|| false))?);
         check(&claim, &proof)?;
         leaves.push((claim, ChildProof { key, proof }));
         before = after;
@@ -61,7 +61,7 @@ fn main() -> Result<()> {
     if let [(left, left_proof), (right, right_proof), ..] = &leaves[..] {
         let inputs = merge_inputs(&[*left, *right], [0; 20]);
         let children = [left_proof.clone(), right_proof.clone()];
-        let proof = timed("merge", || prover.prove_merge(&inputs, &children))?;
+        let proof = timed("merge", || prover.prove_merge(&inputs, &children, &|| false))?;
         check(&merge_claim(left, right, [0; 20]).ok().context("no merge")?, &proof)?;
     }
     Ok(())

@@ -9,7 +9,7 @@ use coppice_zkvm::Gpu;
 /// 4 GiB make a leaf over a third slower, and 40 GiB gain nothing.
 pub(crate) const SEGMENT_MEMORY_BYTES: usize = 15 << 30;
 /// Such a segment, with a runner's keys and programs. A runner keeps its peak until it ends.
-const JOB_MEMORY_MIB: u64 = 21 << 10;
+const JOB_MEMORY_MIB: u64 = 17 << 10;
 /// OpenVM opens the card before `main`, and so also in the backend's own process.
 const BACKEND_MEMORY_MIB: u64 = 1 << 10;
 
@@ -23,6 +23,9 @@ unsafe extern "C" {
     safe fn cuDeviceGetUuid_v2(uuid: &mut [u8; 16], device: c_int) -> c_int;
     safe fn cuDeviceTotalMem_v2(bytes: &mut usize, device: c_int) -> c_int;
     fn cuDeviceGetName(name: *mut u8, length: c_int, device: c_int) -> c_int;
+    safe fn cuDeviceGetDefaultMemPool(pool: &mut usize, device: c_int) -> c_int;
+    fn cuMemPoolSetAttribute(pool: usize, attribute: c_int, value: &u64) -> c_int;
+    safe fn cuDevicePrimaryCtxSetFlags_v2(device: c_int, flags: u32) -> c_int;
 }
 
 pub(crate) fn list() -> Result<Vec<Gpu>> {
@@ -30,6 +33,22 @@ pub(crate) fn list() -> Result<Vec<Gpu>> {
     check(cuInit(0))?;
     check(cuDeviceGetCount(&mut count))?;
     (0..count).map(describe).collect()
+}
+
+#[expect(unsafe_code, reason = "x")]
+pub(crate) fn tune() -> Result<()> {
+    if std::env::var("XKEEP").is_ok() {
+        let mut pool = 0;
+        check(cuDeviceGetDefaultMemPool(&mut pool, 0))?;
+        check(unsafe { cuMemPoolSetAttribute(pool, 4, &u64::MAX) })?;
+    }
+    if let Ok(mode) = std::env::var("XPIN") {
+        crate::copies::MODE.store(mode.parse()?, std::sync::atomic::Ordering::Relaxed);
+    }
+    if let Ok(flags) = std::env::var("XSCHED") {
+        check(cuDevicePrimaryCtxSetFlags_v2(0, flags.parse()?))?;
+    }
+    Ok(())
 }
 
 fn describe(ordinal: c_int) -> Result<Gpu> {

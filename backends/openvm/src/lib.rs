@@ -1,5 +1,7 @@
 //! OpenVM as a Coppice backend. `coppice-zkvm` does all that is not particular to this vendor.
 
+#[cfg(feature = "cuda")]
+pub mod copies;
 mod costs;
 mod cycles;
 mod encoding;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use coppice_proof::{Cancelled, ProveError, RollupName, SystemName};
+use coppice_proof::{Cancelled, Gpu, ProofSystem, ProveError, RollupName, SystemName};
 
 use crate::pool::{Pool, rollup_as_sender, sender};
 use crate::remote::Remote;
@@ -27,6 +27,8 @@ pub struct Backend {
 enum Processes {
     One(Supervisor),
     Many(Box<Pool>),
+    /// A prover's, one for each GPU. Both lists have the same backends, and at least one.
+    PerGpu(Vec<Arc<Backend>>, Vec<Gpu>),
 }
 
 impl Backend {
@@ -48,6 +50,26 @@ impl Backend {
         Self { name, pin, processes, self_test }
     }
 
+    /// Starts `program` to prove, once on each of the `gpus`, which are ids with their slots.
+    /// Each process is restarted and tested by itself. Panics if there is none.
+    pub fn start_on_gpus(
+        name: SystemName,
+        pin: Pin,
+        program: &Program,
+        gpus: impl IntoIterator<Item = (String, usize)>,
+    ) -> Self {
+        let start = |(id, slots): (String, usize)| {
+            let mut program = program.clone();
+            program.gpu = Some(id.clone());
+            let backend =
+                Arc::new(Self::start(name, pin, program, Purpose::Prove, Deadlines::default()));
+            (backend.clone(), Gpu { id, slots, system: backend })
+        };
+        let (backends, gpus): (Vec<_>, _) = gpus.into_iter().map(start).unzip();
+        assert!(!backends.is_empty(), "there is no GPU");
+        Self { name, pin, processes: Processes::PerGpu(backends, gpus), self_test: Arc::default() }
+    }
+
     /// A system of the network for which this machine has no program. It can still assemble.
     pub fn missing(name: SystemName, pin: Pin) -> Self {
         let advice = format!("no program is set for it; give one with --backend {name}=PROGRAM");
@@ -60,6 +82,16 @@ impl Backend {
         match &self.processes {
             Processes::One(supervisor) => vec![supervisor],
             Processes::Many(pool) => pool.supervisors().collect(),
+            Processes::PerGpu(backends, _) => {
+                backends.iter().flat_map(|it| it.supervisors()).collect()
+            }
+        }
+    }
+
+    pub(crate) fn own_gpus(&self) -> &[Gpu] {
+        match &self.processes {
+            Processes::PerGpu(_, gpus) => gpus,
+            Processes::One(_) | Processes::Many(_) => &[],
         }
     }
 
@@ -77,6 +109,11 @@ impl Backend {
                 .and_then(|shift| shift.call(call.clone(), cancelled)),
             Processes::Many(pool) => {
                 pool.call(rollup.map_or_else(|| sender(&call), rollup_as_sender), &call)
+            }
+            // Jobs go to one GPU's backend directly. Any can answer the rest.
+            Processes::PerGpu(backends, _) => {
+                let fit = backends.iter().find(|it| it.outage().is_none());
+                return fit.unwrap_or(&backends[0]).ask_for(rollup, call, cancelled);
             }
         };
         self.self_test.note(call, reply.as_ref().ok(), began.elapsed());

@@ -18,6 +18,8 @@ pub type Programs = BTreeMap<SystemName, Program>;
 pub struct Program {
     path: PathBuf,
     arguments: Vec<String>,
+    /// The only GPU that it is shown. This is no part of its text.
+    pub(crate) gpu: Option<String>,
 }
 
 /// Text that names no program.
@@ -31,7 +33,8 @@ impl Program {
         path: impl Into<PathBuf>,
         arguments: impl IntoIterator<Item = impl Into<String>>,
     ) -> Self {
-        Self { path: path.into(), arguments: arguments.into_iter().map(Into::into).collect() }
+        let arguments = arguments.into_iter().map(Into::into).collect();
+        Self { path: path.into(), arguments, gpu: None }
     }
 
     /// Reads a relative path as starting at `folder`. A bare name is still left to the `PATH`.
@@ -45,6 +48,7 @@ impl Program {
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.path);
         command.args(&self.arguments);
+        command.envs(self.gpu.iter().map(|id| ("CUDA_VISIBLE_DEVICES", id)));
         command.env_remove("COPPICE_PASSWORD").env_remove("COPPICE_PASSWORD_FILE");
         command
     }

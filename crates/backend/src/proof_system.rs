@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Declaration, Digest, GuestProgram, LeafInput, Manifest,
+    BatchId, Cancelled, CheckError, Declaration, Digest, Gpu, GuestProgram, LeafInput, Manifest,
     Profile, Proof, ProofId, ProofSystem, ProveError, RollupName, Sample, State, SystemName, Task,
     Transactions, Tree,
 };
@@ -204,6 +204,10 @@ proof_system!(Backend {
 
     fn wait_until_started(&self) {
         self.supervisors().into_iter().for_each(Supervisor::wait_until_started);
+    }
+
+    fn gpus(&self) -> &[Gpu] {
+        self.own_gpus()
     }
 });
 

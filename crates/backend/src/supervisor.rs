@@ -201,7 +201,7 @@ struct Minder {
 impl Minder {
     fn run(mut self) {
         let (system, mut pause) = (self.orders.name, LEAST_PAUSE);
-        let mut reported = None;
+        let (mut reported, gpu) = (None, self.orders.program.gpu.clone());
         loop {
             let Err(reason) = self.mind(&mut reported);
             let mut state = self.post.state.lock();
@@ -209,7 +209,7 @@ impl Minder {
                 return;
             }
             if reported.replace(reason.clone()).as_ref() != Some(&reason) {
-                tracing::warn!(%system, "a backend is out, and will be started again: {reason}");
+                tracing::warn!(%system, gpu, "a backend is out, and will be started again: {reason}");
             }
             let process = state.process.take().inspect(|process| process.kill(&reason));
             // If a fit process ended over a job, whoever gave the job decides on a self-test.
@@ -266,8 +266,8 @@ impl Minder {
                     // This self-test also serves the requests for one that came while it ran.
                     (state.outage, state.needs_self_test) = (None, false);
                 });
-                let version = &process.greeting().version;
-                tracing::info!(system = %name, version, "a backend is fit for work");
+                let (version, gpu) = (&process.greeting().version, &program.gpu);
+                tracing::info!(system = %name, gpu, version, "a backend is fit for work");
                 *reported = None;
             } else if !process.is_idle() {
                 idle_since = Instant::now();

@@ -189,6 +189,22 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
 
     /// Waits until a remote system's program has first started, or failed to.
     fn wait_until_started(&self) {}
+
+    /// The GPUs on which it proves, if whoever gives it a job must choose one.
+    fn gpus(&self) -> &[Gpu] {
+        &[]
+    }
+}
+
+/// One GPU of a server, with the backend's process that runs on it.
+#[derive(Clone, Debug)]
+pub struct Gpu {
+    /// The driver's name for it.
+    pub id: String,
+    /// How many jobs its memory holds.
+    pub slots: usize,
+    /// Proves on this GPU alone.
+    pub system: Arc<dyn ProofSystem>,
 }
 
 impl Sample {

@@ -23,7 +23,8 @@ pub fn calibrate(
         // Slots that proved the very same task could be answered from a backend's cache.
         let mut task = task.clone();
         task.statement.job.batch.sequence = Sequence(slot.into());
-        let began = Instant::now();
+        let gpu = system.gpus().iter().cycle().nth(slot as usize);
+        let (system, began) = (gpu.map_or(system, |it| &*it.system), Instant::now());
         let proof = system.prove_leaf(&task, &input, &|| began.elapsed() > TIMEOUT)?;
         system.check(&task, &proof)?;
         Ok(began.elapsed())

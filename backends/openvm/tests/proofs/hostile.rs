@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use coppice_openvm::OpenVm;
@@ -104,6 +104,7 @@ fn a_program_that_takes_the_hosts_time_is_killed() {
 }
 
 #[test]
+#[cfg_attr(feature = "cuda", ignore = "a GPU's prover outlives a cancel")]
 fn a_cancel_ends_the_process_that_proves() {
     // Each thread has its own list of children, and the shared system's runner may be on this one's.
     let list = fs::canonicalize("/proc/thread-self").unwrap().join("children");
@@ -127,4 +128,21 @@ fn a_cancel_ends_the_process_that_proves() {
     assert_eq!(answer, Err(ProveError::Cancelled));
     assert!(was_running.into_inner());
     assert!(!children().contains(&runner));
+}
+
+#[test]
+#[cfg_attr(not(feature = "cuda"), ignore = "a CPU's prover is killed")]
+fn a_gpu_proves_again_wherever_its_last_job_was_cancelled() {
+    let (rollup, system) = (Rollup::counter(1), ZkvmSystem::<OpenVm>::new(limits()));
+    let (task, input) = (rollup.task(0, 0), rollup.input(0));
+    system.prove_leaf(&task, &input, NEVER).unwrap();
+    for milliseconds in [0, 50, 200, 400, 600] {
+        let began = Instant::now();
+        let is_over = || began.elapsed() > Duration::from_millis(milliseconds);
+        assert!(matches!(
+            system.prove_leaf(&task, &input, &is_over),
+            Ok(_) | Err(ProveError::Cancelled)
+        ));
+        system.prove_leaf(&task, &input, NEVER).unwrap();
+    }
 }

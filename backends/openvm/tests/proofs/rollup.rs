@@ -1,9 +1,9 @@
 //! A rollup with one batch, as its operator and an honest prover see it.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, Mutex};
 use std::time::Instant;
+use std::{env, fs};
 
 use bytes::Bytes;
 use coppice_guest::Claim;
@@ -24,8 +24,13 @@ pub(crate) const NEVER: Cancelled<'static> = &|| false;
 pub(crate) static SYSTEM: LazyLock<ZkvmSystem<OpenVm>> =
     LazyLock::new(|| ZkvmSystem::new(limits()));
 pub(crate) static COUNTER: LazyLock<Guest> = LazyLock::new(|| Guest::new(OpenVm::SAMPLE_ELF));
-pub(crate) static HOSTILE: LazyLock<Guest> =
-    LazyLock::new(|| Guest::new(build_guest(Path::new("tests/hostile-guest")).unwrap()));
+/// A GPU's host may have no compiler.
+pub(crate) static HOSTILE: LazyLock<Guest> = LazyLock::new(|| {
+    Guest::new(match env::var_os("COPPICE_ZKVM_HOSTILE") {
+        Some(file) => fs::read(file).unwrap(),
+        None => build_guest(Path::new("tests/hostile-guest")).unwrap(),
+    })
+});
 
 pub(crate) fn limits() -> Limits {
     Limits { executable: BACKEND.into(), ..Limits::new::<OpenVm>().unwrap() }

@@ -1,9 +1,9 @@
 //! Delivers a forgery to a real network, by the script `tests/slashing`.
 
-use std::fs;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Mutex;
+use std::{env, fs};
 
 use coppice_proof::{Digest, Position, Proof, Task};
 use coppice_zkvm::Envelope;
@@ -14,6 +14,17 @@ use crate::rollup::{BACKEND, Rollup, SCRATCH};
 /// A new network accepts the honest proofs below `task`, and slashes their prover for `forged`.
 #[track_caller]
 pub(crate) fn assert_slashed(rollup: &Rollup, task: &Task, forged: &[u8]) {
+    deliver(rollup, task, forged, None);
+}
+
+/// The same, where `task` is the top of a span, so that the network sees none of the proofs below.
+#[track_caller]
+pub(crate) fn assert_span_slashed(rollup: &Rollup, task: &Task, forged: &[u8]) {
+    deliver(rollup, task, forged, Some("span"));
+}
+
+#[track_caller]
+fn deliver(rollup: &Rollup, task: &Task, forged: &[u8], mode: Option<&str>) {
     static TURN: Mutex<()> = Mutex::new(());
     let (job, folder) = (task.statement.job, Path::new(SCRATCH).join("slashing"));
     let honest = proofs_below(rollup, job.position);
@@ -36,8 +47,10 @@ pub(crate) fn assert_slashed(rollup: &Rollup, task: &Task, forged: &[u8]) {
 
     let mut script = Command::new("tests/slashing");
     script.arg(&folder).arg(Digest(rollup.guest.key).to_string());
-    script.args([rollup.tree.depth().get().to_string(), job.to_string()]);
-    let status = script.env("COPPICE_ZKVM_PROGRAM", BACKEND).status().unwrap();
+    script.args([rollup.tree.depth().get().to_string(), job.to_string()]).args(mode);
+    // Coordinators need the build for CPUs, which may not be this one.
+    let checker = env::var_os("COPPICE_ZKVM_PROGRAM").unwrap_or(BACKEND.into());
+    let status = script.env("COPPICE_ZKVM_PROGRAM", checker).status().unwrap();
     assert!(status.success(), "the network did not slash the forger of {job}");
 }
 

@@ -14,7 +14,7 @@ use openvm_verify_stark_host::VmStarkProof;
 
 use crate::dishonest;
 use crate::rollup::*;
-use crate::slashing::assert_slashed;
+use crate::slashing::{assert_slashed, assert_span_slashed};
 
 /// An honest job's proof, without its envelope.
 fn honest(rollup: &Rollup, level: u8, index: u16) -> ChildProof {
@@ -213,6 +213,19 @@ fn a_merge_that_verified_swapped_children_is_rejected() {
 #[test]
 fn a_merge_that_verified_children_that_are_not_adjacent_is_rejected() {
     lie_about(&[leaf(0), leaf(2)], "deferral");
+}
+
+#[test]
+fn a_span_that_skips_or_swaps_an_inner_job_is_slashed() {
+    let rollup = Rollup::counter(2);
+    let (top, [left, right]) = (rollup.task(1, 0), [0, 1].map(|index| honest(&rollup, 0, index)));
+    let claims = [0, 1].map(|index| rollup.claim(&rollup.task(0, index)));
+    for verified in [[left.clone(), left.clone()], [right, left]] {
+        let forged = dishonest::merge_with_a_lie(&claims, top.prover.0, &verified);
+        assert_publishes(&rollup, &forged, &top);
+        assert_rejected(&rollup, &top, &forged, "deferral");
+        assert_span_slashed(&rollup, &top, &forged);
+    }
 }
 
 /// Leaf 0 without its `omitted` last instructions. The output is published before the last one.

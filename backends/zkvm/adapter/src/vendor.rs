@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use coppice_guest::Hash;
-use coppice_proof::{Digest, Work};
+use coppice_proof::{Cancelled, Digest, Work};
 use serde::{Deserialize, Serialize};
 
 /// One zkVM.
@@ -94,10 +94,22 @@ pub trait Prover: Sized {
     fn execute(&self, program: &Self::Program, inputs: &[Bytes], budget: u64) -> Result<Execution>;
 
     /// Proves an execution that [`Prover::execute`] has passed.
-    fn prove_leaf(&self, program: &Self::Program, inputs: &[Bytes]) -> Result<Vec<u8>>;
+    ///
+    /// Once `cancelled`, it should fail within a second or two, and be fit for the next job.
+    fn prove_leaf(
+        &self,
+        program: &Self::Program,
+        inputs: &[Bytes],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Vec<u8>>;
 
     /// Proves the merge program on `inputs`, over the left and the right child.
-    fn prove_merge(&self, inputs: &[Bytes], children: &[ChildProof; 2]) -> Result<Vec<u8>>;
+    fn prove_merge(
+        &self,
+        inputs: &[Bytes],
+        children: &[ChildProof; 2],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Vec<u8>>;
 }
 
 /// The result of an execution.

@@ -43,6 +43,8 @@ pub(crate) struct Request {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Try {
     pub(super) request: Request,
+    /// The index of the one on which it ran.
+    pub(super) processor: usize,
     /// See [`coppice_proof::ProofSystem::starts`].
     pub(super) process: u64,
     /// Whether the process had had no job before.
@@ -72,6 +74,7 @@ pub(super) struct Diagnosis {
 #[derive(Clone, Copy, Debug)]
 struct Failure {
     latest: Try,
+    at: Instant,
     is_repeated: bool,
     /// Whether it rules out both other jobs and a worn process.
     is_alone_on_new_process: bool,
@@ -91,6 +94,11 @@ pub(super) struct Health {
     /// For each of those two, the batches that have failed before any was proved.
     failed_unproved: [VecDeque<BatchId>; 2],
     rests_until: Option<Instant>,
+    /// Whether its latest try was a failure.
+    has_failed_last: bool,
+    /// How often it has rested for jobs that other GPUs proved, since it last proved one itself.
+    /// Until it does, it gets one job at a time.
+    rests: usize,
     failures: BTreeMap<JobId, Failure>,
     /// The batches that have started a self-test.
     tested: VecDeque<BatchId>,
@@ -101,8 +109,32 @@ pub(super) struct Health {
 }
 
 impl Health {
-    pub(super) fn takes_offers(&self, now: Instant) -> bool {
-        self.remedy.is_none() && self.rests_until.is_none_or(|until| until <= now)
+    /// If so, it takes no offers, and gets only jobs that can run nowhere else.
+    pub(super) fn is_resting(&self, now: Instant) -> bool {
+        self.rests_until > Some(now)
+    }
+
+    pub(super) fn has_failed_last(&self) -> bool {
+        self.has_failed_last
+    }
+
+    /// When it last failed the `job`, unless that has been proved since.
+    pub(super) fn failed_at(&self, job: JobId) -> Option<Instant> {
+        self.failures.get(&job).map(|it| it.at)
+    }
+
+    /// Another GPU has proved the `job`. So if it has failed here, which this returns, the fault was here.
+    /// A backend that has proved nothing since must pass a self-test, and rest, since that may miss the fault.
+    pub(super) fn acquit(&mut self, job: JobId, now: Instant) -> Option<Try> {
+        let failure = self.failures.remove(&job)?.latest;
+        self.restarts = None;
+        self.tested.retain(|&batch| batch != job.batch);
+        if self.has_failed_last && !self.is_resting(now) {
+            self.remedy.get_or_insert(Remedy::SelfTest);
+            self.rests_until = Some(now + pause(self.rests));
+            self.rests += 1;
+        }
+        Some(failure)
     }
 
     /// Whether the job is larger than any proved, and has just failed alone on a new process.
@@ -114,6 +146,7 @@ impl Health {
     /// How many jobs may run at once during the next try, which this `process` would get.
     pub(super) fn most_at_once(&self, request: &Request, process: u64) -> usize {
         match self.failures.get(&request.job) {
+            _ if self.rests > 0 => 1,
             Some(_) if self.is_likely_to_fail(request) => usize::MAX,
             Some(it) if !it.is_repeated && it.latest.process != process => usize::MAX,
             Some(it) => it.latest.at_once.div_ceil(2),
@@ -147,6 +180,7 @@ impl Health {
     /// Gives the number of jobs at once with which the same process has failed the job, if that was more.
     pub(super) fn proved(&mut self, proof: Try) -> Option<usize> {
         let Try { request, process, at_once, .. } = proof;
+        (self.has_failed_last, self.rests) = (false, 0);
         let most = &mut self.proved[place(&request)];
         *most = Some(request.work).max(*most);
         self.process = self.process.max(Some((process, at_once)));
@@ -168,8 +202,9 @@ impl Health {
         let is_repeated = earlier.is_some();
         let is_alone_on_new_process =
             at_once == 1 && (is_first || earlier.is_some_and(|earlier| earlier != process));
-        self.failures
-            .insert(request.job, Failure { latest: failure, is_repeated, is_alone_on_new_process });
+        let record = Failure { latest: failure, at: now, is_repeated, is_alone_on_new_process };
+        self.failures.insert(request.job, record);
+        self.has_failed_last = true;
         if at_once == 1 && !request.is_execution {
             self.rest_if_unproven(&request, now);
         }

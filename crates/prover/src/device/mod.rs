@@ -1,29 +1,37 @@
 //! The hardware that proves, with the backend processes that run on it.
 //!
 //! Every call that takes the device's memory needs a [`Turn`], which lasts until the backend has let go,
-//! even if the job was cancelled long before. The oldest job goes first. `health` says what follows a
-//! failure, and `slots` how many turns there may be at once.
+//! even if the job was cancelled long before. The oldest job goes first.
+//!
+//! A device has a `processor` for the host, and one for each GPU. `placement` chooses among them. For each,
+//! `health` says what follows a failure, and `slots` how many turns there may be at once.
 //!
 //! A backend is restarted or tested only while it has no job, so neither fails one.
 
 mod health;
+mod placement;
+mod processor;
 mod slots;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_proof::{ProofSystem, SystemName};
+use coppice_proof::{JobId, ProofSystem, SystemName};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use self::health::{Health, Remedy};
+use self::health::Health;
 pub(crate) use self::health::{Request, Try};
+use self::processor::{Backend, Processor};
 use self::slots::Slots;
 
 /// How often a job that waits looks whether its backend is back.
 const OUTAGE_INTERVAL: Duration = Duration::from_millis(50);
+/// More than a daemon executes between one leaf's execution and its proof.
+const MOST_EXECUTIONS: usize = 256;
+const HOST: usize = 0;
 
 #[derive(Debug)]
 pub(crate) struct Device {
@@ -33,26 +41,21 @@ pub(crate) struct Device {
 
 #[derive(Debug)]
 struct State {
-    slots: Slots,
-    health: BTreeMap<SystemName, Health>,
+    /// The most turns on all processors together.
+    slots: usize,
+    /// None is ever removed, so an index names one.
+    processors: Vec<Processor>,
     issued: u64,
     waiting: BTreeMap<u64, Ticket>,
-    running: BTreeMap<u64, Running>,
-}
-
-#[derive(Debug)]
-struct Running {
-    system: SystemName,
-    so_far: Try,
-    /// How many jobs may run at once until it ends.
-    most_at_once: usize,
+    /// The latest leaves that were executed, each with its processor.
+    executions: VecDeque<(JobId, usize)>,
 }
 
 /// A job's place in the queue, which it keeps for all its tries.
 #[derive(Clone, Debug)]
 pub(crate) struct Ticket {
     number: u64,
-    system: Arc<dyn ProofSystem>,
+    system: SystemName,
     request: Request,
 }
 
@@ -65,43 +68,57 @@ pub(crate) struct Turn {
 
 impl Default for Device {
     fn default() -> Self {
-        let (health, waiting, running) = Default::default();
-        let state = State { slots: Slots::new(usize::MAX), health, issued: 0, waiting, running };
+        let (slots, (waiting, executions)) = (usize::MAX, Default::default());
+        let processors = vec![Processor::new(None, slots)];
+        let state = State { slots, processors, issued: 0, waiting, executions };
         Self { state: Mutex::new(state), changed: Notify::new() }
     }
 }
 
 impl Device {
     pub(crate) fn set_slots(&self, slots: u32) {
-        self.state.lock().slots = Slots::new(slots as usize);
+        let state = &mut *self.state.lock();
+        state.slots = slots.max(1) as usize;
+        state.processors[HOST].slots = Slots::new(state.slots);
     }
 
-    /// How many jobs it can work on just now.
+    /// How many jobs it can work on just now. A GPU that is out does not count, unless all are.
     pub(crate) fn capacity(&self) -> usize {
-        let state = self.state.lock();
-        let waiting = state.waiting.values().map(|ticket| state.most_at_once(ticket));
-        waiting.fold(state.limit(), usize::min)
+        let (State { slots, processors, waiting, .. }, now) = (&*self.state.lock(), Instant::now());
+        let limit = |it: &Processor| it.limit(waiting.values());
+        let [host, gpus @ ..] = &processors[..] else { unreachable!("there is a host") };
+        if gpus.is_empty() {
+            return limit(host);
+        }
+        let is_up = |it: &&Processor| it.backends.values().any(|it| it.takes_offers(now));
+        let up = processors.iter().filter(is_up).map(limit).reduce(usize::saturating_add);
+        up.unwrap_or_else(|| gpus.iter().map(limit).sum()).min(*slots)
     }
 
-    pub(crate) fn takes_offers(&self, system: &dyn ProofSystem) -> bool {
-        let state = self.state.lock();
-        state.health.get(&system.name()).is_none_or(|it| it.takes_offers(Instant::now()))
-            && system.outage().is_none()
+    pub(crate) fn takes_offers(&self, system: &Arc<dyn ProofSystem>) -> bool {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        state.install(system);
+        let mut backends = state.processors.iter().filter_map(|it| it.backends.get(&system.name()));
+        backends.any(|it| it.takes_offers(now))
     }
 
     pub(crate) fn ticket(&self, system: Arc<dyn ProofSystem>, request: Request) -> Ticket {
         let mut state = self.state.lock();
-        state.health.entry(system.name()).or_default();
+        state.install(&system);
         state.issued += 1;
-        Ticket { number: state.issued, system, request }
+        Ticket { number: state.issued, system: system.name(), request }
     }
 
-    /// Whether the job is larger than any proved, and has failed with the device to itself.
+    /// Whether the job is larger than any proved, and has failed with a processor to itself.
     pub(crate) fn may_be_too_small(&self, ticket: &Ticket) -> bool {
-        self.state.lock().health[&ticket.system.name()].may_be_too_small(&ticket.request)
+        let processors = &mut self.state.lock().processors;
+        !placement::awaits_second_opinion(processors, ticket)
+            && placement::latest_failure(processors, ticket).is_some_and(|(_, index)| {
+                processors[index].backend(ticket).health.may_be_too_small(&ticket.request)
+            })
     }
 
-    /// Waits until the backend is fit for work, and has room for the job. Its last turn must be over.
+    /// Waits until a backend is fit for work, and has room for the job. Its last turn must be over.
     pub(crate) async fn turn(self: &Arc<Self>, ticket: &Ticket) -> Arc<Turn> {
         self.state.lock().waiting.insert(ticket.number, ticket.clone());
         let turn = Turn { device: Arc::clone(self), ticket: ticket.clone() };
@@ -118,7 +135,7 @@ impl Device {
     /// Learns that the job's time is over. If it is at work, its backend may be stuck.
     /// Says whether it had to share the device.
     pub(crate) fn ran_out_of_time(&self, ticket: &Ticket) -> bool {
-        let running = self.state.lock().running.get(&ticket.number).map(|it| it.so_far);
+        let running = self.state.lock().so_far(ticket);
         running
             .inspect(|&failure| _ = self.failed(ticket, failure))
             .is_some_and(|it| it.at_once > 1)
@@ -126,44 +143,54 @@ impl Device {
 
     /// Learns of a `failure`, and says whether another try could end otherwise.
     pub(crate) fn failed(&self, ticket: &Ticket, failure: Try) -> bool {
-        if !ticket.has_backend() {
+        let (processors, now) = (&mut self.state.lock().processors, Instant::now());
+        let processor = &mut processors[failure.processor];
+        if !processor.backend(ticket).has_process() {
             return false;
         }
-        let (state, now) = (&mut *self.state.lock(), Instant::now());
-        let diagnosis = state.health_of(ticket).failed(failure, now);
+        let diagnosis = processor.backend(ticket).health.failed(failure, now);
         match diagnosis.is_crowded {
-            Some(true) => state.slots.crowded(failure.at_once, now),
-            Some(false) => state.slots.restore(),
+            Some(true) => processor.slots.crowded(failure.at_once, now),
+            Some(false) => processor.slots.restore(),
             None => {}
         }
-        state.mend_if_idle(ticket);
-        diagnosis.may_retry
-    }
-}
-
-impl Ticket {
-    /// A proof system in this process has nothing that could be mended.
-    fn has_backend(&self) -> bool {
-        self.system.starts() > 0
+        processor.mend_if_idle(ticket.system);
+        diagnosis.may_retry || placement::awaits_second_opinion(processors, ticket)
     }
 }
 
 impl Turn {
+    /// The backend that must get the job.
+    pub(crate) fn system(&self) -> Arc<dyn ProofSystem> {
+        let index = self.so_far().processor;
+        Arc::clone(&self.device.state.lock().processors[index].backend(&self.ticket).system)
+    }
+
     /// How the try has gone so far.
     pub(crate) fn so_far(&self) -> Try {
-        self.device.state.lock().running[&self.ticket.number].so_far
+        self.device.state.lock().so_far(&self.ticket).expect("a turn has begun")
     }
 
     /// Says whether other jobs have held this one up.
     pub(crate) fn proved(&self) -> bool {
         let (proof, now) = (self.so_far(), Instant::now());
-        let state = &mut *self.device.state.lock();
-        let health = state.health_of(&self.ticket);
-        let was_held_up = self.ticket.has_backend() && health.was_held_up(&proof, now);
-        match health.proved(proof) {
-            Some(at_once) => state.slots.crowded(at_once, now),
-            None if was_held_up => state.slots.slowed(proof.at_once, now),
-            None => state.slots.proved(proof.at_once, now),
+        let processors = &mut self.device.state.lock().processors;
+        let processor = &mut processors[proof.processor];
+        let backend = processor.backend(&self.ticket);
+        let was_held_up = backend.has_process() && backend.health.was_held_up(&proof, now);
+        match backend.health.proved(proof) {
+            Some(at_once) => processor.slots.crowded(at_once, now),
+            None if was_held_up => processor.slots.slowed(proof.at_once, now),
+            None => processor.slots.proved(proof.at_once, now),
+        }
+        for other in processors {
+            let backend = other.backends.get_mut(&self.ticket.system);
+            if let Some(failure) = backend.and_then(|it| it.health.acquit(proof.request.job, now)) {
+                let (gpu, job) = (&other.gpu, proof.request.job);
+                tracing::warn!(gpu, %job, "a GPU has failed a job that another has proved");
+                other.slots.crowded(failure.at_once, now);
+                other.mend_if_idle(self.ticket.system);
+            }
         }
         was_held_up
     }
@@ -178,56 +205,57 @@ impl Drop for Turn {
     fn drop(&mut self) {
         let mut state = self.device.state.lock();
         state.waiting.remove(&self.ticket.number);
-        state.running.remove(&self.ticket.number);
-        state.mend_if_idle(&self.ticket);
+        for processor in &mut state.processors {
+            processor.running.remove(&self.ticket.number);
+            processor.mend_if_idle(self.ticket.system);
+        }
         self.device.changed.notify_waiters();
     }
 }
 
 impl State {
-    fn health_of(&mut self, ticket: &Ticket) -> &mut Health {
-        self.health.get_mut(&ticket.system.name()).expect("its ticket has made the entry")
-    }
-
-    fn limit(&self) -> usize {
-        self.running.values().map(|it| it.most_at_once).fold(self.slots.limit(), usize::min)
-    }
-
-    fn most_at_once(&self, Ticket { system, request, .. }: &Ticket) -> usize {
-        self.health[&system.name()].most_at_once(request, system.starts())
-    }
-
-    /// Begins the `ticket`'s turn, if it is the oldest whose backend is fit and there is room.
-    fn admit(&mut self, ticket: &Ticket) -> bool {
-        let is_fit = |Ticket { system, .. }: &&Ticket| {
-            self.health[&system.name()].remedy.is_none() && system.outage().is_none()
+    /// Puts the `system` on its GPUs or on the host, unless it is there. Systems may share a GPU.
+    fn install(&mut self, system: &Arc<dyn ProofSystem>) {
+        let (processors, name) = (&mut self.processors, system.name());
+        let put = |processor: &mut Processor, system| {
+            let new = || Backend { system: Arc::clone(system), health: Health::default() };
+            processor.backends.entry(name).or_insert_with(new);
         };
-        let is_next = self.waiting.values().find(is_fit).map(|it| it.number) == Some(ticket.number);
-        let (most_at_once, at_once) = (self.most_at_once(ticket), self.running.len() + 1);
-        if !is_next || at_once > most_at_once.min(self.limit()) {
+        if system.gpus().is_empty() {
+            put(&mut processors[HOST], system);
+        }
+        for gpu in system.gpus() {
+            let index = processors.iter().position(|it| it.gpu.as_ref() == Some(&gpu.id));
+            let index = index.unwrap_or_else(|| {
+                processors.push(Processor::new(Some(gpu.id.clone()), gpu.slots));
+                processors.len() - 1
+            });
+            put(&mut processors[index], &gpu.system);
+        }
+    }
+
+    fn so_far(&self, ticket: &Ticket) -> Option<Try> {
+        self.processors.iter().find_map(|it| Some(it.running.get(&ticket.number)?.so_far))
+    }
+
+    /// Begins the `ticket`'s turn, if there is room that no older job needs.
+    fn admit(&mut self, ticket: &Ticket) -> bool {
+        let running: usize = self.processors.iter().map(|it| it.running.len()).sum();
+        if running >= self.slots {
             return false;
         }
+        let older = self.waiting.range(..ticket.number).map(|(_, it)| it);
+        let executed = |job| self.executions.iter().find(|it| it.0 == job).map(|it| it.1);
+        let Some(index) = placement::place(&self.processors, older, ticket, executed) else {
+            return false;
+        };
         self.waiting.remove(&ticket.number);
-        for Running { so_far, .. } in self.running.values_mut() {
-            so_far.at_once = so_far.at_once.max(at_once);
+        self.processors[index].begin(ticket, index);
+        if ticket.request.is_execution {
+            self.executions.truncate(MOST_EXECUTIONS - 1);
+            self.executions.push_front((ticket.request.job, index));
         }
-        let (system, process) = (ticket.system.name(), ticket.system.starts());
-        let is_first = self.health_of(ticket).begin(process);
-        let so_far =
-            Try { request: ticket.request, process, is_first, at_once, began_at: Instant::now() };
-        self.running.insert(ticket.number, Running { system, so_far, most_at_once });
         true
-    }
-
-    fn mend_if_idle(&mut self, ticket @ Ticket { system, .. }: &Ticket) {
-        if self.running.values().any(|it| it.system == system.name()) {
-            return;
-        }
-        match self.health_of(ticket).remedy.take() {
-            Some(Remedy::Restart { process }) if process == system.starts() => system.restart(),
-            Some(Remedy::SelfTest) => system.doubt(),
-            Some(Remedy::Restart { .. }) | None => {}
-        }
     }
 }
 

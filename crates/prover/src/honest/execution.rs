@@ -27,7 +27,8 @@ impl HonestExecutor {
         let patience = LEAST_TIMEOUT.max(job.assignment().time_allowed.into());
         let ticket = self.ticket(system, job, true);
         loop {
-            let (system, task, input) = (Arc::clone(system), job.task().clone(), input.clone());
+            let turn = self.device.turn(&ticket).await;
+            let (system, task, input) = (turn.system(), job.task().clone(), input.clone());
             let work = move |stop: Cancelled<'_>| {
                 system.execute_leaf(&task, &input, stop).map_err(blame(Setback::BadInputs))
             };
@@ -37,7 +38,6 @@ impl HonestExecutor {
                     format!("the program was still running after {patience:.0?}"),
                 )
             };
-            let turn = self.device.turn(&ticket).await;
             match timeout(patience, self.work(&turn, work)).await.map_err(endless)?? {
                 Err(Setback::Interrupted(_)) if turn.failed() => {}
                 outcome => return outcome.map_err(in_backends_words),

@@ -23,9 +23,9 @@ use crate::{Gpu, Zkvm, ZkvmSystem, build_guest};
 /// path to `coppice`. The commands are for a rollup's operator.
 #[derive(Parser)]
 struct Arguments {
-    /// The most jobs to prove at once. Give the prover as many --slots
-    #[arg(long, env = "COPPICE_ZKVM_JOBS", default_value = "1")]
-    jobs: NonZeroUsize,
+    /// The most jobs to prove at once. Give the prover as many --slots [default: 1, or all that fit the GPU]
+    #[arg(long, env = "COPPICE_ZKVM_JOBS")]
+    jobs: Option<NonZeroUsize>,
     /// Threads for each job [default: the cores divided by the jobs]
     #[arg(long, env = "COPPICE_ZKVM_THREADS")]
     threads: Option<NonZeroUsize>,
@@ -70,9 +70,13 @@ pub fn main<Vendor: Zkvm>() -> ExitCode {
 
 fn run<Vendor: Zkvm>(arguments: Arguments) -> Result<()> {
     let usual = Limits::new::<Vendor>()?;
-    let share = NonZeroUsize::new(usual.threads.get() / arguments.jobs);
+    let jobs = match arguments.command {
+        None => jobs_that_fit::<Vendor>(arguments.jobs)?,
+        Some(_) => arguments.jobs.unwrap_or(NonZeroUsize::MIN),
+    };
+    let share = NonZeroUsize::new(usual.threads.get() / jobs);
     let limits = Limits {
-        jobs: arguments.jobs,
+        jobs,
         threads: arguments.threads.or(share).unwrap_or(NonZeroUsize::MIN),
         memory_bytes: arguments.memory_gib.map_or(usual.memory_bytes, |gib| u64::from(gib) << 30),
         shows_guest_output: arguments.command.is_some(),
@@ -90,7 +94,12 @@ fn run<Vendor: Zkvm>(arguments: Arguments) -> Result<()> {
         Some(Command::Prepare(arguments)) => {
             prepare::run(&arguments, &ZkvmSystem::<Vendor>::new(limits))?;
         }
-        Some(Command::Gpus) => println!("{}", serde_json::to_string_pretty(&gpus::<Vendor>()?)?),
+        Some(Command::Gpus) => {
+            let most = arguments.jobs.map_or(usize::MAX, NonZeroUsize::get);
+            let gpus =
+                gpus::<Vendor>()?.into_iter().map(|it| Gpu { jobs: it.jobs.min(most), ..it });
+            println!("{}", serde_json::to_string_pretty(&Vec::from_iter(gpus))?);
+        }
         Some(Command::DeriveKeys) => io::stdout().write_all(&Vendor::derive_keys()?)?,
     }
     Ok(())
@@ -100,11 +109,16 @@ fn gpus<Vendor: Zkvm>() -> Result<Vec<Gpu>> {
     Vendor::GPUS.map_or(Ok(Vec::new()), |list| list())
 }
 
+fn jobs_that_fit<Vendor: Zkvm>(wanted: Option<NonZeroUsize>) -> Result<NonZeroUsize> {
+    let Some(Gpu { name, jobs, .. }) = gpus::<Vendor>()?.into_iter().next() else {
+        return Ok(wanted.unwrap_or(NonZeroUsize::MIN));
+    };
+    let wanted = wanted.or(NonZeroUsize::new(jobs)).unwrap_or(NonZeroUsize::MIN);
+    ensure!(wanted.get() <= jobs, "--jobs is {wanted}, and the {name} has memory for {jobs}");
+    Ok(wanted)
+}
+
 fn serve<Vendor: Zkvm>(limits: Limits) -> Result<()> {
-    if let Some(Gpu { name, jobs, .. }) = gpus::<Vendor>()?.first() {
-        let wanted = limits.jobs.get();
-        ensure!(wanted <= *jobs, "--jobs is {wanted}, and the {name} has memory for {jobs}");
-    }
     Ok(coppice_backend::serve(Vendor::VERSION, |purpose| {
         let system = ZkvmSystem::<Vendor>::new(limits);
         if purpose == Purpose::Prove

@@ -4,8 +4,10 @@
 //! allocate without bound. So the backend's own process never touches a program. It sends requests
 //! to a *runner*, which is the same executable, and kills the runner to cancel a job or to enforce
 //! a limit. A runner that finishes its job is kept, with its proving keys and its recent programs.
+//! On a GPU those runners only execute, and `gpu_prover` has one more that makes all proofs.
 
 mod child;
+mod gpu_prover;
 mod pool;
 mod process;
 mod protocol;
@@ -16,7 +18,7 @@ use std::time::Duration;
 use std::{env, io, thread};
 
 pub(crate) use child::serve;
-pub(crate) use pool::{Pool, Runner};
+pub(crate) use pool::Pool;
 
 use crate::Zkvm;
 
@@ -39,12 +41,16 @@ pub struct Limits {
     pub execution_time: Duration,
     /// Whether a guest's output, such as the message of its panic, goes to standard error.
     pub shows_guest_output: bool,
+    /// How long a GPU's prover may take to let go of a cancelled job, before it is killed.
+    pub cancel_time: Duration,
     /// Whether runners load and prove on a GPU. No failure of those steps then blames a program.
     pub uses_gpu: bool,
 }
 
 /// Such an execution takes well under a second.
 const EXECUTION_TIME: Duration = Duration::from_secs(10);
+/// The longest step of a proof takes a few seconds on a busy GPU, and a cold start a few more.
+const CANCEL_TIME: Duration = Duration::from_secs(30);
 /// A guest has 512 MiB, and the executor holds copies of the longest witness in 256 MiB each.
 const EXECUTION_MEMORY_BYTES: u64 = 3 << 30;
 
@@ -59,6 +65,7 @@ impl Limits {
             execution_memory_bytes: EXECUTION_MEMORY_BYTES,
             execution_time: EXECUTION_TIME,
             shows_guest_output: false,
+            cancel_time: CANCEL_TIME,
             uses_gpu: Vendor::GPUS.is_some(),
         })
     }

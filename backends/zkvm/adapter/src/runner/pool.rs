@@ -3,7 +3,6 @@
 //! It also decides whom a failure blames. A GPU that is full, spoilt or gone can cause any error,
 //! crash or wrong result, so only what ran on the CPU alone ever rejects a job.
 
-use std::fmt::Display;
 use std::thread;
 use std::time::Duration;
 
@@ -13,6 +12,7 @@ use coppice_proof::{Cancelled, CheckError, ProveError};
 use parking_lot::{Condvar, Mutex};
 
 use super::Limits;
+use super::gpu_prover::GpuProver;
 use super::process::{POLL_INTERVAL, Process, Usage};
 use super::protocol::{Reply, Request};
 use crate::{ChildProof, Execution};
@@ -22,8 +22,13 @@ const SLOWEST_CYCLES_PER_SECOND: u64 = 2_000_000;
 /// The CPU time to load a program and compute its key. The EVM guest takes about 20 s.
 const LOAD_TIME: Duration = Duration::from_mins(3);
 
+/// Puts a vendor's proof in its envelope, and checks it.
+pub(crate) type Wrap<'a> = &'a dyn Fn(&[u8]) -> Result<Bytes, CheckError>;
+
 pub(crate) struct Pool {
     limits: Limits,
+    /// If there is one, the other runners make no proofs.
+    gpu: Option<GpuProver>,
     /// One entry for each job that may start now. `None` if its runner has yet to be spawned.
     free: Mutex<Vec<Option<Process>>>,
     freed: Condvar,
@@ -32,18 +37,61 @@ pub(crate) struct Pool {
 impl Pool {
     pub(crate) fn new(limits: Limits) -> Self {
         let free = (0..limits.jobs.get()).map(|_| None).collect();
-        Self { limits, free: Mutex::new(free), freed: Condvar::new() }
+        let gpu =
+            (limits.uses_gpu && std::env::var("XPROC").is_err()).then(|| GpuProver::new(&limits));
+        Self { limits, gpu, free: Mutex::new(free), freed: Condvar::new() }
     }
 
-    /// Starts every runner, and builds its proving keys.
+    /// Starts every runner, and builds the proving keys.
     pub(crate) fn warm_up(&self) -> Result<(), ProveError> {
-        let runners = (0..self.limits.jobs.get()).map(|_| self.take(&|| false));
-        let mut runners: Vec<_> = runners.collect::<Result<_, _>>()?;
+        // Each keeps its runner until all have one.
+        let warm_up = || {
+            let mut runner = self.take(&|| false)?;
+            if self.gpu.is_none() {
+                runner.prove(&Request::WarmUp)?;
+            }
+            Ok::<_, ProveError>(runner)
+        };
         thread::scope(|scope| {
-            let calls = runners.iter_mut().map(|it| scope.spawn(|| it.prove(&Request::WarmUp)));
-            let calls: Vec<_> = calls.collect();
-            calls.into_iter().try_for_each(|it| it.join().expect("a call never panics").map(drop))
+            let calls = Vec::from_iter((0..self.limits.jobs.get()).map(|_| scope.spawn(warm_up)));
+            if let Some(gpu) = &self.gpu
+                && let Reply::Error(reason) = gpu.call(&Request::WarmUp, &|| false)?
+            {
+                return Err(unable(&reason));
+            }
+            let runners = calls.into_iter().map(|it| it.join().expect("a call never panics"));
+            Vec::from_iter(runners).into_iter().try_for_each(|runner| runner.map(drop))
         })
+    }
+
+    /// Proves a leaf that some runner has executed.
+    pub(crate) fn prove_leaf(
+        &self,
+        elf: &Bytes,
+        inputs: Vec<Bytes>,
+        wrap: Wrap<'_>,
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        let request = Request::ProveLeaf { elf: elf.clone(), inputs };
+        match &self.gpu {
+            Some(gpu) => prove_on_gpu(gpu, "leaf", &request, wrap, cancelled),
+            None => self.take(cancelled)?.prove_leaf_on_cpu(&request, wrap),
+        }
+    }
+
+    pub(crate) fn prove_merge(
+        &self,
+        inputs: Vec<Bytes>,
+        children: [ChildProof; 2],
+        wrap: Wrap<'_>,
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        let request = Request::ProveMerge { inputs, children: children.into() };
+        if let Some(gpu) = &self.gpu {
+            return prove_on_gpu(gpu, "merge", &request, wrap, cancelled);
+        }
+        let mut runner = self.take(cancelled)?;
+        proof_in(runner.prove(&request)?, wrap).map_err(|reason| runner.own_fault(&reason))
     }
 
     /// Waits for a runner. One that was killed is replaced only now, so a cancel frees the CPU.
@@ -105,7 +153,7 @@ impl Runner<'_> {
                 }
                 self.key(elf).and_then(compare)?;
                 Err(self
-                    .own_fault(format!("the CPU loads this program, and the GPU says: {reason}")))
+                    .own_fault(&format!("the CPU loads this program, and the GPU says: {reason}")))
             }
             loaded => loaded,
         }
@@ -133,58 +181,32 @@ impl Runner<'_> {
         }
     }
 
-    /// On a CPU, a second crash may be the host's fault or the program's. It is a rejection, to which the daemon
-    /// objects at once. After `Unable` a busy daemon tests its backend and tries again, which can cost the bond.
-    pub(crate) fn prove_leaf(
+    /// A leaf that has executed and gets no proof is its program's fault: the interpreter accepts some
+    /// executions that the circuits do not. A second crash may also be the host's. But after `Unable` a busy
+    /// daemon tests its backend and tries again, which can cost the bond, and to a rejection it objects at once.
+    fn prove_leaf_on_cpu(
         &mut self,
-        elf: &Bytes,
-        inputs: Vec<Bytes>,
+        request: &Request,
+        wrap: Wrap<'_>,
     ) -> Result<Bytes, ProveError> {
-        match self.call(&Request::ProveLeaf { elf: elf.clone(), inputs }, None) {
-            Ok(Reply::Proof(proof)) => Ok(proof),
-            Ok(Reply::Error(reason)) => Err(self.failed_leaf(reason)),
-            Ok(_) => Err(wrong_reply()),
-            Err(ProveError::Failed(CheckError::Rejected(crash))) if self.pool.limits.uses_gpu => {
-                Err(self.failed_leaf(crash))
-            }
+        let reason = match self.call(request, None) {
             Err(ProveError::Failed(CheckError::Rejected(crash))) => {
                 let doubt = "the leaf may be sound, and this host short of memory";
-                Err(CheckError::Rejected(format!("{crash} while proving; {doubt}")).into())
+                format!("{crash} while proving; {doubt}")
             }
-            Err(error) => Err(error),
-        }
-    }
-
-    /// A leaf has executed, and has got no valid proof. The runner is not used again.
-    ///
-    /// On a CPU only a program can cause that: the interpreter accepts some executions that the
-    /// circuits do not. A GPU can too, and the daemon's self-test tells the two apart.
-    pub(crate) fn failed_leaf(&mut self, reason: impl Display) -> ProveError {
-        if self.pool.limits.uses_gpu {
-            return self.own_fault(format!("the GPU did not prove the leaf: {reason}"));
-        }
+            reply => match proof_in(reply?, wrap) {
+                Ok(proof) => return Ok(proof),
+                Err(reason) => format!("the program runs, but the zkVM cannot prove it: {reason}"),
+            },
+        };
         self.process = None;
-        CheckError::Rejected(format!("the program runs, but the zkVM cannot prove it: {reason}"))
-            .into()
+        Err(CheckError::Rejected(reason).into())
     }
 
     /// A failure that blames no job. The runner is not used again, which frees its part of a GPU.
-    fn own_fault(&mut self, reason: String) -> ProveError {
+    fn own_fault(&mut self, reason: &str) -> ProveError {
         self.process = None;
-        // The daemon looks for these words, and a vendor's panic may have only an error's name.
-        let words = if reason.contains("OutOfMemory") { "out of memory: " } else { "" };
-        ProveError::Unable(format!("{words}{reason}"))
-    }
-
-    pub(crate) fn prove_merge(
-        &mut self,
-        inputs: Vec<Bytes>,
-        children: [ChildProof; 2],
-    ) -> Result<Bytes, ProveError> {
-        match self.prove(&Request::ProveMerge { inputs, children: children.into() })? {
-            Reply::Proof(proof) => Ok(proof),
-            _ => Err(wrong_reply()),
-        }
+        unable(reason)
     }
 
     /// A call that needs little time and memory for any sound program. So a failure is the job's
@@ -201,7 +223,7 @@ impl Runner<'_> {
     fn prove(&mut self, request: &Request) -> Result<Reply, ProveError> {
         match self.call(request, None) {
             Ok(Reply::Error(reason)) | Err(ProveError::Failed(CheckError::Rejected(reason))) => {
-                Err(self.own_fault(reason))
+                Err(self.own_fault(&reason))
             }
             reply => reply,
         }
@@ -231,4 +253,33 @@ impl Drop for Runner<'_> {
 
 fn wrong_reply() -> ProveError {
     ProveError::Unable("the runner's reply is of the wrong kind".into())
+}
+
+/// The daemon's self-test tells a bad GPU from a program that cannot be proved.
+fn prove_on_gpu(
+    gpu: &GpuProver,
+    job: &str,
+    request: &Request,
+    wrap: Wrap<'_>,
+    cancelled: Cancelled<'_>,
+) -> Result<Bytes, ProveError> {
+    proof_in(gpu.call(request, cancelled)?, wrap).map_err(|reason| {
+        gpu.renew_if_idle();
+        unable(&format!("the GPU did not prove the {job}: {reason}"))
+    })
+}
+
+fn proof_in(reply: Reply, wrap: Wrap<'_>) -> Result<Bytes, String> {
+    match reply {
+        Reply::Proof(proof) => wrap(&proof).map_err(|error| error.to_string()),
+        Reply::Error(reason) => Err(reason),
+        _ => Err(wrong_reply().to_string()),
+    }
+}
+
+fn unable(reason: &str) -> ProveError {
+    // The daemon looks for these words, and a vendor's panic may have only an error's name.
+    let is_memory =
+        ["OutOfMemory", "cudaErrorMemoryAllocation"].iter().any(|it| reason.contains(it));
+    ProveError::Unable(format!("{}{reason}", if is_memory { "out of memory: " } else { "" }))
 }

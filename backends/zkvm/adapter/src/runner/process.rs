@@ -15,7 +15,7 @@ use nix::sys::signal::{Signal, killpg};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::Limits;
-use super::protocol::{self, Reply, Request};
+use super::protocol::{self, Lane, Reply, Request};
 
 /// How often a call looks for a cancel, and at the runner's memory. At 10 GB/s of page faults,
 /// a runner passes its limit by 200 MB before it is killed.
@@ -40,7 +40,7 @@ pub(super) struct Process {
     is_reaped: bool,
     /// Whether it ended during a call, and not by the backend's doing.
     pub(super) has_crashed: bool,
-    socket: UnixStream,
+    pub(super) socket: UnixStream,
     memory_limit: u64,
     system: System,
 }
@@ -96,12 +96,12 @@ impl Process {
         let before = self.usage();
         thread::scope(|scope| {
             scope.spawn(move || {
-                sender
-                    .send(protocol::write(&socket, request).and_then(|()| protocol::read(&socket)))
+                let sent = protocol::write(&socket, &(0 as Lane, request));
+                sender.send(sent.and_then(|()| protocol::read::<(Lane, Reply)>(&socket)))
             });
             let failure = loop {
                 match reply.recv_timeout(POLL_INTERVAL) {
-                    Ok(Ok(reply)) => return Ok(reply),
+                    Ok(Ok((_, reply))) => return Ok(reply),
                     Err(RecvTimeoutError::Timeout) => {}
                     Ok(Err(_)) | Err(RecvTimeoutError::Disconnected) => break self.crash(),
                 }
@@ -118,7 +118,11 @@ impl Process {
     }
 
     /// A call beyond its allowance is its program's fault, and a runner beyond its limit the host's.
-    fn check_usage(&mut self, before: Usage, allowance: Option<Usage>) -> Result<(), ProveError> {
+    pub(super) fn check_usage(
+        &mut self,
+        before: Usage,
+        allowance: Option<Usage>,
+    ) -> Result<(), ProveError> {
         let now = self.usage();
         let reason = match allowance {
             Some(Usage { memory_bytes, .. })
@@ -152,7 +156,7 @@ impl Process {
     }
 
     /// A program can make the zkVM abort, but only the host kills or terminates a runner.
-    fn crash(&mut self) -> ProveError {
+    pub(super) fn crash(&mut self) -> ProveError {
         self.has_crashed = true;
         self.kill();
         let status = match self.child.wait() {
@@ -167,7 +171,7 @@ impl Process {
         }
     }
 
-    fn kill(&mut self) {
+    pub(super) fn kill(&mut self) {
         // Each fails only if it has happened already.
         if !std::mem::replace(&mut self.is_reaped, true) {
             let _ = killpg(nix::unistd::Pid::from_raw(self.child.id() as i32), Signal::SIGKILL);

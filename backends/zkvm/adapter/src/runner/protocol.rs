@@ -1,4 +1,5 @@
 //! The messages between the backend and a runner: postcard, after a length of four bytes.
+//! Each goes with the number of its [`Lane`].
 
 use std::io::{self, Read, Write};
 
@@ -9,8 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ChildProof, Execution};
 
+/// A thread of a runner, which answers one request at a time. Only a GPU's prover has more than one.
+pub(super) type Lane = usize;
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
+    /// Has no reply of its own. The lane's proof, if it is making one, soon fails.
+    Cancel,
     /// Answered once the runner can execute.
     Start,
     /// Answered once it can prove without delay.

@@ -1,11 +1,15 @@
 //! A "zkVM" that does what its program's bytes say. Its proofs are their key and public values.
 
+use std::fs::{self, File};
 use std::hint::black_box;
+use std::io::Write;
+use std::time::Duration;
+use std::{process, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use coppice_guest::{Claim, Hash, State, keccak256, leaf_claim, merge_claim};
-use coppice_proof::{Digest, Work};
+use coppice_proof::{Cancelled, Digest, Work};
 use coppice_zkvm::{ChildProof, Costs, Execution, Gpu, ListGpus, Prover, Verifier, Zkvm};
 use nix::sys::signal::{Signal, raise};
 
@@ -26,11 +30,31 @@ pub(crate) fn chain(before: State, transactions: &[&[u8]], _: &[u8]) -> State {
 fn strike_once(step: &str, program: &[u8]) -> Result<()> {
     if let [at, signal, file] = Vec::from_iter(str::from_utf8(program)?.splitn(3, ' '))[..]
         && at == step
-        && std::fs::remove_file(file).is_ok()
+        && fs::remove_file(file).is_ok()
     {
         raise(signal.parse()?)?;
     }
     Ok(())
+}
+
+/// The program `watched FOLDER` adds each step and its process to the file `log` there. Its proof of the
+/// first leaf lasts while the file `hold` exists, and ignores a cancel if `hang` does too.
+fn watch(step: &str, program: &[u8], inputs: &[Bytes], cancelled: Cancelled<'_>) -> Result<()> {
+    let Some(folder) = str::from_utf8(program)?.strip_prefix("watched ") else { return Ok(()) };
+    let mut log = File::options().append(true).create(true).open(format!("{folder}/log"))?;
+    log.write_all(format!("{step} {}\n", process::id()).as_bytes())?;
+    let has = |file| fs::exists(format!("{folder}/{file}")).unwrap();
+    while step == "prove" && Claim::decode(&inputs[0]).unwrap().index == 0 && has("hold") {
+        ensure!(has("hang") || !cancelled(), "it is cancelled");
+        thread::sleep(Duration::from_millis(5));
+    }
+    ensure!(step != "prove" || fs::remove_file(format!("{folder}/fail")).is_err(), "it has leaked");
+    Ok(())
+}
+
+fn output(inputs: &[Bytes]) -> Result<Vec<u8>> {
+    let task = Claim::decode(&inputs[0]).context("no claim")?;
+    Ok(leaf_claim(task, &inputs[1], &inputs[2], chain).output().to_vec())
 }
 
 impl Zkvm for Fake {
@@ -121,7 +145,7 @@ impl Prover for Fake {
         strike_once("load", elf)?;
         match elf {
             b"run out early" => panic!("{OUT_OF_MEMORY}"),
-            b"abort early" => std::process::abort(),
+            b"abort early" => process::abort(),
             b"spoil the key" => Ok((elf.into(), Hash::default())),
             _ => Ok((elf.into(), self.key_on_cpu(elf)?)),
         }
@@ -134,8 +158,8 @@ impl Prover for Fake {
 
     fn execute(&self, program: &Vec<u8>, inputs: &[Bytes], _: u64) -> Result<Execution> {
         strike_once("execute", program)?;
-        let task = Claim::decode(&inputs[0]).context("no claim")?;
-        let mut output = leaf_claim(task, &inputs[1], &inputs[2], chain).output().to_vec();
+        watch("execute", program, inputs, &|| false)?;
+        let mut output = output(inputs)?;
         match &program[..] {
             b"print" => eprintln!("{}", "x".repeat(FLOOD_BYTES)),
             b"publish" => output.resize(FLOOD_BYTES, 0),
@@ -143,7 +167,7 @@ impl Prover for Fake {
             b"allocate" => {
                 let _held = black_box(vec![1_u8; 256 << 20]);
                 loop {
-                    std::thread::park();
+                    thread::park();
                 }
             }
             b"be killed" => raise(Signal::SIGKILL)?,
@@ -152,18 +176,29 @@ impl Prover for Fake {
         Ok(Execution { output, cycles: 1 })
     }
 
-    fn prove_leaf(&self, program: &Vec<u8>, inputs: &[Bytes]) -> Result<Vec<u8>> {
+    fn prove_leaf(
+        &self,
+        program: &Vec<u8>,
+        inputs: &[Bytes],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Vec<u8>> {
         strike_once("prove", program)?;
+        watch("prove", program, inputs, cancelled)?;
         match &program[..] {
             b"fail late" => panic!("a constraint does not hold"),
             b"run out late" => panic!("{OUT_OF_MEMORY}"),
-            b"abort late" => std::process::abort(),
+            b"abort late" => process::abort(),
             b"spoil the proof" => Ok(Vec::new()),
-            _ => Ok([&keccak256(program), &self.execute(program, inputs, 0)?.output[..]].concat()),
+            _ => Ok([&keccak256(program), &output(inputs)?[..]].concat()),
         }
     }
 
-    fn prove_merge(&self, inputs: &[Bytes], children: &[ChildProof; 2]) -> Result<Vec<u8>> {
+    fn prove_merge(
+        &self,
+        inputs: &[Bytes],
+        children: &[ChildProof; 2],
+        _: Cancelled<'_>,
+    ) -> Result<Vec<u8>> {
         let claims = [0, 1].map(|side| Claim::decode(&inputs[side]).unwrap());
         for (claim, child) in claims.iter().zip(children) {
             self.verify(&child.key, &claim.output(), &child.proof)?;

@@ -6,6 +6,7 @@
 
 mod fake;
 mod gpu;
+mod lanes;
 mod rollup;
 
 use std::env;
@@ -40,7 +41,7 @@ fn main() -> ExitCode {
     let arguments: Vec<_> = env::args().skip(1).collect();
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["runner"] => return coppice_zkvm::main::<Fake>(),
-        ["gpus"] | ["--jobs", _] => return coppice_zkvm::main::<FakeOnGpu>(),
+        ["gpus"] | ["--jobs", ..] => return coppice_zkvm::main::<FakeOnGpu>(),
         ["--prove-a-flood"] => drop(Rollup::new("print", 1).final_proof().unwrap()),
         ["--check", proof] => {
             let rollup = Rollup::new("behave", 1);
@@ -49,7 +50,7 @@ fn main() -> ExitCode {
             println!("{}", verdict.map_or("invalid", |_| "valid"));
         }
         _ => {
-            let tests = [TESTS, gpu::TESTS].concat();
+            let tests = [TESTS, gpu::TESTS, lanes::TESTS].concat();
             tests.iter().for_each(|test| test());
             println!("{} tests passed", tests.len());
         }

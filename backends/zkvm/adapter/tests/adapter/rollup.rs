@@ -5,8 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_guest::keccak256;
 use coppice_proof::{
-    Address, BatchId, CheckError, Digest, GuestProgram, Manifest, Plan, PlannedLeaf, Position,
-    Profile, Proof, ProofSystem, ProveError, Sample, Settings, State, Task, Transactions, Tree,
+    Address, BatchId, Cancelled, CheckError, Digest, GuestProgram, LeafInput, Manifest, Plan,
+    PlannedLeaf, Position, Profile, Proof, ProofSystem, ProveError, Sample, Settings, State, Task,
+    Transactions, Tree,
 };
 use coppice_zkvm::{Limits, ZkvmSystem};
 
@@ -27,7 +28,7 @@ impl Rollup {
         Self::within(Limits::new::<FakeOnGpu>().unwrap(), program, leaves)
     }
 
-    fn within(usual: Limits, program: &'static str, leaves: u16) -> Self {
+    pub(crate) fn within(usual: Limits, program: &'static str, leaves: u16) -> Self {
         let execution_time = if program == "spin" { Duration::ZERO } else { usual.execution_time };
         let limits = Limits { execution_memory_bytes: 128 << 20, execution_time, ..usual };
         let (start, key) = (State(Digest([9; 32])), keccak256(program.as_bytes()));
@@ -73,6 +74,22 @@ impl Rollup {
     pub(crate) fn execute(&self) -> Result<(), ProveError> {
         let (task, input, _) = self.batch.only_leaf(&self.system)?;
         self.system.execute_leaf(&task, &input, &|| false)
+    }
+
+    pub(crate) fn leaf(&self, index: u16) -> (Task, LeafInput) {
+        let (manifest, prover) = (self.manifest().unwrap(), Address::ZERO);
+        let statement = manifest.leaf_statement(id(), index);
+        let task = Task { profile: self.profile(), statement, children: None, prover };
+        (task, self.batch.leaf_input(&manifest, index))
+    }
+
+    pub(crate) fn prove_leaf(
+        &self,
+        index: u16,
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        let (task, input) = self.leaf(index);
+        self.system.prove_leaf(&task, &input, cancelled)
     }
 
     pub(crate) fn final_proof(&self) -> Result<Bytes, ProveError> {

@@ -1,6 +1,7 @@
 //! `coppice prover`
 
 mod awaited;
+mod gpus;
 mod init;
 mod run;
 mod settings;

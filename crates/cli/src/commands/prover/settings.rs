@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use coppice_backend::{Programs, Purpose};
+use coppice_backend::{Backend, Programs, Purpose};
 use coppice_market::{Amount, Conditions};
 use coppice_proof::{Address, MachineName, RollupName, StandIn, SystemName, Systems};
 use coppice_protocol::{Catalog, NetworkId};
 use serde::{Deserialize, Serialize};
 
+use super::gpus::{self, Gpu};
 use crate::failure::{Failure, Outcome};
 use crate::files;
 use crate::options::{BackendOptions, KeystoreOptions};
@@ -31,6 +32,11 @@ pub(super) struct Settings {
     pub(super) refuse: Vec<RollupName>,
     pub(super) metrics_listen: Option<SocketAddr>,
     pub(super) stand_in: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(super) gpus: bool,
+    /// See [`Settings::find_gpus`].
+    #[serde(skip)]
+    pub(super) found_gpus: BTreeMap<SystemName, Vec<Gpu>>,
     pub(super) backends: Programs,
     pub(super) paces: BTreeMap<SystemName, f64>,
 }
@@ -124,6 +130,9 @@ pub(super) struct WorkOptions {
     /// Do the stand-in's jobs as well as the backends' [default: only if there is no backend]
     #[arg(long, env = "COPPICE_STAND_IN")]
     stand_in: bool,
+    /// Run the backend on every GPU that it lists. `prover init` finds that out by itself
+    #[arg(long, env = "COPPICE_GPUS")]
+    gpus: bool,
 }
 
 impl WorkOptions {
@@ -137,6 +146,7 @@ impl WorkOptions {
             refuse: Vec::from_iter(BTreeSet::from_iter(file.refuse.into_iter().chain(self.refuse))),
             metrics_listen: self.metrics_listen.or(file.metrics_listen),
             stand_in: self.stand_in || file.stand_in,
+            gpus: self.gpus || file.gpus,
             backends: file.backends.into_iter().chain(self.backends.programs()).collect(),
             ..file
         }
@@ -177,6 +187,24 @@ impl Settings {
         shared.into_iter().chain(self.paces.clone()).collect()
     }
 
+    /// Asks each backend for its GPUs, and gives how many jobs they hold, if there are any.
+    /// It fails only if `gpus` is set and there is none.
+    pub(super) async fn find_gpus(&mut self) -> Outcome<Option<u32>> {
+        let mut reason = "no backend is set".to_owned();
+        for (&name, program) in &self.backends {
+            match gpus::list(program).await {
+                Ok(gpus) => _ = self.found_gpus.insert(name, gpus),
+                Err(why) => reason = format!("`{program} gpus`: {why}"),
+            }
+        }
+        let jobs = self.found_gpus.values().map(|gpus| gpus.iter().map(|it| it.jobs).sum()).max();
+        if self.gpus && jobs.is_none() {
+            return Err(Failure::bad_input("bad_backend", format!("there is no GPU; {reason}")));
+        }
+        self.gpus = jobs.is_some();
+        Ok(jobs)
+    }
+
     /// Starts those of this prover's proof systems that are `chosen`.
     pub(super) fn systems(
         &self,
@@ -185,7 +213,18 @@ impl Settings {
     ) -> Outcome<Systems> {
         let mut backends = self.backends.clone();
         backends.retain(|&name, _| chosen(name));
-        Ok(catalog.start_systems(&backends, Purpose::Prove)?.only(|it| self.runs(it) && chosen(it)))
+        let mut on_gpus = Systems::default();
+        for (&name, gpus) in &self.found_gpus {
+            if let Some(&pin) = catalog.backends.get(&name)
+                && let Some(program) = backends.remove(&name)
+            {
+                let gpus = gpus.iter().map(|gpu| (gpu.id.clone(), gpu.jobs as usize));
+                on_gpus = on_gpus.with(Backend::start_on_gpus(name, pin, &program, gpus));
+            }
+        }
+        let mut systems = catalog.start_systems(&backends, Purpose::Prove)?;
+        systems.extend(&on_gpus);
+        Ok(systems.only(|it| self.runs(it) && chosen(it)))
     }
 
     /// The template, with each example that has a value here replaced by it.
@@ -227,6 +266,8 @@ mod tests {
             refuse: vec!["kestrel".parse().unwrap()],
             metrics_listen: "127.0.0.1:1".parse().ok(),
             stand_in: true,
+            gpus: true,
+            found_gpus: BTreeMap::new(),
             backends: [(system, "run --fast".parse().unwrap())].into(),
             paces: [(system, 1.5)].into(),
         };

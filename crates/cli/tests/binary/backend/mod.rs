@@ -3,6 +3,7 @@
 mod cluster;
 mod conformance;
 mod false_batches;
+mod gpus;
 mod programs;
 mod restarts;
 mod supervision;

@@ -51,6 +51,7 @@ of the network, also as it starts.
 Examples:
   coppice prover run --stake 5000000 --slots 4 --max-at-risk 200000
   coppice prover run --backend 'plonky2=coppice-plonky2 --threads 4'
+  coppice prover run --gpus --backend openvm=coppice-openvm
   coppice prover run --machine gpu-7
   coppice prover run --account hot --owner 0x5aAe.. --rpc-url https://0xfB69..@oak:7400,https://0xdbF0..@ash:7400";
 
@@ -74,7 +75,10 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     ignore_hangups()?;
     // One config file serves every daemon of a host, so its port is only the first of several.
     let spare_ports = if work.metrics_listen.is_some() { 0 } else { SPARE_METRICS_PORTS };
-    let settings = work.over(file.load(&signing.keystore)?);
+    let mut settings = work.over(file.load(&signing.keystore)?);
+    if settings.gpus {
+        settings.slots = settings.slots.or(settings.find_gpus().await?);
+    }
     let Settings { keystore, owner, rpc_url, network, .. } = &settings;
     signing.network.fall_back_on(rpc_url, *network);
     signing.network.trust_one();

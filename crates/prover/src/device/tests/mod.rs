@@ -1,5 +1,7 @@
 //! A device gets its work done on a card that leaks, breaks or lacks room, and bad jobs cost it little.
 
+mod gpus;
+
 use bytes::Bytes;
 use coppice_market::LeaseId;
 use coppice_proof::*;
@@ -30,11 +32,14 @@ struct Card {
 }
 
 #[derive(Debug)]
-struct Backend(Mutex<Card>);
+struct Backend(Mutex<Card>, Vec<Gpu>);
 
 impl ProofSystem for Backend {
     fn outage(&self) -> Option<String> {
         (self.0.lock().out_until > Some(Instant::now())).then(|| "it is starting".into())
+    }
+    fn gpus(&self) -> &[Gpu] {
+        &self.1
     }
     fn starts(&self) -> u64 {
         self.0.lock().restarts + 1
@@ -94,14 +99,24 @@ impl ProofSystem for Backend {
 struct Rig {
     device: Arc<Device>,
     backend: Arc<Backend>,
+    /// By the index of each one's processor. The first is `backend`.
+    backends: Vec<Arc<Backend>>,
     slots: usize,
 }
 
 impl Rig {
     fn new(slots: usize, card: Card) -> Rig {
-        let device = Arc::<Device>::default();
+        Self::of(slots, Backend(card.into(), Vec::new()), Vec::new())
+    }
+
+    fn of(slots: usize, backend: Backend, gpus: Vec<Arc<Backend>>) -> Rig {
+        let (device, backend) = (Arc::<Device>::default(), Arc::new(backend));
         device.set_slots(slots as u32);
-        Rig { device, backend: Arc::new(Backend(card.into())), slots }
+        Rig { device, backends: [vec![backend.clone()], gpus].concat(), backend, slots }
+    }
+
+    fn takes_offers(&self) -> bool {
+        self.device.takes_offers(&(self.backend.clone() as _))
     }
 
     fn card(&self) -> parking_lot::MutexGuard<'_, Card> {
@@ -109,15 +124,18 @@ impl Rig {
     }
 
     fn ticket(&self, job: &str) -> Ticket {
+        self.device.ticket(self.backend.clone(), Self::request(job))
+    }
+
+    fn request(job: &str) -> Request {
         let job = format!("{job}/0").parse::<LeaseId>().unwrap().job;
-        let request = Request {
+        Request {
             job,
             work: Work(1),
             time_allowed: 5 * JOB_TIME,
             is_execution: false,
             is_sound: false,
-        };
-        self.device.ticket(self.backend.clone(), request)
+        }
     }
 
     /// Tries the job until it is proved or must be given back, and says which.
@@ -125,28 +143,29 @@ impl Rig {
         let ticket = self.ticket(job);
         loop {
             let turn = self.device.turn(&ticket).await;
+            let Backend(card, _) = &*self.backends[turn.so_far().processor];
             let fails = {
-                let card = &mut *self.card();
+                let card = &mut *card.lock();
                 card.at_work += 1;
                 job.starts_with("bad")
                     || card.leak.is_some_and(|leak| card.proofs_of_process >= leak)
                     || card.room.is_some_and(|room| card.at_work > room)
                     || card.broken_until > Some(Instant::now())
             };
-            let start = self.card().queue.as_mut().map(|free_at| {
+            let start = card.lock().queue.as_mut().map(|free_at| {
                 let start = Instant::now().max(*free_at);
                 *free_at = start + JOB_TIME;
                 start
             });
             sleep_until(start.unwrap_or_else(Instant::now)).await;
             sleep(if fails { JOB_TIME / 2 } else { JOB_TIME }).await;
-            self.card().at_work -= 1;
+            card.lock().at_work -= 1;
             if !fails {
-                self.card().proofs_of_process += 1;
+                card.lock().proofs_of_process += 1;
                 turn.proved();
                 return true;
             }
-            self.card().failed_tries += 1;
+            card.lock().failed_tries += 1;
             if !turn.failed() {
                 return false;
             }
@@ -241,7 +260,7 @@ async fn a_broken_card_takes_no_offers_and_keeps_its_jobs_until_it_is_mended() {
         rig.card().broken_until = Some(Instant::now() + Duration::from_mins(2));
         let is_out = async {
             sleep(Duration::from_secs(100)).await;
-            !rig.device.takes_offers(&*rig.backend)
+            !rig.takes_offers()
         };
         assert_eq!(tokio::join!(rig.prove_batch("heron/1", 32), is_out), (0, true));
         assert_eq!((rig.card().tests, rig.device.capacity()), (1, slots));
@@ -274,7 +293,7 @@ async fn a_backend_that_has_proved_no_merge_rests_after_the_second_batch_whose_m
         rig.device.turn(&ticket).await.failed();
         rig.card().out_until = None;
         let began = Instant::now();
-        while !rig.device.takes_offers(&*rig.backend) {
+        while !rig.takes_offers() {
             sleep(Duration::from_secs(1)).await;
         }
         rests.push(began.elapsed().as_secs());
