@@ -97,3 +97,12 @@ The simulator has neither cores nor disks. It shows none of this, so its times a
 | 1.3 MB | 83.5 | 23.8 | 4.98 | 8.49 |
 
 With long proofs the provers, which make and check every inner proof, now take more of the machine than the network does. So those rates understate the network.
+
+Three more runs in turn, at `b3144401`, after the scheduler's price for spans had changed:
+
+| leaves a second | release 0.3.0 | `--slots 8` | medians' ratio |
+|---|---|---|--:|
+| Tiny proofs | 3,194, 3,164, 3,278 | 20,179, 19,861, 21,995 | 6.3 |
+| 1.3 MB | 99, 91, 88 | 2,699, 2,712, 2,677 | 30 |
+
+Release 0.3.0 did 138 to 176 at 1.3 MB on the first host, and we did not find out why it was slower on this one. Against those runs the ratio is 17.
