@@ -214,6 +214,7 @@ impl Books {
             held: total(|pot| pot.account().is_some()),
             escrowed: total(|pot| matches!(pot, Pot::Escrow(_))),
             burnt: self.holds(Pot::Burnt),
+            cashed_out: total(|pot| matches!(pot, Pot::CashedOut(_))),
         }
     }
 

@@ -126,9 +126,10 @@ fn lasts(refusal: RefusalCode) -> bool {
     match refusal {
         // The request is wrong in itself.
         EmptyBatch | BadMembers | OwnerOnly => true,
+        NoBridge | Unpayable => true,
         // Its chance has gone for good.
         NonceConflict | OrderAltered | BatchConflict | WrongEpoch | AlreadyFinal => true,
-        RollupExists | StaleConsent | StaleAbandon | Retired | StartNeeded => true,
+        RollupExists | StaleConsent | StaleAbandon | Retired | StartNeeded | BridgeFrozen => true,
         // The reason has always held, so no look has ever let the request be signed.
         NonceGap | SequenceGap | NothingToAbandon | UnknownRollup | BadRewind => true,
         NotCoordinator => true,
@@ -146,7 +147,7 @@ fn lasts(refusal: RefusalCode) -> bool {
         // Another copy may have a later expiry.
         Expired => false,
         // No request that is settled here gets these.
-        StaleAnnouncement | TooManyMachines | StaleReading | UnknownLease => false,
+        StaleAnnouncement | TooManyMachines | StaleReading | StaleSighting | UnknownLease => false,
         NotYourLease | WrongTerms | WrongChildren | NotClaimed | LeaseEnded | LeaseExpired => false,
         DeliveryConflict | GivenBack => false,
     }

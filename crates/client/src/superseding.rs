@@ -16,7 +16,9 @@ pub(crate) fn is_setting(instruction: &Instruction) -> bool {
         Faucet | Authorize(_) | AddHotKey(_) | RevokeHotKey(_) => true,
         SetTerms(_) | OfferRollup { .. } | AcceptRollup(_) => true,
         // Nothing undoes a registration.
-        Transfer { .. } | Stake(_) | Unbond(_) | Withdraw(_) | Register(_) => false,
+        Transfer { .. } | CashOut { .. } | Stake(_) | Unbond(_) | Withdraw(_) | Register(_) => {
+            false
+        }
     }
 }
 
@@ -47,7 +49,9 @@ pub(crate) async fn is_in_force(
         AcceptRollup(name) => {
             client.agreed_part_of_rollup(name, |it| it.operator).await? == account
         }
-        Transfer { .. } | Stake(_) | Unbond(_) | Withdraw(_) | Register(_) => false,
+        Transfer { .. } | CashOut { .. } | Stake(_) | Unbond(_) | Withdraw(_) | Register(_) => {
+            false
+        }
     })
 }
 

@@ -55,6 +55,9 @@ impl Market {
         assert_eq!(self.highest_price, self.find_highest_price());
         self.rollups.assert_consistent();
         self.ledger.assert_consistent();
+        if let Some(bridge) = self.bridge() {
+            bridge.assert_consistent(&self.ledger, &self.rollups);
+        }
         self.scheduler.assert_consistent();
         self.provers.assert_consistent();
 

@@ -6,7 +6,7 @@ use coppice_proof::{Address, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::provers::MAX_MACHINES_KEPT;
-use crate::{Amount, Member, Rules, Span};
+use crate::{Amount, BridgeFounding, Member, Rules, Span};
 
 /// The highest `max_slots`. A prover's slots are summed over its machines in 32 bits.
 pub const MAX_SLOTS: u32 = 1 << 20;
@@ -33,6 +33,8 @@ pub struct Genesis {
     pub balances: BTreeMap<Address, Amount>,
     /// What the faucet tops an account's balance up to, if there is a faucet.
     pub faucet: Option<Amount>,
+    /// The contract whose tokens are the network's money. Without one, that is play money.
+    pub bridge: Option<BridgeFounding>,
 }
 
 /// Why a genesis cannot start a market.
@@ -59,6 +61,12 @@ pub enum GenesisError {
     /// The supply does not fit in an [`Amount`].
     #[error("the opening balances add up to more than {}; lower them", u64::MAX)]
     TooMuchMoney,
+    /// A bridged network would have money that no tokens stand behind.
+    #[error("a network with a bridge has only the money that comes through it; remove `{0}`")]
+    PlayMoney(&'static str),
+    /// One member's failure would end a bridged network, or one member could take its tokens.
+    #[error("a network with a bridge needs at least three coordinators; list more")]
+    TooFewForBridge,
 }
 
 impl Genesis {
@@ -70,6 +78,7 @@ impl Genesis {
         if self.systems.is_empty() {
             return Err(GenesisError::Missing("systems"));
         }
+        self.check_bridge()?;
         self.rules.validate()?;
         self.rules.check_systems(&self.systems)?;
         let supply = self.balances.values().try_fold(0u64, |sum, amount| sum.checked_add(amount.0));

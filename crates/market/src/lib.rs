@@ -45,12 +45,14 @@
 //! | `backpressure/` | how many offers, slashes and batches the coordinators can keep up with |
 //! | `clock/` | the time, and how far each coordinator has logged its receipts |
 //! | `membership/` | the coordinators, with the commands that change them |
+//! | `bridge/` | what the members have seen of the contract that holds the tokens, and what that owes each owner |
 //! | `governance/` | the amendments to the rules and the proof systems, with the command that makes them |
 
 mod account;
 mod amount;
 mod backpressure;
 mod batch;
+mod bridge;
 mod clock;
 mod command;
 mod commands;
@@ -83,6 +85,7 @@ mod view;
 
 pub use amount::Amount;
 pub use backpressure::{Footprint, Space, Workload};
+pub use bridge::*;
 pub use clock::{JournalLoss, MAX_CLOCK_SKEW, MonotonicClock, Stagger};
 pub use command::*;
 pub use commands::custody::Custody;

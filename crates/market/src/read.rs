@@ -325,6 +325,7 @@ impl Market {
             && self.governance.could_follow(&earlier.governance)
             && earlier.rollups.iter().all(keeps_batches)
             && self.accounts.could_follow(&earlier.accounts)
+            && self.bridge().zip(earlier.bridge()).is_none_or(|(now, then)| now.could_follow(then))
     }
 
     /// The ledger's totals.

@@ -174,6 +174,19 @@ pub enum Refusal {
          `max_span_height` above 0; use the system `stand-in`"
     )]
     SpansAreOff,
+
+    #[error(
+        "this network has no bridge, so its money cannot leave; use one that was founded with one"
+    )]
+    NoBridge,
+    #[error(
+        "the bridge is frozen, and this network has ended; collect your tokens from its contract"
+    )]
+    BridgeFrozen,
+    #[error("tokens that are paid to {0} are lost; name an address that you control")]
+    Unpayable(Address),
+    #[error("the coordinator's next sighting is number {expected}; catch up and sign that one")]
+    StaleSighting { expected: u64 },
 }
 
 /// How bonds keep stake from leaving.

@@ -280,6 +280,8 @@ pub struct Supply {
     pub escrowed: Amount,
     /// What was destroyed.
     pub burnt: Amount,
+    /// What has left by the bridge.
+    pub cashed_out: Amount,
 }
 
 /// What the market knows of a coordinator.

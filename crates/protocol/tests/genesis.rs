@@ -25,6 +25,38 @@ fn the_id_follows_the_values_and_not_the_layout() {
 }
 
 #[test]
+fn a_bridge_is_part_of_the_id_and_of_every_form_of_the_file() {
+    let mut plain = GenesisFile::from_toml(SMALLEST).unwrap();
+    let first = plain.coordinators[0].clone();
+    let card = |it| coppice_market::Member { address: [it; 20].into(), ..first.clone() };
+    plain.coordinators.extend([1, 2].map(card));
+    let table = "[bridge]\nchain_id = 31337\nunit = 1000000000000\n\
+        address = \"0x5FbDB2315678afecb367f032d93F642f64180aa3\"\n\
+        token = \"0xe7f1725E7734CE288F8367e1Bb143E90bb3F0512\"\n";
+    let text = plain.to_toml() + table;
+    let file = GenesisFile::from_toml(&text).unwrap();
+    assert!(!plain.to_toml().contains("bridge") && plain.market().bridge.is_none());
+    assert_eq!(file.market().bridge.unwrap().network, file.id().0);
+    assert_ne!(file.id(), plain.id());
+    assert_ne!(file.id(), GenesisFile::from_toml(&text.replace("31337", "1")).unwrap().id());
+    assert!(table.lines().all(|line| file.to_toml().contains(line)));
+    assert_eq!(GenesisFile::from_toml(&file.to_toml()).unwrap(), file);
+    let served: proto::Network = file.clone().to_wire();
+    assert_eq!(GenesisFile::from_wire(served).unwrap(), file);
+
+    for (wrong, complaint) in [
+        (format!("faucet = 5\n{text}"), "remove `faucet`"),
+        (format!("{SMALLEST}{table}"), "at least three"),
+        (format!("fawcet = 5\n{text}"), "fawcet"),
+        (format!("{text}cap = 5\n"), "cap"),
+        (text.replace("0x5Fb", "0x5fb"), "checksum"),
+    ] {
+        let error = GenesisFile::from_toml(&wrong).unwrap_err().to_string();
+        assert!(error.contains(complaint), "{error}");
+    }
+}
+
+#[test]
 fn make_good_is_a_key_and_a_part_of_the_id_only_if_it_is_not_the_default() {
     let with =
         |rules: &str| GenesisFile::from_toml(&format!("{SMALLEST}[rules]\n{rules}")).unwrap();

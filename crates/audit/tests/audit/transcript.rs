@@ -66,6 +66,7 @@ impl Transcript {
             held: total(&|pot| pot.account().is_some()),
             escrowed: total(&|pot| matches!(pot, Pot::Escrow(_))),
             burnt: total(&|pot| pot == Pot::Burnt),
+            cashed_out: Amount::ZERO,
         };
         Transcript { entries, accounts, supply, ..self.clone() }
     }

@@ -101,7 +101,7 @@ fn save(path: &Path, result: &SavedAudit) -> io::Result<()> {
 }
 
 fn summary(found: &Audit) -> Table {
-    let Supply { next_serial, minted, held, escrowed, burnt } = found.supply;
+    let Supply { next_serial, minted, held, escrowed, burnt, .. } = found.supply;
     let mut table = Table::default();
     table
         .field("entries", next_serial)

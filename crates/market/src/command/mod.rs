@@ -64,6 +64,8 @@ pub enum Command {
     Custody(crate::Custody),
     /// A give-back as the log has it, with the votes of the coordinators that have cleared it.
     VotedGiveBack(Signed<GiveBack>, Vec<crate::ClearanceVote>),
+    /// A coordinator says what it has seen of the bridge's contract.
+    Sighting(crate::Sighting),
 }
 
 /// A client's request, and who signed it.

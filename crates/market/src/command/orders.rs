@@ -54,6 +54,13 @@ pub enum Instruction {
     },
     /// Becomes the operator of a rollup that has been offered to this account.
     AcceptRollup(RollupName),
+    /// Takes money out of the balance for good, for the bridge's contract to pay as tokens.
+    CashOut {
+        /// Who is paid, on Ethereum.
+        to: Address,
+        /// How much.
+        amount: Amount,
+    },
 }
 
 /// A rollup's next terms. They replace every earlier change from the same number or a later one.

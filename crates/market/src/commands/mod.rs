@@ -17,6 +17,7 @@ mod hint;
 pub(crate) mod missing_inputs;
 mod orders;
 mod reading;
+mod sighting;
 mod submit;
 mod upload;
 

@@ -24,6 +24,7 @@ impl Market {
         self.ring_alarms();
         self.end_rests();
         self.enact_due_amendments();
+        self.hash_some_holdings();
         let Market { panels, rollups, provers, rules, clock, .. } = self;
         for (id, failing) in panels.advance(&reading, clock, rollups, provers, rules) {
             self.rollups.batch_mut(id).record.failing = Some(failing);

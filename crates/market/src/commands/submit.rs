@@ -33,6 +33,7 @@ impl Market {
             return batch.record.answer(&signed.request).map(Preview::Answered);
         }
         signed.check_expiry(self.lease_time())?;
+        self.check_not_frozen()?;
         rollup.check_operator(signed.account)?;
         rollup.check_terms_seen(signed.seen_nonce)?;
         if id.epoch > rollup.epoch {

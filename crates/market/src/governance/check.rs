@@ -154,7 +154,7 @@ impl Market {
         require(pending < MAX_PENDING, crowded)?;
 
         let mut projection = self.after_pending_amendments();
-        let money = self.supply().minted - self.supply().burnt;
+        let money = self.supply().held + self.supply().escrowed;
         let before = projection.rules.clone();
         changes.iter().try_for_each(|change| projection.apply(change))?;
         projection.rules.check_message_sizes().map_err(|flaw| flaw.to_string())?;

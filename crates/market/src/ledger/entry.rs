@@ -36,7 +36,7 @@ impl Entry {
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(Serialize, Deserialize)]
 pub enum Pot {
-    /// The source of opening balances and of the faucet's money. Nothing returns to it.
+    /// The source of opening balances, the faucet's money and inflows. Nothing returns to it.
     #[display("mint")]
     Mint,
     /// What an account may spend.
@@ -57,6 +57,9 @@ pub enum Pot {
     /// One from a later version, as a client sees it. The market never makes it.
     #[display("unknown")]
     Unknown,
+    /// All that the bridge's contract has been told to pay an address. Nothing leaves it.
+    #[display("cash-outs to {_0}")]
+    CashedOut(Address),
 }
 
 impl Pot {
@@ -64,7 +67,7 @@ impl Pot {
     pub fn account(&self) -> Option<Address> {
         match *self {
             Pot::Balance(account) | Pot::Stake(account) | Pot::Unbonding(account) => Some(account),
-            Pot::Mint | Pot::Escrow(_) | Pot::Burnt | Pot::Unknown => None,
+            Pot::Mint | Pot::Escrow(_) | Pot::Burnt | Pot::Unknown | Pot::CashedOut(_) => None,
         }
     }
 }
@@ -116,4 +119,10 @@ pub enum Reason {
     Unknown,
     /// The fee for the space of this rollup's program.
     ProgramFee(RollupName),
+    /// The bridge's contract took tokens, as its inflow with this number.
+    #[display("inflow {_0}")]
+    Inflow(u64),
+    /// Money left for the bridge's contract.
+    #[display("cash-out")]
+    CashOut,
 }

@@ -87,13 +87,18 @@ impl Ledger {
         *self.supply
     }
 
+    /// Those that are not empty, but for the mint. It reads them all, so it is for fuzzers and tests.
+    pub(crate) fn pots(&self) -> impl Iterator<Item = (Pot, Amount)> {
+        self.pots.iter().map(|(&pot, &amount)| (pot, amount))
+    }
+
     /// Panics unless the pots add up to the totals, and those to what was minted.
     pub(crate) fn assert_consistent(&self) {
         let Supply { next_serial, minted, .. } = *self.supply;
         let mut counted = Supply { next_serial, minted, ..Supply::default() };
-        self.pots.iter().for_each(|(&pot, &amount)| *total_of(&mut counted, pot) += amount);
+        self.pots().for_each(|(pot, amount)| *total_of(&mut counted, pot) += amount);
         assert_eq!(*self.supply, counted);
-        assert_eq!(minted, counted.held + counted.escrowed + counted.burnt);
+        assert_eq!(minted, counted.held + counted.escrowed + counted.burnt + counted.cashed_out);
     }
 }
 
@@ -101,6 +106,7 @@ fn total_of(supply: &mut Supply, pot: Pot) -> &mut Amount {
     match pot {
         Pot::Escrow(_) => &mut supply.escrowed,
         Pot::Burnt => &mut supply.burnt,
+        Pot::CashedOut(_) => &mut supply.cashed_out,
         _ => &mut supply.held,
     }
 }

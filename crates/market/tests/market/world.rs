@@ -80,6 +80,7 @@ pub(crate) fn genesis(policy: Policy) -> Genesis {
         span_systems: [].into(),
         balances: (1..=90).map(|number| (address(number), FUNDS)).collect(),
         faucet: Some(STAKE),
+        bridge: None,
     }
 }
 
@@ -129,7 +130,7 @@ impl World {
             assert!(before == self.market, "\"{refusal}\" changed the market");
         }
         let supply = self.market.supply();
-        assert_eq!(supply.minted, supply.held + supply.escrowed + supply.burnt);
+        assert_eq!(supply.minted, supply.held + supply.escrowed + supply.burnt + supply.cashed_out);
         if !is_reading {
             self.market.assert_consistent();
         }

@@ -1,5 +1,6 @@
 //! The genesis file: everything that a network's coordinators must agree on before it starts.
 
+mod bridged;
 mod v1;
 
 use std::{
@@ -9,10 +10,15 @@ use std::{
 };
 
 use coppice_backend::Pin;
-use coppice_market::{Amount, FIRST_VERSION, Genesis, Member, Proposal, Rules, Shapes, VERSION};
-use coppice_proof::{Address, Digest, StandInConfig, SystemName};
+use coppice_market::{
+    Amount, BridgeContract, BridgeFounding, FIRST_VERSION, Genesis, Member, Proposal, Rules,
+    Shapes, VERSION,
+};
+use coppice_proof::{Address, StandInConfig, SystemName};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
+use self::bridged::AllKeys;
 use self::v1::GenesisV1;
 use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId, RpcUrl};
 
@@ -30,7 +36,7 @@ const _: () = assert!(Rules::MOST_BATCH_BYTES as usize + OVERHEAD_BYTES <= MAX_R
 
 /// A network's founding document.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "GenesisV1", into = "GenesisV1")]
+#[serde(from = "AllKeys", into = "AllKeys")]
 pub struct GenesisFile {
     /// The file's format, which says under which rules the log begins. It is no part of the id.
     pub version: u32,
@@ -52,6 +58,8 @@ pub struct GenesisFile {
     /// For each one fewer, a network whose machines have rebooted resumes without one more member.
     /// If more disks than this are old, acknowledged writes may be lost.
     pub old_disks: Option<u8>,
+    /// The contract whose tokens are the network's money. No coordinator reads one yet.
+    pub bridge: Option<BridgeContract>,
 }
 
 /// Why a genesis file cannot be used.
@@ -83,6 +91,7 @@ impl GenesisFile {
             balances: BTreeMap::new(),
             backends: BTreeMap::new(),
             old_disks: None,
+            bridge: None,
         }
     }
 
@@ -105,16 +114,27 @@ impl GenesisFile {
         #[derive(Deserialize)]
         struct Versioned {
             version: u32,
+            bridge: Option<IgnoredAny>,
         }
-        check_version(toml::from_str::<Versioned>(text).map_err(invalid)?.version)?;
-        let file: Self = toml::from_str(text).map_err(invalid)?;
+        let Versioned { version, bridge } = toml::from_str(text).map_err(invalid)?;
+        check_version(version)?;
+        // An error among flattened keys names no line.
+        let file: Self = match bridge {
+            Some(_) => toml::from_str(text).map_err(invalid)?,
+            None => toml::from_str::<GenesisV1>(text).map_err(invalid)?.into(),
+        };
         file.validate().map(|()| file)
     }
 
     /// The file's text. Addresses have their checksums, so that a slip in editing one is refused.
     pub fn to_toml(&self) -> String {
         let with_checksum = |line: &str| {
-            let word = line.strip_prefix("address = \"").unwrap_or(line).split(['"', ' ']).next();
+            let word = ["address = \"", "token = \""]
+                .iter()
+                .find_map(|key| line.strip_prefix(key))
+                .unwrap_or(line)
+                .split(['"', ' '])
+                .next();
             match word.and_then(|word| word.parse::<Address>().ok()) {
                 Some(address) => line.replacen(&format!("{address:x}"), &address.to_string(), 1),
                 None => line.into(),
@@ -130,7 +150,11 @@ impl GenesisFile {
 
     /// The text that the API serves, with addresses in lower case as in all its other answers.
     pub(crate) fn to_served_toml(&self) -> String {
-        toml::to_string(&GenesisV1::for_clients(self)).expect("every field has a TOML form")
+        toml::to_string(&self.keys_for_clients()).expect("every field has a TOML form")
+    }
+
+    fn keys_for_clients(&self) -> AllKeys {
+        AllKeys { frozen: GenesisV1::for_clients(self), bridge: self.bridge }
     }
 
     /// Checks that a network could start from this.
@@ -156,7 +180,7 @@ impl GenesisFile {
 
     /// The network's id. It hashes the values, so comments and layout do not change it.
     pub fn id(&self) -> NetworkId {
-        NetworkId(Digest::of_value("genesis", &GenesisV1::for_clients(self)))
+        NetworkId(self.keys_for_clients().digest())
     }
 
     /// The version of the rules that is in force once `agreed` is. A proposal alone does not say,
@@ -192,12 +216,25 @@ impl GenesisFile {
                 .collect(),
             balances: self.balances.clone(),
             faucet: self.faucet,
+            bridge: self.bridge.map(|contract| BridgeFounding { network: self.id().0, contract }),
         }
     }
 
     /// Where clients reach the founders, each with its address so that no authority is needed.
     pub fn urls(&self) -> Vec<String> {
         self.coordinators.iter().map(|member| RpcUrl::of(member).to_string()).collect()
+    }
+}
+
+impl From<GenesisFile> for AllKeys {
+    fn from(file: GenesisFile) -> Self {
+        Self { bridge: file.bridge, frozen: file.into() }
+    }
+}
+
+impl From<AllKeys> for GenesisFile {
+    fn from(AllKeys { frozen, bridge }: AllKeys) -> Self {
+        Self { bridge, ..frozen.into() }
     }
 }
 

@@ -45,9 +45,9 @@ fn default_stand_in() -> StandInConfig {
     StandInConfig { hashes_per_second: 100, max_padding_bytes: 1 << 20, max_check_hashes: 500_000 }
 }
 
-/// Converts both ways, field by field.
+/// Converts both ways, field by field, but for a `$later` one that only `$live` has.
 macro_rules! mirror {
-    ($frozen:ident, $live:ident { $($name:ident),* }) => {
+    ($frozen:ident, $live:ident { $($name:ident),* } without $later:ident) => {
         impl From<$live> for $frozen {
             fn from(live: $live) -> Self {
                 Self { $($name: live.$name.into(),)* }
@@ -56,7 +56,7 @@ macro_rules! mirror {
 
         impl From<$frozen> for $live {
             fn from(frozen: $frozen) -> Self {
-                Self { $($name: frozen.$name.into(),)* }
+                Self { $($name: frozen.$name.into(),)* $later: None }
             }
         }
     };
@@ -74,7 +74,7 @@ mirror!(
         balances,
         backends,
         old_disks
-    }
+    } without bridge
 );
 
 /// A table of the file, whose keys all have defaults. `$rest` supplies the `later` ones, and the fields that only `$live` has.

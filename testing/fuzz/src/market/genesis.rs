@@ -36,6 +36,7 @@ pub(super) fn draw(dice: &mut Dice) -> Genesis {
         span_systems: systems().into(),
         balances: (0..=ACCOUNTS).map(|number| (account(number), Amount(1 << 40))).collect(),
         faucet: None,
+        bridge: None,
     };
     let mut genesis = ordinary.clone();
     genesis.faucet = dice.one_in(2).then(|| Amount(dice.or_edge(1 << 41, 4)));

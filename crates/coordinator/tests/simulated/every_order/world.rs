@@ -123,7 +123,7 @@ impl World {
             }
             SetTerms(_) => OfferRollup { rollup, to: pick(dice, &[None, Some(to), Some(to)]) },
             OfferRollup { .. } => AcceptRollup(rollup),
-            AcceptRollup(_) => return None,
+            AcceptRollup(_) | CashOut { .. } => return None,
         })
     }
 
@@ -177,6 +177,7 @@ impl World {
         Some(match instruction {
             Faucet => self.account.balance >= FUNDS,
             Transfer { .. } | Stake(_) | Unbond(_) | Withdraw(_) | Register(_) => return None,
+            CashOut { .. } => return None,
             Authorize(only) => keys == only.as_slice(),
             AddHotKey(key) => keys.contains(key),
             RevokeHotKey(key) => !keys.contains(key),

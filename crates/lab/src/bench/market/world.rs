@@ -78,6 +78,7 @@ impl World {
             span_systems: [].into(),
             balances: addresses.iter().chain([&OPERATOR]).map(rich).collect(),
             faucet: None,
+            bridge: None,
         };
         let mut world = World {
             market: Market::new(&genesis, &mut Vec::new()).into(),

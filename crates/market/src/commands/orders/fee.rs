@@ -21,7 +21,11 @@ pub(super) fn cost(
     match instruction {
         // A faucet's money is worthless, and a registration has a fee of its own.
         Instruction::Faucet | Instruction::Register(_) => (Amount::ZERO, Space::Ample),
+        Instruction::CashOut { .. } if is_a_way_out(instruction, account) => {
+            (Amount::ZERO, Space::Short)
+        }
         Instruction::Transfer { .. }
+        | Instruction::CashOut { .. }
         | Instruction::SetTerms(_)
         | Instruction::OfferRollup { .. }
         | Instruction::AcceptRollup(_) => (rules.order_fee, Space::Ample),
@@ -40,12 +44,13 @@ pub(super) fn cost(
     }
 }
 
-/// An empty balance must never trap stake. Neither of these can be given twice in a row,
+/// No fee, however it is amended, may trap money. None of these can be given twice in a row,
 /// since each leaves nothing to undo.
 fn is_a_way_out(instruction: &Instruction, account: &AccountView) -> bool {
     match *instruction {
         Instruction::Unbond(amount) => amount == account.stake - account.bonded,
         Instruction::Withdraw(amount) => amount == account.unbonding,
+        Instruction::CashOut { amount, .. } => amount == account.balance,
         _ => false,
     }
 }

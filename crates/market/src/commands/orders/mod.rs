@@ -45,9 +45,12 @@ impl Market {
         if signed.request.nonce > expected {
             return Err(Refusal::NonceGap { expected });
         }
+        self.check_not_frozen()?;
         let (fee, space) = fee::cost(instruction, &state, self.provers.tally(account), &self.rules);
         let spent = match *instruction {
-            Instruction::Transfer { amount, .. } | Instruction::Stake(amount) => amount,
+            Instruction::Transfer { amount, .. }
+            | Instruction::CashOut { amount, .. }
+            | Instruction::Stake(amount) => amount,
             _ => Amount::ZERO,
         };
         self.ledger.check_balance_for_both(account, spent, fee)?;
@@ -66,6 +69,9 @@ impl Market {
             Instruction::Faucet => payments::faucet(account, self.faucet, &self.ledger).map(Some),
             Instruction::Transfer { to, amount } => {
                 payments::transfer(account, *to, *amount).map(Some)
+            }
+            Instruction::CashOut { to, amount } => {
+                payments::cash_out(account, *to, *amount, self.bridge()).map(Some)
             }
             Instruction::Stake(amount) => staking::stake(account, *amount).map(Some),
             Instruction::Unbond(amount) => staking::unbond(account, state, *amount).map(Some),
@@ -128,7 +134,7 @@ impl Market {
         declaration: Option<Declaration>,
     ) {
         match instruction {
-            Instruction::Faucet | Instruction::Transfer { .. } => {}
+            Instruction::Faucet | Instruction::Transfer { .. } | Instruction::CashOut { .. } => {}
             // It only takes the nonce, from any earlier change that is still on its way.
             Instruction::SetTerms(change) if self.rollups.is_in_force(&change) => {}
             Instruction::SetTerms(change) => {

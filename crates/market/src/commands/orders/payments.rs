@@ -1,10 +1,10 @@
-//! Money arriving in a balance: from the faucet, or from another account.
+//! Money entering or leaving a balance: by the faucet, between accounts, or for the bridge.
 
 use coppice_proof::Address;
 
 use super::{Movement, check_positive};
 use crate::ledger::Ledger;
-use crate::{Amount, Pot, Reason, Refusal};
+use crate::{Amount, Bridge, Pot, Reason, Refusal};
 
 pub(super) fn faucet(
     account: Address,
@@ -21,6 +21,19 @@ pub(super) fn faucet(
         return Err(Refusal::NoFaucet);
     }
     Ok(Movement { from: Pot::Mint, to, amount, reason: Reason::Faucet })
+}
+
+/// Only a balance can leave. Stake comes back to that once nothing can slash it: see [`super::staking`].
+pub(super) fn cash_out(
+    from: Address,
+    to: Address,
+    amount: Amount,
+    bridge: Option<&Bridge>,
+) -> Result<Movement, Refusal> {
+    bridge.ok_or(Refusal::NoBridge)?.check_payable(to)?;
+    check_positive(amount)?;
+    let (from, to) = (Pot::Balance(from), Pot::CashedOut(to));
+    Ok(Movement { from, to, amount, reason: Reason::CashOut })
 }
 
 pub(super) fn transfer(from: Address, to: Address, amount: Amount) -> Result<Movement, Refusal> {
