@@ -47,7 +47,10 @@ fn vector(rollup: &str, sequence: u64, system: &str, settings: &[u8], size: u8) 
 #[test]
 fn the_contracts_vectors_are_what_members_sign() {
     let longest = Vec::from_iter((0..=u8::MAX).take(Settings::MAX_BYTES));
+    let read = || serde_json::from_slice::<Value>(&std::fs::read(PATH).unwrap()).unwrap();
     let vectors = json!({
+        // The market's tests write and check these.
+        "bridge": read()["bridge"],
         "least": vector("a", 0, "stand-in", &[], 1),
         "usual": vector("kestrel", 12, "stand-in", b"settings", 5),
         "greatest": vector("heron", 0x0001_0203_0405_0607, "openvm", &longest, 4),
@@ -55,6 +58,5 @@ fn the_contracts_vectors_are_what_members_sign() {
     if std::env::var_os("COPPICE_WRITE_VECTORS").is_some() {
         std::fs::write(PATH, format!("{vectors:#}\n")).unwrap();
     }
-    let written: Value = serde_json::from_slice(&std::fs::read(PATH).unwrap()).unwrap();
-    assert_eq!(written, vectors);
+    assert_eq!(read(), vectors);
 }

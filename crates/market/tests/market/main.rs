@@ -7,6 +7,7 @@ mod amendments;
 mod arrivals;
 mod batches;
 mod bounds;
+mod bridge;
 mod check_queue;
 mod checkers;
 mod claiming;
