@@ -66,7 +66,7 @@ fn ada_flees(scene: &mut Bridged) {
 
 #[test]
 fn a_bond_stays_for_as_long_as_it_may_be_made_good_or_slashed() {
-    for makes_good in [true, false] {
+    for late_proof_is_valid in [Some(true), Some(false), None] {
         let mut genesis = bridged_genesis();
         (genesis.rules.make_good, genesis.rules.order_fee) = (Span::seconds(300), Amount::ZERO);
         let mut scene = Bridged::funded(&genesis, 0);
@@ -83,18 +83,26 @@ fn a_bond_stays_for_as_long_as_it_may_be_made_good_or_slashed() {
             assert!(scene.bridge().holding(ADA).held >= lease.bond);
             scene.wait(10);
             let has_left_stake = scene.bridge().holding(ADA).held < STAKE;
-            if makes_good
+            if let Some(is_valid) = late_proof_is_valid
                 && has_left_stake
                 && !scene.world.market.prover(ADA).unwrap().owed.is_empty()
             {
-                scene.world.deliver(&lease).unwrap();
+                scene
+                    .world
+                    .apply(Command::Deliver(scene.world.delivery(&lease, is_valid)))
+                    .unwrap();
             }
         }
         for _ in 0..2 {
             ada_flees(&mut scene);
             scene.wait(120);
         }
-        let lost = if makes_good { Amount::ZERO } else { lease.bond };
+        let lost = match (late_proof_is_valid, scene.world.outcome(&lease).unwrap()) {
+            (Some(true), LeaseOutcome::Discharged) => Amount::ZERO,
+            (Some(false), LeaseOutcome::Forged { slashed }) if slashed > lease.bond => slashed,
+            (None, LeaseOutcome::Expired { .. }) => lease.bond,
+            other => panic!("{other:?}"),
+        };
         assert_eq!(figures(&scene, ADA), [FUNDS - lost, Amount::ZERO]);
     }
 }
