@@ -4,8 +4,8 @@
 //!  cut ── 256 holdings a reading ─▶ complete ── members sign, anybody posts ─▶ a quorum sees it: settled
 //! ```
 //!
-//! The next is cut only once the last has settled. So members never sign two sheets with one number, and
-//! a pending sheet is one that the contract must take, however long that lasts.
+//! The next is cut only once the last has settled. So a history has one sheet under each number, and
+//! that must be one that the contract takes: no other can replace it.
 
 use std::collections::BTreeSet;
 

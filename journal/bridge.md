@@ -1,0 +1,112 @@
+# The bridge's part of the market
+
+**The problem.** [The contract](../contracts/README.md) pays by whatever a majority signs, and its hashes are fixed. So the market must
+make, from the log alone, a chain of statements that the contract always accepts and can always pay. Two failures are for good: a wrong
+payment, and a statement that the contract refuses, since no other may be signed under its number and the network then ends at the timeout.
+
+`crates/market/src/bridge/` is that part. It has no I/O, and **no coordinator uses it yet**: see [what is left](#what-is-left-to-wire-up).
+
+## Names
+
+| the contract's | here | since the market already has |
+|---|---|---|
+| a deposit, a `Message` | an *inflow* | a batch's deposit for long proofs |
+| `withdrawn` | *cashed out* | the withdrawal of unbonded stake |
+| an `Account`, a leaf | a *holding* | accounts, and leaves that are jobs |
+| a `Checkpoint` | a *balance sheet* | a coordinator's checkpoints |
+| (the design's observation) | a *sighting* | consensus's observations |
+
+## Decisions
+
+Only the chosen option of each was built. The others were argued.
+
+- **`[bridge]` stands beside the frozen keys.** The design adds a field to `GenesisV1`, which is frozen. The id's hash also has no field names, so
+  a third optional key could pass for `backends` or `old_disks`. A bridged id is the hash of the plain id and the table, under another domain.
+- **Holdings follow `Market::pay`,** the one place where money moves. Every pot counts for one owner, so they add up to the mint by construction.
+  Escrow is its payer's. Burnt money is cashed out to `0x…dEaD`. A prepaid handling fee is in no pot and no holding: the dead address may have
+  been paid for it already, so counting it for the rollup would owe it twice. It is lost in an escape.
+- **A cash-out takes only from the balance,** and needed no rule about bonds. Stake reaches the balance only by `Withdraw`, which leaves what a forgery
+  of every open lease would cost, and a lease that may be made good is open. An *escape* does pay bonds out, as it undoes every slash since its sheet.
+  Cash-outs to zero, the dead address, the contract and the token are refused.
+- **Sightings have serials.** Ordering them by block time would lock out for good a member whose node once named the far future. With no order, an old
+  lie could be logged again, and members that were wrong at different times would add up to a majority.
+- **A sighting carries the contract's `checkpointTime`.** `Quorum::reached` alone, as designed, is not safe: it bounds the time from above only. With two
+  members down and one naming the time 1, a rotation is dated before the deployment, and the contract refuses it for good. A quorum must agree on that floor.
+- **A sheet is cut only while a quorum sees its parent as the contract's latest.** That one condition settles the last sheet, keeps one pending at most,
+  and stops a restored market from cutting a rival. The hour is counted from the agreed floor, so the market keeps no time of its own.
+- **The cut takes the map of changed holdings, in constant time,** and payments go on into a fresh one. Only *readings* hash, 256 each. Hashing on every
+  command would make a repeated request change the state, and put milliseconds before clients' answers.
+- **Places in the tree are given in turn, for good,** so a tree only grows and a change costs one path. A tree sorted by owner moves at every new account.
+  A part has 2,048 holdings of 36 bytes, by place. New owners come in order, so the logs need no places. Parts of 256 would take 79 transactions for 20,000.
+- **Proofs come from the chain's logs** (`PublishedHoldings`), and not from coordinators. A claim needs a sheet that is a day old, and the market has only
+  its latest tree. So cash-outs exercise the escape's code daily. It also sees two false sheets that the contract cannot: a wrong root, and a total that falls.
+- **The market itself holds back a rotation.** The design left that to each node. The market refuses the joint stage's endorsements until a settled sheet
+  names the incoming members, and no era begins without those. Naming them while they are *learning* strands the contract if the change is given up.
+- **An incoming member is not ready until it has sighted the contract.** The design lacks this. A joint stage cannot be given up and needs both majorities,
+  so newcomers without a working Ethereum node would stop all sheets, and end the network a week later.
+- **A freeze refuses every order and new batch,** and ends credits and sheets. Open batches finish, and their rewards are worth nothing. Members may still change.
+- **Without a bridge** the state has one `None` and one zero total, and a payment, an order, a batch and a reading each test that `Option`. This was not timed.
+
+## What it shows
+
+`tests/market/bridge/` has a model of the contract on a chain with reorgs. In each of 1,000 seeded runs of 300 steps a minority lies in concert, in seven ways.
+After every step the contract's balance is exactly what it would owe, whichever sheet turned out to be the last mature one, and the credits are a prefix of the
+finalized inflows. Each posted sheet equals a replay of the ledger. At the end everybody escapes twice, gets what the ledger gave it, and leaves 0.
+
+| runs with | | runs with | |
+|---|--:|---|--:|
+| a reorg that drops an inflow; a sheet | 961; 683 | a forger slashed; a staller | 830; 909 |
+| a new era | 945 | a span that wins; a prepaid fee | 757; 682 |
+| a hand-over with escrow | 702 | an abandon that leaves escrow | 807 |
+| a cash-out claimed | 440 | a freeze that the market sees | 91 |
+
+The first version passed with **no** staller slashed and **no** prepaid fee in any run: its lease clock hardly moved, and its proofs had no size. So the test counts these, and fails under 50.
+
+Fourteen bugs were planted by hand, one at a time. The seeded runs caught 8, and the stories 5 more. The last, a `Withdraw` that ignores open leases, survived:
+a bond cannot be unbonded anyway, and only a forgery costs more. The story now has a forger, and catches it. The floor of the time first matters in seed 713.
+
+`contracts/vectors.json` has a real market's three sheets, with a rotation. The real contract takes them, pays every claim, escape and refund, and ends with 0.
+
+| with 20,000 holdings, in ms | medians | worst |
+|---|--:|--:|
+| a sighting that credits 256 inflows | 0.9 to 1.4 | 5.1 |
+| a sighting that cuts or settles a sheet | 0.01 | 0.2 |
+| each of the 79 readings that hash all holdings | 0.3 to 0.6 | 1.4 |
+| a reading that hashes 256 scattered ones | 2.4 to 3.1 | 3.1 |
+
+These are three runs of `apply` and `Page::seal` in the optimised dev profile, by the wall clock of a busy machine. The aim was 50. The test counts the steps, and no time.
+
+## Limits
+
+- A new account has 16 free orders, and a whole balance leaves free. So one `order_fee` can buy about six new holdings, each 1,200 gas for the relay. No holding is ever forgotten.
+- Money that arrives between the signing of a whole balance's cash-out and its turn makes it an ordinary one, which needs the fee. The wallet must sign again.
+- A *transfer* to an address that cannot be paid is accepted, as a mistyped one always was. Its tokens never leave.
+- `compare_with_chain` knows two sheets, so it cannot judge an older one. A restore loses what came after the last posted sheet.
+- The seeded runs have no restores, give-backs or amendments, and their model has no timeout, cap or signatures. The vectors have no sheet of several parts.
+  The market's fuzzer founds no bridge. Nobody but its author has reviewed this.
+
+## What is left to wire up
+
+Until 1 to 5 are done, a file with a hand-written `[bridge]` founds a network that has no money and whose members cannot change. `genesis new` does not offer it.
+
+1. **The record.** Append `Record::Sighted(Sealed<Sighting>)` in `protocol/log/record.rs`, with a signing domain of its own, opened to `Command::Sighting`.
+   Freeze `Sighting`, `Inflow` and `PostedSheet`. Add its line to `docs/bounds.md`, and a fuzz target. The market does not limit a member's rate.
+2. **The observer,** a chore behind an `Ethereum` trait of `Machine`. It reads *one* finalized block: the `Queued` logs after `Bridge::inflow_count()`, 256 at most,
+   `checkpointCount`, `checkpoints(count).hash`, `checkpointTime` and `frozenAt`. Its serial is `Bridge::next_sighting`. It checks the chain's id, and logs nothing while the
+   contract has no code at that block. It also logs when the block is the same and more inflows wait. **Learners run it too.**
+3. **The witness.** Give the *latest* block's sheet to `Bridge::compare_with_chain`, and add a `Fitness` (`replica/service.rs`). On `Ahead` and `Differs` a node serves and signs nothing,
+   whatever `--trust-disk`, `resume` or `rollback` say. A follower that lags is `Ahead` too, so it must go on applying the log, and alert only once it has caught up.
+   `Behind` is no evidence. After a start without a watermark it needs `Agrees` from a block under ten minutes old.
+4. **Signing.** An RPC gives `Bridge::pending_sheet()`, its parts by index, and a signature of `BridgeContract::digest_to_sign`. Sign only as one of `PendingSheet::committee`,
+   only from state that is committed and checked for damage, and only while the witness agrees. Signatures ascend by address.
+5. **Changes of members.** In `membership/readiness.rs`, sign no endorsement of the joint stage while `Bridge::awaits_rotation`: the market refuses it, but a signature that exists
+   misleads clients. Retry a `Ready` that gets `stale_sighting`. `coordinator replace` must wait half an hour, and say why. The contract's committee changes when the rotation
+   is *posted*, so from then on certificates need the incoming members' signatures, though the era has not begun. Only `Shapes` keeps a network at three or more.
+6. **The founding.** `genesis new` gains the table, and `genesis found` checks the contract's code, network, founders, token and unit, and that its timeout is far above
+   `Bridge::SHEET_INTERVAL`. A node must refuse a bridged file whose `version` is below 4: `validate` cannot, since the served text always says 1.
+7. **The books.** The audit calls `Reason::Inflow` and `Reason::CashOut` flaws. It must check that inflows are numbered without gaps and are the chain's, and that a cash-out's fee follows it unless it
+   took the whole balance. These do not know `Supply::cashed_out` or `Pot::CashedOut`: `coppice audit`'s and `status`'s totals, the explorer, `lab/checker/conservation.rs`, `testing/fuzz`'s books, and
+   `testing/outside/judge/ledger.py`. `Pot::account` is none for that pot, so history lists a cash-out under its sender only.
+8. **The relay, the watcher and the wallet.** `Instruction::CashOut` is in the API already, and has no command. Feed `PublishedHoldings::after` with each `Posted` log and its `Published` parts, found from
+   `changes` backwards. The watcher alerts on a `SheetFlaw`, and on holdings that do not add up to the sheet's inflows, summed in 128 bits. Somebody must claim for `DEAD_ADDRESS`, or burnt tokens fill the cap.
+9. **The simulation** gets the fake chain, for which `tests/market/bridge/contract.rs` can serve, with restores. The market's fuzzer gets a bridged genesis. Then time `coppice bench` with a bridge and without.
