@@ -140,7 +140,6 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [`gigagas.toml` on separate machines](gigagas.md)
 - [The target, in the simulator](half-the-cost.md)
 - [Where the time goes at full size, on separate machines](where-the-time-goes.md)
-- [The bridge's pure part waits on a branch](bridge-branch.md)
 - [The figures of release 0.1.0, and what a hundred times the load would need](figures-of-0.1.md)
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`

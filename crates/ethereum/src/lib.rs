@@ -1,0 +1,1 @@
+//! Reads and calls the contracts of `contracts/` on an Ethereum chain.
