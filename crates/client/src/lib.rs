@@ -46,6 +46,7 @@
 
 mod agreed_ledger;
 mod attendance;
+mod bridge;
 mod certificate;
 mod client;
 mod electorate;
@@ -70,6 +71,7 @@ mod rules;
 mod seal_time;
 mod seen_history;
 mod settle;
+mod signatures;
 mod signer;
 mod span_proof;
 mod start;

@@ -66,6 +66,9 @@ pub struct Config {
     /// every time, so a drill can step one node's clock without being root.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_offset_file: Option<PathBuf>,
+    /// The URL of this coordinator's own Ethereum node, which a network with a bridge requires.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ethereum: Option<String>,
     /// The `host:port` at which to dial a peer, where that is not what the membership says.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<Address, String>,
@@ -153,6 +156,7 @@ impl Config {
             watermark: default_watermark(),
             watermark_dir: default_watermark_dir(),
             clock_offset_file: None,
+            ethereum: None,
             peers: BTreeMap::new(),
             backends: Programs::new(),
             tls: None,
@@ -237,6 +241,7 @@ mod tests {
         assert_eq!(
             Config {
                 clock_offset_file: None,
+                ethereum: None,
                 tls: None,
                 history_store: None,
                 backends: Programs::new(),

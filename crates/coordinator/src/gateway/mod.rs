@@ -5,6 +5,7 @@
 
 mod at_stake;
 mod batches;
+mod bridge;
 mod declarations;
 mod finality;
 mod follow;

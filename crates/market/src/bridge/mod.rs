@@ -27,6 +27,7 @@ mod inbox;
 mod merkle;
 mod published;
 mod sheets;
+mod view;
 
 use std::collections::BTreeSet;
 
@@ -44,6 +45,7 @@ pub use self::inbox::{PostedSheet, Sighting};
 pub use self::published::{PublishedHoldings, SheetFlaw};
 use self::sheets::Sheets;
 pub use self::sheets::{ChainComparison, PendingSheet};
+pub use self::view::{BridgeView, MemberSighting};
 use crate::ledger::Ledger;
 use crate::rollup::Rollups;
 use crate::{Amount, Entry, Membership, Quorum, Refusal, Stage};

@@ -74,6 +74,12 @@ impl PendingSheet<'_> {
         (index < self.part_count()).then(|| self.pending.part(index))
     }
 
+    /// The part that has this `link`.
+    pub fn part_with(&self, link: Keccak) -> Option<SheetPart> {
+        let mut links = self.pending.links.iter().skip(1).chain([&self.sheet.changes]);
+        self.part(links.position(|&it| it == link)?)
+    }
+
     /// How many parts it has.
     pub fn part_count(&self) -> usize {
         self.pending.links.len()

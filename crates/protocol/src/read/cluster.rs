@@ -41,6 +41,8 @@ pub struct NodeStatus {
     pub history_store: Option<HistoryStoreStatus>,
     /// What it has written off, because no member has a copy, if anything.
     pub lost: Option<String>,
+    /// Why it cannot read Ethereum, or why the bridge's contract keeps it from serving.
+    pub ethereum: Option<String>,
 }
 
 /// The condition of one coordinator's history store.

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use coppice_market::{Amount, LeaseTime, OtherHotKeys, Span, Timestamp};
 use coppice_proof::{
-    Address, Capabilities, Depth, Digest, Epoch, MachineName, ProofId, RollupName, Sequence,
-    Settings, State, SystemName, Work,
+    Address, Capabilities, Depth, Digest, Epoch, Keccak, MachineName, ProofId, RollupName,
+    Sequence, Settings, State, SystemName, Work,
 };
 
 use super::{Malformed, Wire, macros::convert};
@@ -33,7 +33,7 @@ macro_rules! newtypes {
 }
 newtypes!(u32: Epoch);
 newtypes!(u64: Amount, LeaseTime, Sequence, Span, Timestamp, Work);
-newtypes!(Bytes: Address, Digest, NetworkId, ProofId, Signature, State);
+newtypes!(Bytes: Address, Digest, Keccak, NetworkId, ProofId, Signature, State);
 
 macro_rules! names {
     ($($ours:ty),*) => {$(
