@@ -11,8 +11,8 @@ use crate::Membership;
 pub struct BridgeView {
     /// The contract.
     pub contract: BridgeContract,
-    /// How many inflows have been credited.
-    pub inflow_count: u64,
+    /// How many of the contract's deposits have been credited.
+    pub deposit_count: u64,
     /// The latest sheet that a quorum has seen finalized.
     pub settled: BalanceSheet,
     /// The next, once it can be posted.
@@ -45,7 +45,7 @@ impl Bridge {
         };
         BridgeView {
             contract: self.contract,
-            inflow_count: self.inflow_count(),
+            deposit_count: self.inflow_count(),
             settled: self.settled_sheet(),
             pending: self.pending_sheet().map(|it| it.sheet),
             is_frozen: self.is_frozen,
