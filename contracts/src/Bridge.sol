@@ -3,6 +3,7 @@ pragma solidity 0.8.39;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
+import {Multicall} from "@openzeppelin/contracts/utils/Multicall.sol";
 import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
 import {EIP712} from "@openzeppelin/contracts/utils/cryptography/EIP712.sol";
 import {MerkleProof} from "@openzeppelin/contracts/utils/cryptography/MerkleProof.sol";
@@ -17,7 +18,7 @@ import {Account, Checkpoint, Encoding, Message, Quorum} from "./Encoding.sol";
 ///     frozen:  escape and refund, by the last checkpoint that was mature at the freeze
 ///
 /// It believes a majority of the coordinators, and verifies no proof. IT IS NOT AUDITED.
-contract Bridge is Certifier, EIP712("Coppice", "1"), ReentrancyGuardTransient {
+contract Bridge is Certifier, EIP712("Coppice", "1"), Multicall, ReentrancyGuardTransient {
     using SafeERC20 for IERC20;
     using SafeCast for uint256;
 
@@ -36,6 +37,8 @@ contract Bridge is Certifier, EIP712("Coppice", "1"), ReentrancyGuardTransient {
     uint32 public immutable disputePeriod;
     /// Seconds without progress after which anybody may freeze the bridge.
     uint32 public immutable timeout;
+    /// The block that has its creation. Readers of its logs start there.
+    uint256 public immutable deployedIn = block.number;
 
     // These six share one storage slot.
     /// The number of the latest message.

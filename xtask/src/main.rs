@@ -110,7 +110,9 @@ fn contracts(root: &Path) -> Result<()> {
     ["fmt --check", "test"].into_iter().try_for_each(|arguments| {
         eprintln!("==> forge {arguments}");
         run(Command::new(root.join("contracts/tools/forge")).args(arguments.split(' ')))
-    })
+    })?;
+    eprintln!("==> the embedded bytecode");
+    run(Command::new(root.join("contracts/tools/embed")).arg("--check"))
 }
 
 fn simulate(root: &Path, options: &str) -> Result<()> {

@@ -1,1 +1,25 @@
 //! Reads and calls the contracts of `contracts/` on an Ethereum chain.
+//!
+//! A [`Chain`] is one Ethereum node, and every read names its [`Block`]. A [`Poster`] sends every
+//! transaction. Nothing here keeps a file: what is still to do is read from the chain.
+
+mod abi;
+mod bridge;
+mod chain;
+mod deploy;
+mod deposit;
+mod error;
+mod local;
+mod poster;
+mod token;
+mod url;
+
+pub use self::bridge::{BridgeReader, BridgeState, BridgeTerms};
+pub use self::chain::{Block, Chain};
+pub use self::deploy::{deploy_bridge, next_address};
+pub use self::deposit::{Deposited, deposit, deposit_each};
+pub use self::error::Error;
+pub use self::local::LocalChain;
+pub use self::poster::{Poster, Progress, Receipt, Transaction};
+pub use self::token::{deploy_test_token, mint, token_balance, token_decimals};
+pub use self::url::{InvalidUrl, NodeUrl};

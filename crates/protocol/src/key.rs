@@ -90,7 +90,8 @@ impl Key {
         self.sign_digest(purpose.digest(network, payload))
     }
 
-    pub(crate) fn sign_digest(&self, digest: [u8; 32]) -> Signature {
+    /// Signs a bare hash. The caller must have made it, from bytes that can mean nothing else.
+    pub fn sign_digest(&self, digest: [u8; 32]) -> Signature {
         let message = Message::from_digest(digest);
         let signature = RecoverableSignature::sign_ecdsa_recoverable(message, &self.secret);
         let (recovery, compact) = signature.serialize_compact();

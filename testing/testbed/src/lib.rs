@@ -1,6 +1,7 @@
 //! What other crates' tests share: a [`Cluster`] in their own process, [`Links`], a [`Bucket`] and a
 //! [`MemoryDisk`] that they can break, [`Proxies`] that lie, a [`Flood`] to set on the open ports, and a [`Thief`].
 
+mod anvil;
 mod bucket;
 mod cluster;
 mod flood;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
+pub use self::anvil::{CONTRACT_TOOLS, anvil, anvil_with};
 pub use self::bucket::{Bucket, Mood};
 pub use self::cluster::{Builder, Cluster, FUNDS};
 pub use self::flood::{Attack, Flood, JUNK};

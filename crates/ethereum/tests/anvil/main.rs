@@ -1,0 +1,4 @@
+//! The crate against a real anvil and the real contracts.
+
+mod deposits;
+mod world;
