@@ -42,6 +42,13 @@ impl BatchBook {
         tree.positions().filter(|&job| self.winner(job).is_none() && self.is_covered(job)).count()
     }
 
+    /// The jobs for which the reward that names `top` has paid: all under it that no earlier one has.
+    pub(crate) fn paid_with(&self, top: Position, tree: Tree) -> Vec<Position> {
+        let children = tree.children(top).into_iter().flatten();
+        let unpaid = children.filter(|&child| self.winner(child).is_none());
+        unpaid.flat_map(|child| self.paid_with(child, tree)).chain([top]).collect()
+    }
+
     pub(crate) fn note_winner(&mut self, job: Position, attempt: u32) {
         let (word, bit) = bit_of(job);
         *self.paid.entry(word).or_default() |= bit;
@@ -76,6 +83,7 @@ mod tests {
         book.note_winner(Position::leaf(4), 0);
         book.note_winner(Position { level: 2, index: 1 }, 0);
         assert_eq!(book.covered_jobs(tree), 3);
+        assert_eq!(book.paid_with(Position { level: 2, index: 1 }, tree).len(), 3 + 1);
         assert!(book.is_covered(Position::leaf(6)) && !book.is_covered(Position::leaf(3)));
         assert!(!book.is_covered(Position { level: u8::MAX, index: 0 }));
     }

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use coppice_market::{
-    AccountView, Amount, Entry, Genesis, LeaseId, Pot, Reason, Slash, Supply, Timestamp,
+    AccountView, Amount, DEAD_ADDRESS, Entry, Genesis, LeaseId, Pot, Reason, Slash, Supply,
+    Timestamp,
 };
 use coppice_proof::{Address, BatchId, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::RuleHistory;
 use crate::batch_book::BatchBook;
+use crate::rewards::Reward;
 
 /// So many of the latest entries are kept whole. A resumed audit reads them again.
 const TAIL_ENTRIES: usize = 100;
@@ -64,6 +66,18 @@ pub(crate) struct Books {
     pub(crate) as_checked: BTreeMap<BatchId, BatchBook>,
     /// The slashes that have not been found deserved.
     pub(crate) unproved_slashes: BTreeSet<LeaseId>,
+    /// Saved after all the rest.
+    #[serde(skip)]
+    pub(crate) addenda: Addenda,
+}
+
+/// The part of the books that an audit which release 0.3 saved lacks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Addenda {
+    /// Who was credited how much for each deposit, in order.
+    pub(crate) credits: Vec<(Address, Amount)>,
+    /// The rewards of each batch whose end has not been seen.
+    pub(crate) unjudged: BTreeMap<BatchId, Vec<Reward>>,
 }
 
 fn require(holds: bool, flaw: Flaw) -> Result<(), Flaw> {
@@ -90,9 +104,10 @@ impl Books {
 
     /// Enters `entry`, even if it is flawed.
     pub(crate) fn post(&mut self, entry: &Entry, history: &RuleHistory) -> Result<(), Flaw> {
+        let previous = self.tail.back().copied();
+        let payer = previous.filter(|it| self.owes_a_fee(it, history));
         *self.pots.entry(entry.from).or_default() -= i128::from(entry.amount.0);
         *self.pots.entry(entry.to).or_default() += i128::from(entry.amount.0);
-        let previous = self.tail.back().copied();
         if self.tail.len() == TAIL_ENTRIES {
             self.tail.pop_front();
         }
@@ -103,8 +118,26 @@ impl Books {
             self.pots.remove(&entry.from);
         }
         self.justify(entry, previous, history)?;
+        if let Some(order) = payer {
+            let is_transfer = order.reason == Reason::Transfer;
+            require(
+                (entry.reason, entry.from) == (Reason::OrderFee, order.from),
+                if is_transfer {
+                    "follows an unpaid transfer"
+                } else {
+                    "follows an unpaid cash-out"
+                },
+            )?;
+        }
         require(previous.is_none_or(|previous| previous.time <= entry.time), "goes back in time")?;
         require(entry.from == Pot::Mint || left >= 0, "overdraws its source")
+    }
+
+    /// Whether the order fee must follow the `latest` entry. A whole balance is cashed out free.
+    fn owes_a_fee(&self, latest: &Entry, history: &RuleHistory) -> bool {
+        let is_charged = latest.reason == Reason::Transfer
+            || latest.reason == Reason::CashOut && self.holds(latest.from) > Amount::ZERO;
+        is_charged && history.at(latest.serial).order_fee > Amount::ZERO
     }
 
     fn justify(
@@ -120,14 +153,20 @@ impl Books {
             let expected = (Reason::Genesis, Mint, Balance(account), opening);
             return require((reason, from, to, amount) == expected, "is not the opening balance");
         }
-        if let Some(transfer) = previous.filter(|it| it.reason == Reason::Transfer) {
-            let is_its_fee = (reason, from) == (Reason::OrderFee, transfer.from);
-            let was_free = history.at(transfer.serial).order_fee == Amount::ZERO;
-            require(is_its_fee || was_free, "follows an unpaid transfer")?;
-        }
+        let bridge = history.genesis.bridge;
         match (reason, from, to) {
             (Reason::Faucet, Mint, Balance(_)) => {
                 require(self.holds(to) == self.faucet, "is not what the faucet gives")
+            }
+            (Reason::Deposit(number), Mint, Balance(account)) if bridge.is_some() => {
+                let credits = &mut self.addenda.credits;
+                credits.push((account, amount));
+                require(number == credits.len() as u64, "is not the next deposit")
+            }
+            (Reason::CashOut, Balance(_), CashedOut(payee)) => {
+                let bridge = bridge.ok_or("leaves a network that has no bridge")?;
+                let unpayable = [Address::ZERO, DEAD_ADDRESS, bridge.address, bridge.token];
+                require(!unpayable.contains(&payee), "goes where tokens are lost")
             }
             (Reason::Transfer, Balance(_), Balance(_)) => Ok(()),
             (Reason::Stake, Balance(owner), Stake(payee))
@@ -163,24 +202,36 @@ impl Books {
                 require(is_allowed, "leaves money in escrow again")
             }
             (Reason::Reward(lease), Escrow(batch), Balance(_)) if lease.job.batch == batch => {
+                let reward = Reward { serial, top: lease.job.position, amount };
+                self.addenda.unjudged.entry(batch).or_default().push(reward);
                 self.note_reward(lease)
             }
             (Reason::Slash(lease), Stake(prover) | Unbonding(prover), Burnt) => {
                 // Only what the stake did not cover may follow, and at once.
                 let spills = from == Unbonding(prover)
                     && previous.is_some_and(|it| (it.reason, it.from) == (reason, Stake(prover)));
-                let is_new = !self.burns.contains_key(&lease);
-                let burn = Burn { prover, amount: Amount::ZERO, time: entry.made_at() };
-                let (burn, _) = self.burns.entry(lease).or_insert((burn, serial));
-                burn.amount = Amount(burn.amount.0.saturating_add(amount.0));
-                self.unproved_slashes.insert(lease);
-                require(is_new || spills, "slashes a lease again")?;
-                let winner =
-                    self.batches.get(&lease.job.batch).and_then(|it| it.winner(lease.job.position));
-                require(winner != Some(lease.attempt), "slashes a winner")
+                self.note_slash(lease, prover, entry, spills)
             }
             _ => Err("moves money in a way that its reason does not allow"),
         }
+    }
+
+    fn note_slash(
+        &mut self,
+        lease: LeaseId,
+        prover: Address,
+        entry: &Entry,
+        spills: bool,
+    ) -> Result<(), Flaw> {
+        let is_new = !self.burns.contains_key(&lease);
+        let burn = Burn { prover, amount: Amount::ZERO, time: entry.made_at() };
+        let (burn, _) = self.burns.entry(lease).or_insert((burn, entry.serial));
+        burn.amount = burn.amount.saturating_add(entry.amount);
+        self.unproved_slashes.insert(lease);
+        require(is_new || spills, "slashes a lease again")?;
+        let winner =
+            self.batches.get(&lease.job.batch).and_then(|it| it.winner(lease.job.position));
+        require(winner != Some(lease.attempt), "slashes a winner")
     }
 
     fn note_reward(&mut self, lease @ LeaseId { job, attempt }: LeaseId) -> Result<(), Flaw> {
@@ -196,6 +247,10 @@ impl Books {
 
     fn holds(&self, pot: Pot) -> Amount {
         amount(self.pots.get(&pot).copied().unwrap_or_default())
+    }
+
+    pub(crate) fn pots(&self) -> impl Iterator<Item = (Pot, Amount)> {
+        self.pots.iter().map(|(&pot, &sum)| (pot, amount(sum)))
     }
 
     /// Whether an account stands just now as `view` says.
@@ -228,7 +283,8 @@ impl Books {
         self.burns.len()
     }
 
-    fn fee(&self, batch: BatchId) -> Option<(Address, u64)> {
+    /// Who paid for a batch, and the serial of that entry.
+    pub(crate) fn fee(&self, batch: BatchId) -> Option<(Address, u64)> {
         self.batches.get(&batch)?.fee
     }
 

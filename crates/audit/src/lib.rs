@@ -11,11 +11,16 @@
 //! but reads are linearizable, so it must equal the books at some entry between two readings of
 //! the totals.
 //!
+//! [`audit_against`] also holds the books against a balance sheet on Ethereum, and
+//! [`Audit::compare_deposits`] against the contract's deposits.
+//!
 //! An audit that has passed leaves a [`SavedAudit`]. The next reads only the entries since.
 
 mod batch_book;
 mod books;
+mod bridge;
 mod evidence;
+mod rewards;
 mod rule_history;
 mod saved;
 mod slashes;
@@ -24,12 +29,12 @@ mod source;
 use std::collections::BTreeMap;
 
 use coppice_client::Error;
-use coppice_market::{AccountView, Entry, Era, Supply};
+use coppice_market::{AccountView, Amount, BatchRecord, Entry, Era, PublishedHoldings, Supply};
 use coppice_proof::{Address, BatchId, Systems};
 use coppice_protocol::{ErrorCode, GenesisFile, MAX_PAGE};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream, try_join};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use crate::batch_book::BatchBook;
 use crate::books::Books;
@@ -43,6 +48,8 @@ pub use crate::source::Source;
 const READS_AT_ONCE: usize = 1_024;
 /// A coordinator reads four pages at once for a stranger. The rest hide the round trips.
 const PAGES_AT_ONCE: usize = 8;
+/// A final proof is a long read too.
+const PROOFS_AT_ONCE: usize = 4;
 /// One false entry can make every later one wrong, so the rest would say nothing new.
 const MAX_OBJECTIONS: usize = 100;
 
@@ -58,6 +65,9 @@ pub struct Audit {
     pub accounts: usize,
     /// How many jobs were paid for. One reward pays for all the jobs of a span.
     pub rewards: usize,
+    /// Who was credited how much for each deposit, in order.
+    #[serde(rename = "deposits", serialize_with = "count")]
+    pub credits: Vec<(Address, Amount)>,
     /// How many slashes were checked.
     pub slashes: usize,
     /// How many amendments of the rules are in force. The consents to each were checked.
@@ -72,6 +82,10 @@ pub struct Audit {
     pub is_rewritten: bool,
     /// What is wrong. The audit has passed if there is nothing.
     pub objections: Vec<String>,
+}
+
+fn count<T, S: Serializer>(items: &[T], serializer: S) -> Result<S::Ok, S::Error> {
+    items.len().serialize(serializer)
 }
 
 /// Audits everything up to about the present. An error means that it could not be finished.
@@ -98,17 +112,29 @@ pub async fn audit_with(
     systems: &Systems,
     start: Start,
 ) -> Result<(Audit, Option<SavedAudit>), Error> {
+    audit_against(source, systems, start, None).await
+}
+
+/// Audits as [`audit_with`] does, and requires a `sheet` that was read from Ethereum beforehand to be the
+/// ledger's. If a saved audit has passed that point of the ledger, every entry is read again.
+pub async fn audit_against(
+    source: &impl Source,
+    systems: &Systems,
+    start: Start,
+    sheet: Option<&PublishedHoldings>,
+) -> Result<(Audit, Option<SavedAudit>), Error> {
     let genesis = source.genesis().await?;
     let books = Books::new(&genesis.market());
     let history = RuleHistory::new(&genesis, Vec::new());
     let (eras, found) = Default::default();
-    let mut auditor = Auditor { source, genesis, history, books, eras, found };
+    let mut auditor = Auditor { source, genesis, history, books, eras, sheet, found };
     if auditor.read_the_past(start).await? && auditor.compare_accounts().await? {
         auditor.check_records(systems).await?;
     }
     let Auditor { books, history, eras, found, .. } = auditor;
     let (supply, amendments) = (books.supply(), history.amendments_in_force());
-    let found = Audit { supply, rewards: books.rewards, amendments, ..found };
+    let credits = books.addenda.credits.clone();
+    let found = Audit { supply, rewards: books.rewards, credits, amendments, ..found };
     let amendments = history.digest_before(supply.next_serial);
     let saved =
         SavedAudit { network: history.network, books, amendments, eras, is_disputed: false };
@@ -124,6 +150,8 @@ struct Auditor<'a, S> {
     books: Books,
     /// The members past and present, as of the last slashes that were judged.
     eras: Vec<Era>,
+    /// A posted sheet, until the books have been held against it.
+    sheet: Option<&'a PublishedHoldings>,
     found: Audit,
 }
 
@@ -155,10 +183,20 @@ impl<S: Source> Auditor<'_, S> {
             self.object(format!("the ledger has {length} entries, and a majority's has {agreed}"));
             return Ok(false);
         }
+        let sheet = self.sheet.map(PublishedHoldings::sheet);
+        if let Some(sheet) = sheet.filter(|it| it.entry_count > length) {
+            let (number, count) = (sheet.number, sheet.entry_count);
+            self.object(format!(
+                "balance sheet {number} counts {count} entries, and the ledger has {length}"
+            ));
+            return Ok(false);
+        }
+        let reaches_the_sheet =
+            |saved: &SavedAudit| sheet.is_none_or(|it| saved.books.next_serial() <= it.entry_count);
         self.read_amendments().await?;
         let has_caught_up = match start {
             Start::Genesis => true,
-            Start::After(saved) if !saved.is_disputed => {
+            Start::After(saved) if !saved.is_disputed && reaches_the_sheet(&saved) => {
                 self.fits(&saved, length) && self.resume(saved).await?
             }
             Start::After(saved) | Start::Repeating(saved) => {
@@ -233,6 +271,7 @@ impl<S: Source> Auditor<'_, S> {
         let serials = move |from| from..end.min(from + MAX_PAGE as u64);
         let mut pages =
             stream::iter(starts).map(|from| source.ledger(serials(from))).buffered(PAGES_AT_ONCE);
+        self.compare_sheet_if_due();
         while let Some(page) = pages.try_next().await? {
             let from = self.books.next_serial();
             let Some(entries) = self.require_agreed(from, page) else { return Ok(false) };
@@ -244,6 +283,7 @@ impl<S: Source> Auditor<'_, S> {
                 if let Err(flaw) = self.books.post(entry, &self.history) {
                     self.object(format!("entry {} ({}) {flaw}", entry.serial, entry.reason));
                 }
+                self.compare_sheet_if_due();
                 for account in [entry.from, entry.to].iter().filter_map(|pot| pot.account()) {
                     if unmatched.get(&account).is_some_and(|it| self.books.shows(account, it)) {
                         unmatched.remove(&account);
@@ -252,6 +292,13 @@ impl<S: Source> Auditor<'_, S> {
             }
         }
         Ok(true)
+    }
+
+    fn compare_sheet_if_due(&mut self) {
+        let length = self.books.next_serial();
+        if let Some(posted) = self.sheet.take_if(|it| it.sheet().entry_count == length) {
+            bridge::sheet_flaws(&self.books, posted).into_iter().for_each(|it| self.object(it));
+        }
     }
 
     async fn compare_accounts(&mut self) -> Result<bool, Error> {
@@ -290,13 +337,14 @@ impl<S: Source> Auditor<'_, S> {
                 .await?;
             Ok((membership, rulings))
         };
-        let batches = batches.buffered(READS_AT_ONCE).try_collect::<(Vec<_>, Vec<_>)>();
-        let ((flaws, covered), (membership, rulings)) = try_join!(batches, slashes)?;
+        let batches = batches.buffered(READS_AT_ONCE).try_collect::<(Vec<_>, Vec<_>, Vec<_>)>();
+        let ((flaws, covered, records), (membership, rulings)) = try_join!(batches, slashes)?;
         let mut flaws = flaws.concat();
         flaws.extend(history.flaws(&membership));
         flaws.into_iter().for_each(|flaw| self.object(flaw));
+        self.judge_rewards(records.into_iter().flatten()).await?;
         self.books.rewards += covered.into_iter().sum::<usize>();
-        self.books.unchecked_batches.clear();
+        self.books.unchecked_batches = self.books.addenda.unjudged.keys().copied().collect();
         self.books.as_checked.clear();
         self.require_unchanged(membership.eras.starts_with(&self.eras), "members");
         (self.eras, self.found.slashes) = (membership.eras, self.books.slashes());
@@ -310,15 +358,38 @@ impl<S: Source> Auditor<'_, S> {
         }
         Ok(())
     }
+
+    /// Judges the rewards of each of these batches that is final, has paid for all its jobs, and had spans.
+    /// Only those of the batches that may yet come to that stay in the books.
+    async fn judge_rewards(
+        &mut self,
+        records: impl Iterator<Item = BatchRecord>,
+    ) -> Result<(), Error> {
+        let (source, books, history) = (self.source, &self.books, &self.history);
+        let book = |it: &BatchRecord| &books.batches[&it.admission.batch];
+        let rewarded =
+            records.filter(|it| books.addenda.unjudged.contains_key(&it.admission.batch));
+        let ended = Vec::from_iter(rewarded.filter(|it| {
+            let is_paid_up = book(it).winner(it.admission.tree.root()).is_some();
+            it.abandonment.is_some() || it.finality.is_some() && is_paid_up
+        }));
+        let mut due = ended.clone();
+        due.retain(|it| it.finality.is_some() && book(it).covered_jobs(it.admission.tree) > 0);
+        let flaws = stream::iter(due).map(|it| rewards::flaws(source, books, history, it));
+        let flaws = flaws.buffered(PROOFS_AT_ONCE).try_concat().await?;
+        flaws.into_iter().for_each(|flaw| self.object(flaw));
+        ended.iter().for_each(|it| _ = self.books.addenda.unjudged.remove(&it.admission.batch));
+        Ok(())
+    }
 }
 
 /// A batch pays only for jobs of its own tree. And only an abandoned one keeps part of its fee after a
-/// refund, and only from that moment. Gives the flaws, and how many more jobs its spans have covered.
+/// refund, and only from that moment. Gives the flaws, how many more jobs its spans have covered, and its record.
 async fn check_batch(
     source: &impl Source,
     books: &Books,
     batch: BatchId,
-) -> Result<(Vec<String>, usize), Error> {
+) -> Result<(Vec<String>, usize, Option<BatchRecord>), Error> {
     let record = match source.batch(batch).await {
         Err(error) if error.is(ErrorCode::NotFound) => None,
         record => Some(record?),
@@ -340,5 +411,5 @@ async fn check_batch(
     let covered = |book: &BatchBook| record.map_or(0, |it| book.covered_jobs(it.admission.tree));
     let earlier = books.as_checked.get(&batch);
     let more = earlier.map_or(0, |it| covered(&books.batches[&batch]).saturating_sub(covered(it)));
-    Ok((flaws, more))
+    Ok((flaws, more, record))
 }

@@ -16,7 +16,7 @@ pub struct RuleHistory {
     pub(crate) network: NetworkId,
     /// The genesis file's rules and then each amendment's, with the first entry that they govern.
     periods: Vec<(u64, Rules)>,
-    genesis: GenesisFile,
+    pub(crate) genesis: GenesisFile,
     amendments: Vec<AgreedAmendment>,
     /// Every proof system that the network has had, with no backend's program.
     pub(crate) systems: Systems,

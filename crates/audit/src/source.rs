@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use coppice_client::{Client, Error};
 use coppice_market::{
     AccountView, AgreedAmendment, BatchRecord, Entry, LeaseId, Membership, Slash, Supply,
 };
-use coppice_proof::{Address, BatchId};
+use coppice_proof::{Address, BatchId, Profile};
 use coppice_protocol::{GenesisFile, RecentQuery, SlashReport};
 
 type Answer<T> = Result<T, Error>;
@@ -46,6 +47,12 @@ pub trait Source {
 
     /// A batch that was accepted.
     fn batch(&self, batch: BatchId) -> impl Future<Output = Answer<BatchRecord>>;
+
+    /// How a final batch was proved.
+    fn profile(&self, batch: BatchId) -> impl Future<Output = Answer<Profile>>;
+
+    /// A final batch's proof.
+    fn final_proof(&self, batch: BatchId) -> impl Future<Output = Answer<Bytes>>;
 
     /// Why a lease was slashed.
     fn slash(&self, lease: LeaseId) -> impl Future<Output = Answer<SlashReport>>;
@@ -90,6 +97,14 @@ impl Source for Client {
 
     async fn batch(&self, batch: BatchId) -> Answer<BatchRecord> {
         self.agreed_batch(batch).await
+    }
+
+    async fn profile(&self, batch: BatchId) -> Answer<Profile> {
+        self.agreed_profile(batch.rollup, batch.sequence).await
+    }
+
+    async fn final_proof(&self, batch: BatchId) -> Answer<Bytes> {
+        self.agreed_final_proof(batch).await
     }
 
     async fn slash(&self, lease: LeaseId) -> Answer<SlashReport> {

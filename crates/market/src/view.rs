@@ -284,6 +284,14 @@ pub struct Supply {
     pub cashed_out: Amount,
 }
 
+impl std::fmt::Display for Supply {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Supply { minted, held, escrowed, burnt, cashed_out, .. } = *self;
+        write!(f, "{minted} = {held} held + {escrowed} in escrow + {burnt} burnt")?;
+        if cashed_out > Amount::ZERO { write!(f, " + {cashed_out} cashed out") } else { Ok(()) }
+    }
+}
+
 /// What the market knows of a coordinator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CoordinatorView {

@@ -20,7 +20,7 @@ def money(r, want):
         want([e.serial for e in c.answer.entries] == list(range(start, c.answer.next)), "P46 serials have no gaps", c.node, start)
     followed = [e.serial for c in r.good("FollowLedger") for e in c.answer.entries]
     want(followed == list(range(len(known) if r.rested else len(followed))), "P27 the ledger's stream has no gap or repeat", len(followed), len(known))
-    pots, classes, totals = Counter(), Counter(), [(0, 0, 0, 0)]
+    pots, classes, totals = Counter(), Counter(), [(0, 0, 0, 0, 0)]
     for before, e in zip(r.ledger[:1] + r.ledger, r.ledger):
         for place, change in (pot(source(e)), -e.amount), (pot(e.to), e.amount):
             pots[place] += change
@@ -28,11 +28,11 @@ def money(r, want):
             want(pots[place] >= 0 or place[0] == "mint", "P46 no pot is overdrawn", e.serial)
         want((kind(source(e)) == "mint") == (kind(e.reason) == "genesis"), "P46 only genesis makes money", e.serial)
         want(e.time >= before.time, "P46 dates never go back", e.serial)
-        totals.append((-classes["mint"], classes["balance"] + classes["stake"] + classes["unbonding"], classes["escrow"], classes["burnt"]))
+        totals.append((-classes["mint"], classes["balance"] + classes["stake"] + classes["unbonding"], classes["escrow"], classes["burnt"], classes["cashed_out"]))
     for c in r.good("GetMarket"):
         s = c.answer.supply
         if s.next_serial < len(totals) or r.rested:
-            want(totals[s.next_serial:][:1] == [(s.minted, s.held, s.escrowed, s.burnt)], "P46 the totals are the ledger's", c.node, s.next_serial)
+            want(totals[s.next_serial:][:1] == [(s.minted, s.held, s.escrowed, s.burnt, s.cashed_out)], "P46 the totals are the ledger's", c.node, s.next_serial)
     for c in r.audited("GetAccount") if r.rested else []:
         want(all(getattr(c.answer, p) == pots[p, c.request.address] for p in ("balance", "stake", "unbonding")), "P46 balances are the ledger's", c.node, r.names[c.request.address])
     burnt, paid = (Counter(source(e).balance for e in r.entries[reason]) for reason in ("order_fee", "transfer"))

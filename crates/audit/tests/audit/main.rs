@@ -3,8 +3,10 @@
 #![cfg(test)]
 
 mod amendments;
+mod bridge;
 mod network;
 mod resuming;
+mod spans;
 mod transcript;
 
 use coppice_audit::audit;

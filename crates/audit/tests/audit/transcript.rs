@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use coppice_audit::Source;
 use coppice_client::Error;
 use coppice_market::{
     AccountView, AgreedAmendment, Amount, BatchRecord, Entry, LeaseId, Membership, Pot, Reason,
     Slash, Supply,
 };
-use coppice_proof::{Address, BatchId};
+use coppice_proof::{Address, BatchId, Profile};
 use coppice_protocol::{ApiError, GenesisFile, SlashReport};
 
 #[derive(Clone)]
@@ -21,6 +22,8 @@ pub(crate) struct Transcript {
     pub(crate) entries: Vec<Entry>,
     pub(crate) accounts: BTreeMap<Address, AccountView>,
     pub(crate) batches: BTreeMap<BatchId, BatchRecord>,
+    /// Of each final batch.
+    pub(crate) proofs: BTreeMap<BatchId, (Profile, Bytes)>,
     pub(crate) slashes: BTreeMap<LeaseId, SlashReport>,
 }
 
@@ -40,10 +43,25 @@ impl Transcript {
                 slashes.insert(lease, source.slash(lease).await.unwrap());
             }
         }
+        let mut proofs = BTreeMap::new();
+        for (&batch, _) in batches.iter().filter(|(_, it)| it.finality.is_some()) {
+            let profile = source.profile(batch).await.unwrap();
+            proofs.insert(batch, (profile, source.final_proof(batch).await.unwrap()));
+        }
         let (genesis, supply) = (source.genesis().await.unwrap(), source.supply().await.unwrap());
         let membership = source.membership().await.unwrap();
         let amendments = source.amendments().await.unwrap();
-        Transcript { genesis, membership, amendments, supply, entries, accounts, batches, slashes }
+        Transcript {
+            genesis,
+            membership,
+            amendments,
+            supply,
+            entries,
+            accounts,
+            batches,
+            proofs,
+            slashes,
+        }
     }
 
     /// What the network would have told when its ledger had this `length`.
@@ -66,7 +84,7 @@ impl Transcript {
             held: total(&|pot| pot.account().is_some()),
             escrowed: total(&|pot| matches!(pot, Pot::Escrow(_))),
             burnt: total(&|pot| pot == Pot::Burnt),
-            cashed_out: Amount::ZERO,
+            cashed_out: total(&|pot| matches!(pot, Pot::CashedOut(_))),
         };
         Transcript { entries, accounts, supply, ..self.clone() }
     }
@@ -129,6 +147,14 @@ impl Source for Transcript {
 
     async fn batch(&self, batch: BatchId) -> Result<BatchRecord, Error> {
         Ok(self.batches.get(&batch).copied().ok_or(ApiError::not_found("batch"))?)
+    }
+
+    async fn profile(&self, batch: BatchId) -> Result<Profile, Error> {
+        Ok(self.proofs[&batch].0.clone())
+    }
+
+    async fn final_proof(&self, batch: BatchId) -> Result<Bytes, Error> {
+        Ok(self.proofs[&batch].1.clone())
     }
 
     async fn slash(&self, lease: LeaseId) -> Result<SlashReport, Error> {

@@ -4,7 +4,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use coppice_audit::{Audit, SavedAudit, Start, audit_with};
-use coppice_market::Supply;
 use coppice_protocol::{NetworkId, durable};
 
 use crate::failure::{Exit, Failure, Outcome};
@@ -101,11 +100,10 @@ fn save(path: &Path, result: &SavedAudit) -> io::Result<()> {
 }
 
 fn summary(found: &Audit) -> Table {
-    let Supply { next_serial, minted, held, escrowed, burnt, .. } = found.supply;
     let mut table = Table::default();
     table
-        .field("entries", next_serial)
-        .field("money", format!("{minted} = {held} held + {escrowed} in escrow + {burnt} burnt"))
+        .field("entries", found.supply.next_serial)
+        .field("money", found.supply)
         .field("accounts", found.accounts)
         .field("jobs paid", found.rewards)
         .field("slashes", found.slashes)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coppice_client::Client;
-use coppice_market::{Headroom, Membership, Supply};
+use coppice_market::{Headroom, Membership};
 use coppice_protocol::{ApiError, BackendStatus, LinkedWorker, MarketStatus, NodeStatus};
 use futures::future::{OptionFuture, try_join};
 use serde_json::json;
@@ -299,12 +299,11 @@ fn shortages(nodes: &Statuses) -> String {
 
 fn summary(market: &MarketStatus) -> Table {
     let Headroom { provers, slots, busy_slots, waiting_jobs, open_batches, .. } = market.headroom;
-    let Supply { minted, held, escrowed, burnt, .. } = market.supply;
     let mut table = Table::default();
     table
         .field("time", date(market.time))
         .field("provers", format!("{provers}, with {busy_slots} of {slots} slots in use"))
         .field("backlog", format!("{open_batches} batches; {waiting_jobs} jobs lack a prover"))
-        .field("money", format!("{minted} = {held} held + {escrowed} in escrow + {burnt} burnt"));
+        .field("money", market.supply);
     table
 }

@@ -127,10 +127,11 @@ impl Conservation {
 
 /// Whether the entry moves money between the pots that its reason allows.
 fn is_lawful(&Entry { from, to, reason, .. }: &Entry) -> bool {
-    use Pot::{Balance, Burnt, Escrow, Mint, Stake, Unbonding};
+    use Pot::{Balance, Burnt, CashedOut, Escrow, Mint, Stake, Unbonding};
 
     match (reason, from, to) {
-        (Reason::Genesis | Reason::Faucet, Mint, Balance(_))
+        (Reason::Genesis | Reason::Faucet | Reason::Deposit(_), Mint, Balance(_))
+        | (Reason::CashOut, Balance(_), CashedOut(_))
         | (Reason::Transfer, Balance(_), Balance(_))
         | (
             Reason::Registration(_)

@@ -29,7 +29,7 @@ impl Market {
             let Some(inflow) = bridge.take_inflow(&quorum, self.ledger.amount(Pot::Mint)) else {
                 return bridge.turn_sheet(&self.membership, self.ledger.supply().next_serial);
             };
-            let (to, reason) = (Pot::Balance(inflow.account), Reason::Inflow(inflow.number));
+            let (to, reason) = (Pot::Balance(inflow.account), Reason::Deposit(inflow.number));
             self.pay(Pot::Mint, to, inflow.amount, reason);
         }
     }

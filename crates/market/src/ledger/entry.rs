@@ -119,9 +119,9 @@ pub enum Reason {
     Unknown,
     /// The fee for the space of this rollup's program.
     ProgramFee(RollupName),
-    /// The bridge's contract took tokens, as its inflow with this number.
-    #[display("inflow {_0}")]
-    Inflow(u64),
+    /// The bridge's contract took tokens, as its deposit with this number.
+    #[display("deposit {_0}")]
+    Deposit(u64),
     /// Money left for the bridge's contract.
     #[display("cash-out")]
     CashOut,

@@ -61,6 +61,35 @@ pub(super) fn stated_leaves(mut proof: &[u8]) -> u16 {
     Header::read(&mut proof).unwrap_or_default().leaves
 }
 
+/// The work that the root's `proof` states for each leaf of its `tree`, from the left. It checks no seal.
+pub(super) fn stated_leaf_work(
+    config: StandInConfig,
+    merge_work: Work,
+    tree: Tree,
+    mut proof: &[u8],
+) -> Option<Vec<Work>> {
+    let header = Header::read(&mut proof).filter(|it| it.leaves == tree.leaves())?;
+    let mut bytes = proof.get(..header.length as usize)?;
+    // A job is pushed once to be opened, and a merge again for its seal, which follows its children.
+    let (mut leaves, mut jobs) = (Vec::new(), vec![(tree.root(), false)]);
+    while let Some((job, is_opened)) = jobs.pop() {
+        let work = match tree.children(job) {
+            Some([left, right]) if !is_opened => {
+                jobs.extend([(job, true), (right, false), (left, false)]);
+                continue;
+            }
+            Some(_) => merge_work,
+            None => {
+                bytes.split_off(..size_of::<Digest>())?;
+                leaves.push(Work(u32::from_le_bytes(take(&mut bytes)?).into()));
+                *leaves.last()?
+            }
+        };
+        bytes.split_off(..size_of::<Address>() + least_nonces_bytes(config.hashes(work)))?;
+    }
+    bytes.is_empty().then_some(leaves)
+}
+
 /// The state after a leaf.
 pub(super) fn execute(before: State, transactions: Digest, work: Work) -> State {
     let mut message = [0; size_of::<Digest>() + size_of::<u64>()];

@@ -24,7 +24,7 @@ impl Books {
 
         let supply = market.supply();
         assert_eq!((supply.minted, supply.next_serial), (self.minted, self.next_serial));
-        assert_eq!(supply.minted, supply.held + supply.escrowed + supply.burnt);
+        assert_eq!(supply.minted, supply.held + supply.escrowed + supply.burnt + supply.cashed_out);
         assert_eq!(supply.burnt, self.amount(Pot::Burnt));
         for owner in entries.flat_map(|entry| [entry.from.account(), entry.to.account()]).flatten()
         {
@@ -72,7 +72,8 @@ fn takes_a_lawful_way(entry: &Entry) -> bool {
         | (Reason::Unbond, Pot::Stake(from), Pot::Unbonding(to))
         | (Reason::Withdrawal, Pot::Unbonding(from), Pot::Balance(to)) => from == to,
         (Reason::Reward(lease), Pot::Escrow(batch), Pot::Balance(_)) => lease.job.batch == batch,
-        (Reason::Genesis | Reason::Faucet, Pot::Mint, Pot::Balance(_))
+        (Reason::Genesis | Reason::Faucet | Reason::Deposit(_), Pot::Mint, Pot::Balance(_))
+        | (Reason::CashOut, Pot::Balance(_), Pot::CashedOut(_))
         | (Reason::Transfer, Pot::Balance(_), Pot::Balance(_))
         | (
             Reason::Registration(_)

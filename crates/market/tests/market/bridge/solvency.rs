@@ -294,7 +294,8 @@ impl Play {
         chain.head().assert_solvent();
         let finalized = &chain.blocks[chain.finalized];
         let minted = self.scene.entries().filter(|it| it.from == Pot::Mint);
-        let credit = |it: &Inflow| (Reason::Inflow(it.number), Pot::Balance(it.account), it.amount);
+        let credit =
+            |it: &Inflow| (Reason::Deposit(it.number), Pot::Balance(it.account), it.amount);
         let credits = finalized.inbox[..bridge.inflow_count() as usize].iter().map(credit);
         assert!(minted.map(|it| (it.reason, it.to, it.amount)).eq(credits));
 
