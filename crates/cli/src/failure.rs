@@ -120,6 +120,36 @@ impl From<coppice_client::Error> for Failure {
     }
 }
 
+impl From<coppice_ethereum::Error> for Failure {
+    fn from(error: coppice_ethereum::Error) -> Self {
+        use coppice_ethereum::Error;
+        let exit = match error {
+            Error::Unreachable(_) | Error::Node(_) => Exit::Unreachable,
+            Error::WrongChain { .. } | Error::NoContract(_) | Error::WrongContract(_) => {
+                Exit::BadInput
+            }
+            Error::Reverted(_)
+            | Error::Refused(_)
+            | Error::NonceUsed(_)
+            | Error::NoEther { .. } => Exit::Refused,
+            Error::FalseSheet(..) => Exit::Failed,
+        };
+        Self::new(exit, error.code(), error)
+    }
+}
+
+impl From<coppice_relay::Error> for Failure {
+    fn from(error: coppice_relay::Error) -> Self {
+        match error {
+            coppice_relay::Error::Ethereum(error) => error.into(),
+            coppice_relay::Error::Network(error) => error.into(),
+            coppice_relay::Error::Mismatch(why) => {
+                Self::new(Exit::Refused, "contract_refuses", why)
+            }
+        }
+    }
+}
+
 impl From<QuotedRefusal> for Failure {
     fn from(QuotedRefusal { code, message, retry_after }: QuotedRefusal) -> Self {
         let remedy = REMEDIES.iter().find(|&&(refusal, _)| <&str>::from(refusal) == code);

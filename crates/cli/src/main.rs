@@ -10,10 +10,12 @@ mod failure;
 mod files;
 #[cfg(target_os = "linux")]
 mod first_process;
+mod gauges;
 mod logging;
 mod metrics;
 mod options;
 mod output;
+mod payout;
 mod runtime;
 mod shell;
 mod streams;

@@ -6,7 +6,7 @@ use coppice_protocol::{ApiError, ErrorCode, SheetSignature, SignedSheet, Wire};
 
 use crate::read::read;
 use crate::signatures::{Signatures, Signed};
-use crate::transport::{Haste, decode, no_answer};
+use crate::transport::{Haste, Stub, decode, no_answer};
 use crate::{Client, Error};
 
 /// The most bytes in a part.
@@ -19,6 +19,12 @@ impl Client {
             Some(_) => read!(self, get_bridge, (), no_answer).await.map(Some),
             None => Ok(None),
         }
+    }
+
+    /// The same from each coordinator, asked once, and listed as by [`Client::node_statuses`].
+    pub async fn bridge_views(&self) -> Vec<(String, Result<BridgeView, ApiError>)> {
+        let ask = |mut stub: Stub| async move { decode(stub.get_bridge(()).await?.into_inner()) };
+        self.transport.ask_each(ask).await
     }
 
     /// What the contract would owe `owner` by a sheet that was cut now.

@@ -63,12 +63,11 @@ sol! {
         function freezeIgnored(Message message);
         function escape(Checkpoint last, Account account, bytes32[] proof);
         function refund(Checkpoint last, Message message);
-        function multicall(bytes[] calls);
+        function multicall(bytes[] calls) returns (bytes[]);
     }
 
     contract Roster {
         constructor(bytes32 network, address[] members, address governor, uint32 notice);
-        function governor() returns (address);
         function announced() returns (bytes32);
         function dueAt() returns (uint64);
         function announce(address[] members);

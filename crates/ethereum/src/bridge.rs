@@ -15,6 +15,7 @@ use crate::abi::{self, Bridge, Certifier, bytecode};
 use crate::chain::{Block, Chain};
 use crate::error::Error;
 use crate::poster::Transaction;
+use crate::token::token_balance;
 
 /// A bridge, as one Ethereum node shows it.
 #[derive(Clone, Debug)]
@@ -103,6 +104,11 @@ impl BridgeReader {
         }))
     }
 
+    /// The same at a block that must have the contract.
+    pub async fn live_state(&self, at: Block) -> Result<BridgeState, Error> {
+        self.state(at).await?.ok_or(Error::NoContract(self.contract.address))
+    }
+
     /// The id of the network whose money it holds.
     pub async fn network(&self, at: Block) -> Result<Digest, Error> {
         Ok(Digest(self.read(Certifier::networkCall, at).await?.0))
@@ -118,6 +124,13 @@ impl BridgeReader {
         )?;
         let (cap, guardian) = (Amount(cap), abi::our_address(guardian));
         Ok(BridgeTerms { cap, guardian, dispute_period, timeout })
+    }
+
+    /// The tokens that it has, in whole units of the ledger.
+    pub async fn held(&self, at: Block) -> Result<Amount, Error> {
+        let BridgeContract { address, token, unit, .. } = self.contract;
+        let tokens = token_balance(&self.chain, token, address, at).await?;
+        Ok(Amount((tokens / u128::from(unit.max(1))).try_into().unwrap_or(u64::MAX)))
     }
 
     /// All that claims and the escape have paid to an `owner`.

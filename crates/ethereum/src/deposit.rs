@@ -41,8 +41,9 @@ pub async fn deposit(
     amount: Amount,
     nonce: Option<u64>,
 ) -> Result<Deposited, Error> {
+    // A reorg may have undone the two allowances before it.
     if let Some(nonce) = nonce
-        && nonce > poster.next_nonce().await?
+        && nonce > poster.next_nonce().await? + 2
     {
         return Err(Error::Refused(format!("the sender has not reached nonce {nonce}")));
     }
@@ -113,15 +114,35 @@ impl Deposit<'_> {
         let allowance = Token::allowanceCall { owner: abi::address(sender), spender };
         let allowed = chain.read(token, allowance, at).await?;
         if allowed < U256::from(tokens) {
+            self.check_room(amount, at).await?;
             // Some tokens change an allowance only from or to zero.
             let amount = if allowed.is_zero() { U256::from(tokens) } else { U256::ZERO };
             return Ok(Some(Transaction::call(token, &Token::approveCall { spender, amount })));
+        }
+        let nonce = *self.nonce.get_or_init(|| next);
+        if nonce > next {
+            return Err(Error::Refused(format!("the sender has not reached nonce {nonce}")));
         }
         let call = |&(account, Amount(amount))| {
             Bridge::depositCall { account: abi::address(account), amount }.abi_encode()
         };
         let deposit = bridge.transaction(credits.iter().map(call).collect());
-        Ok(Some(deposit.only_under(*self.nonce.get_or_init(|| next))))
+        Ok(Some(deposit.only_under(nonce)))
+    }
+
+    /// The contract would refuse too, but only after an allowance has cost gas.
+    async fn check_room(&self, amount: Amount, at: Block) -> Result<(), Error> {
+        if self.bridge.live_state(at).await?.is_frozen {
+            return Err(Error::Refused("the bridge is frozen, and only pays out".into()));
+        }
+        let room = self.bridge.terms(at).await?.cap.saturating_sub(self.bridge.held(at).await?);
+        if amount > room {
+            let advice = format!(
+                "the bridge has room for {room} under its cap, which its guardian can raise"
+            );
+            return Err(Error::Refused(advice));
+        }
+        Ok(())
     }
 
     /// What the transaction under its nonce has deposited.
@@ -142,8 +163,6 @@ impl Deposit<'_> {
                 return Ok(Deposited { inflow: event.into(), block });
             }
         }
-        Err(Error::Refused(format!(
-            "the transaction under nonce {nonce} was another, or failed, so this deposit was not made"
-        )))
+        Err(Error::NonceUsed(nonce))
     }
 }

@@ -34,6 +34,9 @@ pub enum Error {
     /// What was asked for cannot be done, and was not sent.
     #[error("{0}")]
     Refused(String),
+    /// A finalized block has used the only nonce under which the transaction was signed, and it did not succeed.
+    #[error("the transaction under nonce {0} was another, or failed")]
+    NonceUsed(u64),
     /// The sender cannot pay for the transaction.
     #[error("{sender} has {balance} ether, and needs {needed} for gas; send it some")]
     NoEther {
@@ -63,6 +66,7 @@ impl Error {
             Self::NoContract(_) => "no_contract",
             Self::WrongContract(_) => "wrong_contract",
             Self::Reverted(_) | Self::Refused(_) => "contract_refuses",
+            Self::NonceUsed(_) => "nonce_used",
             Self::NoEther { .. } => "no_ether",
             Self::FalseSheet(..) => "false_sheet",
         }

@@ -14,6 +14,7 @@ use tokio::process::{Child, Command};
 
 use crate::chain::Chain;
 use crate::error::Error;
+use crate::token::give_ether;
 use crate::url::NodeUrl;
 
 /// A running anvil, which ends when this is dropped.
@@ -80,8 +81,7 @@ impl LocalChain {
 
     /// Sets an account's ether to 1,000, as of the next block, which it mines.
     pub async fn fund(&self, owner: Address) -> Result<(), Error> {
-        self.request("anvil_setBalance", json!([owner, format!("{:#x}", 10_u128.pow(21))])).await?;
-        self.mine(1).await
+        give_ether(&self.chain, owner).await
     }
 
     /// Makes so many `blocks` at once.

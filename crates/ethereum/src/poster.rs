@@ -28,6 +28,8 @@ const MOST_GAS: u64 = 1 << 24;
 /// The pause between two looks doubles from the first to the last while no block comes.
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
 
+type Listener = Box<dyn Fn(&Progress) + Send + Sync>;
+
 /// A call, or the creation of a contract.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transaction {
@@ -60,6 +62,8 @@ pub enum Progress {
         nonce: u64,
         /// The most that it pays for a unit of gas, in wei.
         fee: u128,
+        /// Whether it is signed under no other nonce, since it could be carried out twice.
+        is_pinned: bool,
     },
     /// The node's pool does not take it, perhaps because it has a dearer one under that nonce.
     Rejected(String),
@@ -75,7 +79,7 @@ pub struct Poster {
     key: Key,
     most_fee: u128,
     patience: Duration,
-    listener: Box<dyn Fn(&Progress) + Send + Sync>,
+    listeners: Vec<Listener>,
     told: Option<Progress>,
     offer: Option<Offer>,
     /// The hashes of the attempts at a transaction that may be carried out only once.
@@ -111,9 +115,22 @@ impl Transaction {
 
     /// The gas that it takes after this block, unless it would revert.
     pub async fn gas(&self, chain: &Chain, sender: Address, at: Block) -> Result<u64, Error> {
+        Ok(chain.node.estimate_gas(self.request(sender)).block(at.id()).await?)
+    }
+
+    /// Fails if it would revert after this block.
+    pub(crate) async fn try_out(
+        &self,
+        chain: &Chain,
+        sender: Address,
+        at: Block,
+    ) -> Result<(), Error> {
+        Ok(chain.node.call(self.request(sender)).block(at.id()).await.map(drop)?)
+    }
+
+    fn request(&self, sender: Address) -> TransactionRequest {
         let request = TransactionRequest { to: Some(self.to), ..TransactionRequest::default() };
-        let request = request.from(abi::address(sender)).input(self.input.clone().into());
-        Ok(chain.node.estimate_gas(request).block(at.id()).await?)
+        request.from(abi::address(sender)).input(self.input.clone().into())
     }
 
     /// For one that the contract would carry out twice. Signed under one `nonce` only, it cannot be.
@@ -133,7 +150,7 @@ impl Poster {
             key,
             most_fee: Self::MOST_FEE,
             patience: Duration::from_mins(1),
-            listener: Box::new(|progress| tracing::debug!("{progress}")),
+            listeners: Vec::new(),
             told: None,
             offer: None,
             sent: Vec::new(),
@@ -151,9 +168,15 @@ impl Poster {
         Self { patience, ..self }
     }
 
-    /// Tells the `listener` of each step, once.
-    pub fn telling(self, listener: impl Fn(&Progress) + Send + Sync + 'static) -> Self {
-        Self { listener: Box::new(listener), ..self }
+    /// Also tells this `listener` of each step, once.
+    pub fn telling(mut self, listener: impl Fn(&Progress) + Send + Sync + 'static) -> Self {
+        self.listeners.push(Box::new(listener));
+        self
+    }
+
+    /// How long a node may fail.
+    pub fn patience(&self) -> Duration {
+        self.patience
     }
 
     /// The node that it sends to.
@@ -200,7 +223,7 @@ impl Poster {
             let contract = receipt.contract_address.map(abi::our_address);
             return Ok(Receipt { hash, block, gas, contract });
         }
-        Err(Error::Refused(format!("the transaction under nonce {nonce} was another, or failed")))
+        Err(Error::NonceUsed(nonce))
     }
 
     /// Deploys a contract, and says where.
@@ -292,7 +315,7 @@ impl Poster {
         // Noted first, since a node that gives no answer may have taken it.
         let hash = abi::our_hash(*signed.tx_hash());
         self.sent.extend(wanted.only_under.map(|_| hash));
-        self.tell(Progress::Sent { hash, nonce, fee });
+        self.tell(Progress::Sent { hash, nonce, fee, is_pinned: wanted.only_under.is_some() });
         match self
             .chain
             .node
@@ -321,7 +344,7 @@ impl Poster {
             _ => self.told.as_ref() != Some(&progress),
         };
         if is_news {
-            (self.listener)(&progress);
+            self.listeners.iter().for_each(|listener| listener(&progress));
             self.told = Some(progress);
         }
     }
@@ -331,9 +354,9 @@ impl fmt::Display for Progress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let gwei = |wei: u128| wei as f64 / 1e9;
         match self {
-            Self::Sent { hash, nonce, fee } => write!(
+            Self::Sent { hash, nonce, fee, .. } => write!(
                 formatter,
-                "sending transaction 0x{hash} under nonce {nonce}, at up to {:.2} gwei",
+                "sending transaction {hash} under nonce {nonce}, at up to {:.2} gwei",
                 gwei(*fee)
             ),
             Self::Rejected(reason) => write!(formatter, "the node does not take it yet: {reason}"),

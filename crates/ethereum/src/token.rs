@@ -1,7 +1,9 @@
 //! ERC-20 tokens, and the one that local chains get.
 
 use alloy_primitives::U256;
+use alloy_provider::Provider;
 use coppice_proof::Address;
+use serde_json::Value;
 
 use crate::abi::{self, Token, bytecode};
 use crate::chain::{Block, Chain};
@@ -22,6 +24,13 @@ pub async fn token_balance(
 ) -> Result<u128, Error> {
     let call = Token::balanceOfCall { owner: abi::address(owner) };
     Ok(chain.read(token, call, at).await?.saturating_to())
+}
+
+/// Sets an account's ether to 1,000 and mines a block, which only an anvil does.
+pub async fn give_ether(chain: &Chain, owner: Address) -> Result<(), Error> {
+    let wei = format!("{:#x}", 10_u128.pow(21));
+    chain.node.raw_request::<_, Value>("anvil_setBalance".into(), (owner, wei)).await?;
+    Ok(chain.node.raw_request::<_, Value>("anvil_mine".into(), [1]).await.map(drop)?)
 }
 
 /// Deploys a token of 18 decimal places that anybody may [`mint`].

@@ -5,6 +5,7 @@ mod audit;
 mod backend;
 mod batch;
 mod bench;
+mod bridge;
 mod completions;
 mod coordinator;
 mod dev;
@@ -48,6 +49,9 @@ pub(crate) enum Command {
     /// Run a prover, or see how one is doing
     #[command(subcommand)]
     Prover(prover::Command),
+    /// Deploy, serve and guard the contract that holds a network's tokens
+    #[command(subcommand)]
+    Bridge(bridge::Command),
     /// List every movement of money, and the grounds for a slash
     #[command(subcommand)]
     Ledger(ledger::Command),
@@ -104,6 +108,7 @@ impl Command {
             Self::Batch(command) => block_on(command.run(output)),
             Self::Stake(command) => block_on(command.run(output)),
             Self::Prover(command) => block_on(command.run(output)),
+            Self::Bridge(command) => block_on(command.run(output)),
             Self::Ledger(command) => block_on(command.run(output)),
             Self::Audit(arguments) => block_on(audit::run(arguments, output)),
             Self::Genesis(command) => block_on(command.run(output)),
@@ -126,6 +131,8 @@ impl Command {
                 | Self::Rollup(rollup::Command::Monitor(_))
                 | Self::Dev(_)
                 | Self::Drill(_)
+                | Self::Bridge(bridge::Command::Relay(_) | bridge::Command::Watch(_))
+                | Self::Rollup(rollup::Command::Settle(_))
                 | Self::Bench(_)
                 | Self::LabProvers
         )

@@ -3,6 +3,7 @@
 mod backend;
 mod backend_names;
 mod card;
+mod ethereum;
 mod keystore;
 mod leaf_work;
 mod network;
@@ -20,6 +21,7 @@ use coppice_market::Span;
 pub(crate) use backend::BackendOptions;
 pub(crate) use backend_names::misnamed_backend;
 pub(crate) use card::parse_card;
+pub(crate) use ethereum::{BridgeOptions, EthereumOptions, GasOptions, bridge_in};
 pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
 pub(crate) use leaf_work::LeafWorkOptions;
 pub(crate) use network::NetworkOptions;
@@ -35,4 +37,12 @@ pub(crate) use transactions::Format;
 /// Reads `3500ms`, `90s` or `7m30s`.
 pub(crate) fn parse_span(text: &str) -> Result<Span, humantime::DurationError> {
     humantime::parse_duration(text).map(Span::from)
+}
+
+/// The same in whole seconds, as contracts keep a length of time.
+pub(crate) fn parse_seconds(text: &str) -> Result<u32, String> {
+    let length = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let seconds =
+        u32::try_from(length.as_secs()).ok().filter(|&it| it > 0 && length.subsec_nanos() == 0);
+    seconds.ok_or_else(|| "give whole seconds, from 1s to 136 years".into())
 }

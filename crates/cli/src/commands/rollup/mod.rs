@@ -1,13 +1,16 @@
 //! `coppice rollup`
 
 mod accept;
+mod announce;
 mod check;
+mod deploy;
 mod health;
 mod list;
 mod monitor;
 mod offer;
 mod register;
 mod set_terms;
+mod settle;
 mod show;
 
 use crate::failure::Outcome;
@@ -37,6 +40,12 @@ pub(crate) enum Command {
     Check(check::Arguments),
     /// Serve a rollup's metrics, for Prometheus to alert on
     Monitor(monitor::Arguments),
+    /// Deploy a rollup's contract on Ethereum
+    Deploy(deploy::Arguments),
+    /// Take a rollup's final batches to its contract
+    Settle(settle::Arguments),
+    /// Tell a rollup's contract of the network's present members
+    Announce(announce::Arguments),
     /// List every rollup
     List(list::Arguments),
 }
@@ -51,6 +60,9 @@ impl Command {
             Self::Show(arguments) => show::run(arguments, output).await,
             Self::Check(arguments) => check::run(arguments, output).await,
             Self::Monitor(arguments) => monitor::run(arguments, output).await,
+            Self::Deploy(arguments) => deploy::run(arguments, output).await,
+            Self::Settle(arguments) => settle::run(arguments, output).await,
+            Self::Announce(arguments) => announce::run(arguments, output).await,
             Self::List(arguments) => list::run(arguments, output).await,
         }
     }

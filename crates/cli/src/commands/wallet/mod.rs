@@ -3,6 +3,9 @@
 mod address;
 mod authorize;
 mod balance;
+mod cash_out;
+mod claim;
+mod deposit;
 mod faucet;
 mod import;
 mod list;
@@ -37,6 +40,12 @@ pub(crate) enum Command {
     Faucet(faucet::Arguments),
     /// Pay another account
     Transfer(transfer::Arguments),
+    /// Move tokens from Ethereum into the network, through its bridge
+    Deposit(deposit::Arguments),
+    /// Take money out of the network, to claim it as tokens later
+    CashOut(cash_out::Arguments),
+    /// Collect the tokens that were cashed out
+    Claim(claim::Arguments),
     /// Name a hot key, which can prove and submit for you but cannot move money
     Authorize(authorize::Arguments),
 }
@@ -51,6 +60,9 @@ impl Command {
             Self::Balance(arguments) => balance::run(arguments, output).await,
             Self::Faucet(arguments) => faucet::run(arguments, output).await,
             Self::Transfer(arguments) => transfer::run(arguments, output).await,
+            Self::Deposit(arguments) => deposit::run(arguments, output).await,
+            Self::CashOut(arguments) => cash_out::run(arguments, output).await,
+            Self::Claim(arguments) => claim::run(arguments, output).await,
             Self::Authorize(arguments) => authorize::run(arguments, output).await,
         }
     }

@@ -14,7 +14,7 @@ async fn deposits_are_read_back_in_order_and_a_repeat_makes_no_second() {
     let first = deposit(poster, bridge, owner, Amount(70), None).await.unwrap();
     assert_eq!(deposit(poster, bridge, owner, Amount(70), Some(nonce)).await, Ok(first));
     let other = deposit(poster, bridge, owner, Amount(71), Some(nonce)).await.unwrap_err();
-    assert!(other.to_string().contains("this deposit was not made"), "{other}");
+    assert_eq!(other, Error::NonceUsed(nonce));
     let credits = Vec::from_iter(keys("prover", 300).iter().map(|it| (it.address(), Amount(2))));
     deposit_each(poster, bridge, &credits).await.unwrap();
 

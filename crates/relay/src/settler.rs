@@ -1,0 +1,230 @@
+//! Keeping a rollup's contract in step with its final batches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use coppice_client::Client;
+use coppice_ethereum::{Block, Poster, RollupHead, RollupReader, Transaction};
+use coppice_market::{Admission, committee_hash};
+use coppice_proof::{Address, Keccak, RollupName, Sequence};
+use coppice_protocol::Certificate;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::join;
+use tokio::time::{Instant, sleep};
+
+use crate::error::Error;
+use crate::lineage::Lineage;
+
+/// With eight signatures each, so many take 65 KB.
+const BATCHES_AT_ONCE: usize = 32;
+const CERTIFICATES_AT_ONCE: usize = 8;
+/// Each step asks the coordinators for new batches.
+const LEAST_PAUSE: Duration = Duration::from_millis(250);
+
+/// Settles one rollup.
+pub struct Settler {
+    client: Client,
+    poster: Poster,
+    name: RollupName,
+    contract: RollupReader,
+    /// It settles no batch from this one on.
+    end: Sequence,
+    lineage: Lineage,
+    /// The contract's members, once found, with certificates of theirs.
+    committee: BTreeSet<Address>,
+    certificates: BTreeMap<Sequence, Certificate>,
+    /// The last finalized block whose batches have been reported.
+    reported: u64,
+}
+
+/// A batch that a finalized block has settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Settled {
+    /// Its number.
+    pub sequence: Sequence,
+    /// That block.
+    pub block: u64,
+}
+
+/// What one look has found.
+#[derive(Clone, Debug)]
+pub struct SettlerStep {
+    /// The batches that have settled since the last.
+    pub settled: Vec<Settled>,
+    /// How many are final, and have yet to settle in a finalized block.
+    pub waiting: usize,
+}
+
+impl Settler {
+    /// Fails unless the `contract` is this rollup's, and takes the poster's key.
+    pub async fn new(
+        client: Client,
+        poster: Poster,
+        name: RollupName,
+        contract: Address,
+    ) -> Result<Self, Error> {
+        let (chain, network) = (poster.chain().clone(), client.genesis().await?.id());
+        let reported = chain.finalized().await?.number;
+        let contract = RollupReader::at(chain, contract, network, name).await?;
+        if contract.settler != poster.sender() {
+            let (settler, sender) = (contract.settler, poster.sender());
+            let advice =
+                format!("only {settler} may settle with this contract, and the wallet is {sender}");
+            return Err(coppice_ethereum::Error::WrongContract(advice).into());
+        }
+        let (end, (lineage, committee, certificates)) = (Sequence(u64::MAX), Default::default());
+        Ok(Self { client, poster, name, contract, end, lineage, committee, certificates, reported })
+    }
+
+    /// Steps for ever, and tells the `listener` what each step has found.
+    pub async fn follow(
+        mut self,
+        mut listener: impl FnMut(Result<SettlerStep, Error>),
+    ) -> Infallible {
+        loop {
+            listener(self.step().await);
+            join!(sleep(LEAST_PAUSE), self.poster.pause());
+        }
+    }
+
+    /// Settles the final batches before `end`, and tells the `listener` of each. If the contract refuses
+    /// one, it first waits for those before it.
+    pub async fn catch_up(
+        mut self,
+        end: Sequence,
+        mut listener: impl FnMut(Settled),
+    ) -> Result<(), Error> {
+        self.end = end;
+        let mut answered = Instant::now();
+        loop {
+            match self.step().await {
+                Ok(SettlerStep { settled, waiting }) => {
+                    settled.into_iter().for_each(&mut listener);
+                    if waiting == 0 {
+                        return Ok(());
+                    }
+                    answered = Instant::now();
+                }
+                Err(Error::Ethereum(it))
+                    if it.is_transient() && answered.elapsed() < self.poster.patience() => {}
+                Err(error) => return Err(error),
+            }
+            self.poster.pause().await;
+        }
+    }
+
+    /// Reports what has settled, or else sends what can be.
+    pub async fn step(&mut self) -> Result<SettlerStep, Error> {
+        let (finalized, latest) =
+            (self.poster.chain().finalized().await?, self.poster.latest().await?);
+        let gone = coppice_ethereum::Error::NoContract(self.contract.address);
+        let head = self.contract.head(latest).await?.ok_or(gone)?;
+        let first = self.contract.head(finalized).await?.map_or(Sequence(0), |it| it.next);
+        let settled = self.contract.settled(self.reported + 1..=finalized.number).await?;
+        self.lineage.refresh(&self.client, self.name, first.min(head.next)).await?;
+        let mut line = self.lineage.line(first.min(head.next));
+        line.retain(|it| it.batch.sequence < self.end);
+        let waiting = line.len();
+        line.retain(|it| it.batch.sequence >= head.next);
+
+        match self.send(head, &line, latest).await {
+            // What is on its way is told first. A later step meets the mismatch again.
+            Err(Error::Mismatch(_)) if first < head.next || !settled.is_empty() => {}
+            sent => sent?,
+        }
+        self.reported = self.reported.max(finalized.number);
+        let settled = settled.into_iter().map(|(sequence, block)| Settled { sequence, block });
+        Ok(SettlerStep { settled: settled.collect(), waiting })
+    }
+
+    async fn send(&mut self, head: RollupHead, line: &[Admission], at: Block) -> Result<(), Error> {
+        let Some(first) = line.first() else { return Ok(()) };
+        if first.start != head.state {
+            // A restore may have replaced batches that were final.
+            self.lineage = Lineage::default();
+            return Err(Error::Mismatch(format!(
+                "{} starts from the state {}, and the contract has settled {}, which it never undoes. \
+                 Rewind the rollup to that state",
+                first.batch, first.start, head.state
+            )));
+        }
+        let transaction = match self.find_committee(at).await? {
+            Some(enactment) => enactment,
+            None => self.settlement(&line[..line.len().min(BATCHES_AT_ONCE)]).await?,
+        };
+        let offered = self.poster.offer(&transaction, at).await;
+        if let Err(coppice_ethereum::Error::Reverted(_)) = offered {
+            (self.lineage, self.certificates) = Default::default();
+        }
+        Ok(offered?)
+    }
+
+    /// Learns whose signatures the contract wants. If its roster's notice of the network's own members has
+    /// run out, it gives the transaction that makes those count.
+    async fn find_committee(&mut self, at: Block) -> Result<Option<Transaction>, Error> {
+        if let Some((announced, _)) =
+            self.contract.announced(at).await?.filter(|it| it.1 <= at.time)
+            && announced == committee_hash(&self.client.membership().await?.present().addresses())
+        {
+            return Ok(Some(self.contract.enactment()));
+        }
+        let wanted = self.contract.committee(at).await?;
+        if wanted != committee_hash(&self.committee) {
+            (self.committee, self.certificates) =
+                (self.members_behind(wanted).await?, BTreeMap::new());
+        }
+        Ok(None)
+    }
+
+    /// The contract's members may be those of an earlier era, or of the next.
+    async fn members_behind(&self, hash: Keccak) -> Result<BTreeSet<Address>, Error> {
+        let membership = self.client.membership().await?;
+        let mut known = membership.agreements().map(|it| it.proposal.addresses());
+        known.find(|members| committee_hash(members) == hash).ok_or_else(|| {
+            Error::Mismatch("the contract counts on members that this network has never had".into())
+        })
+    }
+
+    /// For as many of these `batches` as the contract takes.
+    async fn settlement(&mut self, batches: &[Admission]) -> Result<Transaction, Error> {
+        self.certificates = self.certificates.split_off(&batches[0].batch.sequence);
+        let lacking = batches.iter().map(|it| it.batch);
+        let lacking =
+            Vec::from_iter(lacking.filter(|it| !self.certificates.contains_key(&it.sequence)));
+        if !lacking.is_empty() {
+            self.check_signers().await?;
+        }
+        let (client, committee) = (&self.client, &self.committee);
+        let fetched = stream::iter(lacking).map(|batch| client.certificate_by(batch, committee));
+        let mut fetched = fetched.buffered(CERTIFICATES_AT_ONCE);
+        while let Some(certificate) = fetched.try_next().await? {
+            self.certificates.insert(certificate.batch.sequence, certificate);
+        }
+        let certificates = batches.iter().map_while(|it| self.certificates.get(&it.batch.sequence));
+        let mut taken = certificates.take_while(|it| self.contract.takes(&it.batch)).peekable();
+        if taken.peek().is_none() {
+            let batch = batches[0].batch;
+            return Err(Error::Mismatch(format!(
+                "{batch} was proved under another system or other settings than the contract pins. \
+                 Deploy another with --from {}, and let the rollup's users decide to follow",
+                batch.sequence
+            )));
+        }
+        Ok(self.contract.settlement(taken))
+    }
+
+    /// A certificate by members who have left would be waited for in vain.
+    async fn check_signers(&self) -> Result<(), Error> {
+        let membership = self.client.membership().await?;
+        let staying = self.committee.iter().filter(|&&it| membership.is_enrolled(it)).count();
+        if staying > self.committee.len() / 2 {
+            return Ok(());
+        }
+        Err(Error::Mismatch(
+            "too many of the contract's members have left. Its governor must announce the present ones, \
+             with `coppice rollup announce`, and the notice must run out"
+                .into(),
+        ))
+    }
+}
