@@ -16,6 +16,11 @@ tests:
       - { series: coppice_clock_skew_seconds, values: 0.05x90 }
       - { series: coppice_market_time_seconds, values: 0+60x90 }
       - { series: coppice_repairing, values: 1x5 0x85 }
+      - { series: coppice_bridge_contradicted, values: 0x90 }
+      - { series: coppice_bridge_frozen, values: 0x90 }
+      - { series: coppice_bridge_sheet_time_seconds, values: 0x59 3000x30 }
+      - { series: coppice_ethereum_in_trouble, values: 0x87 1x2 }
+      - { series: 'coppice_member_ethereum_time_seconds{member="north"}', values: -900+60x90 }
       - { series: coppice_fork, values: 0x90 }
       - { series: coppice_history_store_in_trouble, values: 0x40 1x4 0x44 }
       - { series: coppice_history_local_bytes, values: 900x90 }
@@ -60,6 +65,11 @@ tests:
       - { series: coppice_market_time_seconds, values: 3600+60x90 }
       - { series: 'coppice_member_readings{member="north"}', values: 0+240x90 }
       - { series: 'coppice_member_readings{member="east"}', values: 0+240x78 18720x12 }
+      - { series: coppice_bridge_contradicted, values: 0x89 1 }
+      - { series: coppice_bridge_frozen, values: 1x90 }
+      - { series: coppice_bridge_sheet_time_seconds, values: -10000x90 }
+      - { series: 'coppice_ethereum_in_trouble{instance="a"}', values: 1x90 }
+      - { series: 'coppice_member_ethereum_time_seconds{member="east"}', values: 0x90 }
       - { series: coppice_fork, values: 0x85 1x5 }
       - { series: 'coppice_anchor{instance="a"}', values: 1x90 }
       - { series: 'coppice_anchor{instance="b"}', values: 0x90 }
@@ -81,6 +91,10 @@ tests:
           - { labels: '{alertname="CoppiceWorkerDown"}', value: 1 }
           - { labels: '{alertname="CoppiceWorkerInTrouble"}', value: 1 }
           - { labels: '{alertname="CoppiceWorkerCutOff"}', value: 1 }
+          - { labels: '{alertname="CoppiceBridgeContradicted"}', value: 1 }
+          - { labels: '{alertname="CoppiceBridgeFrozen"}', value: 1 }
+          - { labels: '{alertname="CoppiceSheetOverdue"}', value: 1 }
+          - { labels: '{alertname="CoppiceEthereumInTrouble"}', value: 2 }
           - { labels: '{alertname="CoppiceFork"}', value: 1 }
           - { labels: '{alertname="CoppiceAnchorStale"}', value: 1 }
           - { labels: '{alertname="CoppiceBackendOut"}', value: 1 }

@@ -88,6 +88,36 @@ groups:
         annotations:
           summary: The time by which deadlines are judged is over 10 s from that of Prometheus.
 
+  - name: coppice-bridge
+    rules:
+      - alert: CoppiceBridgeContradicted
+        expr: coppice_bridge_contradicted == 1
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.instance }} finds a sheet on the bridge that its network never made, or has lost.'
+
+      - alert: CoppiceBridgeFrozen
+        expr: max(coppice_bridge_frozen) == 1
+        labels: { severity: page }
+        annotations:
+          summary: The bridge is frozen, and the network has ended.
+
+      - alert: CoppiceSheetOverdue
+        expr: time() - max(coppice_bridge_sheet_time_seconds) > 4 * 3600
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The bridge has had no sheet for four hours. At its timeout anybody can freeze it.
+
+      - alert: CoppiceEthereumInTrouble
+        expr: |
+          coppice_ethereum_in_trouble == 1
+            or time() - max by (member) (coppice_member_ethereum_time_seconds) > 3600
+        for: 5m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ or $labels.instance $labels.member }} cannot read Ethereum, or is an hour behind it.'
+
   - name: coppice-coordinator
     rules:
       - alert: CoppiceClockSkew

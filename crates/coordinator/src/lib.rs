@@ -10,6 +10,7 @@
 //! | `upgrade` | passes the node from one release to the next |
 //! | `gateway` | the public API: [`Writes`], [`Reads`], and the provers' [`Work`] |
 //! | `chores` | what is done unasked: readings of the clock, hints, comparing digests |
+//! | `bridge` | follows the contract of a network that has a bridge |
 //! | `membership` | carries out changes of members |
 //! | `vetting` | has a majority check an upload's bytes, sync them and sign verdicts |
 //! | `arrivals` | remembers which deliveries and give-backs came in time |
@@ -24,6 +25,7 @@
 //! A write goes straight down: `server`, `gateway`, `vetting`, `log`, `replica`, `storage`.
 
 mod arrivals;
+mod bridge;
 mod chores;
 mod config;
 mod gateway;

@@ -42,7 +42,7 @@ pub struct FinalBatch {
 pub struct BatchSignature {
     /// The profile under which the batch was proved.
     pub profile: Profile,
-    /// The present members, ascending. They are not signed.
+    /// The present members, or those whom the network's bridge names, ascending. They are not signed.
     pub members: Vec<Address>,
     /// Its signature of the [`FinalBatch`].
     pub signature: Signature,

@@ -4,6 +4,7 @@
 mod anvil;
 mod bucket;
 mod cluster;
+mod ethereum;
 mod flood;
 mod liar;
 mod links;
@@ -25,6 +26,7 @@ use tokio::time::{sleep, timeout};
 pub use self::anvil::{CONTRACT_TOOLS, anvil, anvil_with};
 pub use self::bucket::{Bucket, Mood};
 pub use self::cluster::{Builder, Cluster, FUNDS};
+pub use self::ethereum::{Condition, EthereumNode};
 pub use self::flood::{Attack, Flood, JUNK};
 pub use self::liar::{Lie, Road};
 pub use self::links::{Links, Way};

@@ -19,7 +19,7 @@ use super::{
     WatermarkStore,
 };
 use crate::LogIndex;
-use crate::gate::{Incarnations, Mark};
+use crate::gate::{Incarnations, Saved};
 use crate::member::Boot;
 use crate::raft::Entry;
 
@@ -178,7 +178,7 @@ impl SimulatedDisk {
 
 /// A machine's memory, which holds the watermark. To reboot the machine, use a new one.
 #[derive(Clone, Default)]
-pub struct SimulatedMemory(Arc<Mutex<Option<Mark>>>);
+pub struct SimulatedMemory(Arc<Mutex<Option<Saved>>>);
 
 impl SimulatedMemory {
     /// A separate memory with what this one holds now, as in a snapshot of a virtual machine.
@@ -189,7 +189,7 @@ impl SimulatedMemory {
 
 #[async_trait]
 impl WatermarkStore for SimulatedMemory {
-    fn load(&mut self) -> Option<Mark> {
+    fn load(&mut self) -> Option<Saved> {
         *self.0.lock()
     }
 
@@ -198,7 +198,7 @@ impl WatermarkStore for SimulatedMemory {
         Ok(())
     }
 
-    fn save(&mut self, mark: Mark) -> io::Result<()> {
+    fn save(&mut self, mark: Saved) -> io::Result<()> {
         *self.0.lock() = Some(mark);
         Ok(())
     }

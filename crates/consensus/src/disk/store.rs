@@ -6,7 +6,7 @@ use std::io;
 use std::ops::Range;
 
 use crate::fork::Lineage;
-use crate::gate::{Incarnations, Mark};
+use crate::gate::{Incarnations, Saved};
 use crate::member::Boot;
 use crate::raft::{Entry, LogId, SnapshotMeta, Vote};
 
@@ -61,11 +61,11 @@ pub(crate) trait SnapshotStore: Send + Sync {
 #[async_trait]
 pub(crate) trait WatermarkStore: Send {
     /// What the last process saved, unless that is lost or in doubt.
-    fn load(&mut self) -> Option<Mark>;
+    fn load(&mut self) -> Option<Saved>;
     /// Nothing saved before this call is ever loaded after it.
     async fn erase(&mut self, boot: Boot) -> io::Result<()>;
     /// Call it only after an `erase`, or a `load` that found something.
-    fn save(&mut self, mark: Mark) -> io::Result<()>;
+    fn save(&mut self, mark: Saved) -> io::Result<()>;
 }
 
 /// Holds the latest moments that this node has seen of its peers. It may lose them.

@@ -26,7 +26,7 @@ use coppice_disk::sync_directory;
 use rustix::fs::OFlags;
 
 use super::{WatermarkStore, blocking};
-use crate::gate::Mark;
+use crate::gate::Saved;
 use crate::member::Boot;
 
 const FILE_PREFIX: &str = "coppice-watermark-";
@@ -34,7 +34,7 @@ const ID_FILE: &str = "watermark-id";
 const KERNEL_BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// From `linux/magic.h`.
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
-/// Four tags and thirteen integers of up to 10 bytes each take 134.
+/// Four tags, a flag and thirteen integers of up to 10 bytes each take 135.
 const MARK_BYTES: usize = 144;
 const SLOT_BYTES: usize = blake3::OUT_LEN + MARK_BYTES;
 /// The slot and the longest path that Linux allows.
@@ -94,7 +94,7 @@ impl WatermarkFile {
 
 #[async_trait]
 impl WatermarkStore for WatermarkFile {
-    fn load(&mut self) -> Option<Mark> {
+    fn load(&mut self) -> Option<Saved> {
         self.place.is_enabled.then_some(())?;
         let ((file, contents), key) = (open_own(&self.path())?, self.checksum_key().ok()?);
         let (checksum, mark) = contents.get(..SLOT_BYTES)?.split_first_chunk()?;
@@ -123,7 +123,7 @@ impl WatermarkStore for WatermarkFile {
         Ok(())
     }
 
-    fn save(&mut self, mark: Mark) -> io::Result<()> {
+    fn save(&mut self, mark: Saved) -> io::Result<()> {
         let Some((file, key)) = &self.open else { return Ok(()) };
         let mut slot = [0; SLOT_BYTES];
         let (checksum, encoded) = slot.split_at_mut(blake3::OUT_LEN);
@@ -178,12 +178,13 @@ mod tests {
 
     use super::*;
     use crate::NodeId;
-    use crate::gate::Floor;
+    use crate::gate::{Floor, Mark};
     use crate::raft::{LeaderId, LogId};
 
     const LEADER: LeaderId = LeaderId { term: u64::MAX, node_id: NodeId(u64::MAX) };
     const LAST: Option<LogId> = Some(LogId { leader_id: LEADER, index: u64::MAX });
-    const LONGEST: Mark = Mark {
+    const LONGEST: Saved = Saved { mark: LONGEST_MARK, is_witnessed: true };
+    const LONGEST_MARK: Mark = Mark {
         footnote: Some([u64::MAX; 3]),
         synced: Floor { vote: Some(LEADER), log: LAST },
         applied: LAST,

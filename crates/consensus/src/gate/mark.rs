@@ -19,3 +19,11 @@ pub(crate) struct Mark {
     pub(crate) attested: u64,
     pub(crate) footnote: Option<Footnote>,
 }
+
+/// A mark, and what later releases keep behind it. Earlier ones leave zeros there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Saved {
+    pub(crate) mark: Mark,
+    /// The log's owner has had an outside witness's word that its state is not from an old disk.
+    pub(crate) is_witnessed: bool,
+}

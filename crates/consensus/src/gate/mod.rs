@@ -57,7 +57,9 @@ use self::forgotten::{
 };
 pub(crate) use self::incarnation::{Incarnation, IncarnationPair, Incarnations, Run};
 pub use self::mark::Footnote;
+#[cfg(test)]
 pub(crate) use self::mark::Mark;
+pub(crate) use self::mark::Saved;
 pub(crate) use self::roster::Roster;
 pub(crate) use self::survey::{Floor, Report};
 use self::survey::{Round, conclude};

@@ -16,14 +16,15 @@
 //! that a restarted node would let a leader overwrite entries which clients have seen: see `fork`.
 //! The log takes a copy of that with each sync, for when the machine reboots.
 //!
-//! And it holds a [`Footnote`], by which the log's owner can check what it keeps beside the log.
+//! And it holds a [`Footnote`], by which the log's owner can check what it keeps beside the log, and
+//! whether an outside witness has borne out the state since the last start that had no watermark.
 
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::mark::{Footnote, Mark};
+use super::mark::{Footnote, Mark, Saved};
 use super::moment::Moment;
 use super::{Floor, Incarnation, Report};
 use crate::NodeId;
@@ -81,6 +82,7 @@ struct State {
     /// This run's, and that with which the last one ended.
     footnote: Option<Footnote>,
     last_footnote: Option<Footnote>,
+    is_witnessed: bool,
 }
 
 impl Watermark {
@@ -91,7 +93,8 @@ impl Watermark {
         committed: Option<LogId>,
     ) -> io::Result<(Self, Freshness)> {
         let Report { vote, last: log, boot, .. } = *disk;
-        let (mark, attested) = (store.as_mut().and_then(|it| it.load()), disk.incarnations.total());
+        let saved = store.as_mut().and_then(|it| it.load());
+        let (mark, attested) = (saved.map(|it| it.mark), disk.incarnations.total());
         let freshness = match mark {
             Some(mark) if attested < mark.attested => Freshness::Old,
             _ => Freshness::of(Floor { vote, log }, mark.map(|mark| mark.synced)),
@@ -120,6 +123,7 @@ impl Watermark {
             attested,
             footnote,
             last_footnote,
+            is_witnessed: is_active && saved.is_some_and(|it| it.is_witnessed),
         };
         state.save()?;
         Ok((Self(Arc::new(Mutex::new(state))), freshness))
@@ -129,7 +133,7 @@ impl Watermark {
     pub(super) async fn give_up(&self, boot: Boot) -> io::Result<()> {
         self.update(|state| {
             (state.is_active, state.incarnation, state.last_footnote) = (false, 0, None);
-            state.is_restored = false;
+            (state.is_restored, state.is_witnessed) = (false, false);
         })?;
         let Some(mut store) = self.0.lock().store.take() else { return Ok(()) };
         store.erase(boot).await?;
@@ -228,6 +232,15 @@ impl Watermark {
         self.0.lock().last_footnote
     }
 
+    pub(crate) fn set_witnessed(&self, is_witnessed: bool) -> io::Result<()> {
+        let is_news = self.is_witnessed() != is_witnessed;
+        if is_news { self.update(|state| state.is_witnessed = is_witnessed) } else { Ok(()) }
+    }
+
+    pub(crate) fn is_witnessed(&self) -> bool {
+        self.0.lock().is_witnessed
+    }
+
     fn update(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
         let mut state = self.0.lock();
         change(&mut state);
@@ -246,8 +259,9 @@ impl State {
 
     fn save(&mut self) -> io::Result<()> {
         let synced = if self.is_restored { BEYOND_EVERY_DISK } else { self.synced() };
-        let Self { applied, incarnation, attested, footnote, .. } = *self;
+        let Self { applied, incarnation, attested, footnote, is_witnessed, .. } = *self;
         let mark = Mark { synced, applied, incarnation, attested, footnote };
-        self.store.as_mut().filter(|_| self.is_active).map_or(Ok(()), |store| store.save(mark))
+        let saved = Saved { mark, is_witnessed };
+        self.store.as_mut().filter(|_| self.is_active).map_or(Ok(()), |store| store.save(saved))
     }
 }

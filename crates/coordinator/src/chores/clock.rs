@@ -99,8 +99,9 @@ impl Timekeeper {
 
     async fn commit_reading(&self, clock: &mut MonotonicClock, booted: Instant) {
         loop {
-            // Readings would let leases expire on a fork, where no prover can deliver.
+            // Readings would let leases expire on a fork, or while the bridge bars service: no prover can deliver.
             self.replica.until_no_change_is_lacked().await;
+            self.replica.until_unbarred().await;
             let reading = self.read(clock, booted);
             let record = Record::Reading(self.identity.sign(reading));
             if let Ok(Ok(_)) = self.log.commit_one(&record, Haste::Urgent).await {

@@ -175,6 +175,8 @@ impl Confirmer {
     async fn keep_pushing(&self) {
         let mut applied = self.replica.applied.subscribe();
         loop {
+            // Or one member whose Ethereum node is false could serve a market that the bridge contradicts.
+            self.replica.until_unbarred().await;
             applied.mark_unchanged();
             let (latest, began) = (self.replica.trail.lock().latest_events(), Instant::now());
             let Some((index, digest)) = latest.filter(|it| !self.audience(it.0).is_empty()) else {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use coppice_backend::Programs;
+use coppice_ethereum::NodeUrl;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +69,7 @@ pub struct Config {
     pub clock_offset_file: Option<PathBuf>,
     /// The URL of this coordinator's own Ethereum node, which a network with a bridge requires.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub ethereum: Option<String>,
+    pub ethereum: Option<NodeUrl>,
     /// The `host:port` at which to dial a peer, where that is not what the membership says.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<Address, String>,

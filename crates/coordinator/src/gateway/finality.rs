@@ -64,11 +64,15 @@ impl Reads {
         }
         let found = self.storage.finality(record.admission.batch).await?;
         let profile = found.ok_or_else(missing_from_history)?.0.profile;
-        let members = self.replica.look(|market| match market.is_suspended(profile.system) {
-            true => Err(Refusal::SystemSuspended(profile.system)),
-            false => Ok(Vec::from_iter(market.membership().present().addresses())),
+        let posted = self.replica.chain.lock().evidence.map(|it| it.posted);
+        let members = self.replica.look(|market| match market.bridge() {
+            _ if market.is_suspended(profile.system) => {
+                Err(Refusal::SystemSuspended(profile.system))
+            }
+            Some(bridge) if !bridge.is_frozen() => Ok(bridge.committee_after(posted).clone()),
+            _ => Ok(market.membership().present().addresses()),
         });
-        let members = members.await?;
+        let members = Vec::from_iter(members.await?);
         let batch = FinalBatch::of(self.identity.network, record, &profile).expect("it is final");
         Ok(Some(BatchSignature { signature: self.identity.sign_final(&batch), profile, members }))
     }

@@ -5,6 +5,7 @@
 
 mod anchor_store;
 pub mod disk;
+mod ethereum;
 mod network;
 mod tasks;
 mod wall_clock;
@@ -16,6 +17,7 @@ use tokio::runtime::Handle;
 
 pub use self::anchor_store::{AnchorStore, MemoryAnchors, Stamp};
 pub use self::disk::Disk;
+pub use self::ethereum::Ethereum;
 pub use self::network::{Lane, Network, Unreachable};
 pub(crate) use self::tasks::Tasks;
 pub(crate) use self::wall_clock::SystemClock;
@@ -35,6 +37,8 @@ pub struct Machine {
     pub disk: Disk,
     /// Holds the trust anchor, apart from both.
     pub anchor: Arc<dyn AnchorStore>,
+    /// Reads the bridge's contract. A network that has one needs it.
+    pub ethereum: Option<Arc<dyn Ethereum>>,
     /// Tells the time of day.
     pub wall_clock: Arc<dyn WallClock>,
     /// Vets, stores and repairs. The runtime that starts the node is left to the log and the clock,

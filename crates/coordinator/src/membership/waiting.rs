@@ -8,7 +8,7 @@ use super::later_era::explain_lack;
 use crate::log::Log;
 use crate::machine::AnchorStore;
 use crate::peers::Peers;
-use crate::replica::Replica;
+use crate::replica::{Bar, Replica};
 
 /// Whom or what the node waits for, why, and the ways out. Nothing, if it waits for no change and its gate is open.
 pub(crate) fn explain_wait(
@@ -18,6 +18,10 @@ pub(crate) fn explain_wait(
     anchor: &dyn AnchorStore,
 ) -> Option<String> {
     let gate = log.status().borrow().gate.clone();
+    // The ways through the gate are no use to a network that lacks a sheet, so that comes first.
+    if let Some(bar) = replica.bar().filter(|it| gate == Gate::Open || *it != Bar::Unwitnessed) {
+        return Some(bar.to_string());
+    }
     // Any empty disk lacks its own anchor's changes, which explains nothing while the gate has a reason.
     let is_reason = gate == Gate::Open || !peers.may_lead.load(Ordering::Relaxed);
     if let Some(serial) = replica.lacked_change().filter(|_| is_reason) {

@@ -33,6 +33,12 @@ pub enum NodeError {
     BadPeerAddress { peer: Address, place: String },
     #[error("cannot use the history store: {0}; correct [history_store] in the config file")]
     HistoryStore(String),
+    #[error(
+        "this network has a bridge; set `ethereum` in the config file to your Ethereum node's URL"
+    )]
+    NoEthereum,
+    #[error(transparent)]
+    Ethereum(#[from] coppice_ethereum::Error),
     #[error("cannot listen on {address}: {cause}; free the port, or choose another")]
     Listen { address: SocketAddr, cause: io::Error },
     #[error("cannot use the data directory: {0}; check its path, owner and free space")]
@@ -132,6 +138,7 @@ impl NodeError {
             NodeError::Genesis(_)
                 | NodeError::NotCoordinator(_)
                 | NodeError::BadPeerAddress { .. }
+                | NodeError::NoEthereum
                 | NodeError::Certificate(..)
                 | NodeError::NoAnchor(_)
                 | NodeError::UnusableAnchor { .. }

@@ -4,8 +4,10 @@
 
 mod alarms;
 mod arrivals;
+mod bridge;
 mod capabilities;
 mod certificates;
+mod chain;
 mod changing_clients;
 mod claiming;
 mod clocks;

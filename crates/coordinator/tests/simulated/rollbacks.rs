@@ -62,7 +62,7 @@ impl Stage {
     }
 
     /// Stops these nodes, and puts each one's backup, or an empty disk, in place.
-    async fn put_back(&mut self, backups: Vec<(usize, Option<SimulatedDisk>)>) {
+    pub(crate) async fn put_back(&mut self, backups: Vec<(usize, Option<SimulatedDisk>)>) {
         self.switch_off(&Vec::from_iter(backups.iter().map(|it| it.0))).await;
         for (node, backup) in backups {
             (self.log_disks[node], self.disks[node]) =

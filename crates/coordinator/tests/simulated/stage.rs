@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use coppice_chain_model::Chain;
 use coppice_consensus::{SimulatedDisk, SimulatedMemory};
 use coppice_coordinator::machine::MemoryAnchors;
 use coppice_coordinator::machine::disk::{Disk, HistoryStore};
@@ -16,18 +17,22 @@ use coppice_proof::{
     Transactions, Work,
 };
 use coppice_protocol::{Action, ApiError, GenesisFile, Key, Member, ProofUpload, SignedRequest};
-use coppice_testbed::{Entrance, FUNDS, MemoryDisk, enter_generation, eventually};
+use coppice_testbed::{Entrance, EthereumNode, FUNDS, MemoryDisk, enter_generation, eventually};
 use futures::future::join_all;
 use futures::stream;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
+use crate::chain::start_chain;
 use crate::network::{Links, Manner, Plug, Tamper};
 
 pub(crate) const PROOF_BYTES: u32 = 50_000;
 pub(crate) const SHORT_PROOF_BYTES: u32 = 8_000;
 /// Long enough that no lease falls due unless a test waits for it.
 pub(crate) const WORK: Work = Work(60_000);
+
+const NOON: Timestamp = Timestamp(1_800_014_400_000);
 
 /// A wall clock that showed noon when the stage was set, and that a test may step.
 pub(crate) struct StageClock {
@@ -37,7 +42,7 @@ pub(crate) struct StageClock {
 
 impl StageClock {
     pub(crate) fn true_time(&self) -> Timestamp {
-        Timestamp(1_800_014_400_000) + self.noon.elapsed().into()
+        NOON + self.noon.elapsed().into()
     }
 
     pub(crate) fn set_skew(&self, milliseconds: i64) {
@@ -70,6 +75,9 @@ pub(crate) struct Stage {
     pub(crate) anchors: Vec<Arc<dyn AnchorStore>>,
     boots: u64,
     pub(crate) check_time: Duration,
+    /// If the network has a bridge: its chain, and each coordinator's node of that.
+    pub(crate) chain: Option<Arc<Mutex<Chain>>>,
+    pub(crate) ethereum: Vec<Arc<EthereumNode>>,
 }
 
 pub(crate) fn proof_for(assignment: &Assignment) -> Bytes {
@@ -175,6 +183,8 @@ impl Stage {
     ) -> Stage {
         let size = genesis.coordinators.len();
         let mut stage = Stage {
+            chain: genesis.bridge.map(|_| start_chain(&genesis, NOON)),
+            ethereum: Vec::new(),
             nodes: Vec::new(),
             disks: Vec::new(),
             clocks: Vec::new(),
@@ -218,6 +228,7 @@ impl Stage {
         }
         let noon = self.clocks.first().map_or_else(Instant::now, |clock| clock.noon);
         self.clocks.push(Arc::new(StageClock { noon, skew_ms: AtomicI64::new(0) }));
+        self.ethereum.extend(self.chain.iter().map(EthereumNode::of));
         self.log_disks.push(log_disk);
         self.memories.push(SimulatedMemory::default());
         self.anchors.push(Arc::new(MemoryAnchors::founded(&self.genesis)));
@@ -317,6 +328,7 @@ impl Stage {
             log_pool: ThreadPool::inline(),
             quick_pool: ThreadPool::inline(),
             check_pool: ThreadPool::simulated(self.check_time),
+            ethereum: self.ethereum.get(number).map(|it| it.clone() as _),
             backends: Default::default(),
         };
         self.boots += 1;
@@ -355,6 +367,10 @@ impl Stage {
     }
 
     pub(crate) async fn open_account(&self, key: &Key, instruction: Instruction) {
+        if self.chain.is_some() {
+            self.deposit(key.address()).await;
+            return self.send(key, Order { nonce: 0, id: None, instruction }).await;
+        }
         self.send(key, Order { nonce: 0, id: None, instruction: Instruction::Faucet }).await;
         self.send(key, Order { nonce: 1, id: None, instruction }).await;
     }

@@ -41,6 +41,17 @@ pub struct PostedSheet {
     pub time: u64,
 }
 
+/// The contract at one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ContractState {
+    /// The block's time.
+    pub time: u64,
+    /// Its latest sheet.
+    pub posted: PostedSheet,
+    /// Whether it is frozen.
+    pub is_frozen: bool,
+}
+
 impl Sighting {
     /// The most inflows in one sighting, and so the most that one command credits.
     pub const MAX_INFLOWS: usize = 256;

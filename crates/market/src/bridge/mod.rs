@@ -41,7 +41,7 @@ pub use self::founding::BridgeFounding;
 pub use self::holdings::DEAD_ADDRESS;
 use self::holdings::Holdings;
 use self::inbox::Inbox;
-pub use self::inbox::{PostedSheet, Sighting};
+pub use self::inbox::{ContractState, PostedSheet, Sighting};
 pub use self::published::{PublishedHoldings, SheetFlaw};
 use self::sheets::Sheets;
 pub use self::sheets::{ChainComparison, PendingSheet};
@@ -88,6 +88,25 @@ impl Bridge {
     /// The serial that a member's next sighting must carry.
     pub fn next_sighting(&self, member: Address) -> u64 {
         self.inbox.next_serial(member)
+    }
+
+    /// What a `member` must say of a finalized block that has these next `inflows`, unless it has said so.
+    pub fn news_from(
+        &self,
+        member: Address,
+        ContractState { time, posted, is_frozen }: ContractState,
+        inflows: Vec<Inflow>,
+    ) -> Option<Sighting> {
+        let inflows = inflows.into_iter().filter(|it| it.number > self.inbox.count).collect();
+        let (last, serial) = (self.sighting_of(member), self.next_sighting(member));
+        let sighting = Sighting { coordinator: member, serial, time, inflows, posted, is_frozen };
+        last.is_none_or(|last| Sighting { serial, ..last.clone() } != sighting).then_some(sighting)
+    }
+
+    /// Those whose signatures the contract takes, if its `latest` sheet is this. They change when a
+    /// rotation is posted, which is before their era begins.
+    pub fn committee_after(&self, latest: Option<PostedSheet>) -> &BTreeSet<Address> {
+        self.sheets.committee_after(latest)
     }
 
     /// What a sheet would say of `owner` if it were cut now.

@@ -109,6 +109,11 @@ impl Sheets {
         Some(PendingSheet { sheet: pending.sheet, committee: &self.committee, pending })
     }
 
+    pub(super) fn committee_after(&self, latest: Option<PostedSheet>) -> &BTreeSet<Address> {
+        let is_posted = |it: &&Pending| latest.is_some_and(|on| on.number == it.sheet.number);
+        self.pending.as_ref().filter(is_posted).map_or(&self.committee, |it| &it.next_committee)
+    }
+
     pub(super) fn compare(&self, posted: PostedSheet) -> ChainComparison {
         let mut own = [self.settled].into_iter().chain(self.pending().map(|it| it.sheet));
         match own.find(|it| it.number == posted.number) {

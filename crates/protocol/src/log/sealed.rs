@@ -2,7 +2,7 @@
 
 use coppice_market::{
     Anchoring, ArrivalBatch, BatchFinding, Blob, BootId, Checkup, ClearanceVote, Custody,
-    DeclarationVote, Hint, LeaseTime, ProofFinding, Readiness, Reading, Verdict,
+    DeclarationVote, Hint, LeaseTime, ProofFinding, Readiness, Reading, Sighting, Verdict,
 };
 use coppice_proof::{Address, BatchId, Digest};
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,14 @@ impl Testimony for Hint {
 
 impl Testimony for Checkup {
     const PURPOSE: Purpose = Purpose("Coppice checkup v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.coordinator
+    }
+}
+
+impl Testimony for Sighting {
+    const PURPOSE: Purpose = Purpose("Coppice sighting v1\n");
 
     fn coordinator(&self) -> Address {
         self.coordinator

@@ -440,6 +440,7 @@ impl Host {
                 log_pool: ThreadPool::inline(),
                 quick_pool: ThreadPool::inline(),
                 check_pool: ThreadPool::simulated(plot.check_time),
+                ethereum: None,
                 backends: Default::default(),
             };
             let node = Node::start(plot.genesis.clone(), key, plot.settings, machine).await?;

@@ -135,6 +135,7 @@ async fn boot(
         log_pool: ThreadPool::inline(),
         quick_pool: ThreadPool::inline(),
         check_pool: ThreadPool::inline(),
+        ethereum: None,
         backends: Default::default(),
     };
     let retention = Duration::from_secs(600);

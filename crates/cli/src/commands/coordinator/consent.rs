@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use coppice_client::{Client, Signer};
-use coppice_market::{Member, Membership, Proposal, Quorum};
+use coppice_market::{Member, MemberSighting, Membership, Proposal, Quorum};
 use coppice_proof::Address;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,6 +18,8 @@ pub(super) const POLL: Duration = Duration::from_millis(500);
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A move copies no data, and takes about five seconds.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(20);
+const AWAITS_ROTATION: &str = "The bridge must learn the new members first. A relay posts a sheet \
+    that names them, and Ethereum finalizes it, which takes up to half an hour.";
 
 #[derive(clap::Args)]
 pub(super) struct ConsentOptions {
@@ -138,6 +140,9 @@ pub(super) async fn report(
     }
     let membership = client.agreed_membership().await?;
     output.print(&Listing::of(&membership), Listing::of(&membership));
+    if let Some(line) = bridge_progress(client, &membership).await?.filter(|_| !output.json) {
+        output.note(&(), line);
+    }
     if membership.latest().serial < proposal.serial && !output.json {
         output.note(&(), "Next: other coordinators run this command, each with its own key.");
     }
@@ -187,6 +192,7 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
             return Err(Failure::new(Exit::Refused, "stale_consent", advice));
         }
         let mut news = progress(&membership);
+        news.extend(bridge_progress(client, &membership).await?);
         news.extend(incomplete_removal(&membership).filter(|_| {
             incomplete_since.get_or_insert_with(Instant::now).elapsed() >= REMOVAL_TIMEOUT
         }));
@@ -194,6 +200,22 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
         said = news;
         sleep(POLL).await;
     }
+}
+
+/// What the change under way needs of the network's bridge, if anything.
+async fn bridge_progress(client: &Client, membership: &Membership) -> Outcome<Option<String>> {
+    let incoming = membership.latest().addresses();
+    if incoming == membership.present().addresses() {
+        return Ok(None);
+    }
+    let Some(bridge) = client.bridge().await?.filter(|it| !it.is_frozen) else { return Ok(None) };
+    let is_blind = |it: &&MemberSighting| it.time.is_none() && incoming.contains(&it.coordinator);
+    Ok(match bridge.sightings.iter().find(is_blind) {
+        Some(MemberSighting { coordinator, .. }) => Some(format!(
+            "{coordinator} has yet to read the bridge through its own Ethereum node. {AWAITS_ROTATION}"
+        )),
+        None => bridge.awaits_rotation.then(|| AWAITS_ROTATION.into()),
+    })
 }
 
 /// Waits until a majority of the new members has renewed its trust anchor.

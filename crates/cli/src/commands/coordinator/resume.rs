@@ -1,5 +1,6 @@
 //! `coppice coordinator resume`
 
+use coppice_protocol::GenesisFile;
 use serde_json::json;
 
 use super::anchor::describe;
@@ -18,6 +19,11 @@ older backup: let the running members reach that node, or use `coppice coordinat
 Example:
   coppice coordinator resume --config north/node.toml";
 
+/// Only a node that has applied its log can tell whether its data has the bridge's latest sheet.
+pub(super) const BRIDGE_DECIDES: &str = "\
+This network has a bridge, which no operator's word overrides. Data from before the bridge's latest
+sheet never serves, since its money may have been paid out. The node's /readyz then says so.";
+
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
@@ -29,10 +35,13 @@ pub(crate) fn run(Arguments { node }: Arguments, output: Output) -> Outcome {
     let (config, _) = node.load()?;
     let anchor = coppice_coordinator::stamp_anchor(&config)?;
     let (change, members) = (anchor.present().serial, anchor.present().addresses());
-    let text = format!(
+    let mut text = format!(
         "For an hour, this node may start on its disk's word, with these for the present members.\n{}",
         describe(&anchor)
     );
+    if GenesisFile::load(&config.genesis)?.bridge.is_some() {
+        text = format!("{}\n{BRIDGE_DECIDES}", text.trim_end());
+    }
     output.print(&json!({ "change": change, "members": members }), text);
     Ok(())
 }

@@ -10,6 +10,7 @@ use coppice_coordinator::StoppedNode;
 use coppice_protocol::{Backup, Generation, GenesisFile, durable};
 use serde_json::json;
 
+use super::resume::BRIDGE_DECIDES;
 use crate::failure::{Failure, Outcome};
 use crate::options::NodeOptions;
 use crate::output::Output;
@@ -48,7 +49,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { file, set_aside, to, node } = arguments;
     let (config, key) = node.load()?;
     let (node, own) = (StoppedNode::open(&config, key.address()).await?, key.address());
-    let found = read(&file, &GenesisFile::load(&config.genesis)?)?;
+    let genesis = GenesisFile::load(&config.genesis)?;
+    let found = read(&file, &genesis)?;
     let (mut generation, replaced) = choose(found, &node, set_aside)?;
     let members = generation.members().clone();
     if let Some(to) = to.filter(|to| *to != members.serial) {
@@ -68,7 +70,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         return Err(Failure::bad_input("not_coordinator", advice));
     }
 
-    let mut lines = Vec::new();
+    let mut lines = Vec::from_iter(genesis.bridge.map(|_| BRIDGE_DECIDES.to_owned()));
     if let Some(replaced) = replaced {
         let kept = file.with_added_extension("replaced");
         write(&kept, &replaced)?;

@@ -3,6 +3,7 @@
 //! Every replica counts the same events, so take the `max` over coordinators, never the `sum`. No
 //! metric is labelled by prover, and only so many by rollup, since anyone may register those.
 
+mod bridge;
 mod deadlines;
 
 use coppice_market::{Headroom, Market, Space, Span};
@@ -40,6 +41,7 @@ impl Monitored for Node {
         }
         self.core.checkers.built_in.measure(&self.genesis().rules, scrape);
         self.core.replica.activity.measure(scrape);
+        bridge::measure(&self.core.replica, scrape);
         // A market that is out of date would raise alarms about batches that are long final.
         if self.core.replica.is_in_service() {
             let market = self.core.replica.market();

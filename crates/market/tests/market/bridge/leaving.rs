@@ -4,10 +4,10 @@ use coppice_market::Instruction::*;
 use coppice_market::*;
 use coppice_proof::Address;
 
-use super::contract::DISPUTE_PERIOD;
 use super::{Bridged, CONTRACT, bridged_genesis};
 use crate::amendments::set;
 use crate::world::*;
+use coppice_chain_model::DISPUTE_PERIOD;
 
 fn figures(scene: &Bridged, owner: Address) -> [Amount; 2] {
     let holding = scene.bridge().holding(owner);

@@ -1,6 +1,5 @@
 //! A market with a bridge, beside a model of its contract.
 
-mod contract;
 mod inflows;
 mod leaving;
 mod sheets;
@@ -9,10 +8,10 @@ mod vectors;
 
 use std::collections::BTreeSet;
 
+use coppice_chain_model::Chain;
 use coppice_market::*;
 use coppice_proof::{Address, Digest, StandInSettings};
 
-use self::contract::Chain;
 use crate::spans::genesis_with_spans;
 use crate::world::*;
 
@@ -87,12 +86,11 @@ impl Bridged {
     /// What `coordinator` would say if its Ethereum node called this `block` finalized.
     fn sighting(&self, coordinator: Address, block: usize) -> Sighting {
         let contract = &self.chain.blocks[block];
-        let inflows = contract.inbox.iter().skip(self.bridge().inflow_count() as usize);
         Sighting {
             coordinator,
             serial: self.bridge().next_sighting(coordinator),
             time: contract.now,
-            inflows: inflows.take(Sighting::MAX_INFLOWS).copied().collect(),
+            inflows: contract.inflows_after(self.bridge().inflow_count()).into(),
             posted: contract.posted(),
             is_frozen: contract.frozen_at.is_some(),
         }

@@ -4,9 +4,9 @@ use coppice_market::ChainComparison::{Agrees, Ahead, Behind, Differs};
 use coppice_market::*;
 use coppice_proof::{Address, Keccak};
 
-use super::contract::{DEPLOYED_AT, DISPUTE_PERIOD};
 use super::{Bridged, HOUR, NETWORK, bridged_genesis};
 use crate::world::*;
+use coppice_chain_model::{DEPLOYED_AT, DISPUTE_PERIOD};
 
 const SUCCESSORS: [Address; 3] = [address(211), address(212), address(213)];
 

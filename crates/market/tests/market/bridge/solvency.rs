@@ -12,9 +12,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::contract::DISPUTE_PERIOD;
 use super::{Bridged, HOUR, bridged_genesis};
 use crate::world::*;
+use coppice_chain_model::DISPUTE_PERIOD;
 
 const OWNERS: [Address; 6] = [OPERATOR, ADA, BEN, address(4), address(5), DEAD_ADDRESS];
 

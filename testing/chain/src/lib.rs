@@ -1,13 +1,17 @@
 //! A model of `contracts/src/Bridge.sol`, on a chain that can be reorganised. It counts in the ledger's
 //! units, takes signers for signatures, and refuses with the contract's names for its errors.
+//!
+//! The market's tests, the coordinator's and the cluster's simulation all play against it.
+
+#![allow(missing_docs, reason = "the contract's own source explains each call")]
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_market::*;
 use coppice_proof::{Address, Digest, Keccak};
 
-pub(super) const DEPLOYED_AT: u64 = 1_800_000_000;
-pub(super) const DISPUTE_PERIOD: u64 = 2 * Bridge::SHEET_INTERVAL;
+pub const DEPLOYED_AT: u64 = 1_800_000_000;
+pub const DISPUTE_PERIOD: u64 = 2 * Bridge::SHEET_INTERVAL;
 
 type Outcome = Result<(), &'static str>;
 
@@ -17,7 +21,7 @@ fn require(holds: bool, error: &'static str) -> Outcome {
 
 /// The contract, as of one block.
 #[derive(Clone)]
-pub(super) struct Contract {
+pub struct Contract {
     pub now: u64,
     pub balance: Amount,
     pub inbox: Vec<Inflow>,
@@ -33,7 +37,7 @@ pub(super) struct Contract {
 }
 
 impl Contract {
-    pub(super) fn deposit(&mut self, account: Address, amount: Amount) -> Outcome {
+    pub fn deposit(&mut self, account: Address, amount: Amount) -> Outcome {
         require(self.frozen_at.is_none(), "IsFrozen")?;
         let count = self.inbox.len() as u64;
         let previous = self.inbox_hash(count);
@@ -46,21 +50,41 @@ impl Contract {
         self.inbox[..count as usize].last().map_or(Keccak::ZERO, Inflow::hash)
     }
 
-    fn latest(&self) -> &PublishedHoldings {
+    pub fn latest(&self) -> &PublishedHoldings {
         &self.sheets.last().expect("it has sheet 0").0
     }
 
-    pub(super) fn posted(&self) -> PostedSheet {
+    pub fn posted(&self) -> PostedSheet {
         let sheet = self.latest().sheet();
         let time = if sheet.number == 0 { DEPLOYED_AT } else { sheet.time };
         PostedSheet { number: sheet.number, short_hash: sheet.short_hash(), time }
     }
 
+    pub fn state(&self) -> ContractState {
+        ContractState { time: self.now, posted: self.posted(), is_frozen: self.frozen_at.is_some() }
+    }
+
+    /// As many as fit a sighting.
+    pub fn inflows_after(&self, credited: u64) -> Vec<Inflow> {
+        self.inbox.iter().skip(credited as usize).take(Sighting::MAX_INFLOWS).copied().collect()
+    }
+
     /// Publishes the parts, and posts the sheet with the signatures of its whole committee.
-    pub(super) fn post(&mut self, pending: PendingSheet) -> Outcome {
-        let (sheet, latest) = (pending.sheet, self.posted());
+    pub fn post(&mut self, pending: PendingSheet) -> Outcome {
+        let parts = (0..).map_while(|index| pending.part(index)).collect();
+        self.post_signed(pending.sheet, parts, pending.committee, pending.committee)
+    }
+
+    pub fn post_signed(
+        &mut self,
+        sheet: BalanceSheet,
+        parts: Vec<SheetPart>,
+        committee: &BTreeSet<Address>,
+        signers: &BTreeSet<Address>,
+    ) -> Outcome {
+        let latest = self.posted();
         require(self.frozen_at.is_none(), "IsFrozen")?;
-        for part in (0..).map_while(|index| pending.part(index)) {
+        for part in parts {
             require(self.is_published(part.previous), "NotPublished")?;
             self.published
                 .insert(Keccak::of([&part.previous.word(), &*part.packed].concat()), part);
@@ -72,7 +96,8 @@ impl Contract {
         require(readable.contains(&sheet.inflow_count), "InboxMismatch")?;
         require(sheet.inflow_hash == self.inbox_hash(sheet.inflow_count), "InboxMismatch")?;
         require(self.is_published(sheet.changes), "NotPublished")?;
-        require(committee_hash(pending.committee) == self.committee, "WrongCommittee")?;
+        require(committee_hash(committee) == self.committee, "WrongCommittee")?;
+        require(signers.is_subset(committee) && 2 * signers.len() > committee.len(), "NoMajority")?;
 
         let holdings = self.latest().after(sheet, &self.parts_of(sheet));
         self.sheets.push((holdings.expect("the logs give every holding"), self.now));
@@ -84,38 +109,50 @@ impl Contract {
         link == Keccak::ZERO || self.published.contains_key(&link)
     }
 
-    pub(super) fn parts_of(&self, sheet: BalanceSheet) -> Vec<SheetPart> {
+    pub fn parts_of(&self, sheet: BalanceSheet) -> Vec<SheetPart> {
         let last = self.published.get(&sheet.changes);
         let parts = std::iter::successors(last, |part| self.published.get(&part.previous));
         Vec::from_iter(parts.cloned()).into_iter().rev().collect()
     }
 
-    pub(super) fn last_mature(&self) -> usize {
+    pub fn last_mature(&self) -> usize {
         let end = self.frozen_at.unwrap_or(self.now);
         self.sheets.iter().rposition(|(_, at)| at + DISPUTE_PERIOD <= end).expect("sheet 0 is")
     }
 
-    pub(super) fn freeze(&mut self) -> Outcome {
+    pub fn freeze(&mut self) -> Outcome {
         require(self.frozen_at.replace(self.frozen_at.unwrap_or(self.now)).is_none(), "IsFrozen")
     }
 
-    pub(super) fn claim(&mut self, number: usize, owner: Address) -> Outcome {
+    pub fn claim(&mut self, number: usize, owner: Address) -> Outcome {
         require(number <= self.last_mature(), "NotMature")?;
         self.pay_up_to(owner, self.proved(number, owner)?.cashed_out)
     }
 
-    pub(super) fn escape(&mut self, owner: Address) -> Outcome {
+    pub fn escape(&mut self, owner: Address) -> Outcome {
         require(self.frozen_at.is_some(), "NotFrozen")?;
         let holding = self.proved(self.last_mature(), owner)?;
         self.pay_up_to(owner, holding.cashed_out + holding.held)
     }
 
-    pub(super) fn refund(&mut self, inflow: Inflow) -> Outcome {
+    pub fn refund(&mut self, inflow: Inflow) -> Outcome {
         require(self.frozen_at.is_some(), "NotFrozen")?;
         let read = self.sheets[self.last_mature()].0.sheet().inflow_count;
         require(inflow.number > read && self.refunded.insert(inflow.number), "NothingDue")?;
         self.send(inflow.account, inflow.amount);
         Ok(())
+    }
+
+    /// Freezes it, and has everybody ask twice for all that it may get. Gives all that has ever been sent.
+    pub fn wind_up(&mut self) -> BTreeMap<Address, Amount> {
+        self.frozen_at.get_or_insert(self.now);
+        let owners = Vec::from_iter(self.latest().iter().map(|it| it.owner));
+        for _ in 0..2 {
+            owners.iter().for_each(|&owner| _ = self.escape(owner));
+            self.inbox.clone().into_iter().for_each(|inflow| _ = self.refund(inflow));
+        }
+        assert_eq!(self.balance, Amount::ZERO, "tokens are left that nobody can get");
+        self.sent.clone()
     }
 
     fn proved(&self, number: usize, owner: Address) -> Result<Holding, &'static str> {
@@ -145,7 +182,7 @@ impl Contract {
     }
 
     /// Whichever sheet turns out to be the last mature one, the balance is exactly what is then owed.
-    pub(super) fn assert_solvent(&self) {
+    pub fn assert_solvent(&self) {
         let first = self.last_mature();
         let last = if self.frozen_at.is_some() { first } else { self.sheets.len() - 1 };
         for (holdings, _) in &self.sheets[first..=last] {
@@ -164,14 +201,15 @@ impl Contract {
     }
 }
 
-pub(super) struct Chain {
+#[derive(Clone)]
+pub struct Chain {
     pub blocks: Vec<Contract>,
     /// No reorganisation reaches this block.
     pub finalized: usize,
 }
 
 impl Chain {
-    pub(super) fn deploy(network: Digest, founders: &BTreeSet<Address>) -> Chain {
+    pub fn deploy(network: Digest, founders: &BTreeSet<Address>) -> Chain {
         let contract = Contract {
             now: DEPLOYED_AT,
             balance: Amount::ZERO,
@@ -187,21 +225,21 @@ impl Chain {
         Chain { blocks: vec![contract], finalized: 0 }
     }
 
-    pub(super) fn head(&self) -> &Contract {
+    pub fn head(&self) -> &Contract {
         self.blocks.last().expect("the first block stays")
     }
 
     /// Adds a block so many `seconds` later, for the caller to fill.
-    pub(super) fn mine(&mut self, seconds: u64) -> &mut Contract {
+    pub fn mine(&mut self, seconds: u64) -> &mut Contract {
         self.blocks.push_mut(Contract { now: self.head().now + seconds, ..self.head().clone() })
     }
 
-    pub(super) fn finalize(&mut self) {
+    pub fn finalize(&mut self) {
         self.finalized = self.blocks.len() - 1;
     }
 
     /// Drops up to so many blocks.
-    pub(super) fn reorganise(&mut self, depth: usize) {
+    pub fn reorganise(&mut self, depth: usize) {
         self.blocks.truncate(self.blocks.len().saturating_sub(depth).max(self.finalized + 1));
     }
 }

@@ -1,0 +1,103 @@
+//! The contract as an outside witness of the market.
+//!
+//! The contract may have paid by its latest sheet. So a market that lacks that sheet must never serve, or
+//! the same money could be spent here and claimed there. No operator's word overrides this.
+//!
+//! A disk may be old, and so may the Ethereum node that was restored with it. So a node is *witnessed* only
+//! once a recent block has agreed with its market. That is kept with the watermark: it lasts through restarts
+//! of the process while Ethereum is away, and no restart makes up for its lack.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_market::{ChainComparison, ContractState, PostedSheet};
+use tokio::time::{sleep, timeout};
+
+use super::{ChainFollower, POLL_INTERVAL, within};
+use crate::replica::{Bar, Evidence};
+
+/// The longest that one read may take.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// The age, in seconds, up to which a block is recent.
+const RECENT: u64 = 600;
+/// How often the evidence is held against the market, which may have caught up.
+const JUDGING_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a node has to show that it only lagged, before it sends its clients elsewhere.
+const CATCHING_UP: Duration = Duration::from_millis(500);
+
+impl ChainFollower {
+    pub(super) async fn follow_latest_block(self: Arc<Self>) {
+        loop {
+            let trouble = match within(PATIENCE, self.ethereum.latest()).await {
+                Ok(Some(state)) => self.take_evidence(state).await.err(),
+                Ok(None) => Some("its Ethereum node does not have the bridge's contract".into()),
+                Err(trouble) => Some(trouble),
+            };
+            let before = std::mem::replace(&mut self.replica.chain.lock().trouble, trouble.clone());
+            match (before, trouble) {
+                (None, Some(trouble)) => tracing::warn!(trouble, "cannot follow Ethereum"),
+                (Some(_), None) => tracing::info!("following Ethereum again"),
+                _ => {}
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Says what is wrong with the Ethereum node, if anything is.
+    async fn take_evidence(&self, state: ContractState) -> Result<(), String> {
+        let ContractState { time, posted, .. } = state;
+        if self.compare(posted).await == ChainComparison::Behind {
+            return Err(format!("its Ethereum node is still at sheet {}", posted.number));
+        }
+        let age = (self.replica.wall_time().0 / 1_000).saturating_sub(time);
+        let is_recent = age < RECENT;
+        self.replica.chain.lock().evidence = Some(Evidence { posted, is_recent });
+        let is_stale = || format!("its Ethereum node's latest block is {} minutes old", age / 60);
+        is_recent.then_some(()).ok_or_else(is_stale)
+    }
+
+    /// It never waits for Ethereum.
+    pub(super) async fn judge_market(self: Arc<Self>) {
+        loop {
+            let evidence = self.replica.chain.lock().evidence;
+            let bar = match evidence {
+                Some(evidence) => self.weigh(evidence).await,
+                None => None,
+            };
+            let is_witnessed = self.log.consensus.is_witnessed();
+            self.replica.set_bar(bar.or((!is_witnessed).then_some(Bar::Unwitnessed)));
+            sleep(JUDGING_INTERVAL).await;
+        }
+    }
+
+    async fn weigh(&self, Evidence { posted, is_recent }: Evidence) -> Option<Bar> {
+        let lacks_sheet = async || {
+            matches!(self.compare(posted).await, ChainComparison::Ahead | ChainComparison::Differs)
+        };
+        if lacks_sheet().await {
+            match self.replica.bar() {
+                Some(Bar::Contradicted(_)) => return Some(Bar::Contradicted(posted.number)),
+                None if self.replica.is_in_service() => {}
+                _ => self.replica.set_bar(Some(Bar::Lacks(posted.number))),
+            }
+            // A sheet is signed only after its commit, so a true market has it after a barrier.
+            let has_caught_up =
+                matches!(timeout(CATCHING_UP, self.log.barrier()).await, Ok(Ok(())));
+            if lacks_sheet().await {
+                if !has_caught_up {
+                    return Some(Bar::Lacks(posted.number));
+                }
+                self.log.consensus.set_witnessed(false);
+                return Some(Bar::Contradicted(posted.number));
+            }
+        }
+        if is_recent {
+            self.log.consensus.set_witnessed(true);
+        }
+        None
+    }
+
+    async fn compare(&self, posted: PostedSheet) -> ChainComparison {
+        self.replica.look_at_bridge(|bridge| bridge.compare_with_chain(posted)).await
+    }
+}
