@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use coppice_proof::{
     BatchId, Cancelled, CheckError, Declaration, Digest, LeafInput, Manifest, Profile, Proof,
-    ProofId, ProofSystem, ProveError, State, SystemName, Task, Transactions, Tree,
+    ProofId, ProofSystem, ProveError, SpanTask, State, SystemName, Task, Transactions, Tree,
 };
 
 use crate::batch::{self, Share};
@@ -157,6 +157,15 @@ impl ProofSystem for Plonky2 {
     fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
         self.open(task, proof)?;
         Ok(Claim::of(task)?.id())
+    }
+
+    fn check_span(&self, span: &SpanTask, proof: &[u8]) -> Result<ProofId, CheckError> {
+        span.check_children(|task| Ok(Claim::of(task)?.id()))?;
+        self.check(&span.top, proof)
+    }
+
+    fn checks_spans(&self) -> bool {
+        true
     }
 
     fn check_final(

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
 use coppice_market::{Blob, Claim, Delivery, Evidence, Membership, Span};
-use coppice_proof::{Address, CheckError, SystemName, Systems};
+use coppice_proof::{Address, CheckError, SpanTask, SystemName, Systems, Task};
 use coppice_protocol::log::accusers;
 use coppice_protocol::{SignedRequest, SlashReport};
 
@@ -75,7 +75,7 @@ pub fn check_slash(
             ensure!(slash.amount <= largest_bond, "it took more than any bond");
             Ok(Grounds::Expiry { signer: claim.signer, allowed: term.expires_at - term.claimed_at })
         }
-        Evidence::Forgery { delivery, task, .. } => {
+        Evidence::Forgery { delivery, task, inner, .. } => {
             let proof = proof.as_ref().context("the bad proof is missing")?;
             let signed = SignedRequest::open_stored::<Delivery>(delivery, history.network)?;
             let delivered = (signed.account, signed.request.lease, signed.request.proof);
@@ -89,9 +89,13 @@ pub fn check_slash(
                 let is_its_own = children.is_none_or(|it| task.children == Some(it));
                 ensure!(is_its_own, "the proof was checked against other children");
             }
+            let is_asked_of_it = inner.iter().all(|it| it.prover == slash.prover);
+            ensure!(is_asked_of_it, "the proof was checked against another prover's jobs");
             let (signer, system) = (signed.signer, task.profile.system);
+            let span = SpanTask { top: Task::clone(task), inner: inner.clone() };
             let grounds =
-                match systems.get(system).or(history.systems.get(system))?.check(task, proof) {
+                match systems.get(system).or(history.systems.get(system))?.check_span(&span, proof)
+                {
                     Ok(_) => bail!("the proof is valid"),
                     Err(CheckError::Rejected(flaw)) => Grounds::Forgery { signer, flaw },
                     Err(CheckError::Unavailable(reason)) => {

@@ -32,6 +32,8 @@ pub struct Greeting {
     pub revision: u32,
     /// See [`ProofSystem::takes_plans`](coppice_proof::ProofSystem::takes_plans).
     pub takes_plans: bool,
+    /// See [`ProofSystem::checks_spans`](coppice_proof::ProofSystem::checks_spans).
+    pub checks_spans: bool,
 }
 
 impl Greeting {
@@ -82,6 +84,7 @@ impl TryFrom<wire::Greeting> for Greeting {
             seal_bytes,
             revision,
             takes_plans,
+            checks_spans,
             takes_uneven_trees,
         } = greeting;
         if protocol != wire::VERSION {
@@ -95,6 +98,7 @@ impl TryFrom<wire::Greeting> for Greeting {
             pin,
             revision,
             takes_plans,
+            checks_spans,
         })
     }
 }

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use coppice_proof::{
     BatchId, Cancelled, CheckError, Declaration, Digest, Gpu, GuestProgram, LeafInput, Manifest,
-    Profile, Proof, ProofId, ProofSystem, ProveError, RollupName, Sample, State, SystemName, Task,
-    Transactions, Tree,
+    Profile, Proof, ProofId, ProofSystem, ProveError, RollupName, Sample, SpanTask, State,
+    SystemName, Task, Transactions, Tree,
 };
 
 use crate::backend::ForRollup;
@@ -130,8 +130,13 @@ macro_rules! proof_system {
             }
 
             fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
-                let (task, bytes) = (Some(task.into()), Bytes::copy_from_slice(proof));
-                let call = call::Kind::Check(wire::Proof { task, bytes });
+                self.check_span(&task.clone().into(), proof)
+            }
+
+            fn check_span(&self, span: &SpanTask, proof: &[u8]) -> Result<ProofId, CheckError> {
+                let (task, bytes) = (Some((&span.top).into()), Bytes::copy_from_slice(proof));
+                let inner = span.inner.iter().map(Into::into).collect();
+                let call = call::Kind::Check(wire::Proof { task, bytes, inner });
                 let id = expect!(ProofId, self.enquire(call)?);
                 wire::fixed("proof_id", &id).map(ProofId).map_err(nonsense)
             }
@@ -164,6 +169,10 @@ macro_rules! proof_system {
 proof_system!(Process {
     fn takes_uneven_trees(&self) -> bool {
         self.greeting().takes_uneven_trees
+    }
+
+    fn checks_spans(&self) -> bool {
+        self.greeting().checks_spans
     }
 
     fn outage(&self) -> Option<String> {

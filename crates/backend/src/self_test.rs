@@ -55,7 +55,8 @@ impl SelfTest {
             }
             (_, Some(reply::Kind::Proof(bytes))) => {
                 unchecked.truncate(MOST_UNCHECKED - 1);
-                let proof = wire::Proof { task: task_of(&call), bytes: bytes.clone() };
+                let proof =
+                    wire::Proof { task: task_of(&call), bytes: bytes.clone(), inner: Vec::new() };
                 unchecked.push_front((proof, call));
             }
             _ => return,
@@ -99,9 +100,11 @@ fn perform(
 ) -> Result<(), ProveError> {
     let task = task_of(&piece);
     match process.call(piece, cancelled)? {
-        reply::Kind::Proof(bytes) if task.is_some() => {
-            perform(process, call::Kind::Check(wire::Proof { task, bytes }), cancelled)
-        }
+        reply::Kind::Proof(bytes) if task.is_some() => perform(
+            process,
+            call::Kind::Check(wire::Proof { task, bytes, inner: Vec::new() }),
+            cancelled,
+        ),
         reply::Kind::ProofId(_) | reply::Kind::Done(_) if task.is_none() => Ok(()),
         _ => Err(CheckError::Unavailable("its reply is of the wrong kind".into()).into()),
     }

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Epoch, GuestProgram, LeafInput, Profile, ProgramCache, Proof,
-    ProofSystem, ProveError, Sequence, State, Task, Transactions, Tree,
+    BatchId, Cancelled, CheckError, Epoch, GuestProgram, LeafInput, Profile, ProgramCache,
+    ProofSystem, ProveError, Sequence, SpanTask, State, Task, Transactions, Tree,
 };
 use parking_lot::Mutex;
 
@@ -51,6 +51,7 @@ pub fn serve<System: ProofSystem + 'static>(
         takes_uneven_trees: system.takes_uneven_trees(),
         revision: wire::REVISION,
         takes_plans: system.takes_plans(),
+        checks_spans: system.checks_spans(),
     };
     let (replies, open, programs) = (Mutex::new(replies), Mutex::default(), Mutex::default());
     let server = Arc::new(Server { system, replies, open, programs });
@@ -165,9 +166,10 @@ fn answer(
             let [left, right] = [left, right].map(|child| child.unwrap_or_default().try_into());
             reply::Kind::Proof(system.merge(&task, &[left?, right?], cancelled)?)
         }
-        call::Kind::Check(proof) => {
-            let Proof { task, bytes } = proof.try_into()?;
-            reply::Kind::ProofId(system.check(&task, &bytes)?.0.into())
+        call::Kind::Check(wire::Proof { task, bytes, inner }) => {
+            let inner = inner.into_iter().map(Task::try_from).collect::<Result<_, _>>()?;
+            let span = SpanTask { top: task.unwrap_or_default().try_into()?, inner };
+            reply::Kind::ProofId(system.check_span(&span, &bytes)?.0.into())
         }
         call::Kind::CheckFinal(wire::CheckFinal { batch, rollup, sequence, epoch, proof }) => {
             let (profile, tree, start, transactions) = open_batch(batch.unwrap_or_default())?;

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, BatchId, Cancelled, CheckError, Declaration, Depth, Digest, GuestProgram, LeafInput,
-    Manifest, Position, Profile, ProofId, ProveError, RollupName, Sample, Sequence, State,
-    SystemName, Task, Transactions, Tree, Work,
+    Manifest, Position, Profile, ProofId, ProveError, RollupName, Sample, Sequence, SpanTask,
+    State, SystemName, Task, Transactions, Tree, Work,
 };
 
 /// A way to prove statements and to check the proofs.
@@ -116,6 +116,17 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
 
     /// Checks that `proof` is the work that `task` asks for.
     fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError>;
+
+    /// Checks the top's `proof`, and that each inner job is its prover's own: see [`SpanTask::check_children`].
+    /// A system that cannot tell leaves this out. A staller can then deliver a merge of its rivals' proofs.
+    fn check_span(&self, span: &SpanTask, proof: &[u8]) -> Result<ProofId, CheckError> {
+        self.check(&span.top, proof)
+    }
+
+    /// Whether [`check_span`](Self::check_span) looks at the inner jobs.
+    fn checks_spans(&self) -> bool {
+        false
+    }
 
     /// Zero for a recursive system, whose final proof is the root's proof. Otherwise the final
     /// proof is this many bytes from the start of every job's proof, in the order of

@@ -5,7 +5,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_market::{Assignment, Blob, FarmSize, LeaseTime, Receipt, Span};
-use coppice_proof::{Address, JobId, MachineName, ProofId, Task};
+use coppice_proof::{Address, JobId, MachineName, ProofId, SpanTask};
 use coppice_protocol::{ApiError, BackendStatus, JobInputs, SignedRequest};
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,7 @@ pub trait Worker: Send + Sync {
 
     /// Checks that `blob` proves `task`, and gives the proof's id unless the proof is forged. Nothing
     /// is stored. Dropping the future skips a check that is still queued.
-    async fn check(&self, blob: Blob, origin: Origin, task: Box<Task>) -> Checked;
+    async fn check(&self, blob: Blob, origin: Origin, task: Box<SpanTask>) -> Checked;
 
     /// Sends a blob that the worker has to another worker, and returns once the blob has arrived.
     /// Says how long the blob waited behind earlier pushes.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Span};
-use coppice_proof::{Address, MachineName, Task};
+use coppice_proof::{Address, MachineName, SpanTask};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
@@ -297,7 +297,7 @@ impl Worker for LocalWorker {
         Ok(())
     }
 
-    async fn check(&self, blob: Blob, origin: Origin, task: Box<Task>) -> Checked {
+    async fn check(&self, blob: Blob, origin: Origin, task: Box<SpanTask>) -> Checked {
         self.checkers.check(task, self.content(blob, origin).await?.into_bytes()).await
     }
 

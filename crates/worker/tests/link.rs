@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_market::{Blob, FarmSize, LeaseTime, Receipt, Span};
-use coppice_proof::{Address, Digest, JobId, MachineName, Task};
+use coppice_proof::{Address, Digest, JobId, MachineName, SpanTask};
 use coppice_protocol::{ApiError, NetworkId, Signature, SignedRequest};
 use coppice_worker::blobs::Lookup;
 use coppice_worker::blobs::{Content, Needs, clamp};
@@ -52,7 +52,7 @@ impl Worker for Local {
         self.fetch(blob, origin).await
     }
 
-    async fn check(&self, _: Blob, _: Origin, _: Box<Task>) -> Checked {
+    async fn check(&self, _: Blob, _: Origin, _: Box<SpanTask>) -> Checked {
         Ok(None)
     }
 

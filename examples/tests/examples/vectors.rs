@@ -192,7 +192,12 @@ fn slash(offer: &Assignment) -> Value {
         amount: Amount(50_000),
         time: Timestamp(1_800_000_000_000),
         corrected_time: None,
-        evidence: Evidence::Forgery { delivery: delivery.encode(), task: task.into(), proof },
+        evidence: Evidence::Forgery {
+            delivery: delivery.encode(),
+            task: task.into(),
+            inner: Vec::new(),
+            proof,
+        },
     };
     let verdicts = Accusation::new(findings, attestations.into()).encode();
     let report = SlashReport { slash, proof: Some(forgery), verdicts: Some(verdicts) };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Span};
-use coppice_proof::Task;
+use coppice_proof::SpanTask;
 use coppice_worker::blobs::Lookup;
 use coppice_worker::{
     Abstention, Checked, Lane, LocalWorker, Origin, Source, Sweep, Worker, WorkerStatus,
@@ -52,7 +52,7 @@ impl Worker for WorkerLink {
         stored
     }
 
-    async fn check(&self, blob: Blob, origin: Origin, task: Box<Task>) -> Checked {
+    async fn check(&self, blob: Blob, origin: Origin, task: Box<SpanTask>) -> Checked {
         self.worker.check(blob, origin, task).await
     }
 

@@ -142,7 +142,7 @@ mod tests {
     }
 
     fn check(proof: &'static str) -> call::Kind {
-        call::Kind::Check(wire::Proof { task: None, bytes: proof.into() })
+        call::Kind::Check(wire::Proof { task: None, bytes: proof.into(), inner: Vec::new() })
     }
 
     #[test]

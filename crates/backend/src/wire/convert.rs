@@ -117,7 +117,7 @@ impl TryFrom<wire::Task> for Task {
 
 impl From<&Proof> for wire::Proof {
     fn from(proof: &Proof) -> Self {
-        Self { task: Some((&proof.task).into()), bytes: proof.bytes.clone() }
+        Self { task: Some((&proof.task).into()), bytes: proof.bytes.clone(), inner: Vec::new() }
     }
 }
 

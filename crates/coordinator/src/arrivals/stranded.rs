@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_market::{Blob, BootId, LeaseRequest, Market, Span};
-use coppice_proof::Task;
+use coppice_proof::SpanTask;
 
 use crate::replica::{CheckState, Received, Replica};
 
@@ -49,11 +49,12 @@ impl Resends {
 pub(crate) fn unchecked_proofs(
     replica: &Replica,
     market: &Market,
-) -> Vec<(Task, Blob, Arc<CheckState>)> {
+) -> Vec<(SpanTask, Blob, Arc<CheckState>)> {
     let unchecked = |it: &Received| {
         (it.check_state.is_idle() && it.check_state.validity().is_none() && it.counts(market))
             .then_some(())?;
-        Some((market.task(it.request.lease, it.children)?, it.proof?, it.check_state.clone()))
+        let top = market.task(it.request.lease, it.children)?;
+        Some((market.span_task(it.request.lease, top), it.proof?, it.check_state.clone()))
     };
     replica.holdings.lock().received().filter_map(unchecked).collect()
 }

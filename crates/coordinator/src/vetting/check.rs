@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{BatchFinding, BatchTask, LeafPlans, ProofFinding};
-use coppice_proof::{CheckError, Systems, Task, Transactions};
+use coppice_proof::{CheckError, SpanTask, Systems, Transactions};
 use coppice_protocol::log::{Finding, Terms};
 use futures::FutureExt;
 use tokio::sync::{OwnedMutexGuard, oneshot};
@@ -72,7 +72,7 @@ impl Examiner {
 
     async fn check_proof(
         &self,
-        task: Box<Task>,
+        task: Box<SpanTask>,
         body: &Body,
         check_state: Arc<CheckState>,
         turn: OwnedMutexGuard<()>,
@@ -80,7 +80,7 @@ impl Examiner {
     ) -> Option<Opinion> {
         let (workers, body) = (self.storage.workers.clone(), body.clone());
         let mut check = Box::pin(async move {
-            let (_turn, digest) = (turn, task.digest());
+            let (_turn, digest) = (turn, task.top.digest());
             let checked = workers.check(&body, task, role.share);
             let valid = check_state.accepted.run_until_cancelled(checked).await?.ok();
             let finding = valid.map(|valid| Finding::Proof(ProofFinding { task: digest, valid }));

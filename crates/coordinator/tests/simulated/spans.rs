@@ -8,8 +8,8 @@ use bytes::Bytes;
 use coppice_client::Signer;
 use coppice_market::*;
 use coppice_proof::{
-    BatchId, Depth, Digest, ProofId, ProofSystem, Sequence, StandIn, StandInSettings, State, Task,
-    Tree, Work,
+    Address, BatchId, Depth, Digest, Position, ProofId, ProofSystem, Sequence, StandIn,
+    StandInSettings, State, Task, Tree, Work,
 };
 use coppice_protocol::{ApiError, Key, ProofUpload};
 use coppice_prover::{Caution, Config, Daemon, HonestExecutor};
@@ -43,6 +43,14 @@ async fn register(stage: &Stage, work: Work, window: Span) -> Key {
 
 /// The proof of a subtree or a leaf, and the children that its delivery names.
 fn prove(offer: &Assignment) -> (Bytes, Option<[ProofId; 2]>) {
+    prove_with_help(offer, |_| false)
+}
+
+/// The same, if a rival has proved the jobs that are `borrowed`.
+fn prove_with_help(
+    offer: &Assignment,
+    borrowed: impl Fn(Position) -> bool,
+) -> (Bytes, Option<[ProofId; 2]>) {
     let (system, tree) = (StandIn::default().recursive(), Depth::new(DEPTH).unwrap().tree());
     let jobs = offer.span.iter().flat_map(|it| &it.jobs).map(|job| &job.task);
     let jobs = jobs.chain(offer.span.is_none().then_some(&offer.task));
@@ -51,7 +59,9 @@ fn prove(offer: &Assignment) -> (Bytes, Option<[ProofId; 2]>) {
     for task in jobs {
         let position = task.statement.job.position;
         let below = tree.children(position).map(|pair| pair.map(|it| made[&it].clone()));
-        let task = Task { children: below.clone().map(|it| it.map(|(_, id)| id)), ..task.clone() };
+        let prover = if borrowed(position) { Address([7; 20]) } else { task.prover };
+        let children = below.clone().map(|it| it.map(|(_, id)| id));
+        let task = Task { children, prover, ..task.clone() };
         let proofs = Vec::from_iter(below.iter().flatten().map(|(proof, _)| &proof[..]));
         let proof = system.solve_over(&task, &proofs, &|| false).unwrap();
         made.insert(position, (proof.clone(), system.check(&task, &proof).unwrap()));
@@ -128,6 +138,42 @@ async fn the_audit_holds_a_span_s_forgery_to_the_children_that_its_prover_named(
         task.children = Some([ProofId(Digest::ZERO); 2]);
     }
     assert!(check(&report).unwrap_err().to_string().contains("other children"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_span_that_takes_in_a_rival_s_leaf_is_slashed_and_the_audit_agrees() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, lease) = lease_a_span(&stage).await;
+    let last = lease.span.as_ref().unwrap().row().last().unwrap().position();
+    let proof = prove_with_help(&lease, |job| job == last);
+    let outcome = deliver((&stage, 0), &prover, &lease, proof).await.unwrap();
+    assert!(matches!(outcome, Receipt::Delivered(LeaseOutcome::Forged { .. })), "{outcome:?}");
+
+    let (reads, genesis) = (&stage.nodes[1].reads, stage.nodes[1].genesis());
+    let (report, members) =
+        (reads.slash(lease.lease).await.unwrap(), reads.membership().await.unwrap());
+    let (history, systems) =
+        (coppice_audit::RuleHistory::new(genesis, Vec::new()), genesis.systems());
+    let grounds =
+        coppice_audit::check_slash(&report, &history, 0..=u64::MAX, false, &systems, &members);
+    assert!(format!("{:?}", grounds.unwrap()).contains("not the span's own"));
+}
+
+/// A notice may name another row than its offer. The proof of that row is refused, and is no forgery.
+#[tokio::test(start_paused = true)]
+async fn a_delivery_claims_a_span_only_over_the_row_that_it_names() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, lease) = lease_a_span(&stage).await;
+    let send = async |told: &Assignment, (proof, children): (Bytes, _)| {
+        let delivery = Claim::by_delivery_of(told).deliver(Blob::of(&proof));
+        let request = stage.sign(&prover, Delivery { children, ..delivery });
+        stage.nodes[0].writes.deliver(ProofUpload { request, proof }).await
+    };
+    let notice = Assignment { input_digest: Some(Digest::ZERO), ..lease.clone() };
+    let refusal = send(&notice, prove_with_help(&lease, Position::is_leaf)).await.unwrap_err();
+    assert!(refusal.is(RefusalCode::WrongTerms), "{refusal}");
+    let won = Receipt::Delivered(LeaseOutcome::Won { reward: lease.reward });
+    assert_eq!(send(&lease, prove(&lease)).await, Ok(won));
 }
 
 /// Has the root of a batch delivered, and says whether the batch was final as soon as it had won.

@@ -151,7 +151,7 @@ impl Batch {
             amount: Amount(1),
             time: Timestamp(0),
             corrected_time: None,
-            evidence: Evidence::Forgery { delivery: Bytes::new(), task, proof },
+            evidence: Evidence::Forgery { delivery: Bytes::new(), task, inner: Vec::new(), proof },
         }
     }
 

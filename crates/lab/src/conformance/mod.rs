@@ -79,6 +79,7 @@ const UNPLANNED_TESTS: &[(&str, Test)] =
 const SPAN_TESTS: &[(&str, Test)] = &[
     ("rejects a merge under other children's ids", spans::other_children),
     ("makes no valid merge of a bad child", spans::bad_children),
+    ("rejects a span with a rival's job, if it checks spans", spans::borrowed_jobs),
 ];
 
 /// For a backend whose sample has a plan. They run before anything is proved.

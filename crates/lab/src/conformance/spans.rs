@@ -1,7 +1,7 @@
 //! What spans rest on. Coordinators check only a span's top, under the children's ids that its prover states.
 
 use anyhow::{Context, Result};
-use coppice_proof::{CheckError, Digest, Proof, ProofId, ProofSystem, ProveError, Task};
+use coppice_proof::{CheckError, Digest, Proof, ProofId, ProofSystem, ProveError, SpanTask, Task};
 
 use super::specimen::Job;
 use super::{NEVER, Rig, Specimen, must_reject};
@@ -62,4 +62,18 @@ pub(super) fn bad_children(rig: &Rig, specimen: &Specimen) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A staller could otherwise merge what its rivals have proved. Each job of the specimen has another prover.
+pub(super) fn borrowed_jobs(rig: &Rig, specimen: &Specimen) -> Result<()> {
+    if !rig.checker.checks_spans() {
+        return Ok(());
+    }
+    let (merge, children) = merges(specimen).next().context("the batch has no merge")?;
+    let (top, bytes) = (merge.proof.task.clone(), &merge.proof.bytes);
+    let inner = Vec::from(children.map(|child| child.proof.task.clone()));
+    let mut span = SpanTask { top, inner };
+    rig.checker.check_span(&span, bytes).context("it rejects a span of the right jobs")?;
+    span.inner[1].prover = span.top.prover;
+    must_reject(rig.checker.check_span(&span, bytes), "a span with a rival's job in it")
 }

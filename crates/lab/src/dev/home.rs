@@ -156,6 +156,7 @@ mod tests {
             revision: 0,
             takes_uneven_trees: false,
             takes_plans: false,
+            checks_spans: false,
         };
         backends.add("program".parse().unwrap(), &greeting);
         let provers = stage(&built_in(&backends), &backends).unwrap().cast.provers;

@@ -36,10 +36,20 @@ impl Claim {
         Delivery { lease: self.lease, terms: self.terms, proof, children: None }
     }
 
-    /// The terms for a delivery that is its claim too. They name only the `task`, so the delivery can
+    /// The terms for a single job's delivery that is its claim too. They name only the `task`, so the delivery can
     /// be signed before the offer is made. It is refused if the offer is for any other task.
     pub fn by_delivery(lease: LeaseId, task: &Task) -> Claim {
         Claim { terms: Some(task.digest()), ..lease.into() }
+    }
+
+    /// The same for an offer or a notice of any height. A span's terms also name its row's inputs, since a proof
+    /// that was made of other inputs would be slashed as a forgery.
+    pub fn by_delivery_of(offer: &Assignment) -> Claim {
+        if offer.span.is_none() {
+            return Claim::by_delivery(offer.lease, &offer.task);
+        }
+        let terms = Digest::of_value("span claim", &(offer.task.digest(), offer.input_digest));
+        Claim { terms: Some(terms), ..offer.lease.into() }
     }
 
     /// The terms for a [`GiveBack`](crate::GiveBack) that holds only while the offer is unclaimed. A gateway could keep

@@ -1,7 +1,7 @@
 //! What the end of a lease pays and costs. [`Lease::settle`] alone decides that, and it changes nothing.
 
 use bytes::Bytes;
-use coppice_proof::Task;
+use coppice_proof::SpanTask;
 use coppice_scheduler::Ending;
 
 use super::{Lease, State};
@@ -15,7 +15,7 @@ pub(crate) enum Cause {
     /// makes the lease good.
     Proved { delivery: Delivery, reward: Option<Amount>, is_late: bool },
     /// A majority has found its proof bad. That may cost at `most` so much.
-    Forged { delivery: Delivery, envelope: Bytes, task: Box<Task>, most: Option<Amount> },
+    Forged { delivery: Delivery, envelope: Bytes, task: Box<SpanTask>, most: Option<Amount> },
     /// Its job does not need it.
     Cancelled,
     /// It is an offer that is kept no longer.
@@ -86,7 +86,8 @@ impl Lease {
                     delivery: Some(delivery),
                     evidence: Some(Evidence::Forgery {
                         delivery: envelope,
-                        task,
+                        task: Box::new(task.top),
+                        inner: task.inner,
                         proof: delivery.proof,
                     }),
                     ..Settlement::free(LeaseOutcome::Forged { slashed }, Ending::Forged)

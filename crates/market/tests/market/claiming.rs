@@ -11,8 +11,7 @@ pub(crate) fn as_claim(
     valid: bool,
 ) -> Vetted<Delivery, ProofFinding> {
     let vetted = world.delivery(offer, valid);
-    let delivery =
-        Claim::by_delivery(offer.lease, &offer.task).deliver(vetted.signed.request.proof);
+    let delivery = Claim::by_delivery_of(offer).deliver(vetted.signed.request.proof);
     Vetted { signed: signed(offer.prover(), delivery), ..vetted }
 }
 

@@ -174,11 +174,11 @@ impl Carrier {
     }
 
     /// Checks that `proof`, without its padding, proves `statement`. If a `task` is given, it must
-    /// also be that prover's, and over those children.
+    /// also be that prover's, and over those children. So must each of the `inner` tasks, which are in order.
     pub(super) fn check(
         &self,
         statement: &Statement,
-        task: Option<&Task>,
+        (task, inner): (Option<&Task>, &[Task]),
         mut proof: &[u8],
     ) -> Result<ProofId, CheckError> {
         let header = Header::read(&mut proof).ok_or_else(cut_short)?;
@@ -188,7 +188,7 @@ impl Carrier {
             .filter(|tree| tree.contains(top) && tree.leaves_under(top).end == tree.leaves())
             .ok_or_else(|| CheckError::rejected("the job cannot have so many leaves"))?;
         let batch = statement.job.batch;
-        let (job, id) = self.open((tree, batch), top, statement.before, &mut proof)?;
+        let (job, id) = self.open((tree, batch, inner), top, statement.before, &mut proof)?;
         let flaw = if job.statement != *statement || job.leaf_work != self.settings.leaf_work {
             "the proof was not made for these transactions, states and terms"
         } else if task.is_some_and(|task| task.prover != job.prover) {
@@ -206,7 +206,7 @@ impl Carrier {
     /// Reads and checks the job at `position`, which starts in the state `before`.
     fn open(
         &self,
-        (tree, batch): (Tree, BatchId),
+        (tree, batch, inner): (Tree, BatchId, &[Task]),
         position: Position,
         before: State,
         bytes: &mut &[u8],
@@ -219,15 +219,21 @@ impl Carrier {
                 (Statement { job: batch.job(position), transactions, before, after }, None, work)
             }
             Some([left, right]) => {
-                let (left, left_id) = self.open((tree, batch), left, before, bytes)?;
+                let (left, left_id) = self.open((tree, batch, inner), left, before, bytes)?;
                 let (right, right_id) =
-                    self.open((tree, batch), right, left.statement.after, bytes)?;
+                    self.open((tree, batch, inner), right, left.statement.after, bytes)?;
                 let merged = Statement::merge(&left.statement, &right.statement);
                 let merged = merged.expect("one tree's children, run in turn, chain");
                 (merged, Some([left_id, right_id]), self.settings.leaf_work)
             }
         };
         let prover = Address(take(bytes).ok_or_else(cut_short)?);
+        if let Ok(place) = inner.binary_search_by_key(&position, |it| it.statement.job.position)
+            && let asked = &inner[place]
+            && (asked.prover != prover || asked.children.is_some_and(|it| Some(it) != children))
+        {
+            return Err(CheckError::Rejected(format!("job {position} is not the span's own")));
+        }
         let job = Job { statement, children, prover, leaf_work };
         let (puzzle, length) = self.puzzle(&job);
         let nonces = bytes.split_off(..length).ok_or_else(cut_short)?;

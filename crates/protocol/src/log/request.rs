@@ -5,7 +5,7 @@ use coppice_market::{
     GiveBack, LeaseRequest, Market, Order, Preview, Refusal, Signed, Submission, Upload, Verdict,
     Vetted,
 };
-use coppice_proof::{Address, Digest, SystemName, Task};
+use coppice_proof::{Address, Digest, SpanTask, SystemName};
 
 use super::Finding;
 use crate::{Action, ApiError, Malformed, Opener, SignedRequest};
@@ -33,7 +33,7 @@ pub enum Terms {
     /// It is a submission.
     Batch(BatchTask),
     /// It is a delivery.
-    Proof(Box<Task>),
+    Proof(Box<SpanTask>),
     /// It is an upload, whose bytes need only have their digest.
     Upload,
 }
@@ -44,7 +44,7 @@ impl Terms {
         match self {
             Terms::NoBytes | Terms::Upload => None,
             Terms::Batch(task) => Some(task.profile.system),
-            Terms::Proof(task) => Some(task.profile.system),
+            Terms::Proof(span) => Some(span.top.profile.system),
         }
     }
 }

@@ -131,7 +131,7 @@ impl Session<'_> {
     /// Makes the head start of an `offer` its proving. Says no if there is none for exactly its task.
     pub(super) fn adopt(&mut self, offer: &Assignment) -> bool {
         let lease = offer.lease;
-        let is_stale = |it: &ClaimingDelivery| it.terms != Claim::by_delivery(lease, &offer.task);
+        let is_stale = |it: &ClaimingDelivery| it.terms != Claim::by_delivery_of(offer);
         if self.claiming.get(&lease).is_some_and(is_stale) {
             self.claiming.remove(&lease);
         }
@@ -180,8 +180,9 @@ impl Session<'_> {
     }
 
     fn deliver_as_claim(&mut self, span: &HeldSpan, proof: SpanProof) {
-        let Assignment { lease, ref task, .. } = *span.assignment();
-        let (signer, terms) = (self.work.signer().clone(), Claim::by_delivery(lease, task));
+        let (signer, terms) =
+            (self.work.signer().clone(), Claim::by_delivery_of(span.assignment()));
+        let lease = terms.lease;
         self.claiming.insert(lease, ClaimingDelivery { terms, fallback: None });
         let sent = Instant::now();
         self.tasks.spawn(async move {

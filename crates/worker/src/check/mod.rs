@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_proof::{
-    CheckError, Declaration, Profile, ProofSystem, State, SystemName, Systems, Task,
+    CheckError, Declaration, Profile, ProofSystem, SpanTask, State, SystemName, Systems,
 };
 use coppice_protocol::BackendStatus;
 use coppice_protocol::log::Terms;
@@ -113,12 +113,13 @@ impl Checkers {
     }
 
     /// Checks a proof in its turn. Dropping the future skips a check that is still queued.
-    pub(crate) async fn check(&self, task: Box<Task>, proof: Bytes) -> Checked {
-        let backend = self.backend(task.profile.system).map(|it| it.checker);
+    pub(crate) async fn check(&self, task: Box<SpanTask>, proof: Bytes) -> Checked {
+        let backend = self.backend(task.top.profile.system).map(|it| it.checker);
         let checker = backend.as_ref().unwrap_or(&self.built_in);
-        let (system, meter) = (self.systems().get(task.profile.system).cloned(), checker.clone());
+        let (system, meter) =
+            (self.systems().get(task.top.profile.system).cloned(), checker.clone());
         let system = system.map_err(|unknown| Abstention::Checker(unknown.to_string()))?;
-        let (interest, rollup) = (Arc::new(()), task.statement.job.batch.rollup);
+        let (interest, rollup) = (Arc::new(()), task.top.statement.job.batch.rollup);
         let caller = Arc::downgrade(&interest);
         let in_turn = move || {
             if caller.strong_count() == 0 {
@@ -126,7 +127,7 @@ impl Checkers {
                 meter.note_spared();
                 return Err(Abstention::Unreachable);
             }
-            meter.time(|| match system.check(&task, &proof) {
+            meter.time(|| match system.check_span(&task, &proof) {
                 Ok(id) => Ok(Some(id)),
                 Err(CheckError::Rejected(_)) => Ok(None),
                 Err(error) => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Rules, Span};
-use coppice_proof::{MachineName, Task};
+use coppice_proof::{MachineName, SpanTask};
 use coppice_protocol::{NetworkId, Wire, codec, proto};
 use parking_lot::Mutex;
 use prost::Message;
@@ -88,9 +88,13 @@ impl Worker for RemoteWorker {
         self.call(WorkerCall::Store(blob, whence, until), attachment).await
     }
 
-    async fn check(&self, blob: Blob, origin: Origin, task: Box<Task>) -> Checked {
+    async fn check(&self, blob: Blob, origin: Origin, task: Box<SpanTask>) -> Checked {
         let (whence, attachment) = Whence::split(origin);
-        self.call(WorkerCall::Check(blob, whence, task), attachment).await
+        let call = match task.inner.is_empty() {
+            true => WorkerCall::Check(blob, whence, Box::new(task.top)),
+            false => WorkerCall::CheckSpan(blob, whence, task),
+        };
+        self.call(call, attachment).await
     }
 
     async fn push(&self, blob: Blob, to: Source, lane: Lane) -> Result<Span, Abstention> {

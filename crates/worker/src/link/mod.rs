@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime};
-use coppice_proof::{Address, JobId, Task};
+use coppice_proof::{Address, JobId, SpanTask, Task};
 use coppice_protocol::{ApiError, NetworkId, SignedRequest, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,8 @@ enum WorkerCall {
     Read(Blob, Range<usize>),
     Sweep(Sweep),
     Introduce(Vec<Source>),
+    /// A worker of 0.3.0 lacks this, and is never linked to a network that leases spans.
+    CheckSpan(Blob, Whence, Box<SpanTask>),
 }
 
 /// An [`Origin`], less the bytes that are its call's attachment.

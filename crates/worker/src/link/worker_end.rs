@@ -175,6 +175,10 @@ impl Server for WorkerServer {
                 codec::encode(&worker.store(blob, whence.with(attachment), until).await)
             }
             WorkerCall::Check(blob, whence, task) => {
+                let task = Box::new((*task).into());
+                codec::encode(&worker.check(blob, whence.with(attachment), task).await)
+            }
+            WorkerCall::CheckSpan(blob, whence, task) => {
                 codec::encode(&worker.check(blob, whence.with(attachment), task).await)
             }
             WorkerCall::Push(blob, to, lane) => codec::encode(&worker.push(blob, to, lane).await),

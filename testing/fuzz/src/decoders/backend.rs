@@ -35,6 +35,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         &transactions,
     );
     let greeting = wire::Greeting {
+        checks_spans: false,
         takes_uneven_trees: true,
         protocol: wire::VERSION,
         name: system.name().to_string(),

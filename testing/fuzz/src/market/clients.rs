@@ -171,7 +171,7 @@ impl Clients {
         let proof = Blob::of(format!("{} {is_valid}", lease.lease).as_bytes());
         let valid = is_valid.then_some(ProofId(proof.digest));
         // The proof chooses whether the delivery is its claim too, so that no die is spent.
-        let claims = [Claim::from(lease), Claim::by_delivery(lease.lease, &lease.task)];
+        let claims = [Claim::from(lease), Claim::by_delivery_of(lease)];
         let claim = claims[usize::from(proof.digest.as_bytes()[0] % 2)];
         let children = children_of(lease);
         Vetted {

@@ -79,11 +79,11 @@ fn evidence(SlashReport { slash, proof, verdicts }: &SlashReport) -> Value {
         Evidence::Expiry { claim, term, settled_at } => {
             json!({ "kind": "expiry", "claim": hex(claim), "term": term, "settled_at": settled_at })
         }
-        Evidence::Forgery { delivery, task, .. } => {
+        Evidence::Forgery { delivery, task, inner, .. } => {
             let (proof, verdicts) = (proof.as_ref().map(hex), verdicts.as_ref().map(hex));
             json!({
                 "kind": "forgery", "delivery": hex(delivery), "task": task, "proof": proof,
-                "verdicts": verdicts,
+                "inner": inner, "verdicts": verdicts,
             })
         }
     }

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Rules, Span};
-use coppice_proof::{Digest, MachineName, Task};
+use coppice_proof::{Digest, MachineName, SpanTask};
 use coppice_worker::blobs::Lookup;
 use coppice_worker::blobs::{Content, WHOLE};
 use coppice_worker::link::MAX_WORKERS;
@@ -351,8 +351,8 @@ impl Workers {
 
     /// Checks `body` where it is, unless that worker's backend is out. This node checks a `share` of
     /// all such proofs. See [`Worker::check`].
-    pub(crate) async fn check(&self, body: &Body, task: Box<Task>, share: f64) -> Checked {
-        let system = task.profile.system;
+    pub(crate) async fn check(&self, body: &Body, task: Box<SpanTask>, share: f64) -> Checked {
+        let system = task.top.profile.system;
         let backend = self.built_in.checkers.backends().find(|backend| *backend == system);
         let remote = match body {
             Body::At(at, _)

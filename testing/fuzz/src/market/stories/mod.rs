@@ -434,7 +434,7 @@ fn found_valid(lease: &Assignment, command: &Command) -> Option<bool> {
 
 /// Whether the `delivery` says that it is the claim of this `offer` too.
 fn is_claim_of(offer: &Assignment, delivery: &Delivery) -> bool {
-    delivery.lease == offer.lease && delivery.terms == Some(offer.task.digest())
+    delivery.lease == offer.lease && delivery.terms == Claim::by_delivery_of(offer).terms
 }
 
 pub(super) fn is_suspended(market: &Market, system: SystemName) -> bool {
