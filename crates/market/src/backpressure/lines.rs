@@ -45,7 +45,7 @@ pub(super) struct Lines {
 }
 
 /// The bytes that the bucket holds at this `rate`.
-fn size(rate: u64) -> u64 {
+pub(super) fn size(rate: u64) -> u64 {
     let depth = (rate / (RATE_FOR_EACH_SECOND / 1_000)).clamp(LEAST_DEPTH, MOST_DEPTH);
     rate.saturating_mul(depth) / 1_000
 }

@@ -115,7 +115,7 @@ fn seconds_held_up(rate: u64, depth: u8, witness: u64, slots: u32, renews: bool)
 }
 
 #[test]
-fn a_silent_or_renewed_lease_holds_other_rollups_up_only_while_its_bytes_would_move() {
+fn a_silent_or_renewed_lease_holds_other_rollups_up_only_while_one_leaf_s_bytes_would_move() {
     let cases = [
         (RATE, 0, 64 << 20, 1),
         (12_500_000, 2, 64 << 20, 4),
@@ -126,7 +126,11 @@ fn a_silent_or_renewed_lease_holds_other_rollups_up_only_while_its_bytes_would_m
     for (rate, depth, witness, slots) in cases {
         for renews in [false, true] {
             let seconds = seconds_held_up(rate, depth, witness, slots, renews);
-            assert!(seconds <= (witness << depth) / rate, "{seconds} s at {rate}, depth {depth}");
+            // The bucket holds at most 5 s, and a full window waits for 10.
+            assert!(
+                seconds <= (witness / rate + 15).min((witness << depth) / rate),
+                "{seconds} s at {rate}, depth {depth}"
+            );
         }
     }
 }
