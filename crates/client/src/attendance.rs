@@ -1,4 +1,4 @@
-//! Which workers a prover attends: the one that its work stream names, and a fallback at each coordinator.
+//! Which workers a prover attends: the one that its work stream names, those that have its inputs, and a fallback at each coordinator.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use coppice_market::Span;
 use coppice_proof::Address;
-use coppice_protocol::{ApiError, Hello, NetworkId, SignedRequest, WorkerPlace};
+use coppice_protocol::{ApiError, Hello, InputSource, NetworkId, SignedRequest, WorkerPlace};
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -19,6 +19,9 @@ use crate::transport::{Duty, Index, Place, Transport};
 const WORKER_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 /// The pause before a coordinator with no workers is asked again. Each question costs it a handshake.
 const NO_WORKERS_PAUSE: Duration = Duration::from_mins(5);
+
+/// Each road costs its worker a seat and a pulse every second.
+const MOST_SOURCE_ROADS: usize = 8;
 
 /// One coordinator, as a prover deals with it.
 #[derive(Clone)]
@@ -38,13 +41,11 @@ impl Gateway {
         self.signer.sign_for(self.network, hello, self.signer.client().reckoned_expiry().await)
     }
 
-    /// Keeps one connection to the worker that the coordinator has assigned.
-    pub(crate) async fn attend(self, WorkerPlace { name, address }: WorkerPlace) {
+    /// Keeps one connection to a worker that the coordinator has named.
+    pub(crate) async fn attend(self, duty: Duty, WorkerPlace { name, address }: WorkerPlace) {
         let Some(place) = name.map(|name| (name, address)) else { return };
-        repeat(self.signer.client().transport.clone(), || {
-            self.attend_until_it_fails(Duty::Assigned, &place)
-        })
-        .await;
+        let transport = self.signer.client().transport.clone();
+        repeat(transport, || self.attend_until_it_fails(duty, &place)).await;
     }
 
     async fn attend_until_it_fails(&self, duty: Duty, (name, address): &Place) {
@@ -52,6 +53,23 @@ impl Gateway {
         let hello = self.hello().await;
         let Err(error) = transport.attend((self.index, duty), worker, address, hello).await;
         tracing::debug!(address, %error, "a road to a worker has closed");
+    }
+}
+
+/// The tasks that keep roads to the workers which have had a prover's inputs. Dropping this closes the roads.
+#[derive(Default)]
+pub(crate) struct Sources(BTreeMap<Place, RemoteHandle<()>>);
+
+impl Sources {
+    /// Has a job's inputs read where the `gateway` says that they are, if a road is open by then.
+    pub(crate) fn hear(&mut self, gateway: &Gateway, InputSource { job, worker }: InputSource) {
+        let Some(name) = worker.name else { return };
+        gateway.signer.client().transport.note_source(job, gateway.index, name);
+        if self.0.len() < MOST_SOURCE_ROADS {
+            let attend =
+                || in_background(gateway.clone().attend(Duty::Source(name), worker.clone()));
+            self.0.entry((name, worker.address.clone())).or_insert_with(attend);
+        }
     }
 }
 

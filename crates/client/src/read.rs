@@ -167,9 +167,10 @@ impl Client {
 
     /// What a job is proved from.
     pub async fn inputs(&self, job: JobId) -> Result<JobInputs, Error> {
-        let ask = |meter: Meter, channel| async move {
+        let source = self.transport.take_source(job);
+        let ask = |meter: Meter, channel: Channel| async move {
             let query = tonic::Request::new(job.to_wire());
-            decode(meter.stub(channel).get_inputs(query).await?.into_inner())
+            decode(meter.stub(channel.reading_from(source)).get_inputs(query).await?.into_inner())
         };
         self.transport.download(ask).await
     }

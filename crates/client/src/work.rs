@@ -26,9 +26,9 @@ use tonic::Status;
 
 use crate::{
     Error, Pushes, Signer,
-    attendance::{Fallback, Gateway},
+    attendance::{Fallback, Gateway, Sources},
     stream_calls::{Shortcut, StreamCalls},
-    transport::{Feed, Haste, Index, Messages, Stub, decode},
+    transport::{Duty, Feed, Haste, Index, Messages, Stub, decode},
 };
 
 /// A fleet tends to start all at once, and its handshakes take a while. A prover that is starting
@@ -170,7 +170,7 @@ impl Feed for Line {
         let stream_calls = Arc::new(Mutex::new(stream_calls));
         let (mut attendance, mut following) = (JoinSet::new(), JoinSet::new());
         let (pushes, mut has_worker) = (self.pushes.get().cloned(), false);
-        let fallback = Arc::clone(&self.fallback);
+        let (fallback, mut sources) = (Arc::clone(&self.fallback), Sources::default());
         let hear = move |mut update: proto::WorkUpdate| {
             if has_worker && gateway.signer.client().transport.has_road(index) {
                 fallback.cover_the_round();
@@ -180,7 +180,10 @@ impl Feed for Line {
                 has_worker = place.name.is_some();
                 is_to_follow |= !following.is_empty();
                 drop(std::mem::take(&mut attendance));
-                attendance.spawn(gateway.clone().attend(place));
+                attendance.spawn(gateway.clone().attend(Duty::Assigned, place));
+            }
+            for source in update.input_sources.drain(..).filter_map(|it| decode(it).ok()) {
+                sources.hear(&gateway, source);
             }
             if let Some(pushes) = pushes.clone().filter(|_| is_to_follow) {
                 let transport = Arc::clone(&gateway.signer.client().transport);

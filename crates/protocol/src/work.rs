@@ -96,6 +96,17 @@ pub struct WorkUpdate {
     pub has_short_window: bool,
     /// The offers among the notices whose inputs come as [`PushedInputs`].
     pub pushed: Vec<JobId>,
+    /// For the jobs of those offers whose inputs are on another worker than the prover's.
+    pub input_sources: Vec<InputSource>,
+}
+
+/// Says which worker of the stream's coordinator has a job's inputs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InputSource {
+    /// The job.
+    pub job: JobId,
+    /// Reading them here saves the network a copy.
+    pub worker: WorkerPlace,
 }
 
 /// The worker to which a prover may take its long proofs and inputs.

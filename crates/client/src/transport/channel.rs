@@ -10,6 +10,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use coppice_market::{Membership, Span};
+use coppice_proof::MachineName;
 use coppice_protocol::era_header::{self, PresentEra};
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
 use coppice_protocol::{
@@ -52,6 +53,8 @@ pub(crate) struct Channel {
     roads: Roads,
     /// Set on a channel that was made for one upload.
     upload_road: Option<Arc<Road>>,
+    /// Set on a channel that was made for reading inputs which this worker has.
+    source: Option<MachineName>,
     tick: Option<Span>,
     chains: Arc<Mutex<Chains>>,
     /// Rung when the coordinator's era changes, so that the client soon confirms the new one.
@@ -82,6 +85,7 @@ impl Channel {
             index,
             roads: transport.roads.clone(),
             upload_road: None,
+            source: None,
             tick: None,
             chains,
             new_era,
@@ -95,6 +99,11 @@ impl Channel {
         Self { upload_road: Some(road), ..self }
     }
 
+    /// The same channel, for inputs that the `source` has, which may be a worker of another coordinator.
+    pub(crate) fn reading_from(self, source: Option<(Index, MachineName)>) -> Self {
+        Self { source: source.filter(|it| it.0 == self.index).map(|it| it.1), ..self }
+    }
+
     /// The same channel, for reads as of the next tick of this `period`.
     pub(super) fn at_tick(self, period: Option<Span>) -> Self {
         Self { tick: period, ..self }
@@ -106,8 +115,9 @@ impl Channel {
             *request.uri_mut() = Uri::from_static("/coppice.v1.Worker/UploadBlob");
             return road.call(request).map(Ok).boxed();
         }
-        match Road::translate(request.uri()).and_then(|uri| Some((uri, self.roads.to(self.index)?)))
-        {
+        let to_source = self.source.and_then(|name| self.roads.to_source(self.index, name));
+        let road = || to_source.or_else(|| self.roads.to(self.index));
+        match Road::translate(request.uri()).and_then(|uri| Some((uri, road()?))) {
             Some((uri, road)) => {
                 *request.uri_mut() = uri;
                 road.call(request).map(Ok).boxed()

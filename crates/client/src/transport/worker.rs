@@ -6,12 +6,12 @@
 //! A coordinator's line is far too thin for the bytes of all its workers, and a full line slows every
 //! answer. So a prover keeps a fallback road at each coordinator, for hedges and for failover.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use coppice_proof::{Address, MachineName};
+use coppice_proof::{Address, JobId, MachineName};
 use coppice_protocol::proto::worker_client::WorkerClient;
 use coppice_protocol::{ApiError, ErrorCode, RpcUrl, Security, SignedRequest, Wire, era_header};
 use futures::{Stream, StreamExt};
@@ -32,6 +32,12 @@ const RACE_COST: u32 = 4;
 /// Enough for one stall that strikes all eight slots of a machine.
 const MOST_CREDIT: u32 = 8 * RACE_COST;
 
+/// More jobs than a machine is offered before it has asked for their inputs.
+const MOST_SOURCES: usize = 1_024;
+
+/// Where some jobs' inputs are, the latest first.
+pub(super) type InputSources = Mutex<VecDeque<(JobId, Index, MachineName)>>;
+
 /// A worker's name and its public port.
 pub(crate) type Place = (MachineName, String);
 
@@ -42,6 +48,8 @@ pub(crate) enum Duty {
     Assigned,
     /// The prover has drawn the worker, for calls to a coordinator where no assigned road is open.
     Fallback,
+    /// The work stream has said that this worker has some job's inputs.
+    Source(MachineName),
 }
 
 /// A prover's open roads.
@@ -54,6 +62,11 @@ impl Roads {
     /// The `road` stays open until it is dropped.
     pub(super) fn open(&self, index: Index, duty: Duty, road: &Arc<Road>) {
         self.0.lock().insert((index, duty), Arc::downgrade(road));
+    }
+
+    /// The road to the worker with this `name`, if it was opened for reading inputs.
+    pub(super) fn to_source(&self, index: Index, name: MachineName) -> Option<Arc<Road>> {
+        self.0.lock().get(&(index, Duty::Source(name)))?.upgrade()
     }
 
     /// The best road to a worker of the coordinator at `index`.
@@ -170,6 +183,20 @@ impl Transport {
             _ => Security::Holder(worker.0),
         };
         Ok(dial::channel(&url, Some(worker.1), &self.connector))
+    }
+
+    /// Notes that the inputs of `job` are best read from the worker with this `name`, of the coordinator at `index`.
+    pub(crate) fn note_source(&self, job: JobId, index: Index, name: MachineName) {
+        let mut sources = self.input_sources.lock();
+        sources.truncate(MOST_SOURCES - 1);
+        sources.push_front((job, index, name));
+    }
+
+    /// The worker that was noted for `job`. It is given once, so a second try goes the usual way.
+    pub(crate) fn take_source(&self, job: JobId) -> Option<(Index, MachineName)> {
+        let mut sources = self.input_sources.lock();
+        let at = sources.iter().position(|it| it.0 == job)?;
+        sources.remove(at).map(|(_, index, name)| (index, name))
     }
 
     /// Whether calls to the coordinator at `index` can take a road to its worker.

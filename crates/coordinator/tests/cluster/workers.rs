@@ -172,6 +172,28 @@ async fn witnesses_go_to_a_worker_and_to_its_coordinator_once_it_is_gone() {
 }
 
 #[tokio::test]
+async fn one_prover_reads_each_witness_at_the_worker_that_has_it() {
+    let mut cluster = Cluster::start(1).await;
+    for _ in 0..3 {
+        cluster.add_worker(0).await;
+    }
+    let mut world = World::new(&cluster, 2).await;
+    world.hire(&cluster, 1).await;
+    let probe = async || {
+        let sequence = world.operator.next_sequence();
+        let witnesses =
+            [0, 1, 2, 3].map(|leaf| Bytes::from(format!("{leaf} of {sequence}").repeat(20_000)));
+        let plan = Plan::even(4, witnesses.iter().map(|witness| Some(Blob::of(witness))));
+        let batch = Transactions::new(["a", "b", "c", "d"]).unwrap().with_plan(plan).unwrap();
+        world.operator.submit_with_witnesses(Default::default(), &batch, &witnesses).await.unwrap();
+        world.operator.wait_final(sequence).await.unwrap();
+        let is_unused = |line: &Option<String>| line.as_ref().is_none_or(|it| it.ends_with(" 0"));
+        (!input_reads(&mut cluster).await.iter().any(is_unused)).then_some(())
+    };
+    eventually("a read at every worker", probe).await;
+}
+
+#[tokio::test]
 async fn only_a_listed_worker_may_push_and_get_and_a_revoked_one_is_not_listed() {
     let mut cluster = Cluster::start(1).await;
     let (host, guest) = (cluster.add_worker(0).await, cluster.add_worker(0).await);

@@ -11,7 +11,7 @@ use futures::stream::{self, FuturesUnordered, StreamExt};
 use tokio::time::{Instant, timeout_at};
 
 use super::survey::MENDED_AT_ONCE;
-use crate::storage::{Content, Storage, Unavailable, WorkerHandle, peers::Request};
+use crate::storage::{Content, Storage, Unavailable, peers::Request};
 
 /// The most blobs that one request asks a peer about.
 pub(in crate::storage) const LOCATED_AT_ONCE: usize = 256;
@@ -89,20 +89,8 @@ impl Storage {
         not_found.keys().copied().chain(hung).collect()
     }
 
-    /// Brings placed `blobs` into the memory of the worker `at`, from which a prover will read them.
-    pub async fn prefetch(&self, at: &WorkerHandle, blobs: &[Blob]) {
-        if at.is_remote() {
-            let pull = async |(blob, sources): (&Blob, _)| {
-                _ = at.worker.fetch(*blob, Origin::Pulled(sources, Lane::Proofs)).await;
-            };
-            let pulls = blobs.iter().zip(self.locate(blobs).await).map(pull);
-            futures::future::join_all(pulls).await;
-        } else {
-            futures::future::join_all(blobs.iter().map(|blob| self.prefetch_here(*blob))).await;
-        }
-    }
-
-    async fn prefetch_here(&self, blob: Blob) {
+    /// Brings a placed blob into the memory of the built-in worker, from which a prover will read it.
+    pub(crate) async fn prefetch_here(&self, blob: Blob) {
         let _turn = self.fetching.lock(blob.digest).await;
         if self.workers.holder(blob).is_none()
             && !self.workers.built_in.read(blob, 0..0).await.is_held()

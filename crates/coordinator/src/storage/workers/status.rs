@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use coppice_market::Blob;
 use coppice_proof::MachineName;
 use coppice_protocol::{LinkedWorker, WorkerPlace};
 use coppice_worker::WorkerStatus;
@@ -27,15 +28,28 @@ impl Referral {
         self.workers.named(self.named.name).unwrap_or_else(|| self.workers.built_in_handle())
     }
 
+    /// The remote worker from which to read these `blobs`, if this coordinator has them all. That is the
+    /// stream's own if it has any, and otherwise one that spares them a copy from worker to worker.
+    pub(crate) fn source_of(&self, blobs: &[Blob]) -> Option<WorkerPlace> {
+        let status = |blob: &Blob| {
+            Some(self.workers.holder(*blob).filter(WorkerHandle::is_remote)?.worker.status())
+        };
+        let holders: Vec<_> = blobs.iter().map(status).collect::<Option<_>>()?;
+        holders.into_iter().min_by_key(|it| Some(it.name) != self.named.name).map(place_of)
+    }
+
+    /// Whether the stream has named this worker.
+    pub(crate) fn names(&self, worker: &WorkerPlace) -> bool {
+        self.named == *worker
+    }
+
     /// The stream's worker, if that has changed.
     pub(crate) fn news(&mut self) -> Option<WorkerPlace> {
         (self.review_at <= Instant::now()).then_some(())?;
         self.review_at = Instant::now() + REVIEW_INTERVAL;
         let mut open = self.workers.open();
-        let place = self.number.checked_rem(open.len()).map(|seat| {
-            let WorkerStatus { name, address, .. } = open.swap_remove(seat).1;
-            WorkerPlace { name: Some(name), address: address.unwrap_or_default() }
-        });
+        let place =
+            self.number.checked_rem(open.len()).map(|seat| place_of(open.swap_remove(seat).1));
         let news = Some(place.unwrap_or_default()).filter(|place| *place != self.named);
         news.inspect(|place| self.named.clone_from(place))
     }
@@ -69,6 +83,10 @@ impl Workers {
         workers.sort_by_key(|worker| worker.name);
         workers
     }
+}
+
+fn place_of(WorkerStatus { name, address, .. }: WorkerStatus) -> WorkerPlace {
+    WorkerPlace { name: Some(name), address: address.unwrap_or_default() }
 }
 
 fn trouble(status: &WorkerStatus) -> Option<String> {
