@@ -22,6 +22,7 @@ use crate::own_batches::{Meant, OwnBatches};
 use crate::settle::HeadStart;
 use crate::signer::sealed;
 use crate::trusted_profiles::TrustedProfiles;
+use crate::upload_line::SHORT_DEADLINE;
 use crate::uploads::{Acceptance, WitnessUpload};
 use crate::{AgreedRollup, Error, Signer};
 
@@ -241,8 +242,10 @@ impl Operator {
     ) -> Result<(Admission, WitnessUpload), Error> {
         let Self { signer, lookahead, next: batch, .. } = self;
         let (submission, data) = signer.draw_up(options, *batch, transactions, sealed_at).await?;
-        signer.client().upload_line.prepare_for(self.registration.window.into());
-        let (upload, stage) = WitnessUpload::start(signer, *batch, transactions, witness);
+        let window = self.registration.window.into();
+        signer.client().upload_line.prepare_for(window);
+        let (upload, stage) =
+            WitnessUpload::start(signer, (*batch, window <= SHORT_DEADLINE), transactions, witness);
         let head_start =
             lookahead.take(&submission, signer).map(|seen| HeadStart { seen, stage: &stage });
         let admission = signer.settle_batch(submission, &data, head_start).await?;

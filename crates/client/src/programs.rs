@@ -10,7 +10,7 @@ use coppice_protocol::{ApiError, ProgramQuery, SignedRequest, Wire};
 
 use crate::settle::Payload;
 use crate::transport::{Stub, decode, download::Meter};
-use crate::write::pieces;
+use crate::write::{Pace, pieces};
 use crate::{AgreedRollup, Client, Error, Operator, Signer};
 
 impl Client {
@@ -33,7 +33,8 @@ impl Client {
         data: &Bytes,
         is_alone: bool,
     ) -> Result<Receipt, Error> {
-        let sent = self.upload_blob((upload, request), data, is_alone).await;
+        let pace = if is_alone { Pace::Alone } else { Pace::Hurried };
+        let sent = self.upload_blob((upload, request), data, pace).await;
         if let Err(error @ Error::Unreachable { .. }) = sent {
             return Err(error);
         }

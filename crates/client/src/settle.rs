@@ -63,7 +63,7 @@ pub(crate) struct Seen {
 #[derive(Clone, Copy)]
 pub(crate) struct HeadStart<'a> {
     pub(crate) seen: Seen,
-    /// Is told as soon as one coordinator says that the batch is admitted.
+    /// Is told when the batch has left, and when one coordinator says that it is admitted.
     pub(crate) stage: &'a watch::Sender<Acceptance>,
 }
 
@@ -300,7 +300,10 @@ impl Client {
             let attempt = |stub, progress| upload(stub, request.clone(), data.clone(), progress);
             self.transport.alone(data.len(), |_, stub, progress| attempt(stub, progress)).await
         } else {
-            self.submit(request, data.clone()).await
+            let stage = head_start.map(|it| it.stage.clone());
+            let advance = |it: &mut Acceptance| *it = Acceptance::Sent.max(*it);
+            let is_sent = move || stage.iter().for_each(|stage| stage.send_modify(advance));
+            self.submit_and_tell(request, data.clone(), is_sent).await
         };
         match (sent, head_start) {
             (Err(error @ Error::Unreachable { .. }), _) => return Err(error),

@@ -14,16 +14,16 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 /// How long an upload may take on a full line. A coordinator waits 10 s for any upload, however slow.
-const QUEUE: Duration = Duration::from_secs(3);
-/// A gateway has room for 256 MiB of one account's, and a busy client uses two. An upload takes about
-/// five round trips, so at 150 ms this carries over 500 MB a second.
-const WIDEST_BYTES: u64 = 384 << 20;
+pub(crate) const QUEUE: Duration = Duration::from_secs(3);
+/// A gateway with no worker has room for 256 MiB of one account's, and a busy client uses two. An upload
+/// takes about six round trips, so at 150 ms this carries nearly 600 MB a second.
+const WIDEST_BYTES: u64 = 512 << 20;
 /// What the shortest upload counts as, which bounds the number of calls as well.
 const LEAST_BYTES: u64 = 256 << 10;
 /// The most by which the window is multiplied while one window's uploads end.
 const FASTEST_GROWTH: f64 = 8.0;
 /// A batch that must be final within this has no time to find out how wide the line is, so it starts with so many bytes.
-const SHORT_DEADLINE: Duration = Duration::from_secs(30);
+pub(crate) const SHORT_DEADLINE: Duration = Duration::from_secs(30);
 const HURRIED_BYTES: u64 = 64 << 20;
 
 /// The state of a client's uploads.

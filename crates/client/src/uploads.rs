@@ -3,7 +3,7 @@
 //! So an upload resumes after any failure, and no one coordinator's receipt ends it. A witness is signed
 //! with no look and no expiry, and can apply only while its batch is open. So a refusal leaves it in doubt until then.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use coppice_market::{Blob, Upload, UploadTarget};
@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use crate::finality::in_background;
 use crate::upload_line::Room;
+use crate::write::Pace;
 use crate::{Error, Signer};
 
 /// Enough to get past the largest minority of a seven-node network, with one to spare.
@@ -39,7 +40,9 @@ pub struct WitnessUpload(Option<RemoteHandle<Result<(), Error>>>);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Acceptance {
     Unknown,
-    /// One coordinator has, and the batch is no repeat. So all of its witnesses are missing.
+    /// Nobody has, but the batch's last byte has left, and it is no repeat. So all of its witnesses are missing.
+    Sent,
+    /// The same, and one coordinator has.
     Told,
     Agreed,
 }
@@ -51,21 +54,30 @@ impl WitnessUpload {
         upload.await
     }
 
-    /// The upload waits until the sender says that the `batch` is accepted.
+    /// The upload waits until the sender says that the `batch` is accepted. If the batch `is_hurried`,
+    /// its witnesses follow right behind it, and are vetted in the same round.
     pub(crate) fn start(
         signer: &Signer,
-        batch: BatchId,
+        (batch, is_hurried): (BatchId, bool),
         transactions: &Transactions,
         witness: impl Fn(u16) -> Bytes + Send + Sync + 'static,
     ) -> (Self, watch::Sender<Acceptance>) {
         let (sender, mut acceptance) = watch::channel(Acceptance::Unknown);
         let (signer, transactions) = (signer.clone(), transactions.clone());
         let has_witnesses = !witnesses_of(&transactions).is_empty();
+        // Witnesses that go to their batch's gateway reach the log after it.
+        let pin = (is_hurried && has_witnesses).then(|| signer.client().transport.pin_calls());
+        let (cue, pace) = match is_hurried {
+            true => (Acceptance::Sent, Pace::Hurried),
+            false => (Acceptance::Told, Pace::Usual),
+        };
         let upload = async move {
-            _ = acceptance.changed().await;
-            if *acceptance.borrow() == Acceptance::Told {
-                signer.push_witnesses(batch, &transactions, &witness).await;
+            let stage = acceptance.wait_for(|it| *it >= cue).await.map(|it| *it);
+            if stage.is_ok_and(|it| it < Acceptance::Agreed) {
+                let witnesses = witnesses_of(&transactions);
+                _ = signer.upload_round((batch, &witnesses), pace, &witness, |_| {}).await;
             }
+            drop(pin);
             _ = acceptance.wait_for(|it| *it == Acceptance::Agreed).await;
             signer.upload_witnesses(batch, &transactions, witness, |_| {}).await
         };
@@ -73,10 +85,19 @@ impl WitnessUpload {
     }
 }
 
-/// Each different witness of a batch's plan, with a leaf that has it.
-fn witnesses_of(transactions: &Transactions) -> BTreeMap<Blob, u16> {
+/// A witness, and a leaf that has it.
+type Witness = (u16, Blob);
+
+/// Each different witness of a batch's plan, from the left.
+fn witnesses_of(transactions: &Transactions) -> Vec<Witness> {
     let planned = (0..).zip(transactions.plan().map_or(&[][..], |plan| &plan.leaves));
-    planned.filter_map(|(index, leaf)| Some((leaf.witness?, index))).collect()
+    distinct(planned.filter_map(|(index, leaf)| Some((index, leaf.witness?))))
+}
+
+/// They keep their order, so that a row of leaves is ready at once, and can be leased as a span.
+fn distinct(witnesses: impl IntoIterator<Item = Witness>) -> Vec<Witness> {
+    let mut seen = BTreeSet::new();
+    witnesses.into_iter().filter(|(_, blob)| seen.insert(*blob)).collect()
 }
 
 impl Signer {
@@ -90,56 +111,31 @@ impl Signer {
         batch: impl Into<BatchQuery>,
         transactions: &Transactions,
         witness: impl Fn(u16) -> Bytes,
-        progress: impl FnMut(UploadProgress),
-    ) -> Result<(), Error> {
-        let batch: BatchQuery = batch.into();
-        let leaves = &witnesses_of(transactions);
-        let missing = || async move {
-            let (id, awaiting) = self.client().agreed_awaiting_witness(batch).await?;
-            let mut awaited = Vec::new();
-            for index in awaiting {
-                let leaf = transactions.plan().and_then(|plan| plan.leaves.get(usize::from(index)));
-                let other_plan = || Error::malformed("the batch was accepted with another plan");
-                let blob = leaf.and_then(|leaf| leaf.witness).ok_or_else(other_plan)?;
-                let upload = Upload { target: UploadTarget::Witness(id), blob };
-                awaited.extend(Some(upload).filter(|it| !awaited.contains(it)));
-            }
-            Ok(awaited)
-        };
-        self.upload_all(missing, |blob| witness(leaves[&blob]), progress).await
-    }
-
-    /// Sends the witnesses of a new batch without asking which are missing. Only
-    /// [`Signer::upload_witnesses`] can say that they are stored, and it also reports any failure.
-    async fn push_witnesses(
-        &self,
-        batch: BatchId,
-        transactions: &Transactions,
-        witness: impl Fn(u16) -> Bytes,
-    ) {
-        let (leaves, target) = (witnesses_of(transactions), UploadTarget::Witness(batch));
-        let uploads = Vec::from_iter(leaves.keys().map(|&blob| Upload { target, blob }));
-        _ = self.upload_round(uploads, false, |blob| witness(leaves[&blob]), |_| {}).await;
-    }
-
-    async fn upload_all<Missing: Future<Output = Result<Vec<Upload>, Error>>>(
-        &self,
-        missing: impl Fn() -> Missing,
-        bytes_of: impl Fn(Blob) -> Bytes,
         mut progress: impl FnMut(UploadProgress),
     ) -> Result<(), Error> {
-        let (mut uploads, mut failure) = (missing().await?, None);
+        let batch: BatchQuery = batch.into();
+        let missing = || async move {
+            let (id, awaiting) = self.client().agreed_awaiting_witness(batch).await?;
+            let named = |index| {
+                let leaf = transactions.plan()?.leaves.get(usize::from(index))?;
+                Some((index, leaf.witness?))
+            };
+            let awaited = awaiting.into_iter().map(named).collect::<Option<Vec<_>>>();
+            let other_plan = || Error::malformed("the batch was accepted with another plan");
+            Ok::<_, Error>((id, distinct(awaited.ok_or_else(other_plan)?)))
+        };
+        let ((mut id, mut uploads), mut failure) = (missing().await?, None);
         for round in 0..MOST_ROUNDS {
             if uploads.is_empty() {
                 break;
             }
-            // On a thin line the hedged copies of one upload starve each other.
             let is_alone = matches!(failure, Some(Error::Unreachable { .. }));
             if round > 0 && !is_alone {
                 self.client().move_on();
             }
-            failure = self.upload_round(uploads, is_alone, &bytes_of, &mut progress).await?.err();
-            uploads = missing().await?;
+            let pace = if is_alone { Pace::Alone } else { Pace::Usual };
+            failure = self.upload_round((id, &uploads), pace, &witness, &mut progress).await?.err();
+            (id, uploads) = missing().await?;
         }
         let unconfirmed = || ApiError::unavailable("no majority confirms that it has the upload");
         uploads
@@ -148,27 +144,24 @@ impl Signer {
             .ok_or_else(|| failure.unwrap_or_else(|| Error::Unsettled(unconfirmed())))
     }
 
-    /// Sends each of `uploads`, until one fails. The inner error is the network's, and may pass.
+    /// Sends these witnesses of a batch, until one fails. The inner error is the network's, and may pass.
     async fn upload_round(
         &self,
-        uploads: Vec<Upload>,
-        is_alone: bool,
-        bytes_of: impl Fn(Blob) -> Bytes,
+        (batch, mut unsent): (BatchId, &[Witness]),
+        pace: Pace,
+        bytes_of: impl Fn(u16) -> Bytes,
         mut progress: impl FnMut(UploadProgress),
     ) -> Result<Result<(), Error>, Error> {
-        let bytes_left = uploads.iter().map(|upload| upload.blob.size).sum();
-        let mut left = UploadProgress { witnesses_left: uploads.len(), bytes_left };
+        let bytes_left = unsent.iter().map(|(_, blob)| blob.size).sum();
+        let mut left = UploadProgress { witnesses_left: unsent.len(), bytes_left };
         progress(left);
-        let Some(&Upload { target: UploadTarget::Witness(batch), .. }) = uploads.first() else {
-            return Ok(Ok(()));
-        };
         let line = &*self.client().upload_line;
-        let (mut place, mut unsent) = (Some(line.join(batch)), &uploads[..]);
+        let mut place = Some(line.join(batch));
         let mut running = FuturesUnordered::new();
         while left.witnesses_left > 0 {
             let next = async {
-                let upload = *unsent.first()?;
-                Some((upload, place.as_ref()?.room_for(upload.blob.size).await))
+                let (leaf, blob) = *unsent.first()?;
+                Some((leaf, blob, place.as_ref()?.room_for(blob.size).await))
             };
             tokio::select! {
                 biased;
@@ -184,12 +177,13 @@ impl Signer {
                     left.bytes_left -= blob.size;
                     progress(left);
                 }
-                Some((upload, room)) = next => {
-                    let bytes = bytes_of(upload.blob);
-                    if Blob::of(&bytes) != upload.blob {
-                        return Err(ApiError::digest_mismatch(upload.blob).into());
+                Some((leaf, blob, room)) = next => {
+                    let bytes = bytes_of(leaf);
+                    if Blob::of(&bytes) != blob {
+                        return Err(ApiError::digest_mismatch(blob).into());
                     }
-                    running.push(self.upload_one(upload, bytes, is_alone, room));
+                    let upload = Upload { target: UploadTarget::Witness(batch), blob };
+                    running.push(self.upload_one(upload, bytes, pace, room));
                     unsent = &unsent[1..];
                     place.take_if(|_| unsent.is_empty());
                 }
@@ -203,11 +197,11 @@ impl Signer {
         &self,
         upload: Upload,
         bytes: Bytes,
-        is_alone: bool,
+        pace: Pace,
         room: Room<'_>,
     ) -> Result<Blob, Error> {
         let request = self.sign(upload).await?;
-        match self.client().upload_blob((upload, &request), &bytes, is_alone).await {
+        match self.client().upload_blob((upload, &request), &bytes, pace).await {
             Err(Error::Api(refusal)) => Err(Error::Unsettled(refusal)),
             answer => answer.map(|_| room.note_stored()).map(|()| upload.blob),
         }

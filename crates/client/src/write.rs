@@ -3,21 +3,34 @@
 //! Each answer here is one coordinator's word, and a refused request may yet apply.
 
 use std::iter;
+use std::task::Poll;
 
 use bytes::Bytes;
 use coppice_market::{AccountView, Receipt, Upload, UploadTarget, is_long};
 use coppice_protocol::{
     AccountQuery, ApiError, BatchPiece, Draft, ProofUpload, SignedRequest, Wire, proto,
 };
-use futures::{Stream, stream};
+use futures::{Stream, StreamExt, stream};
 
 use crate::{
     Client, Error,
-    transport::{Progress, Stub, call, decode},
+    transport::{Haste, Progress, Stub, call, decode},
+    upload_line::QUEUE,
 };
 
 /// Small enough that a thin link still shows progress several times a second.
 const CHUNK_BYTES: usize = 64 << 10;
+
+/// When a slow upload is also sent to another coordinator.
+#[derive(Clone, Copy)]
+pub(crate) enum Pace {
+    /// As any call is.
+    Hurried,
+    /// Only after it has had the time to queue behind the client's other uploads. A copy is stored by a majority of its own.
+    Usual,
+    /// Never. On a thin line the copies of one upload starve each other.
+    Alone,
+}
 
 impl Client {
     /// Fails as one coordinator says that `draft` would, if it were signed and sent now.
@@ -36,13 +49,12 @@ impl Client {
         self.transport.deliver(ProofUpload { request: request.clone(), proof }).await
     }
 
-    /// Sends a signed `upload` with its bytes. A long witness goes to a worker, if one is in reach. If it
-    /// `is_alone`, no copy is sent beside it.
+    /// Sends a signed `upload` with its bytes. A long witness goes to a worker, if one is in reach.
     pub(crate) async fn upload_blob(
         &self,
         (upload, request): (Upload, &SignedRequest),
         data: &Bytes,
-        is_alone: bool,
+        pace: Pace,
     ) -> Result<Receipt, Error> {
         let is_placed = matches!(upload.target, UploadTarget::Witness(_)) && is_long(upload.blob);
         let transport = &self.transport;
@@ -53,15 +65,35 @@ impl Client {
             let pieces = pieces(request.clone(), data.clone(), progress);
             decode(by_worker.unwrap_or(stub).upload_blob(pieces).await?.into_inner())
         };
-        match is_alone {
-            true => transport.alone(data.len(), send).await,
-            false => transport.hedge(data.len(), send).await.map(|(_, receipt)| receipt),
-        }
+        let haste = match pace {
+            Pace::Hurried => Haste::Usual,
+            Pace::Usual => Haste::Leisurely(QUEUE),
+            Pace::Alone => return transport.alone(data.len(), send).await,
+        };
+        transport.hedge_with(haste, data.len(), send).await.map(|(_, receipt)| receipt)
     }
 
     /// Sends a signed submission, with the data that it names.
     pub async fn submit(&self, request: &SignedRequest, data: Bytes) -> Result<Receipt, Error> {
-        let attempt = |_, stub, progress| upload(stub, request.clone(), data.clone(), progress);
+        self.submit_and_tell(request, data, || {}).await
+    }
+
+    /// The same. It calls `is_sent` whenever a connection has taken the last of the data.
+    pub(crate) async fn submit_and_tell(
+        &self,
+        request: &SignedRequest,
+        data: Bytes,
+        is_sent: impl Fn() + Clone + Send + 'static,
+    ) -> Result<Receipt, Error> {
+        let attempt = |_, mut stub: Stub, progress| {
+            let is_sent = is_sent.clone();
+            let end = stream::poll_fn(move |_| {
+                is_sent();
+                Poll::Ready(None)
+            });
+            let pieces = pieces(request.clone(), data.clone(), progress).chain(end);
+            async move { decode(stub.submit_batch(pieces).await?.into_inner()) }
+        };
         self.transport.hedge(data.len(), attempt).await.map(|(_, receipt)| receipt)
     }
 }

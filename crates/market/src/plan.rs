@@ -41,7 +41,8 @@ impl LeafPlans {
         total_size(&self.witnesses())
     }
 
-    fn witnesses(&self) -> BTreeSet<Blob> {
+    /// Each different witness.
+    pub fn witnesses(&self) -> BTreeSet<Blob> {
         self.0.iter().filter_map(|leaf| leaf.witness).collect()
     }
 }

@@ -40,7 +40,8 @@ impl Writes {
             | Action::Submit(_)
             | Action::Deliver(_)
             | Action::Upload(_) => {
-                matches!(Request::new(signed).ok()?.preview(&market), Ok(Preview::Vet(_)))
+                let request = Request::new(signed).ok()?;
+                matches!(self.replica.preview(&request, &market), Ok(Preview::Vet(_)))
             }
         };
         is_working.then_some((account, role))

@@ -35,7 +35,8 @@ impl Writes {
     /// that has been applied before, and nothing if the request should go ahead.
     /// That is this replica's word alone, until the caller has it confirmed.
     pub(super) async fn screen(&self, request: &Request) -> Result<Option<Receipt>, ApiError> {
-        let preview = || self.replica.look(|market| request.preview(market));
+        self.replica.until_batch_is_known(request).await;
+        let preview = || self.replica.look(|market| self.replica.preview(request, market));
         let preview = match preview().await {
             Err(_) => {
                 self.log.barrier().await?;

@@ -203,6 +203,9 @@ impl Writes {
             match self.queues.vet(case.clone(), spare, turn.clone()).await? {
                 Ruling::Applied(Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch))
                 | Ruling::TryAgain => {}
+                // An early witness has overtaken its batch on the way to the log.
+                Ruling::Applied(Err(Refusal::NotAwaited))
+                    if self.replica.until_batch_is_accepted(&case.request).await => {}
                 Ruling::Applied(outcome) => return self.conclude(&case.request, outcome).await,
                 Ruling::Unprovable(reason) => return Err(CheckError::Rejected(reason).into()),
                 ruling @ (Ruling::Unpaid(_) | Ruling::NoSpace | Ruling::NoMajority) => {
@@ -243,7 +246,7 @@ impl Writes {
         market: &Market,
     ) -> Result<Option<(Arc<CheckState>, LeaseTime)>, ApiError> {
         // A request that has been applied meanwhile would never be released from the charge.
-        let Ok(Preview::Vet(_)) = request.preview(market) else { return Ok(None) };
+        let Ok(Preview::Vet(_)) = self.replica.preview(request, market) else { return Ok(None) };
         let at_its_limit =
             || ApiError::busy("too much that this account sent is still uncommitted");
         let check_state = self.replica.holdings.lock().take_in(request, blob, market);

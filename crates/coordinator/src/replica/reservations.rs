@@ -22,7 +22,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use coppice_market::{Footprint, LeaseTime};
+use coppice_market::{Blob, Footprint, LeaseTime};
 use coppice_proof::{Address, BatchId, Digest};
 
 /// An account's credit is so many times its largest accepted batch, as in TCP's slow start.
@@ -44,6 +44,8 @@ pub(crate) struct Reservation {
     /// How many of them are on the disk already.
     pub(crate) stored: u64,
     pub(crate) expires_at: LeaseTime,
+    /// Those that the batch's plan names.
+    pub(crate) witnesses: BTreeSet<Blob>,
 }
 
 /// Why a batch gets no vote.
@@ -99,6 +101,13 @@ impl Reservations {
         self.votes.entry(request).and_modify(|vote| vote.stored = bytes);
     }
 
+    /// Whether a `batch` of this `account` has the vote, is on the disk, and names this `witness`.
+    pub(super) fn covers(&self, account: Address, batch: BatchId, witness: Blob) -> bool {
+        let mut stored = self.votes.values().filter(|vote| vote.stored > 0);
+        stored
+            .any(|it| (it.account, it.batch) == (account, batch) && it.witnesses.contains(&witness))
+    }
+
     /// The bytes of all reservations.
     pub(crate) fn bytes(&self) -> Footprint {
         self.votes.values().map(|vote| vote.bytes).sum()
@@ -150,9 +159,9 @@ mod tests {
         let mut reserve = |number: u8, bytes| {
             let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(number.into()));
             let (request, account) = (Digest::of(&[number]), Address([number; 20]));
-            let expires_at = LeaseTime::default();
+            let (expires_at, witnesses) = Default::default();
             let [bytes, spare, taken] = [bytes, u64::MAX, 0].map(Footprint::on_own_disk);
-            let new = Reservation { account, batch, bytes, stored: 100, expires_at };
+            let new = Reservation { account, batch, bytes, stored: 100, expires_at, witnesses };
             reservations.reserve(request, new, spare, taken, true)
         };
         assert_eq!(reserve(0, u64::MAX / 2), Ok(()));

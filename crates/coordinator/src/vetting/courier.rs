@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::codec;
-use coppice_worker::{self as worker, Source, until_sent};
+use coppice_worker::{Source, until_sent};
 use futures::FutureExt;
 use futures::future::join_all;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::gather::PATIENCE;
 use super::group::Group;
+use super::grouping::Grouping;
 use super::widening::time_for_bytes;
 use super::{Case, Gatherer, Report, has_majority_copies};
 use crate::machine::Lane;
@@ -39,7 +40,7 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 pub(super) struct Courier {
     gatherer: Arc<Gatherer>,
     pub(super) peer: Address,
-    lane: Lane,
+    grouping: Grouping,
     capacity: Arc<Semaphore>,
     /// Parcels queue here and not in the network, where their wait could not be timed.
     link: Arc<Semaphore>,
@@ -48,13 +49,13 @@ pub(super) struct Courier {
 /// The couriers of one queue.
 pub(super) struct Couriers {
     gatherer: Arc<Gatherer>,
-    lane: Lane,
+    grouping: Grouping,
     couriers: BTreeMap<Address, Courier>,
 }
 
 impl Couriers {
-    pub(super) fn new(gatherer: Arc<Gatherer>, lane: Lane) -> Couriers {
-        Couriers { gatherer, lane, couriers: BTreeMap::new() }
+    pub(super) fn new(gatherer: Arc<Gatherer>, grouping: Grouping) -> Couriers {
+        Couriers { gatherer, grouping, couriers: BTreeMap::new() }
     }
 
     /// One for each of `colleagues`, who change with the membership.
@@ -65,7 +66,7 @@ impl Couriers {
             let unused = || Courier {
                 gatherer: self.gatherer.clone(),
                 peer,
-                lane: self.lane,
+                grouping: self.grouping,
                 capacity: Arc::new(Semaphore::new(CAPACITY_BYTES as usize)),
                 link: Arc::new(Semaphore::new(unsent_limit as usize)),
             };
@@ -83,7 +84,7 @@ impl Gatherer {
 
 impl Courier {
     pub(super) fn is_for_proofs(&self) -> bool {
-        self.lane == Lane::Proofs
+        self.grouping.lane == Lane::Proofs
     }
 
     /// Delivers a group, and brings the peer's report back. A group without long blobs comes `packed`,
@@ -155,7 +156,7 @@ impl Courier {
     }
 
     async fn call(&self, parcel: Bytes) -> Option<Bytes> {
-        self.gatherer.peers.call(self.peer, self.lane, parcel).await.ok()
+        self.gatherer.peers.call(self.peer, self.grouping.lane, parcel).await.ok()
     }
 
     /// The same for a group with long blobs, and the longest wait of their pushes: in the worker's queue, or
@@ -211,9 +212,8 @@ impl Courier {
     /// Says how long the push waited, if it arrived. The log's acceptance of a placed blob ends its push.
     async fn push(&self, case: &Case, to: Source) -> Option<Duration> {
         let Gatherer { replica, workers, strain, .. } = &*self.gatherer;
-        let lane = if self.is_for_proofs() { worker::Lane::Proofs } else { worker::Lane::Bulk };
         let (from, blob) = (case.worker(workers), case.body.blob());
-        let push = from.worker.push(blob, to, lane);
+        let push = from.worker.push(blob, to, self.grouping.push_lane);
         let timer = self.is_for_proofs().then(|| strain.time_push(self.peer, blob.size));
         let pushed = if has_majority_copies(&case.request) {
             let check_state = replica.holdings.lock().check_state(&case.request)?;

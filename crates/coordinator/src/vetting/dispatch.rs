@@ -15,17 +15,12 @@ use super::courier::{Courier, Couriers};
 use super::duty_rota::{self, Part, Rota};
 use super::gather::Waiting;
 use super::group::{Duties, Group};
+use super::grouping::Grouping;
 use super::widening::{Widening, time_to_last_call};
 use super::{Gatherer, Report, has_majority_copies};
-use crate::machine::Lane;
 use crate::replica::Opinion;
 use crate::storage::is_long;
 
-/// A group stops growing at this size.
-const GROUP_BYTES: u64 = 2 << 20;
-/// The next group sets out once a majority has reported on the last, or after this long. Whatever
-/// arrives meanwhile shares its signatures and syncs, so groups grow with the load.
-const SPACING: Duration = Duration::from_millis(25);
 /// How soon proofs are sent again to a peer that did not take them. It may be back before their leases expire.
 const RESEND_AFTER: Duration = Duration::from_millis(500);
 
@@ -44,22 +39,22 @@ struct Dispatch {
 }
 
 impl Gatherer {
-    /// Empties a `queue` for ever, in groups of at `most` so many that go out in this `lane`.
+    /// Empties a `queue` for ever, by the rules of this `grouping`.
     pub(super) async fn form_groups(
         self: Arc<Self>,
         mut queue: mpsc::Receiver<Waiting>,
-        lane: Lane,
-        most: usize,
+        grouping: Grouping,
     ) {
-        let (mut couriers, mut rota) = (Couriers::new(self.clone(), lane), Rota::default());
+        let Grouping { most_cases, most_bytes, spacing, .. } = grouping;
+        let (mut couriers, mut rota) = (Couriers::new(self.clone(), grouping), Rota::default());
         let mut left_over = None;
         while let Some(first) =
             if left_over.is_some() { left_over.take() } else { queue.recv().await }
         {
             let mut size = first.case.body.blob().size;
             let mut waiting = vec![first];
-            while waiting.len() < most
-                && size < GROUP_BYTES
+            while waiting.len() < most_cases
+                && size < most_bytes
                 && let Ok(next) = queue.try_recv()
             {
                 if !goes_with(&next, &waiting[0]) {
@@ -74,13 +69,14 @@ impl Gatherer {
                 Widening::new(size, rota.usual_time(), self.time_to_widen(&waiting).await);
             let couriers = couriers.to(&self.replica.colleagues());
             let reports = self.send_out(group, couriers, parts, widening.token.clone());
-            let ((quorate, has_quorum), has_room) = (oneshot::channel(), waiting.len() < most);
+            let ((quorate, has_quorum), has_room) =
+                (oneshot::channel(), waiting.len() < most_cases);
             self.tasks.spawn(self.clone().gather(waiting, reports, widening, quorate));
             // A wait could not make the next group larger than a full one.
-            if size < GROUP_BYTES && left_over.is_none() {
+            if size < most_bytes && left_over.is_none() {
                 let (began, batching) = (Instant::now(), self.strain.batching_delay());
-                let _ = timeout(SPACING, has_quorum).await;
-                if has_room && batching > SPACING {
+                let _ = timeout(spacing, has_quorum).await;
+                if has_room && batching > spacing {
                     sleep_until(began + batching).await;
                 }
             }
@@ -109,17 +105,14 @@ impl Gatherer {
 
     /// The longest that a group may go to a bare majority only.
     async fn time_to_widen(&self, waiting: &[Waiting]) -> Duration {
-        if !has_majority_copies(&waiting[0].case.request) || waiting.iter().any(|it| it.spare > 0) {
+        if !has_majority_copies(&waiting[0].case.request)
+            || waiting.iter().any(|it| it.is_tight || it.spare > 0)
+        {
             return Duration::ZERO;
         }
         let soonest = |market: &Market| {
             let times = waiting.iter().map(|it| time_to_last_call(&it.case.request, market));
-            let mut leases = waiting.iter().filter_map(|it| it.case.request.for_lease());
-            let is_tight = leases.any(|it| market.is_tight(it.lease.job.batch));
-            times
-                .min()
-                .filter(|_| !is_tight && market.membership().stage().is_none())
-                .unwrap_or_default()
+            times.min().filter(|_| market.membership().stage().is_none()).unwrap_or_default()
         };
         self.replica.look(soonest).await
     }

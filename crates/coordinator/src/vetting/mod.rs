@@ -34,6 +34,7 @@ mod early_custody;
 mod examine;
 mod gather;
 mod group;
+mod grouping;
 mod last_call;
 mod leftovers;
 mod queues;
@@ -44,7 +45,7 @@ mod unpack;
 mod vote;
 mod widening;
 
-use coppice_market::UploadTarget;
+use coppice_market::{Market, UploadTarget};
 use coppice_protocol::SignedRequest;
 use coppice_protocol::log::{Attestation, NodeSigned, Request};
 use serde::{Deserialize, Serialize};
@@ -55,7 +56,7 @@ pub(crate) use self::gather::{Gatherer, Ruling};
 pub(crate) use self::queues::{Queues, arrival_holders};
 pub(crate) use self::room::{Turn, UploadPools};
 pub(crate) use self::widening::time_to_last_call;
-use crate::replica::Opinion;
+use crate::replica::{Opinion, batch_of_witness};
 use crate::storage::{Body, is_long};
 
 /// A properly signed request, with the bytes that it names.
@@ -73,6 +74,14 @@ pub(crate) fn has_majority_copies(request: &Request) -> bool {
         request => matches!(request, Request::Deliver(_)),
     };
     is_placed && request.blob().is_some_and(is_long)
+}
+
+/// Whether a request brings a proof or a witness of a tight batch. Only a short window is a reason to send a witness early.
+fn is_tight(request: &Request, market: &Market) -> bool {
+    match batch_of_witness(request) {
+        Some(batch) => market.is_to_come(batch) || market.is_tight(batch),
+        None => request.for_lease().is_some_and(|it| market.is_tight(it.lease.job.batch)),
+    }
 }
 
 /// One coordinator's answer to a group.

@@ -2,7 +2,7 @@
 //!
 //! Batches have a queue of their own, so that no proof waits for one. So do long proofs, which go to
 //! fewer coordinators. Each backend has all three again, so that one which hangs holds up no other
-//! system's cases. Programs and witnesses share one more.
+//! system's cases. Programs and witnesses share one more, and the witnesses of tight batches have the last.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,18 +11,16 @@ use std::time::Duration;
 use coppice_market::{Market, Preview};
 use coppice_proof::{Address, SystemName};
 use coppice_protocol::ApiError;
-use coppice_protocol::log::{MAX_GROUP, Request};
+use coppice_protocol::log::Request;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::gather::Waiting;
-use super::{Case, Examiner, Gatherer, Ruling, Turn, has_majority_copies};
-use crate::machine::Lane;
+use super::grouping::Grouping;
+use super::{Case, Examiner, Gatherer, Ruling, Turn, has_majority_copies, is_tight};
 use crate::replica::Replica;
 
 const QUEUE: usize = 8_192;
-/// A batch's finding lists its every leaf, so only a few go in one report.
-const MAX_BATCHES: usize = 8;
 /// The longest that a copy waits for the original's check, and then for its commit. The original's
 /// gateway may have died.
 const COPY_PATIENCE: Duration = Duration::from_secs(10);
@@ -33,6 +31,7 @@ pub(crate) struct Queues {
     pub(super) examiner: Arc<Examiner>,
     built_in: Arc<Lines>,
     uploads: mpsc::Sender<Waiting>,
+    tight_witnesses: mpsc::Sender<Waiting>,
     /// Each is made when first needed, since an amendment may add a backend.
     backends: parking_lot::Mutex<BTreeMap<SystemName, Arc<Lines>>>,
     pub(super) gatherer: Arc<Gatherer>,
@@ -44,17 +43,17 @@ struct Lines {
     long_proofs: mpsc::Sender<Waiting>,
 }
 
-fn queue(gatherer: &Arc<Gatherer>, lane: Lane, most: usize) -> mpsc::Sender<Waiting> {
+fn queue(gatherer: &Arc<Gatherer>, grouping: Grouping) -> mpsc::Sender<Waiting> {
     let (queue, waiting) = mpsc::channel(QUEUE);
-    gatherer.tasks.spawn(gatherer.clone().form_groups(waiting, lane, most));
+    gatherer.tasks.spawn(gatherer.clone().form_groups(waiting, grouping));
     queue
 }
 
 fn lines(gatherer: &Arc<Gatherer>) -> Arc<Lines> {
     Arc::new(Lines {
-        batches: queue(gatherer, Lane::Bulk, MAX_BATCHES),
-        proofs: queue(gatherer, Lane::Proofs, MAX_GROUP),
-        long_proofs: queue(gatherer, Lane::Proofs, MAX_GROUP),
+        batches: queue(gatherer, Grouping::BATCHES),
+        proofs: queue(gatherer, Grouping::PROOFS),
+        long_proofs: queue(gatherer, Grouping::PROOFS),
     })
 }
 
@@ -66,7 +65,8 @@ impl Queues {
             replica: gatherer.replica.clone(),
             examiner: gatherer.examiner.clone(),
             built_in: lines(&gatherer),
-            uploads: queue(&gatherer, Lane::Bulk, MAX_GROUP),
+            uploads: queue(&gatherer, Grouping::UPLOADS),
+            tight_witnesses: queue(&gatherer, Grouping::TIGHT_WITNESSES),
             backends: Default::default(),
             gatherer,
         }
@@ -94,16 +94,21 @@ impl Queues {
         turn: Option<Arc<Turn>>,
     ) -> Result<oneshot::Receiver<Result<Ruling, ApiError>>, ApiError> {
         let Lines { batches, proofs, long_proofs } = &*self.lines_for(&case.request).await;
-        let (queue, holders) = match &case.request {
-            Request::Submit(_) => (batches, Vec::new()),
-            Request::Upload(_) => (&self.uploads, Vec::new()),
-            long if has_majority_copies(long) => {
-                (long_proofs, self.replica.look(|market| arrival_holders(long, market)).await)
-            }
-            _ => (proofs, Vec::new()),
+        let appraise = |market: &Market| {
+            let holders =
+                has_majority_copies(&case.request).then(|| arrival_holders(&case.request, market));
+            (is_tight(&case.request, market), holders.unwrap_or_default())
+        };
+        let (is_tight, holders) = self.replica.look(appraise).await;
+        let queue = match &case.request {
+            Request::Submit(_) => batches,
+            Request::Upload(_) if is_tight => &self.tight_witnesses,
+            Request::Upload(_) => &self.uploads,
+            long if has_majority_copies(long) => long_proofs,
+            _ => proofs,
         };
         let (ruling, ruled) = oneshot::channel();
-        let waiting = Waiting { case, spare, holders, ruling, _turn: turn };
+        let waiting = Waiting { case, spare, is_tight, holders, ruling, _turn: turn };
         if let Err(refused) = queue.try_send(waiting) {
             let reason = ApiError::busy("too much is waiting to be vetted");
             return Err(self.turn_away(refused.into_inner().case, reason).await);

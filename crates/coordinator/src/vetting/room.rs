@@ -19,17 +19,29 @@ const ROOM_BYTES: u64 = 512 << 20;
 /// A proof's resend need not wait for an original that may be stuck, while the room is less full
 /// than this. Each copy that goes round is encoded anew, and so takes memory of its own.
 const SPARE_BELOW_BYTES: u64 = ROOM_BYTES / 4;
+/// The same for witnesses that are in the memory of remote workers, each of which has a bound of its own.
+const REMOTE_ROOM_BYTES: u64 = 4 * ROOM_BYTES;
 
-#[derive(Default)]
 pub(crate) struct UploadPools {
     batches: Arc<Mutex<UploadPool>>,
     proofs: Arc<Mutex<UploadPool>>,
     /// For programs and witnesses, so that they crowd out neither batches nor proofs.
     uploads: Arc<Mutex<UploadPool>>,
+    remote_witnesses: Arc<Mutex<UploadPool>>,
+}
+
+impl Default for UploadPools {
+    fn default() -> UploadPools {
+        let [batches, proofs, uploads, remote_witnesses] =
+            [ROOM_BYTES, ROOM_BYTES, ROOM_BYTES, REMOTE_ROOM_BYTES]
+                .map(|size| Arc::new(Mutex::new(UploadPool { size, ..UploadPool::default() })));
+        UploadPools { batches, proofs, uploads, remote_witnesses }
+    }
 }
 
 #[derive(Default)]
 struct UploadPool {
+    size: u64,
     taken: u64,
     accounts: BTreeMap<Address, u64>,
     /// By the digest of the request.
@@ -55,6 +67,7 @@ impl UploadPools {
     pub(crate) fn enter(&self, case: Arc<Case>) -> Result<Arc<Place>, ApiError> {
         let shared = match case.request {
             Request::Submit(_) => &self.batches,
+            Request::Upload(_) if case.body.bytes().is_none() => &self.remote_witnesses,
             Request::Upload(_) => &self.uploads,
             _ => &self.proofs,
         };
@@ -77,7 +90,7 @@ impl UploadPools {
 impl UploadPool {
     fn take(&mut self, account: Address, bytes: u64) -> bool {
         let own = self.accounts.get(&account).copied().unwrap_or(0) + bytes;
-        let fits = own <= ROOM_BYTES - self.taken;
+        let fits = own <= self.size - self.taken;
         if fits {
             self.accounts.insert(account, own);
             self.taken += bytes;
@@ -137,7 +150,7 @@ mod tests {
 
     #[test]
     fn one_account_leaves_room_for_others() {
-        let (mut room, proof) = (UploadPool::default(), 4 << 20);
+        let (mut room, proof) = (UploadPool { size: ROOM_BYTES, ..UploadPool::default() }, 4 << 20);
         let [greedy, honest] = [1, 2].map(|number| Address([number; 20]));
         let taken = (0..1_000).take_while(|_| room.take(greedy, proof)).count();
         assert_eq!(taken, 64);

@@ -57,6 +57,7 @@ impl Examiner {
     ) -> Option<Arc<Case>> {
         let (workers, blob) = (&self.storage.workers, request.blob()?);
         let is_placed = has_majority_copies(&request);
+        self.replica.until_batch_is_known(&request).await;
         let (at, origin) = match carriage {
             Carriage::Enclosed(content) => {
                 return Some(Arc::new(Case { sealed, request, body: Body::Here(content) }));
@@ -71,7 +72,7 @@ impl Examiner {
         };
         let at = if is_placed {
             // Once the log has accepted a placed blob, that blob has its holders.
-            let preview = self.replica.look(|market| request.preview(market)).await;
+            let preview = self.replica.look(|market| self.replica.preview(&request, market)).await;
             matches!(preview, Ok(Preview::Vet(_))).then_some(())?;
             workers.holder(blob).or(at)?
         } else {

@@ -36,11 +36,12 @@ impl Examiner {
         if let Some(keep_until) = keep_until {
             self.store(case, keep_until).await?;
             self.replica.reservations.lock().note_stored(signed.digest, signed.request.data.size);
+            self.replica.voted.notify_waiters();
         }
         opinion
     }
 
-    /// Stores a program or a witness that the market awaits. A witness's batch has reserved its space.
+    /// Stores a program or a witness that is awaited. A witness's batch has reserved its space.
     /// A program must leave as much spare space on this node's own disk as it takes.
     pub(super) async fn vote_on_upload(&self, case: &Case) -> Option<Opinion> {
         let Request::Upload(signed) = &case.request else { return None };
@@ -83,6 +84,7 @@ impl Examiner {
             bytes: market.space_for_batch(&signed.request, &finding),
             stored: 0,
             expires_at: market.lease_time() + rules.verdict_lifetime,
+            witnesses: finding.plans.witnesses(),
         };
         let taken = market.space_taken_by(signed.account);
         let pledged = self.replica.forgeries.lock().bytes();

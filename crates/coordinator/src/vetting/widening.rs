@@ -5,7 +5,7 @@
 //! | when a member on duty fails, abstains or disagrees | that majority can agree no more |
 //! | when one is far slower than another | it may be frozen |
 //! | during a change of members | every proposed member must come to hold every blob |
-//! | at once, if it is a proof of a tight batch | any member may be the gateway of the next merge's machine |
+//! | at once, if its batch is tight | any member may be the gateway of the machine that needs it |
 //! | within [`LAST_CALL`] of its lease's expiry | see below |
 //!
 //! Suppose that checks are queued past the expiry, and one holder lies that it had nothing. With the

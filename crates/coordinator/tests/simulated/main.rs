@@ -20,6 +20,7 @@ mod damaged_memory;
 mod divergence;
 mod doubts;
 mod drains;
+mod early_witnesses;
 mod endless_job;
 mod every_order;
 mod execution;

@@ -8,7 +8,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::{Client, Connection, Dial, Error, Operator, Signer};
-use coppice_market::{Amount, BatchChange, BatchTerms, Blob, Instruction, RefusalCode};
+use coppice_market::{
+    Amount, BatchChange, BatchTerms, Blob, Instruction, RefusalCode, Registration, Span,
+};
 use coppice_proof::{Address, Digest, Plan, Sequence, State, Transactions};
 use coppice_protocol::{ErrorCode, Notice};
 use coppice_testbed::{Lie, Road};
@@ -91,7 +93,15 @@ fn assert_round_trips(from: Instant, to: Instant, most: f64) {
 
 /// When the `batch` is sealed after a `pause`, and when a distant prover hears of its first leaf.
 async fn seal_to_offer(batch: Transactions, witness: Bytes, pause: Duration) -> (Instant, Instant) {
-    let (stage, mut operator, dials) = distant_operator(0).await;
+    seal_to_offer_by(distant_operator(0).await, batch, witness, pause).await
+}
+
+async fn seal_to_offer_by(
+    (stage, mut operator, dials): (Stage, Operator, Arc<AtomicUsize>),
+    batch: Transactions,
+    witness: Bytes,
+    pause: Duration,
+) -> (Instant, Instant) {
     sleep(PAUSE).await;
     dials.store(0, Ordering::Relaxed);
     sleep(pause).await;
@@ -117,13 +127,45 @@ async fn a_leaf_is_offered_within_five_round_trips_of_its_seal() {
     assert_round_trips(sealed, offered, 5.0);
 }
 
-/// A witness is taken only once its batch has paid for it.
+/// With a long window, a witness is sent only once its batch has paid for it.
 #[tokio::test(start_paused = true)]
 async fn a_witness_costs_one_more_way_through_the_log_and_nothing_else() {
     let witness = Bytes::from("witness");
     let batch = transactions().with_plan(Plan::even(1, [Some(Blob::of(&witness))])).unwrap();
     let (sealed, offered) = seal_to_offer(batch, witness, LONG_PAUSE).await;
     assert_round_trips(sealed, offered, 10.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_a_short_window_a_witness_costs_no_round_trip() {
+    let (stage, usual, dials) = distant_operator(0).await;
+    let (name, window) = ("heron".parse().unwrap(), Span::seconds(20));
+    let terms = Registration { name, window, ..usual.registration().clone() };
+    let signer = Signer::new(distant_client(&stage, 1, dials.clone()), stage.operator.clone());
+    let operator = Operator::register(signer, terms).await.unwrap();
+    let witness = Bytes::from("witness");
+    let batch = transactions().with_plan(Plan::even(1, [Some(Blob::of(&witness))])).unwrap();
+    let (sealed, offered) =
+        seal_to_offer_by((stage, operator, dials), batch, witness, LONG_PAUSE).await;
+    assert_round_trips(sealed, offered, 5.5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn witnesses_are_sent_from_the_left() {
+    let (stage, mut operator, _) = distant_operator(8).await;
+    sleep(PAUSE).await;
+    let witness = |leaf: u16| Bytes::from(leaf.to_string());
+    let plan = Plan::even(1, (0..256).map(|leaf| Some(Blob::of(&witness(leaf)))));
+    let (batch, sent) = (transactions().with_plan(plan).unwrap(), Arc::<Mutex<Vec<_>>>::default());
+    let note = sent.clone();
+    let send = move |leaf| {
+        note.lock().push(leaf);
+        witness(leaf)
+    };
+    let sealed = stage.clocks[0].true_time();
+    let submitted = operator.submit_sealed(sealed, Default::default(), &batch, send).await;
+    submitted.unwrap().1.stored().await.unwrap();
+    assert_eq!(*sent.lock(), Vec::from_iter(0..256));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,6 @@
 //! An operator uploads a program or a witness that it has named, and paid for, before.
 
-use coppice_proof::Position;
+use coppice_proof::{BatchId, Position};
 
 use crate::holders::HeldBlob;
 use crate::{Market, Preview, Receipt, Refusal, Signed, Upload, UploadTarget, Vetted};
@@ -23,6 +23,11 @@ impl Market {
         }
         signed.check_expiry(self.lease_time())?;
         is_stored.map(|_| Preview::Vet(())).ok_or(Refusal::NotAwaited)
+    }
+
+    /// Whether a batch of this name may yet be accepted. Once it may not, it never may again.
+    pub fn is_to_come(&self, batch: BatchId) -> bool {
+        self.rollups.find(batch.rollup).is_ok_and(|rollup| !rollup.has_passed(batch))
     }
 
     pub(crate) fn upload(&mut self, vetted: Vetted<Upload, ()>) -> Result<Receipt, Refusal> {

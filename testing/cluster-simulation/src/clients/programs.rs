@@ -21,6 +21,8 @@ const FUNDS: Amount = Amount(1_000_000_000);
 const LONGEST_WAIT: Duration = Duration::from_secs(8);
 /// About as long as an upload takes, so that a crash comes at any step of it.
 const LATEST_CRASH: Duration = Duration::from_millis(400);
+/// The time that an operator is given to look ahead at its next batch.
+const LOOKAHEAD: Duration = Duration::from_secs(1);
 /// Both short and long blobs, which are stored in different ways.
 const LONGEST_BLOB_BYTES: usize = 24 << 10;
 
@@ -90,12 +92,26 @@ async fn submit(
     let bare = Transactions::new((0..5).map(|number| format!("{batch} {number}")))?;
     let witnesses = Vec::from_iter((0..leaves).map(|_| blob(draws)));
     let planned = bare.with_plan(Plan::even(5, witnesses.iter().map(|it| Some(Blob::of(it)))))?;
-    until_there_is_space(plot, || signer.submit(batch, &planned, Timestamp(u64::MAX))).await?;
-
-    let witness = |leaf: u16| witnesses[usize::from(leaf)].clone();
     let (mut left_at_crash, mut resumed_with) = (witnesses.len(), 0);
+    let witness = move |leaf: u16| witnesses[usize::from(leaf)].clone();
+    if batch.sequence.0 % 2 == 1 {
+        // Its window is short, so an operator that has looked ahead sends the witnesses right behind the batch.
+        let early = || async {
+            let mut operator = Operator::open(signer.clone(), batch.rollup).await?;
+            sleep(LOOKAHEAD).await;
+            let (sealed_at, options) = (Timestamp(u64::MAX), Default::default());
+            if operator.next_sequence() == batch.sequence {
+                drop(operator.submit_sealed(sealed_at, options, &planned, witness.clone()).await?);
+            }
+            anyhow::Ok(())
+        };
+        until_there_is_space(plot, early).await?;
+    } else {
+        until_there_is_space(plot, || signer.submit(batch, &planned, Timestamp(u64::MAX))).await?;
+    }
+
     let first =
-        signer.upload_witnesses(batch, &planned, witness, |it| left_at_crash = it.witnesses_left);
+        signer.upload_witnesses(batch, &planned, &witness, |it| left_at_crash = it.witnesses_left);
     _ = timeout(draws.random_range(Duration::ZERO..LATEST_CRASH), first).await;
     let note =
         |it: coppice_client::UploadProgress| resumed_with = it.witnesses_left.max(resumed_with);

@@ -1,0 +1,58 @@
+//! How each kind of case is gathered into groups.
+//!
+//! A group costs each member that vets it a call and a signature, and its entry costs every member
+//! calls and syncs. That is far more than a witness adds, so witnesses go in groups as large as their batches allow.
+
+use std::time::Duration;
+
+use coppice_protocol::log::MAX_GROUP;
+
+use crate::machine::Lane;
+
+/// The rules of one queue.
+#[derive(Clone, Copy)]
+pub(super) struct Grouping {
+    /// That of the parcels.
+    pub(super) lane: Lane,
+    /// That of the long blobs.
+    pub(super) push_lane: coppice_worker::Lane,
+    pub(super) most_cases: usize,
+    /// A group stops growing at this size.
+    pub(super) most_bytes: u64,
+    /// The next group sets out once a majority has reported on the last, or after this long. Whatever
+    /// arrives meanwhile shares its signatures and syncs, so groups grow with the load.
+    pub(super) spacing: Duration,
+}
+
+impl Grouping {
+    pub(super) const PROOFS: Grouping = Grouping {
+        lane: Lane::Proofs,
+        push_lane: coppice_worker::Lane::Proofs,
+        most_cases: MAX_GROUP,
+        most_bytes: 2 << 20,
+        spacing: Duration::from_millis(25),
+    };
+
+    /// A batch's finding lists its every leaf, so only a few go in one report.
+    pub(super) const BATCHES: Grouping = Grouping {
+        lane: Lane::Bulk,
+        push_lane: coppice_worker::Lane::Bulk,
+        most_cases: 8,
+        ..Grouping::PROOFS
+    };
+
+    /// For programs, and for the witnesses of batches that are not tight.
+    pub(super) const UPLOADS: Grouping = Grouping {
+        most_cases: MAX_GROUP,
+        most_bytes: 16 << 20,
+        spacing: Duration::from_millis(100),
+        ..Grouping::BATCHES
+    };
+
+    /// They wait behind no other rollup's witnesses, which come in bursts of hundreds of megabytes.
+    pub(super) const TIGHT_WITNESSES: Grouping = Grouping {
+        push_lane: coppice_worker::Lane::Proofs,
+        spacing: Duration::from_millis(10),
+        ..Grouping::UPLOADS
+    };
+}
