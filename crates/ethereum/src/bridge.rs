@@ -14,8 +14,8 @@ use futures::try_join;
 use crate::abi::{self, Bridge, Certifier, bytecode};
 use crate::chain::{Block, Chain};
 use crate::error::Error;
-use crate::poster::Transaction;
 use crate::token::token_balance;
+use crate::transaction::Transaction;
 
 /// A bridge, as one Ethereum node shows it.
 #[derive(Clone, Debug)]
@@ -95,6 +95,10 @@ impl BridgeReader {
             self.read(Bridge::frozenAtCall, at),
             self.read(Certifier::committeeCall, at),
         )?;
+        // Anvil can show a state that is half a block ahead: see the poster.
+        if record.hash.is_zero() {
+            return Err(Error::Node("it has shown two states of one block".into()));
+        }
         Ok(Some(BridgeState {
             inflow_count,
             deposited: Amount(deposited),

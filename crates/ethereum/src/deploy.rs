@@ -11,7 +11,8 @@ use crate::abi::{self, BridgeParameters, Token, bytecode};
 use crate::bridge::{BridgeReader, BridgeTerms};
 use crate::chain::Chain;
 use crate::error::Error;
-use crate::poster::{Poster, Transaction};
+use crate::poster::Poster;
+use crate::transaction::Transaction;
 
 /// Where a contract will be if it is the `deployer`'s next transaction.
 pub async fn next_address(chain: &Chain, deployer: Address) -> Result<Address, Error> {

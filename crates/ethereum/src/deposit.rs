@@ -16,8 +16,9 @@ use crate::abi::{self, Bridge, Token};
 use crate::bridge::BridgeReader;
 use crate::chain::Block;
 use crate::error::Error;
-use crate::poster::{Poster, Transaction};
+use crate::poster::Poster;
 use crate::token::token_balance;
+use crate::transaction::{Pin, Transaction};
 
 /// Each takes about 45,000 gas.
 const DEPOSITS_AT_ONCE: usize = 200;
@@ -67,8 +68,7 @@ struct Deposit<'a> {
     bridge: &'a BridgeReader,
     sender: Address,
     credits: &'a [(Address, Amount)],
-    /// Set when the deposit is first wanted, and never again.
-    nonce: OnceLock<u64>,
+    nonce: Pin,
 }
 
 impl Deposit<'_> {
@@ -88,7 +88,7 @@ impl Deposit<'_> {
                 return Err(Error::Refused("a deposit needs an amount above zero".into()));
             }
         }
-        let nonce = nonce.map_or_else(OnceLock::new, OnceLock::from);
+        let nonce = Pin::new(nonce.map_or_else(OnceLock::new, OnceLock::from));
         let deposit = Deposit { bridge, sender: poster.sender(), credits, nonce };
         let finalized = poster.finish(|at| deposit.wanted(at)).await?;
         deposit.find(finalized).await
@@ -119,15 +119,14 @@ impl Deposit<'_> {
             let amount = if allowed.is_zero() { U256::from(tokens) } else { U256::ZERO };
             return Ok(Some(Transaction::call(token, &Token::approveCall { spender, amount })));
         }
-        let nonce = *self.nonce.get_or_init(|| next);
-        if nonce > next {
+        if let Some(nonce) = self.nonce.get().filter(|&&nonce| nonce > next) {
             return Err(Error::Refused(format!("the sender has not reached nonce {nonce}")));
         }
         let call = |&(account, Amount(amount))| {
             Bridge::depositCall { account: abi::address(account), amount }.abi_encode()
         };
         let deposit = bridge.transaction(credits.iter().map(call).collect());
-        Ok(Some(deposit.only_under(nonce)))
+        Ok(Some(deposit.pinned(&self.nonce)))
     }
 
     /// The contract would refuse too, but only after an allowance has cost gas.

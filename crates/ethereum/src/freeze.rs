@@ -4,7 +4,8 @@ use crate::abi::Bridge;
 use crate::bridge::BridgeReader;
 use crate::chain::Block;
 use crate::error::Error;
-use crate::poster::{Poster, Transaction};
+use crate::poster::Poster;
+use crate::transaction::Transaction;
 
 /// Freezes the bridge for good, or finds it frozen, and returns a finalized block that shows it. The
 /// guardian may at any time, and anybody once a sheet is overdue or a deposit has been ignored.

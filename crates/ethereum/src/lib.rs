@@ -17,6 +17,7 @@ mod poster;
 mod rollup;
 mod sheets;
 mod token;
+mod transaction;
 mod url;
 
 pub use self::bridge::{BridgeReader, BridgeState, BridgeTerms};
@@ -28,8 +29,9 @@ pub use self::freeze::freeze;
 pub use self::local::LocalChain;
 pub use self::observe::Observer;
 pub use self::payout::{PaidOut, Payment, Payout, pay_out};
-pub use self::poster::{Poster, Progress, Receipt, Transaction};
+pub use self::poster::{Poster, Progress, Receipt};
 pub use self::rollup::{RollupHead, RollupReader, deploy_rollup, deploy_roster};
 pub use self::sheets::Posting;
 pub use self::token::{deploy_test_token, give_ether, mint, token_balance, token_decimals};
+pub use self::transaction::Transaction;
 pub use self::url::{InvalidUrl, NodeUrl};

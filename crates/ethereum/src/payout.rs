@@ -17,7 +17,8 @@ use crate::abi::{self, Bridge};
 use crate::bridge::BridgeReader;
 use crate::chain::Block;
 use crate::error::Error;
-use crate::poster::{Poster, Transaction};
+use crate::poster::Poster;
+use crate::transaction::Transaction;
 
 /// With proofs among a million holdings, so many take 75 KB and 5 million gas.
 const PAYMENTS_AT_ONCE: usize = 64;
@@ -93,17 +94,17 @@ pub async fn pay_out(
             unread.await?.into_iter().filter(|it| owner.is_none_or(|who| who == it.account));
         debts.all.extend(refunds.map(Debt::Refund));
     }
-    let mut owed = Vec::new();
-    for chunk in 0..debts.all.len().div_ceil(LOOKUPS_AT_ONCE) {
-        owed.extend(debts.unpaid(chunk, start).await?);
-    }
+    let owed = debts.all_unpaid(start).await?;
     debts.all = owed.iter().map(|&(index, _)| debts.all[index]).collect();
 
     let (refusals, chunk, sender) = (Mutex::default(), AtomicUsize::new(0), poster.sender());
+    let mut left = BTreeMap::new();
     if !owed.is_empty() {
-        poster.finish(|at| debts.wanted(sender, &chunk, &refusals, at)).await?;
+        let finalized = poster.finish(|at| debts.wanted(sender, &chunk, &refusals, at)).await?;
+        left.extend(debts.all_unpaid(finalized).await?);
     }
     let mut refusals = refusals.into_inner();
+    refusals.retain(|index, _| left.contains_key(index));
     let payments = debts.all.iter().zip(owed).enumerate().map(|(index, (debt, (_, amount)))| {
         let (to, refund_of) = match *debt {
             Debt::Holding(owner, _) => (owner, None),
@@ -185,6 +186,14 @@ impl<'a> Debts<'a> {
             Err(Error::Reverted(reason)) => Ok(Some(reason)),
             tried => tried.map(|()| None),
         }
+    }
+
+    async fn all_unpaid(&self, at: Block) -> Result<Vec<(usize, Amount)>, Error> {
+        let mut unpaid = Vec::new();
+        for chunk in 0..self.all.len().div_ceil(LOOKUPS_AT_ONCE) {
+            unpaid.extend(self.unpaid(chunk, at).await?);
+        }
+        Ok(unpaid)
     }
 
     /// The index of each debt in a `chunk` that has not been paid, and what is left of it.

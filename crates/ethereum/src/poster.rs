@@ -3,16 +3,17 @@
 //! A caller says which transaction is still wanted *at a block*, and the poster signs it under the
 //! sender's nonce *at that block*. So one is in flight at most, a resend replaces it, and a restart,
 //! a reorg or a rival needs no record: the next block says what is left. Only `finalized` ends the work.
+//!
+//! While anvil seals a block, it shows that block's state under the hash of the one before. So nothing is
+//! sent on a look during which the nonce moved, and no refusal is believed at its first sight.
 
 use std::fmt;
 use std::time::Duration;
 
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
-use alloy_primitives::{Bytes, Signature, TxKind, utils::format_ether};
+use alloy_primitives::{Signature, utils::format_ether};
 use alloy_provider::Provider;
-use alloy_rpc_types_eth::TransactionRequest;
-use alloy_sol_types::SolCall;
 use coppice_proof::{Address, Keccak};
 use coppice_protocol::Key;
 use tokio::time::{Instant, sleep};
@@ -20,23 +21,18 @@ use tokio::time::{Instant, sleep};
 use crate::abi;
 use crate::chain::{Block, Chain};
 use crate::error::Error;
+use crate::transaction::{Pin, Transaction};
 
 /// A transaction that has waited for so many blocks is replaced by a dearer one.
 const BLOCKS_BEFORE_RAISE: u64 = 3;
+/// A block that is being sealed can spoil two looks.
+const LOOKS_BEFORE_GIVING_UP: u32 = 3;
 /// The most gas that a transaction may have (EIP-7825).
 const MOST_GAS: u64 = 1 << 24;
 /// The pause between two looks doubles from the first to the last while no block comes.
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
 
 type Listener = Box<dyn Fn(&Progress) + Send + Sync>;
-
-/// A call, or the creation of a contract.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Transaction {
-    to: TxKind,
-    input: Bytes,
-    only_under: Option<u64>,
-}
 
 /// A transaction that has succeeded, and is finalized.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,8 +80,11 @@ pub struct Poster {
     offer: Option<Offer>,
     /// The hashes of the attempts at a transaction that may be carried out only once.
     sent: Vec<Keccak>,
-    /// The block of the last look, and the pause after it.
-    pace: (Keccak, Duration),
+    /// The block of the last look, and the sender's nonce as that look began.
+    seen: (Keccak, u64),
+    pause: Duration,
+    /// When the looks began to fail, and how many of them have met a refusal.
+    failing: Option<(Instant, u32)>,
 }
 
 /// The latest transaction that was sent.
@@ -95,48 +94,6 @@ struct Offer {
     block: u64,
     fee: u128,
     tip: u128,
-}
-
-impl Transaction {
-    /// A call of the contract that it goes `to`, or else a creation.
-    pub fn new(to: Option<Address>, input: Vec<u8>) -> Self {
-        Self { to: to.map(abi::address).into(), input: input.into(), only_under: None }
-    }
-
-    /// A `call` of a `contract`.
-    pub fn call(contract: Address, call: &impl SolCall) -> Self {
-        Self::new(Some(contract), call.abi_encode())
-    }
-
-    /// The creation of a contract from its `bytecode`, in hexadecimal, and its constructor's `arguments`.
-    pub fn create(bytecode: &str, arguments: &[u8]) -> Self {
-        Self::new(None, [&abi::bytecode::decode(bytecode), arguments].concat())
-    }
-
-    /// The gas that it takes after this block, unless it would revert.
-    pub async fn gas(&self, chain: &Chain, sender: Address, at: Block) -> Result<u64, Error> {
-        Ok(chain.node.estimate_gas(self.request(sender)).block(at.id()).await?)
-    }
-
-    /// Fails if it would revert after this block.
-    pub(crate) async fn try_out(
-        &self,
-        chain: &Chain,
-        sender: Address,
-        at: Block,
-    ) -> Result<(), Error> {
-        Ok(chain.node.call(self.request(sender)).block(at.id()).await.map(drop)?)
-    }
-
-    fn request(&self, sender: Address) -> TransactionRequest {
-        let request = TransactionRequest { to: Some(self.to), ..TransactionRequest::default() };
-        request.from(abi::address(sender)).input(self.input.clone().into())
-    }
-
-    /// For one that the contract would carry out twice. Signed under one `nonce` only, it cannot be.
-    pub(crate) fn only_under(self, nonce: u64) -> Self {
-        Self { only_under: Some(nonce), ..self }
-    }
 }
 
 impl Poster {
@@ -154,7 +111,9 @@ impl Poster {
             told: None,
             offer: None,
             sent: Vec::new(),
-            pace: (Keccak::ZERO, PAUSES[0]),
+            seen: (Keccak::ZERO, 0),
+            pause: PAUSES[0],
+            failing: None,
         }
     }
 
@@ -174,11 +133,6 @@ impl Poster {
         self
     }
 
-    /// How long a node may fail.
-    pub fn patience(&self) -> Duration {
-        self.patience
-    }
-
     /// The node that it sends to.
     pub fn chain(&self) -> &Chain {
         &self.chain
@@ -195,24 +149,44 @@ impl Poster {
     where
         F: Future<Output = Result<Option<Transaction>, Error>>,
     {
-        let (mut done_at, mut answered) = (None, Instant::now());
+        let mut done_at = None;
         loop {
-            match self.look(&wanted, &mut done_at).await {
-                Ok(Some(finalized)) => return Ok(finalized),
-                Ok(None) => answered = Instant::now(),
-                Err(error) if error.is_transient() && answered.elapsed() < self.patience => {}
-                Err(error) => return Err(error),
+            let look = self.look(&wanted, &mut done_at).await;
+            if let Some(finalized) = self.bear(look, Error::is_transient)?.flatten() {
+                return Ok(finalized);
             }
             self.pause().await;
         }
     }
 
-    /// Has a `transaction` carried out once, as the sender's next, and waits until that is finalized.
+    /// Passes on the result of a `look`, but for a failure that may yet pass.
+    pub fn bear<T, E>(
+        &mut self,
+        look: Result<T, E>,
+        is_transient: impl Fn(&E) -> bool,
+    ) -> Result<Option<T>, E> {
+        let (since, refusals) = self.failing.take().unwrap_or((Instant::now(), 0));
+        let error = match look {
+            Ok(found) => return Ok(Some(found)),
+            Err(error) => error,
+        };
+        let refusals = refusals + u32::from(!is_transient(&error));
+        if refusals == LOOKS_BEFORE_GIVING_UP
+            || is_transient(&error) && since.elapsed() > self.patience
+        {
+            return Err(error);
+        }
+        self.failing = Some((since, refusals));
+        Ok(None)
+    }
+
+    /// Has a `transaction` carried out once, and waits until that is finalized.
     pub async fn send(&mut self, transaction: Transaction) -> Result<Receipt, Error> {
-        let (chain, sender, nonce) = (&self.chain.clone(), self.sender(), self.next_nonce().await?);
-        let pinned = &transaction.only_under(nonce);
+        let (chain, sender, pin) = (&self.chain.clone(), self.sender(), &Pin::default());
+        let pinned = &transaction.pinned(pin);
         let wanted = |at| async move {
-            Ok((chain.nonce(sender, at).await? <= nonce).then(|| pinned.clone()))
+            let next = chain.nonce(sender, at).await?;
+            Ok(pin.get().is_none_or(|&nonce| next <= nonce).then(|| pinned.clone()))
         };
         self.sent.clear();
         self.finish(wanted).await?;
@@ -223,7 +197,7 @@ impl Poster {
             let contract = receipt.contract_address.map(abi::our_address);
             return Ok(Receipt { hash, block, gas, contract });
         }
-        Err(Error::NonceUsed(nonce))
+        Err(Error::NonceUsed(*pin.get().expect("it is wanted until it has been sent")))
     }
 
     /// Deploys a contract, and says where.
@@ -259,52 +233,48 @@ impl Poster {
         Ok(None)
     }
 
-    /// The latest block, which also sets the next [pause](Self::pause).
+    /// Begins a look, which may end in an [offer](Self::offer).
     pub async fn latest(&mut self) -> Result<Block, Error> {
         let latest = self.chain.latest().await?;
-        if latest.hash != self.pace.0 {
-            self.pace = (latest.hash, (self.pace.1 / 8).max(PAUSES[0]));
+        if latest.hash != self.seen.0 {
+            self.pause = (self.pause / 8).max(PAUSES[0]);
         }
+        self.seen = (latest.hash, self.chain.nonce(self.sender(), latest).await?);
         Ok(latest)
     }
 
-    /// Waits for about as long as the chain's blocks take to come.
+    /// Waits for a part of the time that the chain's blocks take to come.
     pub async fn pause(&mut self) {
-        sleep(self.pace.1).await;
-        self.pace.1 = (self.pace.1 * 2).min(PAUSES[1]);
+        sleep(self.pause).await;
+        self.pause = (self.pause * 2).min(PAUSES[1]);
     }
 
-    /// Sends the `transaction` that is wanted at the `latest` block, unless the last may yet be mined.
+    /// Sends the transaction that is `wanted` at the [`latest`](Self::latest) block, unless the last may yet be mined.
     pub async fn offer(&mut self, wanted: &Transaction, latest: Block) -> Result<(), Error> {
-        let (sender, base_fee) = (self.sender(), u128::from(latest.base_fee));
-        let nonce = self.chain.nonce(sender, latest).await?;
+        let (sender, (seen, nonce)) = (self.sender(), self.seen);
+        assert_eq!(seen, latest.hash, "the look began with this block");
         let last = self.offer.filter(|it| it.nonce == nonce);
         let is_early =
             last.is_some_and(|it| latest.number.abs_diff(it.block) < BLOCKS_BEFORE_RAISE);
-        if is_early || wanted.only_under.is_some_and(|only| only != nonce) {
+        if is_early
+            || wanted.pin.as_ref().and_then(|it| it.get()).is_some_and(|&only| only != nonce)
+        {
             return Ok(());
         }
-        let gas = wanted.gas(&self.chain, sender, latest).await?;
-        if base_fee > self.most_fee {
+        let gas = wanted.gas(&self.chain, sender, latest).await;
+        let now = self.chain.node.get_transaction_count(abi::address(sender)).latest();
+        if [self.chain.nonce(sender, latest).await?, now.await?] != [nonce; 2] {
+            return Ok(());
+        }
+        let gas_limit = gas.map(|gas| gas.saturating_add(gas / 4).min(MOST_GAS))?;
+        if u128::from(latest.base_fee) > self.most_fee {
             self.tell(Progress::TooDear(latest.base_fee));
             return Ok(());
         }
-        let gas_limit = (gas + gas / 4).min(MOST_GAS);
-        let going_tip = self.chain.node.get_max_priority_fee_per_gas().await?;
-        let (going_fee, balance) =
-            (going_tip.saturating_add(2 * base_fee), self.chain.ether(sender, latest).await?);
-        let affordable = balance / u128::from(gas_limit.max(1));
-        if affordable <= base_fee {
-            let needed = format_ether(going_fee.saturating_mul(gas_limit.into()));
-            return Err(Error::NoEther { sender, balance: format_ether(balance), needed });
-        }
-        let raised = |old: u128| old + old / 4 + 1;
-        let fee =
-            going_fee.max(last.map_or(0, |it| raised(it.fee))).min(self.most_fee).min(affordable);
-        let tip = going_tip.max(last.map_or(0, |it| raised(it.tip))).min(fee);
+        let (fee, tip) = self.fees(gas_limit, last, latest).await?;
         let signed = self.sign(TxEip1559 {
             chain_id: self.chain.id(),
-            nonce,
+            nonce: wanted.pin.as_ref().map_or(nonce, |it| *it.get_or_init(|| nonce)),
             gas_limit,
             max_fee_per_gas: fee,
             max_priority_fee_per_gas: tip,
@@ -313,9 +283,9 @@ impl Poster {
             ..TxEip1559::default()
         });
         // Noted first, since a node that gives no answer may have taken it.
-        let hash = abi::our_hash(*signed.tx_hash());
-        self.sent.extend(wanted.only_under.map(|_| hash));
-        self.tell(Progress::Sent { hash, nonce, fee, is_pinned: wanted.only_under.is_some() });
+        let (hash, is_pinned) = (abi::our_hash(*signed.tx_hash()), wanted.pin.is_some());
+        self.sent.extend(is_pinned.then_some(hash));
+        self.tell(Progress::Sent { hash, nonce, fee, is_pinned });
         match self
             .chain
             .node
@@ -329,6 +299,22 @@ impl Poster {
         }
         self.offer = Some(Offer { nonce, block: latest.number, fee, tip });
         Ok(())
+    }
+
+    /// The going fee and tip, or a quarter above the `last`, within the cap and the sender's means.
+    async fn fees(&self, gas: u64, last: Option<Offer>, at: Block) -> Result<(u128, u128), Error> {
+        let (sender, base_fee) = (self.sender(), u128::from(at.base_fee));
+        let tip = self.chain.node.get_max_priority_fee_per_gas().await?;
+        let (fee, balance) =
+            (tip.saturating_add(2 * base_fee), self.chain.ether(sender, at).await?);
+        let affordable = balance / u128::from(gas.max(1));
+        if affordable <= base_fee {
+            let needed = format_ether(fee.saturating_mul(gas.into()));
+            return Err(Error::NoEther { sender, balance: format_ether(balance), needed });
+        }
+        let raised = |old: u128| old + old / 4 + 1;
+        let fee = fee.max(last.map_or(0, |it| raised(it.fee))).min(self.most_fee).min(affordable);
+        Ok((fee, tip.max(last.map_or(0, |it| raised(it.tip))).min(fee)))
     }
 
     fn sign(&self, unsigned: TxEip1559) -> TxEnvelope {

@@ -12,7 +12,8 @@ use futures::try_join;
 use crate::abi::{self, Batch, Certifier, Quorum, Rollup, Roster, bytecode};
 use crate::chain::{Block, Chain};
 use crate::error::Error;
-use crate::poster::{Poster, Transaction};
+use crate::poster::Poster;
+use crate::transaction::Transaction;
 
 /// What is fixed in a `Rollup` contract.
 #[derive(Clone, Debug)]

@@ -12,7 +12,7 @@ use crate::abi::{self, Bridge, Quorum};
 use crate::bridge::BridgeReader;
 use crate::chain::Block;
 use crate::error::Error;
-use crate::poster::Transaction;
+use crate::transaction::Transaction;
 
 /// How many sheets' parts are asked for at once.
 const SHEETS_AT_ONCE: usize = 8;

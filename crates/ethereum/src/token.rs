@@ -8,7 +8,8 @@ use serde_json::Value;
 use crate::abi::{self, Token, bytecode};
 use crate::chain::{Block, Chain};
 use crate::error::Error;
-use crate::poster::{Poster, Transaction};
+use crate::poster::Poster;
+use crate::transaction::Transaction;
 
 /// How many decimal places a `token` has. It fails for what is no ERC-20.
 pub async fn token_decimals(chain: &Chain, token: Address) -> Result<u8, Error> {

@@ -11,7 +11,7 @@ use coppice_proof::{Address, Keccak, RollupName, Sequence};
 use coppice_protocol::Certificate;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::join;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::error::Error;
 use crate::lineage::Lineage;
@@ -96,19 +96,14 @@ impl Settler {
         mut listener: impl FnMut(Settled),
     ) -> Result<(), Error> {
         self.end = end;
-        let mut answered = Instant::now();
+        let is_transient = |it: &Error| matches!(it, Error::Ethereum(it) if it.is_transient());
         loop {
-            match self.step().await {
-                Ok(SettlerStep { settled, waiting }) => {
-                    settled.into_iter().for_each(&mut listener);
-                    if waiting == 0 {
-                        return Ok(());
-                    }
-                    answered = Instant::now();
+            let step = self.step().await;
+            if let Some(SettlerStep { settled, waiting }) = self.poster.bear(step, is_transient)? {
+                settled.into_iter().for_each(&mut listener);
+                if waiting == 0 {
+                    return Ok(());
                 }
-                Err(Error::Ethereum(it))
-                    if it.is_transient() && answered.elapsed() < self.poster.patience() => {}
-                Err(error) => return Err(error),
             }
             self.poster.pause().await;
         }
