@@ -1,10 +1,15 @@
 //! Founding a bridge, and putting tokens in.
 
-use coppice_ethereum::{BridgeReader, Chain, Error, deploy_bridge, deposit, deposit_each};
-use coppice_market::{Amount, BridgeContract, BridgeFounding};
-use coppice_proof::Digest;
+use alloy_primitives::U256;
+use coppice_ethereum::{
+    BridgeReader, Chain, Error, Poster, deploy_bridge, deposit, deposit_each, freeze, mint,
+};
+use coppice_market::{Amount, BridgeContract, BridgeFounding, DEAD_ADDRESS};
+use coppice_proof::{Address, Digest};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 
-use crate::world::{FUNDS, NETWORK, World, addresses, keys, terms};
+use crate::world::{FUNDS, NETWORK, World, addresses, chargeCall, chargeSenderCall, keys, terms};
 
 #[tokio::test]
 async fn deposits_are_read_back_in_order_and_a_repeat_makes_no_second() {
@@ -65,4 +70,57 @@ async fn only_the_bridge_that_the_genesis_file_describes_passes_the_check() {
     assert_eq!(world.poster().next_nonce().await, nonce);
     let wrong = Chain::connect(world.anvil.url(), Some(1)).await.unwrap_err();
     assert_eq!(wrong, Error::WrongChain { expected: 1, found: Chain::LOCAL_ID });
+}
+
+#[tokio::test]
+async fn a_deposit_that_cannot_be_made_says_why_and_moves_no_token() {
+    let Some(world) = World::with_hostile_token().await else { return };
+    let (owner, contract) = (world.owner.address(), world.bridge.contract());
+    let refused = async |mut poster: Poster, account, amount, cause: &str| {
+        let refusal = deposit(&mut poster, &world.bridge, account, Amount(amount), None).await;
+        let refusal = refusal.unwrap_err().to_string();
+        assert!(refusal.contains(cause), "{refusal}");
+    };
+    let nonce = world.poster().next_nonce().await;
+    refused(world.poster(), owner, 0, "above zero").await;
+    refused(world.poster(), owner, FUNDS + 1, "for a deposit of 1000000000, and not").await;
+    refused(world.poster(), owner, FUNDS, "room for 500000000").await;
+    for lost in [Address::ZERO, DEAD_ADDRESS, contract.address, contract.token] {
+        refused(world.poster(), lost, 5, "nobody could spend").await;
+    }
+    assert_eq!(world.poster().next_nonce().await, nonce);
+
+    let penniless = keys("penniless", 1).remove(0);
+    mint(&mut world.poster(), contract.token, penniless.address(), 1 << 60).await.unwrap();
+    refused(Poster::new(world.anvil.chain(), penniless), owner, 5, "for gas").await;
+    world.tell_token(chargeCall { fee: U256::ONE }).await;
+    refused(world.poster(), owner, 5, "takes a fee").await;
+    world.tell_token(chargeCall { fee: U256::ZERO }).await;
+    world.tell_token(chargeSenderCall { fee: U256::ONE }).await;
+    refused(world.poster(), owner, 6, "takes a fee").await;
+    freeze(&mut world.poster(), &world.bridge).await.unwrap();
+    refused(world.poster(), owner, 7, "frozen").await;
+    assert_eq!((world.tokens(owner).await, world.tokens(contract.address).await), (FUNDS, 0));
+}
+
+#[tokio::test]
+async fn a_node_that_fails_is_reported_without_the_secret_in_its_url() {
+    let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let place = node.local_addr().unwrap();
+    let failure = async |scheme: &str| {
+        let url = format!("{scheme}://me:secret@{place}/secret?key=secret").parse().unwrap();
+        let error = Chain::connect(&url, None).await.unwrap_err();
+        let shown = format!("{error} {error:?} {:?}", Chain::new(&url, 1));
+        assert!(error.is_transient() && !shown.contains("secret"), "{shown}");
+    };
+    let refuse = async {
+        loop {
+            let (mut stream, _) = node.accept().await.unwrap();
+            _ = stream.read(&mut [0; 4096]).await;
+            _ = stream
+                .write_all(b"HTTP/1.1 404 Not Found\r\ncontent-length: 7\r\n\r\n/secret")
+                .await;
+        }
+    };
+    tokio::select! { _ = async { tokio::join!(failure("http"), failure("https")) } => {}, () = refuse => {} }
 }

@@ -1,4 +1,8 @@
-//! The crate against a real anvil and the real contracts.
+//! The crates `ethereum` and `relay` against a real anvil and the real contracts.
 
+mod books;
 mod deposits;
+mod payouts;
+mod posting;
+mod watching;
 mod world;
