@@ -1,7 +1,7 @@
 # promtool test rules alerts-test.yml
 #
 # The alerts that take too long to provoke on a live cluster, and a quiet network that raises none.
-rule_files: [alerts.yml, rollup-alerts.yml]
+rule_files: [alerts.yml, rollup-alerts.yml, bridge-alerts.yml]
 evaluation_interval: 1m
 
 tests:
@@ -19,7 +19,7 @@ tests:
       - { series: coppice_bridge_contradicted, values: 0x90 }
       - { series: coppice_bridge_frozen, values: 0x90 }
       - { series: coppice_bridge_sheet_time_seconds, values: 0x59 3000x30 }
-      - { series: coppice_ethereum_in_trouble, values: 0x87 1x2 }
+      - { series: coppice_ethereum_in_trouble, values: 0x40 1x2 0x46 }
       - { series: 'coppice_member_ethereum_time_seconds{member="north"}', values: -900+60x90 }
       - { series: coppice_fork, values: 0x90 }
       - { series: coppice_history_store_in_trouble, values: 0x40 1x4 0x44 }
@@ -167,3 +167,36 @@ tests:
       - expr: count by (rollup) (ALERTS{alertstate="firing"})
         eval_time: 90m
         exp_samples: [{ labels: '{rollup="heron"}', value: 7 }]
+
+  - name: a false sheet pages within a minute, and only the troubled watcher, relay and settler raise alerts
+    interval: 1m
+    input_series:
+      - { series: 'coppice_watcher_false_sheet{instance="well"}', values: 0x90 }
+      - { series: 'coppice_watcher_false_sheet{instance="ill"}', values: 0 1x89 }
+      - { series: 'coppice_watcher_members{instance="well"}', values: 5x90 }
+      - { series: 'coppice_watcher_members{instance="ill"}', values: 5x90 }
+      - { series: 'coppice_watcher_vouching_members{instance="well"}', values: 5x90 }
+      - { series: 'coppice_watcher_vouching_members{instance="ill"}', values: 5 3x89 }
+      - { series: 'coppice_watcher_block_age_seconds{instance="well"}', values: 12x90 }
+      - { series: 'coppice_watcher_block_age_seconds{instance="ill"}', values: 0+60x90 }
+      - { series: 'coppice_watcher_sheet_age_seconds{instance="well"}', values: 0+60x90 }
+      - { series: 'coppice_watcher_sheet_age_seconds{instance="ill"}', values: 300000+60x90 }
+      - { series: 'coppice_watcher_timeout_seconds{instance="well"}', values: 604800x90 }
+      - { series: 'coppice_watcher_timeout_seconds{instance="ill"}', values: 604800x90 }
+      - { series: 'coppice_watcher_cap_used_ratio{instance="well"}', values: 0.5x90 }
+      - { series: 'coppice_watcher_cap_used_ratio{instance="ill"}', values: 0.95x90 }
+      - { series: 'coppice_relay_behind{instance="well"}', values: 0x85 1x4 }
+      - { series: 'coppice_relay_behind{instance="ill"}', values: 1x90 }
+      - { series: 'coppice_relay_ether{instance="well"}', values: 50-0.001x90 }
+      - { series: 'coppice_relay_ether{instance="ill"}', values: 1-0.001x90 }
+      - { series: 'coppice_settler_waiting_batches{instance="well"}', values: 9x9 8x9 7x9 6x9 5x9 4x9 3x9 2x9 1x10 }
+      - { series: 'coppice_settler_waiting_batches{instance="ill"}', values: 0+1x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="CoppiceFalseSheet"}', value: 1 }
+          - { labels: '{alertname="CoppiceBridgeFilling"}', value: 1 }
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples: [{ labels: '{instance="ill"}', value: 8 }]

@@ -6,6 +6,7 @@ global:
 rule_files:
   - alerts.yml
   - rollup-alerts.yml
+  - bridge-alerts.yml
 
 scrape_configs:
   # The alerts count a majority among these, so list every coordinator, and only one network's.
@@ -25,5 +26,16 @@ scrape_configs:
 
   # What `coppice rollup monitor --metrics-listen` was given, such as "batcher:7700".
   - job_name: coppice-rollup
+    static_configs:
+      - targets: []
+
+  # What --metrics-listen was given in `coppice bridge watch`, `bridge relay` and `rollup settle --follow`.
+  - job_name: coppice-watcher
+    static_configs:
+      - targets: []
+  - job_name: coppice-relay
+    static_configs:
+      - targets: []
+  - job_name: coppice-settler
     static_configs:
       - targets: []

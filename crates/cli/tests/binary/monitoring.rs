@@ -41,6 +41,7 @@ impl Prometheus {
         let config = config
             .replace("5s", "1s")
             .replace("- alerts", &format!("- {}", shipped("prometheus/alerts").display()))
+            .replace("- bridge-", &format!("- {}", shipped("prometheus/bridge-").display()))
             .replace("- rollup-", &format!("- {}", shipped("prometheus/rollup-").display()))
             .replace(r#"["north:7400", "east:7400", "south:7400"]"#, &format!("{places:?}"))
             .replace("prover:7600", prover);

@@ -15,7 +15,8 @@ use crate::runtime::{StopSignals, ignore_hangups};
 const EXAMPLES: &str = "\
 Without a relay nothing can be claimed, and after the bridge's timeout anybody may freeze it. So at least
 two founders should run one. Its wallet only pays for gas, and must send nothing else. It keeps no
-file, and waits out any outage. deploy/prometheus/bridge-alerts.yml has rules for its metrics.
+file, and once started waits out any outage.
+deploy/prometheus/bridge-alerts.yml has rules for its metrics.
 
 Example:
   coppice bridge relay --account gas --metrics-listen 127.0.0.1:7710";

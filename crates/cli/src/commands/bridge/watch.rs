@@ -50,7 +50,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     }
     ignore_hangups()?;
     let (gauges, mut signals) =
-        (Gauges::serve("coppice_bridge", metrics_listen, output).await?, StopSignals::listen()?);
+        (Gauges::serve("coppice_watcher", metrics_listen, output).await?, StopSignals::listen()?);
     let watch = async {
         let mut said = String::new();
         loop {

@@ -68,7 +68,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         Some(nonce) if failure.code != "nonce_used" => failure.once_applied().advising(&format!(
             "The deposit may yet be made. To repeat it safely, add --nonce {nonce}."
         )),
-        _ => failure.advising("Nothing was deposited."),
+        _ => failure.advising("This deposit was not made."),
     })?;
     output.once_applied().print(
         &json!({ "deposit": inflow.number, "account": account, "amount": amount, "block": block }),
