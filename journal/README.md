@@ -51,6 +51,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A client's URLs and its note say which network it believes](client-fence.md)
 - [Every amount is a majority's, also a busy account's](agreed-amounts.md)
 - [Certificates, and how a contract learns of new members](certificates.md)
+- [One poster of transactions, with no file](poster.md)
 - [The bridge's part of the market, and what is left to wire up](bridge.md)
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A stand-in that carries its seals, and what spans leave of the profile](recursive-stand-in.md)
