@@ -25,7 +25,9 @@ pub(crate) struct Books {
 
 /// The sheet that the coordinators offer.
 #[derive(Clone, Default)]
-pub(crate) struct Desk(pub(crate) Arc<Mutex<Option<(SignedSheet, Vec<SheetPart>)>>>);
+pub(crate) struct Desk(pub(crate) Arc<Mutex<Option<Offered>>>);
+
+type Offered = (SignedSheet, Vec<SheetPart>);
 
 /// Each member's sheet, unless it is silent.
 #[derive(Clone, Default)]

@@ -1,5 +1,7 @@
 //! The crates `ethereum` and `relay` against a real anvil and the real contracts.
 
+#![cfg(test)]
+
 mod books;
 mod deposits;
 mod payouts;
