@@ -99,6 +99,10 @@ impl SimulatedRollup {
             && self.proofs_collected >= self.outbox.batches_kept()
     }
 
+    pub(super) fn has_admitted(&self, batch: BatchId) -> bool {
+        self.admitted.is_some_and(|it| it.batch == batch)
+    }
+
     pub(super) fn is_poisoned(&self, job: JobId) -> bool {
         self.poisoned_leaves.contains(&job)
     }
@@ -257,6 +261,14 @@ impl World<'_> {
         let storing = self.storing(line, bytes, self.copies(true));
         let delay = self.transfer(line.up(), bytes) + storing + self.ordering(line.gateway);
         self.after(delay, Happening::Submission(line));
+
+        let number = line.client.number();
+        let batch = self.rollups[number].pending().0.batch;
+        if self.has_early_witnesses(number)
+            && self.rollups[number].witnesses.ahead_of.replace(batch).is_none()
+        {
+            self.upload_witnesses(number, batch);
+        }
     }
 
     pub(super) fn commit_submission(&mut self, line: Line) {
@@ -310,14 +322,14 @@ impl World<'_> {
             Ok(_) => rollup.outbox.accepted(),
             Err(_) => rollup.outbox.refused(),
         }
-        let accepted = answer.is_ok().then(|| rollup.rollup.tree(batch.sequence).leaves());
-        let (answer, window) = (answer.map_err(code), rollup.rollup.group.window);
+        let needs_witnesses = rollup.witnesses.ahead_of.take().is_none() && answer.is_ok();
+        let answer = answer.map_err(code);
         let (quoted, data, is_poisoned) = (rollup.quoted, data.digest, poison.is_some());
         let submitted = Submitted { batch, sealed, sent, quoted, data, is_poisoned, answer };
         self.observe(Fact::Submitted(Box::new(submitted)));
-        accepted
-            .into_iter()
-            .for_each(|leaves| self.upload_witnesses(number, batch, leaves, window));
+        if needs_witnesses {
+            self.upload_witnesses(number, batch);
+        }
         self.await_seal(number);
     }
 
