@@ -86,10 +86,15 @@ impl Gauges {
         self.jam.filter(|(_, at)| at.elapsed() < JAM_MEMORY).map_or(Duration::ZERO, |it| it.0)
     }
 
+    /// The longest wait, and the queue that has it.
+    fn longest_queue(&self) -> (Duration, &'static str) {
+        let turns = self.threads.iter().map(|waits| (waits.median() * TURNS_PER_CALL, "threads"));
+        let others = [(self.links.delay(), "links"), (self.pulls.median(), "pulls")];
+        turns.chain(others).fold((self.log.median(), "log"), Ord::max)
+    }
+
     fn delay(&self) -> Duration {
-        let turns = self.threads.iter().map(|waits| waits.median() * TURNS_PER_CALL);
-        turns
-            .fold(self.log.median().max(self.links.delay()).max(self.pulls.median()), Duration::max)
+        self.longest_queue().0
     }
 }
 
@@ -184,7 +189,7 @@ impl Strain {
     pub(crate) fn assess(&self, market: &Market, provers: usize) -> (Duration, u32) {
         let (gauges, now) = (&mut *self.gauges.lock(), Instant::now());
         gauges.links.sample(market.membership().present().members.len());
-        let delay = gauges.delay();
+        let (delay, queue) = gauges.longest_queue();
         let is_jammed = delay > TARGET || Duration::from(market.claim_delay()) > SLOW_CLAIM;
         let crowd = tempo::crowd(provers, market.rules());
         self.slowdown.store(gauges.tempo.slowdown(is_jammed, crowd, now), Ordering::Relaxed);
@@ -194,7 +199,12 @@ impl Strain {
         let limit = gauges.governor.limit(delay, Progress { offers, ended }, now);
         if delay > TARGET && gauges.quiet_until.is_none_or(|until| until <= now) {
             gauges.quiet_until = Some(now + WARNING_INTERVAL);
-            tracing::warn!(?delay, offers_per_second = limit, "overloaded; asking for less work");
+            tracing::warn!(
+                ?delay,
+                queue,
+                offers_per_second = limit,
+                "overloaded; asking for less work"
+            );
         }
         (delay, limit)
     }
