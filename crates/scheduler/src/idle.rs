@@ -15,11 +15,35 @@ use serde::{Deserialize, Serialize};
 use crate::fleet::{Fleet, Machine, Scored};
 use crate::{MachineId, Params, Ratio, Slots};
 
-/// It has no entry for a set of capabilities that no idle machine has.
+/// It has no entry for a group without an idle machine.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct IdleIndex(BTreeMap<Capabilities, Page<Group>>);
+pub(crate) struct IdleIndex(BTreeMap<(Capabilities, Opening), Page<Group>>);
 
-/// The idle machines that have one set of capabilities.
+/// A server with fewer free slots than this, and than half of its own, has only a [gap](Opening::Gap).
+pub(crate) const LEAST_WIDTH: u32 = 4;
+
+/// What a machine's free slots are good for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Opening {
+    Open,
+    /// A few slots between a server's leases. They grow into room for a span only if nothing takes them.
+    Gap,
+    /// See [`crate::standby`].
+    Standby,
+}
+
+impl Opening {
+    fn of(machine: &Machine) -> Opening {
+        let Slots { busy, free } = machine.slots;
+        match machine.on_standby_since {
+            Some(_) => Opening::Standby,
+            None if machine.size() > 0 && free < busy.min(LEAST_WIDTH) => Opening::Gap,
+            None => Opening::Open,
+        }
+    }
+}
+
+/// The idle machines that have one set of capabilities, and one kind of opening.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Group {
     by_score: PagedSet<(Ratio, u64, MachineId)>,
@@ -49,15 +73,21 @@ impl IdleIndex {
     /// Moves a machine from its places as it was `before` to those as it is `after`.
     pub(crate) fn replace(&mut self, id: MachineId, before: &Machine, after: &Machine) {
         let [from, to] = [before, after].map(|it| (it.slots.free > 0).then_some(it));
-        if before.capabilities == after.capabilities {
-            self.change(after.capabilities, id, [from, to]);
+        let [old, new] = [before, after].map(|it| (it.capabilities, Opening::of(it)));
+        if old == new {
+            self.change(new, id, [from, to]);
         } else {
-            self.change(before.capabilities, id, [from, None]);
-            self.change(after.capabilities, id, [None, to]);
+            self.change(old, id, [from, None]);
+            self.change(new, id, [None, to]);
         }
     }
 
-    fn change(&mut self, has: Capabilities, id: MachineId, states: [Option<&Machine>; 2]) {
+    fn change(
+        &mut self,
+        has: (Capabilities, Opening),
+        id: MachineId,
+        states: [Option<&Machine>; 2],
+    ) {
         /// Leaves the index alone if the machine's entry stays the same.
         fn shift<T: Ord + Clone + Serialize>(
             index: &mut PagedSet<T>,
@@ -103,15 +133,27 @@ pub(crate) struct Idle<'a> {
     pub fleet: &'a Fleet,
     pub index: &'a IdleIndex,
     pub needs: Capabilities,
+    /// Whether it includes these kinds of [`Opening`].
+    pub has_gaps: bool,
+    pub has_standby: bool,
 }
 
 impl<'a> Idle<'a> {
     fn groups(self) -> impl Iterator<Item = &'a Group> {
-        self.index
-            .0
-            .iter()
-            .filter(move |(has, _)| has.contains(self.needs))
-            .map(|(_, group)| &**group)
+        let counts = move |&(has, opening): &(Capabilities, Opening)| {
+            has.contains(self.needs)
+                && match opening {
+                    Opening::Open => true,
+                    Opening::Gap => self.has_gaps,
+                    Opening::Standby => self.has_standby,
+                }
+        };
+        self.index.0.iter().filter(move |it| counts(it.0)).map(|(_, group)| &**group)
+    }
+
+    /// Those that are open to every job.
+    pub(crate) fn without_gaps_or_standby(self) -> Idle<'a> {
+        Idle { has_gaps: false, has_standby: false, ..self }
     }
 
     /// The sorted `entries` of every group, as one sorted list. One group costs no allocation.

@@ -29,9 +29,9 @@ impl Pool {
     }
 }
 
-/// Whether the window has room for twice the critical path. The overhead is left out, since a jam raises it.
+/// Whether the batch is not tight, and its window has room for twice the critical path. The overhead is left out, since a jam raises it.
 fn can_wait(forecast: Forecast<'_>, batch: &Batch) -> bool {
     let overhead = forecast.overhead().scaled(u64::from(batch.depth()) + 1, 1);
     let proving = forecast.path_from(batch, 0) / forecast.params.raced_time - overhead;
-    proving.scaled(2, 1) <= forecast.rollup.terms.window
+    !forecast.is_tight(batch) && proving.scaled(2, 1) <= forecast.rollup.terms.window
 }

@@ -47,6 +47,18 @@ impl Pool {
         None
     }
 
+    /// See [`crate::Scheduler::next_tight_offer`].
+    pub(crate) fn next_tight_offer(&mut self) -> Option<Offer> {
+        let names = Vec::from_iter(self.shares.tight_in_turn().take(self.params.search_limit));
+        names.into_iter().find_map(|name| {
+            let forecast = self.forecast(name);
+            let oldest = &forecast.rollup.batches[forecast.rollup.waiting.first()?];
+            (forecast.is_tight(oldest) && self.now.time < oldest.deadline).then_some(())?;
+            let decision = self.ask(name, 0)?;
+            self.carry_out(decision)
+        })
+    }
+
     pub(crate) fn carry_out(&mut self, decision: Decision) -> Option<Offer> {
         match decision {
             // The batch's target may have moved while the race waited.
@@ -124,7 +136,8 @@ impl Pool {
     }
 
     fn best_idle_score(&self) -> Ratio {
-        let best = self.fleet.idle(Capabilities::NONE).best(&self.params, |_| true);
+        let open = self.fleet.idle(Capabilities::NONE).without_gaps_or_standby();
+        let best = open.best(&self.params, |_| true);
         best.map_or(Ratio::MAX, |(score, _)| score)
     }
 }

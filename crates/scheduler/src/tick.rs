@@ -83,6 +83,7 @@ impl Pool {
         let slot = Ratio::ONE / self.fleet.main_score().unwrap_or(self.fleet.reference_pace());
         self.shares.refresh(demands, [busy + free, slot], now, &self.params);
         self.refresh_narrow_rooms(&resting);
+        self.refresh_standby();
         self.reserve.refresh(self.shares.iter().map(|(_, share)| share.demand));
         if self
             .shares

@@ -14,22 +14,24 @@ const MAX_OFFERS_PER_COMMAND: u64 = 512;
 /// this many times its declared work.
 const MOST_CREDIBLE_WORK: u64 = 3;
 
+/// How an offer came by the coordinators' time.
+#[derive(Clone, Copy)]
+enum Turn {
+    /// They have time to spare.
+    Free,
+    Fair,
+    Express,
+}
+
 impl Market {
     /// Makes the offers that the scheduler proposes, while the coordinators could take in their proofs.
     /// A proposal that breaks the rules is a bug, but it delays only its own job.
     pub(crate) fn make_offers(&mut self) {
-        let horizon = self.clock.lease_time() + self.rules.check_burst();
-        let mut turns = 0..MAX_OFFERS_PER_COMMAND;
         self.scheduler.catch_up();
-        while turns.next().is_some()
-            && self.backpressure.has_time(horizon)
-            && let Some(offer) = self.scheduler.next_offer(|it| {
-                !self.governance.is_suspended(it) && self.backpressure.has_time_for(it, horizon)
-            })
-        {
-            let (system, now) = (self.rollups.system(offer.job), self.clock.lease_time());
-            let is_contended = self.backpressure.is_contended(system, now, &self.rules);
-            let offer = if is_contended { self.scheduler.in_fair_turn(offer) } else { offer };
+        for _ in 0..MAX_OFFERS_PER_COMMAND {
+            let Some((offer, turn)) = self.express_offer().or_else(|| self.offer_in_turn()) else {
+                return;
+            };
             self.make_way(offer.job);
             let offer = self.widen(offer);
             let prover = self.provers.address(offer.machine.prover);
@@ -40,12 +42,41 @@ impl Market {
             );
             match prover {
                 Some(prover) => {
-                    self.charge(&offer, is_contended);
+                    self.charge(&offer, turn);
                     self.offer(&offer, prover);
                 }
                 None => self.scheduler.offer_rejected(offer.job),
             }
         }
+    }
+
+    /// A tight batch's offer, while others queue for the coordinators. It may book a burst beyond theirs, which they then wait for.
+    fn express_offer(&mut self) -> Option<(Offer, Turn)> {
+        let (now, burst) = (self.clock.lease_time(), self.rules.check_burst());
+        let Market { backpressure, governance, rules, scheduler, .. } = self;
+        (scheduler.has_short_window() && backpressure.has_express_time(now + burst))
+            .then_some(())?;
+        let offer = scheduler.next_tight_offer(|system| {
+            backpressure.is_contended(system, now, rules)
+                && backpressure.has_time_for(system, now + burst.scaled(2, 1))
+                && !governance.is_suspended(system)
+        })?;
+        Some((offer, Turn::Express))
+    }
+
+    fn offer_in_turn(&mut self) -> Option<(Offer, Turn)> {
+        let now = self.clock.lease_time();
+        let horizon = now + self.rules.check_burst();
+        self.backpressure.has_time(horizon).then_some(())?;
+        let offer = self.scheduler.next_offer(|it| {
+            !self.governance.is_suspended(it) && self.backpressure.has_time_for(it, horizon)
+        })?;
+        Some(
+            match self.backpressure.is_contended(self.rollups.system(offer.job), now, &self.rules) {
+                true => (self.scheduler.in_fair_turn(offer), Turn::Fair),
+                false => (offer, Turn::Free),
+            },
+        )
     }
 
     /// Whether spans take the room of a merge above their rows. The scheduler counts a lease only against
@@ -55,13 +86,15 @@ impl Market {
         batch.is_inside_a_span(job.position) && !batch.has_room(job.position, self.rules.policy)
     }
 
-    /// Books the lines for an offer. If the coordinators are contended for, it costs its rollup turns too.
-    fn charge(&mut self, offer: &Offer, is_contended: bool) {
+    /// Books the lines for an offer. It pays for its `turn` too.
+    fn charge(&mut self, offer: &Offer, turn: Turn) {
         let (id, span) = (offer.job.batch, span_of(offer));
         let (bytes, batch) = (self.bytes_on_lines(id, span), self.rollups.batch(id));
         let cost = self.backpressure.book_lines(bytes, batch.profile.system, batch.declaration);
-        if is_contended {
-            self.scheduler.charge_turn(id, cost);
+        match turn {
+            Turn::Free => {}
+            Turn::Fair => self.scheduler.charge_turn(id, cost),
+            Turn::Express => self.backpressure.book_express(cost, self.clock.lease_time()),
         }
     }
 

@@ -18,11 +18,15 @@ fn report(world: &mut World, coordinators: usize, limit: impl FnOnce(&mut Worklo
 
 /// Registers a rollup with long proofs, and submits a batch.
 fn submit(world: &mut World, name: &str, depth: u8) {
+    submit_within(world, name, depth, WINDOW);
+}
+
+fn submit_within(world: &mut World, name: &str, depth: u8, window: Span) {
     let batch = BatchId::new(name.parse().unwrap(), Sequence(0));
     let settings =
         StandInSettings { proof_bytes: PROOF_BYTES, ..StandInSettings::new(LEAF, MERGE) };
     let profile = settings.profile(Depth::new(depth).unwrap());
-    let terms = Registration { profile, ..registration(batch.rollup, depth) };
+    let terms = Registration { profile, window, ..registration(batch.rollup, depth) };
     world.order(OPERATOR, Instruction::Register(terms)).unwrap();
     world.submit(batch).unwrap();
 }
@@ -163,5 +167,22 @@ fn a_small_rollup_does_not_wait_behind_a_flood_of_the_lines_or_of_the_coordinato
             leases.iter().filter(|it| it.lease.job.batch.rollup.as_str() == "small").count(),
             4
         );
+    }
+}
+
+fn held_by(world: &mut World, rollup: &str, seconds: u64) -> usize {
+    let leases = claim_for(world, seconds);
+    leases.iter().filter(|it| it.lease.job.batch.rollup.as_str() == rollup).count()
+}
+
+#[test]
+fn a_tight_batch_passes_the_queue_for_offers_but_only_with_a_quarter_of_them() {
+    for (depth, at_once) in [(3, 8), (7, 21)] {
+        let mut world = flooded(5, |workload| workload.checks_per_second = 40);
+        let before = held_by(&mut world, "flood", 1);
+        submit_within(&mut world, "block", depth, Span::seconds(12));
+        assert_eq!(held_by(&mut world, "block", 0), at_once);
+        let others = held_by(&mut world, "flood", 3) - before;
+        assert!(others >= 3 * 40 / 4, "{others}");
     }
 }

@@ -25,7 +25,7 @@ use crate::batch::{Batch, Job, Need, Place};
 use crate::calendar::Calendar;
 use crate::fleet::Scored;
 use crate::forecast::Forecast;
-use crate::idle::Idle;
+use crate::idle::{Idle, LEAST_WIDTH};
 use crate::reserve::Reserve;
 use crate::room::{Room, Taking, Vacancy};
 use crate::shape::Shape;
@@ -51,7 +51,8 @@ pub(crate) fn decide(
     let untouched = Job::default();
     for id in forecast.rollup.waiting.iter().take(forecast.params.search_limit) {
         let batch = &*forecast.rollup.batches[id];
-        let idle = forecast.fleet.idle(batch.needs());
+        let head = *batch.queue.first().expect("a waiting batch has a job in its queue");
+        let idle = idle_for(forecast, shares, (*id, batch), head);
         if idle.is_empty()
             || !forecast.may_all_take(*id, batch)
                 && any_eligible(forecast, idle, *id, batch).is_none()
@@ -62,7 +63,9 @@ pub(crate) fn decide(
             Candidate::new(forecast, shares, reserve, (*id, batch), place, &untouched)
                 .decide(calendar, rank)
         };
-        let first = batch.next_place();
+        let first = batch.next_place(|| {
+            !has_queue(forecast, shares) || widening::has_small_taker(forecast, idle)
+        });
         let decision =
             decide(first, ahead + u64::from(batch.queued[usize::from(first.position.level)]));
         ahead += batch.queue.len() as u64;
@@ -77,6 +80,38 @@ pub(crate) fn decide(
         }
     }
     None
+}
+
+/// Whether batches wait behind each other. Otherwise spans find room again by themselves, and no slot should idle for that.
+fn has_queue(forecast: Forecast<'_>, shares: &Shares) -> bool {
+    shares.waiting_rollups() > 1 || forecast.rollup.waiting.len() > 1
+}
+
+/// The idle machines that are open to the job at this `place`.
+///
+/// Where jobs queue, each gap that they take at once comes free as a gap again, and in the end no span fits anywhere.
+/// So a job with many neighbours waits for room for a span, if the fleet is so large that it comes soon.
+fn idle_for<'a>(
+    forecast: Forecast<'a>,
+    shares: &Shares,
+    (id, batch): (BatchId, &Batch),
+    Place { position, need, .. }: Place,
+) -> Idle<'a> {
+    let all = forecast.fleet.idle(batch.needs());
+    let Some(tiers) = forecast.tiers(batch) else { return all };
+    if forecast.is_tight(batch) || forecast.rollup.reach.is_some() {
+        return all;
+    }
+    let all = Idle { has_standby: shares.patience(id.rollup) == 0, ..all };
+    let [busy, _] = forecast.fleet.capacity(forecast.params);
+    let until_room = forecast.work(batch, position).scaled(1 << (tiers.levels - 1), 1) / busy;
+    let waits = tiers.is_usual
+        && need == Need::Machine
+        && u32::from(batch.queued[usize::from(position.level)]) >= 2 * LEAST_WIDTH
+        && until_room <= forecast.least_overhead()
+        && has_queue(forecast, shares)
+        && !shares.get(id.rollup).is_starved();
+    Idle { has_gaps: !waits, ..all }
 }
 
 /// An idle machine that may work on the batch, among the best few and a few drawn by lot. Without one
@@ -180,7 +215,7 @@ impl<'a> Candidate<'a> {
         shares: &'a Shares,
         reserve: &Reserve,
         (id, batch): (BatchId, &'a Batch),
-        Place { position, need, .. }: Place,
+        place @ Place { position, need, .. }: Place,
         untouched: &'a Job,
     ) -> Candidate<'a> {
         let is_race = need != Need::Machine;
@@ -188,7 +223,7 @@ impl<'a> Candidate<'a> {
         let work = forecast.work(batch, position);
         let (room, whole_reserve) = kept(forecast, shares, reserve, id, job, work);
         let reserve = whole_reserve - reserve.held;
-        let idle = forecast.fleet.idle(batch.needs());
+        let idle = idle_for(forecast, shares, (id.batch, batch), place);
         Candidate {
             forecast,
             shares,

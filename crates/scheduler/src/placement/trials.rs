@@ -5,11 +5,15 @@
 
 use super::Candidate;
 use crate::calendar::Calendar;
+use crate::fleet::Machine;
 use crate::forecast::Forecast;
-use crate::{MachineId, Ratio};
+use crate::{MachineId, Ratio, Slots};
 
 /// Of a rollup's batches, and of its tight ones, which lose round trips by it.
 const BATCHES_PER_TURN: [u64; 2] = [4, 16];
+
+/// While jobs queue, a distrusted server whose last job went well may have a trial on one in so many of its slots.
+const SLOTS_PER_TRIAL: u32 = 4;
 
 impl Candidate<'_> {
     /// The machine that has been owed a trial for longest, and may take this job. A barred machine gets
@@ -61,10 +65,16 @@ impl Candidate<'_> {
             return None;
         }
         let mut were_fast = self.idle.distrusted(params).take_while(|it| !forecast.is_slow(it.0));
-        let is_owed = |machine| fleet.get(machine).trial_at <= now.lease && self.is_free(machine);
-        let back = were_fast.find(|it| is_owed(it.1)).map(|it| it.1);
         // Its wait and its own time are longer than the trial and its own time.
         let waits = || !self.is_worth_waiting(calendar, forecast.trial_pace().times(2), rank);
+        // One outage can cost a server dozens of misses, which a trial now and then would never make up for.
+        let may_have_more =
+            |slots: Slots| (slots.busy + 1) * SLOTS_PER_TRIAL <= slots.busy + slots.free && waits();
+        let is_owed = |it: &Machine| {
+            it.trial_at <= now.lease || it.record.streak == 0 && may_have_more(it.slots)
+        };
+        let back =
+            were_fast.find(|it| is_owed(fleet.get(it.1)) && self.is_free(it.1)).map(|it| it.1);
         let new = self.owed_a_trial().filter(|&it| fleet.get(it).record.pace.get().is_none());
         back.or_else(|| new.filter(|_| waits()))
     }

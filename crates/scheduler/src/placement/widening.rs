@@ -13,6 +13,7 @@ use super::price::{Prices, Uses};
 use crate::batch::{Batch, Job, Need};
 use crate::fleet::Scored;
 use crate::forecast::{Forecast, LEAF};
+use crate::idle::Idle;
 use crate::reserve::Reserve;
 use crate::shape::{Shape, lead};
 use crate::shares::Shares;
@@ -49,12 +50,12 @@ pub(crate) fn widen(
     // Jobs that are mostly overhead are late in a jam, which single jobs would make worse.
     let is_brief =
         forecast.work(batch, at) * forecast.usual_pace() < forecast.least_overhead().scaled(1, 4);
+    // A tight batch's spans run in pairs, which one outage can take.
+    let most_failures = FAILURES_TO_GO_ALONE << u8::from(forecast.is_tight(batch));
     let may_join = |it| {
         batch.need(it).is_some_and(|own| (own == Need::Machine) == (need == Need::Machine))
             && batch.jobs.get(&it).is_none_or(|job| {
-                !job.goes_alone
-                    && job.timeouts == 0
-                    && (is_brief || job.failures() < FAILURES_TO_GO_ALONE)
+                !job.goes_alone && job.timeouts == 0 && (is_brief || job.failures() < most_failures)
             })
     };
     let place = batch.place(at, need);
@@ -78,8 +79,20 @@ pub(crate) fn widen(
     }
     let tallest = *spans.last().filter(|it| !it.is_single() || job.is_being_dealt())?;
     let best = widening.cheapest([chosen].into_iter().chain(job.servers(chosen)))?;
-    let dealt = job.dealt_to(best.0, tallest).and_then(|it| widening.cheapest([it].into_iter()));
-    dealt.or(Some(best))
+    // Dealing takes an offer for each leaf.
+    let dealt = job.dealt_to(best.0, tallest).filter(|_| !are_offers_scarce);
+    dealt.and_then(|it| widening.cheapest([it].into_iter())).or(Some(best))
+}
+
+/// Whether a small machine is `idle` that would get a leaf of a row which is being dealt.
+pub(super) fn has_small_taker(
+    Forecast { params, fleet, .. }: Forecast<'_>,
+    idle: Idle<'_>,
+) -> bool {
+    let small = fleet.sizes().and_then(|it| idle.smaller_than(it.usual, params).next());
+    small
+        .zip(idle.best(params, |_| true))
+        .is_some_and(|(it, best)| it.0 <= best.0 * SLOWER_FOR_WIDTH)
 }
 
 /// A hurried batch that will probably have a stall finds it sooner in a single job. With long merges, spans do not make up for that.

@@ -150,6 +150,29 @@ fn small_machines_get_their_part_of_a_busy_fleet_s_leaves() {
     assert!(all <= 40 * 255 / 2, "{all}");
 }
 
+#[test]
+fn a_tight_batch_finds_whole_servers_in_a_full_fleet_and_not_always_the_same() {
+    let mut world = measured(&[(40, 8), (24, 1)]);
+    for second in 0..60_u16 {
+        if second % 12 == 0 {
+            world.submit("block", 32, Span::seconds(10));
+        }
+        if second % 3 == 0 {
+            world.submit("bulk", 200 + second, AMPLE);
+        }
+        world.submit("tern", 1 + second % 7, AMPLE);
+        world.wait(Span(1_000));
+    }
+    let first = world.offers.iter().filter(|it| {
+        let is_first = it.purpose == Purpose::Prove && span_of(it).row_level() == 0;
+        it.job.batch.rollup.as_str() == "block" && is_first
+    });
+    let first = Vec::from_iter(first.copied());
+    assert!(first.len() == 20 && first.iter().all(|it| it.slots == 8), "{}", names(&first));
+    let servers = std::collections::BTreeSet::from_iter(first.iter().map(|it| it.machine));
+    assert!(servers.len() > 8, "{servers:?}");
+}
+
 /// The world checks each offer, and the scheduler's indexes at every tick.
 #[test]
 fn uneven_trees_are_proved_whatever_fails() {

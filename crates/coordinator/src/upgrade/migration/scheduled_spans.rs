@@ -17,7 +17,5 @@ pub(super) fn step(state: &mut Tree) -> Result<(), String> {
     insert(state, &format!("{batches}.jobs.*.attempts.*.part"), None::<()>)?;
 
     let index = format!("{pools}.fleet.index");
-    insert(state, &format!("{index}.sizes"), std::collections::BTreeMap::<u8, u64>::new())?;
-    insert(state, &format!("{index}.idle.*.by_width"), &nothing)?;
-    insert(state, &format!("{index}.idle.*.by_size"), &nothing)
+    insert(state, &format!("{index}.sizes"), std::collections::BTreeMap::<u8, u64>::new())
 }

@@ -36,11 +36,5 @@ do_not_pay_among_servers! {
     taking_only_single_jobs_does_not_pay: OnlySingles,
     cherry_picking_does_not_pay: CherryPicking,
     sleeping_does_not_pay: Sleepers,
-}
-
-// Known issue: slow servers earn over twice as much under a new name for each lease.
-#[test]
-#[should_panic(expected = "it pays")]
-fn farming_trials_does_not_pay() {
-    does_not_pay_among_servers(Attack::TrialFarming);
+    farming_trials_does_not_pay: TrialFarming,
 }

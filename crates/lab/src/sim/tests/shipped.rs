@@ -26,6 +26,19 @@ fn restarted_processes_need_no_dead_member() {
     assert!(report.passed() && report.faults.iter().all(|it| it.longest_gap_s < 10.0), "{report}");
 }
 
+/// The region is lost after 72 s, just as a block of each stream is sealed. Those alone may be late.
+#[test]
+fn the_target_keeps_its_spans_and_its_blocks_in_time_while_a_region_is_lost() {
+    let mut scenario = Scenario { duration: Duration::from_secs(180), ..shipped("half-the-cost") };
+    for fault in &mut scenario.faults {
+        (fault.at, fault.duration) = (Duration::from_secs(72), Duration::from_secs(120));
+    }
+    let report = simulate(&scenario, &Rules::default());
+    assert!(report.violations.is_empty() && report.service.refused == 0, "{report}");
+    assert!(report.rollups.values().all(|it| it.late <= 1), "{report}");
+    assert!(report.costs.bytes_per_leaf <= Some(5_500_000), "{report}");
+}
+
 #[test]
 fn poison_costs_no_stake_and_no_other_batch_its_deadline() {
     let report = simulate(&shipped("poison"), &Rules::default());
