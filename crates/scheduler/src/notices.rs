@@ -22,11 +22,6 @@ const TIGHT_LEVEL: Span = Span::seconds(3);
 /// The levels of a tree of 1,024 leaves, which is the largest.
 const MOST_LEVELS: u64 = 11;
 
-/// Three ways to shorten a block's tail. All are off, since none is worth its work: see `journal/tail-of-a-block.md`.
-const EARLY_PERCENT: u64 = 100;
-const PROVES_CROWN_TWICE: bool = false;
-const SPARED_LEAVES: u16 = 0;
-
 impl Forecast<'_> {
     pub(crate) fn is_tight(&self, batch: &Batch) -> bool {
         self.rollup.terms.hurry
@@ -54,12 +49,7 @@ impl Forecast<'_> {
         // takes 1.5 and its proving, and at least 3.
         // A span's time includes a margin for its slowest slot.
         let wait = if attempt.part.is_some() {
-            let has_spare = position.is_leaf() && position.index < SPARED_LEAVES;
-            if attempt.number == 0 && (has_spare || !position.is_leaf() && PROVES_CROWN_TWICE) {
-                return Some(attempt.offered_at);
-            }
-            let is_early = attempt.number == 0 && position.is_leaf();
-            claim.scaled(9, 7) + proving.scaled(if is_early { EARLY_PERCENT } else { 100 }, 100)
+            claim.scaled(9, 7) + proving
         } else if proving > claim {
             claim.scaled(9, 7) + proving.scaled(2, 1)
         } else if batch.had_notice(position, attempt) {
