@@ -57,12 +57,3 @@ fn short_jobs_on_long_lossy_links_are_in_time() {
         provers = [{ name = 'fleet', count = 244, speed = [0.9, 1.1], slots = 2, stake = 40, stall = 0.015, drag = 0.015 }]";
     assert_eq!(report_of(text).service.late, 0, "batches are late");
 }
-
-// Known issue: a stalled span is raced whole, so servers do more extra work than provers of one slot.
-#[test]
-#[should_panic(expected = "too much extra work")]
-fn servers_meet_their_expectations() {
-    let report = simulate(&crate::scenario::tests::shipped("servers"), &Rules::default());
-    assert!(report.violations.is_empty() && report.on_time_worst == 1.0, "{report}");
-    assert!(report.passed(), "too much extra work");
-}

@@ -18,7 +18,7 @@ macro_rules! meets_its_expectations {
 
 meets_its_expectations!(calm, stragglers, heavy, sabotage, storm, bare_majority, overload);
 meets_its_expectations!(shared_hour, fast_fleet, few_gpus, long_jobs, heavy_tails);
-meets_its_expectations!(uneven_leaves, thrift, one_block, real_time, turncoats);
+meets_its_expectations!(uneven_leaves, thrift, one_block, real_time, turncoats, servers);
 
 #[test]
 fn restarted_processes_need_no_dead_member() {
