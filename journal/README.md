@@ -140,6 +140,8 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [One block over real TCP](real-tcp.md)
 - [`gigagas.toml` on separate machines](gigagas.md)
 - [The target, in the simulator](half-the-cost.md)
+- [Spans under load, and whole servers for tight batches](whole-servers.md)
+- [The tail of a tight batch](tail-of-a-block.md)
 - [Where the time goes at full size, on separate machines](where-the-time-goes.md)
 - [The figures of release 0.1.0, and what a hundred times the load would need](figures-of-0.1.md)
 - [A check from outside](outside-check.md)

@@ -1,0 +1,73 @@
+# Spans under load, and whole servers for tight batches
+
+**The problem.** In `half-the-cost.toml` the streams of 10 s blocks had 70% on time over seven minutes, and spans fell apart once the region was lost.
+On separate machines coordinators also allowed only 120 to 280 offers a second, and blocks waited 8 s in that queue.
+
+All figures are from `coppice sim`, unless they say otherwise. *Short* is the target for four minutes, with the fault at 72 s and the surge in its third minute. *Hard* is the same with 40% of the provers cut.
+Both are harsher than the target, and each row is a mean over seeds 45, 1 and 2. The code changed between tables, so compare within one.
+
+## Why spans fell apart
+
+We traced every lease. It was not late witnesses: leaves were offered 1.5 s after the seal, as before the fault.
+
+1. **Fragments never healed.** With a queue, each slot is taken in the command that frees it, so it comes free alone again. Single jobs hold 6.8 slot-seconds a leaf, and spans 5.5.
+   So the queue grew, and within 24 s of the fault no block had one span of eight.
+2. **Dealing made the fragments.** With no server free, any home took a leaf of a fresh row of 16. The next server then took the rest in pieces of 1, 2, 4 and 8.
+3. **Room is counted in slots.** A block needs whole servers, and twice its width, since a window of 10 s has no room to find a stall. Room left it scattered slots of the slowest machines.
+
+## What each rule gains
+
+| short; hard | late blocks, of 162 | a block's median, s | proofs a batch | `giant`'s median, s |
+|---|--:|--:|--:|--:|
+| Before (short, seed 45, fault at 66 s: of 54) | 44 | 13.9 | 85.9 | 30.7 |
+| **All three rules** | 1; 5 | 7.9; 7.9 | 15.8; 21.3 | 26.9; 39.9 |
+| No standby | 15; 10 | 8.9; 9.6 | 14.0; 24.2 | 25.4; 35.2 |
+| Gaps are taken at once | 3; 4 | 7.9; 7.7 | 17.6; **35.7** | 25.7; 33.2 |
+| Servers take the rest of a dealt row at once | 1; 5 | 7.9; 7.8 | 21.4; 25.3 | 30.1; 43.8 |
+| Only servers faster than usual go on standby | 3; 4 | 7.8; 7.8 | 15.8; 21.7 | 26.8; 39.7 |
+
+The late blocks that we looked at were sealed at the very moment of the fault. Standby and idle gaps cost the largest rollup about 5 s and 7 s in the hard case.
+
+Room, the reserve, reach and neighbours were **not folded into one budget.** None of them had to learn anything. The index of idle machines got two more kinds of group, and each job sees the groups that are open to it.
+
+| also tried | result |
+|---|---|
+| Gaps are open while any server has four free slots | 25.3 proofs for 21.3, hard. Dropped |
+| The two rules hold with no queue too | `posing-as-small` gained 4.8% on its test's seeds, and not 2.1%. They now need a queue |
+| Small machines wait longer for a row, against that scheme | It gained 7.5 to 10% over six seeds, and not 7.2%. Dropped |
+| A span may be as much slower as the queue behind it is long | `giant` took 36 s for 40, hard, and the quarter was as late as before. Dropped |
+| The best servers stay on standby for good | Argued, and not built: the fastest machines would earn least |
+
+## The queue for offers
+
+A tight batch passes it, with up to a quarter of the rate. Short, with the coordinators' rate capped:
+
+| offers a second | a block's median: in turn; passing | late blocks | proofs a batch | `giant`'s median |
+|--:|--:|--:|--:|--:|
+| No cap | 7.8 s | 1 | 15.6 | 26.8 s |
+| 120 | 8.4; 7.9 s | 4; 2 | 12.6 | 33.7 s |
+| 60 | 8.8; 7.8 s | 6; 1 | 7.2 | 42.0 s |
+
+So with whole spans the target needs fewer offers than the governor allowed on separate machines at its worst.
+
+**The governor is unchanged.** We guessed that round trips of 150 ms made its gauges long. In 75 s of `drills/quarter-target.toml` on real processes, with each coordinator pinned to one core,
+no gauge passed 30 ms at its 99th percentile, and no limit was ever set. That build lacked the later work on witnesses. Which queue was long on separate machines is still unknown, so the warning now names it.
+
+## Smaller fixes
+
+| | before | after |
+|---|--:|--:|
+| `trial-farming` among servers, against 1.6 for honest work. A new name inherits its prover's pace | 4.6 | 0.4 |
+| `servers.toml`, extra work. The budget counts what a winning span proved twice | 6.6% | 6.15% |
+| And a losing span counts as the slots that it held | | 6.03% |
+| The survey's scenario 570192, late batches over 26 seeds. A server that is back has trials on a quarter of its slots | 281 | 67 |
+| The same on half of its slots | | 125 |
+
+In that scenario an outage cost a server of 32 slots so many misses that it idled for 15 minutes, while batches were late.
+Bearing with an overdue span while the budget is spent gave 6.4% for 6.6%, and was dropped. `storm.toml`'s proofs that make good stay outside the budget, or a staller could use it up for everybody.
+
+## What is missed
+
+`drills/quarter-target.toml` is late on two seeds of six, its own among them. Its one stream of blocks keeps 128 slots, and by our count the cut left about 700. `giant` then has 28 to 33% on time.
+As its backlog grows, it may no longer risk a slow span, and takes four leaves on four slots: 6.5 slot-seconds a leaf, where sixteen on four take 4.4.
+Untried: calling servers to standby only just before the next block is due.
