@@ -43,10 +43,14 @@ Now the poster pins only as it sends. It sends nothing on a look during which th
 | 20 deposits, on the same chain | each made once |
 | Four false sheets: minted money, a hidden root, a lowered cash-out, and a theft that adds up | an alarm at the first look. After the freeze the thief gets 0 |
 | 600 provers, a void sheet and two refunds | each gets what the last mature sheet says, and the bridge holds 0 |
+| 100 batches of each of 3 rollups, with 2 of 5 coordinators down, and a kill, a reorg and a 40-fold fee every five batches | once and in order, in 71 s with their proving. That is one run of a debug build on a busy machine, with `COPPICE_SETTLED_BATCHES=100`. The usual test has 12 |
+
+Starved of CPU, a settler once ended at its start, since a reorg took away the block at which it read its contract. It now bears that as it does later.
 
 ## Limits
 
 - Every claim reads all sheets since the deployment. A year has 8,760.
 - Two commands with one wallet replace each other's transactions, and so does a command one that another program has left pending.
+- `bridge relay` and `bridge watch` end with status 5 if the Ethereum node fails as they start.
 - The trials know only anvil. No real client's limits on logs or rules of replacement were met, and the halving of a refused range of logs has no test.
 - A relay's kill in the test drops its future at a random point. The settler's is a SIGKILL.

@@ -10,8 +10,8 @@ use coppice_market::{Admission, committee_hash};
 use coppice_proof::{Address, Keccak, RollupName, Sequence};
 use coppice_protocol::Certificate;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::join;
 use tokio::time::sleep;
+use tokio::{join, try_join};
 
 use crate::error::Error;
 use crate::lineage::Lineage;
@@ -60,13 +60,20 @@ impl Settler {
     /// Fails unless the `contract` is this rollup's, and takes the poster's key.
     pub async fn new(
         client: Client,
-        poster: Poster,
+        mut poster: Poster,
         name: RollupName,
         contract: Address,
     ) -> Result<Self, Error> {
         let (chain, network) = (poster.chain().clone(), client.genesis().await?.id());
-        let reported = chain.finalized().await?.number;
-        let contract = RollupReader::at(chain, contract, network, name).await?;
+        // A reorg can take away the block that is being read.
+        let (reported, contract) = loop {
+            let reader = RollupReader::at(chain.clone(), contract, network, name);
+            let read = try_join!(chain.finalized(), reader);
+            match poster.bear(read, coppice_ethereum::Error::is_transient)? {
+                Some((finalized, contract)) => break (finalized.number, contract),
+                None => poster.pause().await,
+            }
+        };
         if contract.settler != poster.sender() {
             let (settler, sender) = (contract.settler, poster.sender());
             let advice =
