@@ -115,6 +115,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [What one lying coordinator could still do](lying-coordinators.md) · `8c79b25`
 - [Clock errors that added up](clocks.md)
 - [A trust anchor, and refusing forks](trust-anchor.md)
+- [A backup that needs no stop](backups.md)
 - [One way to give history up: generations](generations.md)
 - [TLS with no certificate authority](tls.md) · `f250996`
 - [Stake, not address, tells a prover from a flood](hostile-port.md) · `98a8b4f`

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::io;
 
-use coppice_coordinator::{ConfigError, NodeError};
+use coppice_coordinator::{BackupError, ConfigError, NodeError};
 use coppice_market::{QuotedRefusal, RefusalCode, Span};
 use coppice_proof::SystemName;
 use coppice_protocol::durable::is_machine_fault;
@@ -233,6 +233,22 @@ impl From<NodeError> for Failure {
             NodeError::NotCoordinator(_) => Self::bad_input("not_coordinator", error),
             _ if error.is_bad_input() => Self::bad_input("bad_config", error),
             _ => Self::new(Exit::Failed, "node_failed", error),
+        }
+    }
+}
+
+impl From<BackupError> for Failure {
+    fn from(error: BackupError) -> Self {
+        match error {
+            BackupError::Node(error) => error.into(),
+            BackupError::Config(error) => error.into(),
+            BackupError::Keystore(error) => error.into(),
+            BackupError::Io { ref cause, .. } => Self::unreadable("bad_file", cause, &error),
+            BackupError::Unsound { .. } => Self::bad_input("bad_backup", error),
+            BackupError::Misplaced { .. } => Self::bad_input("wrong_place", error),
+            BackupError::NoData(_) | BackupError::CatchingUp => {
+                Self::new(Exit::Failed, "not_whole", error)
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ use coppice_protocol::{GenesisFile, Key, RpcUrl};
 
 use super::{BackendOptions, KeystoreOptions};
 use crate::failure::{Failure, Outcome};
+use crate::files;
 
 #[derive(clap::Args)]
 pub(crate) struct NodeOptions {
@@ -69,6 +70,11 @@ impl NodeOptions {
     /// The config file or its folder, as the operator has named it.
     pub(crate) fn file(&self) -> Option<PathBuf> {
         own_config_file(self.config.clone())
+    }
+
+    /// The text of the config file, if there is one.
+    pub(crate) fn text(&self) -> Outcome<Option<String>> {
+        self.file().map(|path| files::read_text(&config_file(&path))).transpose()
     }
 
     /// Asks for no password if the `key` is known.

@@ -3,6 +3,7 @@
 
 mod answers;
 mod backend;
+mod backups;
 mod ceremony;
 mod changes;
 mod coordinator;

@@ -50,7 +50,7 @@ impl Reconfigurer {
                         %peer,
                         "two chains of members contradict each other, so removed keys are in use. Stop \
                          this node, and fetch the present anchor from members that you trust, with \
-                         `coppice coordinator anchor`; see \"A machine is lost\" in the runbook"
+                         `coppice coordinator anchor`; see \"Restore\" in the runbook"
                     );
                     self.listening_since.lock().iter_mut().for_each(|it| *it = Instant::now());
                 }

@@ -26,6 +26,10 @@ const OVERRULED: &str = "overruled";
 const PROMOTIONS: [&str; 2] = ["promotion.toml", "last-promotion.toml"];
 pub(super) const ROLLBACK: &str = "rollback.toml";
 const WORKERS: &str = "workers";
+pub(super) const REVOKED: &str = "revoked-workers";
+/// Those that a backup keeps. The others are an operator's word for one disk.
+pub(super) const LASTING: [&str; 8] =
+    [FOREWARNING, GENERATION, OVERRULED, PROMOTIONS[0], PROMOTIONS[1], ROLLBACK, WORKERS, REVOKED];
 
 pub(super) struct AnchorFile {
     path: PathBuf,

@@ -25,7 +25,7 @@ const SET_ASIDE: &str = "set-aside-";
 /// That folder, until it has everything.
 const SETTING_ASIDE: &str = "set-aside-draft";
 /// What belongs to the file system, and to no generation.
-const FIXTURES: [&str; 2] = ["ballast", "lost+found"];
+pub(super) const FIXTURES: [&str; 2] = ["ballast", "lost+found"];
 
 /// A stopped node's files, as a rollback sees them. No node can start on them meanwhile.
 pub struct StoppedNode {

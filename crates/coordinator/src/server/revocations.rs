@@ -36,7 +36,7 @@ pub struct Revocations {
 impl Revocations {
     /// That of the coordinator with this `config`.
     pub fn of(config: &Config) -> Result<Revocations, NodeError> {
-        Ok(Revocations { path: anchor_file::locate(config)?.with_extension("revoked-workers") })
+        Ok(Revocations { path: anchor_file::locate(config)?.with_extension(anchor_file::REVOKED) })
     }
 
     /// Whether `name` is on it.

@@ -27,7 +27,9 @@ use tempfile::NamedTempFile;
 use crate::machine::Stamp;
 
 /// It takes the place of the extension in the name of the anchor's file.
-const STAMP: &str = "seal";
+pub(super) const STAMP: &str = "seal";
+/// A stamp that fits no files, so that every release takes those beside it for copies.
+pub(super) const OF_COPIES: &str = "restored\nfrom a\nbackup\n";
 const KERNEL_BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const SYSFS: &str = "/sys";
 

@@ -92,7 +92,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let next = if !is_new {
         format!(
             "Wrote {config}, for the key that is there. If this coordinator has run before, follow \
-             \"A machine is lost\" in the runbook, and do not found it again."
+             \"Restore\" in the runbook, and do not found it again."
         )
     } else if join {
         format!(

@@ -3,15 +3,18 @@
 mod accept_rollback;
 mod add;
 mod anchor;
+mod backup;
 mod cancel;
 mod consent;
 mod init;
 mod list;
 mod remove;
 mod replace;
+mod restore;
 mod resume;
 mod rollback;
 mod upgrade;
+mod verify_backup;
 
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -47,7 +50,13 @@ pub(crate) enum Command {
     Replace(replace::Arguments),
     /// Consent to giving up a change whose newcomers have yet to catch up
     Cancel(cancel::Arguments),
-    /// Sign, offline, for giving up the changes of members that a restore has lost
+    /// Write all that a restore needs into one file, while the node runs
+    Backup(backup::Arguments),
+    /// Check that a backup is whole, and say what it holds
+    VerifyBackup(verify_backup::Arguments),
+    /// Put a backup on a new disk or machine, and say what comes next
+    Restore(restore::Arguments),
+    /// Sign, offline, for beginning the network again from its newest backup
     Rollback(rollback::Arguments),
     /// Try this release's migration, and consent to its rules
     Upgrade(upgrade::Arguments),
@@ -65,6 +74,9 @@ impl Command {
             Self::Add(arguments) => add::run(arguments, output).await,
             Self::Remove(arguments) => remove::run(arguments, output).await,
             Self::Replace(arguments) => replace::run(arguments, output).await,
+            Self::Backup(arguments) => backup::run(arguments, output).await,
+            Self::VerifyBackup(arguments) => verify_backup::run(&arguments, output),
+            Self::Restore(arguments) => restore::run(arguments, output).await,
             Self::Rollback(arguments) => rollback::run(arguments, output).await,
             Self::Cancel(arguments) => cancel::run(arguments, output).await,
         }

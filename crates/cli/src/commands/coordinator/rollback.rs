@@ -19,7 +19,7 @@ const EXAMPLES: &str = "\
 A rollback begins the network again from the newest of its members' backups, and gives up ALL THAT WAS
 ACKNOWLEDGED SINCE. If a majority still has its data, start the other nodes instead: they catch up.
 
-Stop the nodes, and restore what you have. Then pass one file round, and run this on each machine, until
+Stop the nodes, and `restore` what you have. Then pass one file round, and run this on each machine, until
 it says \"Installed\" on all. The first run makes the file. Each run adds a signature, and one that finds
 newer data begins the file again. Start no node before that, and use a new file for each restore.
 

@@ -94,10 +94,25 @@ pub(super) fn begin_soundly(directory: &Path) -> io::Result<bool> {
     Ok(true)
 }
 
+/// Which of a table's `files` is still written in place, and where its whole writes end by now.
+pub(crate) fn newest_journal<'a>(
+    files: impl Iterator<Item = (&'a Path, &'a File)>,
+) -> io::Result<Option<(&'a Path, u64)>> {
+    let journals = files.filter(|(path, _)| number(path).is_some());
+    let Some((path, file)) = journals.max_by_key(|(path, _)| number(path)) else { return Ok(None) };
+    let (mut journal, mut end) = (BufReader::with_capacity(BUFFER_BYTES, file), 0);
+    while let Some((_, bytes)) = next_write(&mut journal)? {
+        end += bytes;
+    }
+    Ok(Some((path, end)))
+}
+
+fn number(path: &Path) -> Option<u64> {
+    path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse().ok()
+}
+
 /// Oldest first.
 fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
-    let number =
-        |path: &Path| path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok();
     let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
     let mut journals = paths.collect::<io::Result<Vec<_>>>()?;
     journals.retain(|path| number(path).is_some());

@@ -1,0 +1,30 @@
+# A backup that needs no stop
+
+**The problem.** A backup was `tar` of a stopped node. A new user's first restore took two pages and three failed tries: the list of files lacked `node.toml`, and nothing named `replace` for a new address.
+
+## Who reads the stores
+
+| option | verdict |
+|---|---|
+| The node writes the backup, on a call | It needs a new authenticated call, and works neither on a stopped node nor while the previous release runs |
+| `tar` of a running node | A compaction deletes tables that the copied list names, and the log can be purged past the copied snapshot |
+| Hard links in the data directory, as RocksDB's checkpoints | It writes into the node's directory, and a crash leaves links that hold space for good |
+| **Another process opens every file, and lists the folder again** | Chosen. If nothing changed, the open files are one instant's. The node has no new code, and a crash leaves nothing in its directory |
+
+Each store is then as a crash would leave it, but they must also fit each other. The history has to reach the snapshot, and must not pass the log: a rollback writes other entries
+in those places, and the node then disowns its whole history, which may be the last copy. A node applies entries before its own log has written them, so no order of reads is enough.
+The log is therefore read once it has a reading that the node made *after* the history was pinned. That also gives the promise: the backup has all that was acknowledged before it began.
+
+Blobs are punched out of open files 30 s after finality. So the segments are copied first, and those that have changed are copied again.
+
+## What a restore may do
+
+- **It makes an ordinary old disk.** With no stamp, a disk of under an hour counts as young, and three restored nodes would start a network that lacks acknowledged writes. So the archive has a stamp that fits no files, and even `tar` restores that.
+- **It never rolls back.** From one machine, a majority that is down looks like one that is lost. The command says both ways, and `rollback` stays the one act that gives writes up.
+- **It replaces no data,** which may be newer, and it moves an anchor only forwards.
+- **The key is in the file,** encrypted, since a forgotten key ends a member. The key also signs the file, because `node.toml` names programs that the node runs. So each backup proves that the password still works.
+
+## Wrong guesses
+
+- That the log should be read first, as history is synced before each snapshot. That leaves history ahead of the log nearly always.
+- That `node.toml` could be restored as it was. Its absolute paths would aim a trial restore at the live node's data, so the backup has the names of `coordinator init`.
