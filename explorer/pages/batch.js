@@ -105,7 +105,7 @@ function forecast({ id, isFinal, isAbandoned, left, expectedIn, proved, jobs, re
   if (record.failing) return failure(record);
   if (proved === jobs) return 'Proved, and waiting for the batch before it.';
   if (awaitedWitnesses) return `Waiting for its operator to upload witnesses (${count(awaitedWitnesses)} to come).`;
-  if (expectedIn === null) return 'No prover is available for it.';
+  if (expectedIn === null) return 'No prover is available for it. Those in service may ask a higher price, or lack its proof system.';
   const wait = expectedIn < 1000 ? 'any moment' : `in about ${length(Math.round(expectedIn / 1000) * 1000)}`;
   return `Expected ${wait}${left < expectedIn ? `, which is ${margin(left - expectedIn)}` : ''}.`;
 }

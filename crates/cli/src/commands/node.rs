@@ -60,7 +60,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let mut outcome = Ok(());
     let stop = async {
         tokio::select! {
-            () = signals.next() => {}
+            () = signals.next() => tracing::info!("stopping at a signal"),
             failure = misnamed => outcome = Err(failure),
         }
     };

@@ -1,6 +1,7 @@
 //! The `coppice` binary, run as a user runs it, against real coordinators in their own processes.
 #![cfg(test)]
 
+mod advice;
 mod answers;
 mod backend;
 mod backups;

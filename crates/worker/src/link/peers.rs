@@ -151,9 +151,10 @@ async fn keep_up(
             report.send_replace(Some(Some(end.caller.clone())));
             Err::<(), _>(end.run(stream, NoServer).await)
         };
-        let ended = connection.await;
-        if !matches!(report.send_replace(Some(None)), Some(None)) {
-            tracing::info!(peer.address, ?ended, "no connection to a worker; dialling again");
+        if let Err(error) = connection.await
+            && !matches!(report.send_replace(Some(None)), Some(None))
+        {
+            tracing::info!(peer.address, %error, "no connection to a worker; dialling again");
         }
         sleep(REDIAL_INTERVAL).await;
     }

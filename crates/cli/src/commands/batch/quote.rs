@@ -15,6 +15,10 @@ use crate::time::{date, length};
 /// An accepted batch is reported after this long, with or without its estimate.
 const ESTIMATE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The reasons for which a batch has no estimate.
+const UNSERVED: &str = "no prover is available at the network's price, or an earlier batch is stuck. \
+    Provers in service may have higher floors (`coppice rules show` has the price), refuse the rollup, or lack its proof system";
+
 /// A submission that will not be sent.
 pub(super) struct DryRun<'a> {
     pub(super) query: QuoteQuery,
@@ -80,7 +84,7 @@ fn table(quote: &Quote) -> Table {
 fn risk(estimate: Option<Timestamp>, deadline: Timestamp) -> String {
     match estimate {
         Some(at) => format!("is expected to miss its window by {}", length(at - deadline)),
-        None => "may miss its window: no prover is available, or an earlier batch is stuck".into(),
+        None => format!("may miss its window: {UNSERVED}"),
     }
 }
 

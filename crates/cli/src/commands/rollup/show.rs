@@ -1,8 +1,8 @@
 //! `coppice rollup show`
 
 use coppice_client::Client;
-use coppice_market::{Amount, BatchTerms, RollupView, TermsVersion};
-use coppice_proof::{Declaration, RollupName, StandInSettings};
+use coppice_market::{Amount, BatchTerms, RollupView, Span, TermsVersion};
+use coppice_proof::{Declaration, Position, Profile, RollupName, StandInSettings};
 use serde::Serialize;
 
 use crate::failure::Outcome;
@@ -50,6 +50,8 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
         })
         .ok();
 
+    warn_if_too_short(*window, profile);
+
     let mode = match view.registration.thrifty {
         true => "thrifty: each deadline at the least cost",
         false => "hurry: the soonest finality",
@@ -88,6 +90,27 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
     table.field("handling fee", handling);
     output.print(&Rollup { view, fee, least_handling_fee, storage_price }, table);
     Ok(())
+}
+
+/// No number of provers shortens the way from a leaf to the root. Only the stand-in's terms state its work.
+fn warn_if_too_short(window: Span, profile: &Profile) {
+    let Ok(settings) = StandInSettings::of(profile) else { return };
+    let (leaf, tree) = (Position::leaf(0), profile.depth.tree());
+    let path = Span(
+        tree.ancestors(leaf)
+            .filter(|it| !it.is_leaf())
+            .chain([leaf])
+            .map(|job| settings.work(job).0)
+            .sum(),
+    );
+    if path > window {
+        tracing::warn!(
+            "a leaf and the merges above it take {} on the reference prover, and the window is {}: \
+             batches will be late unless provers are faster than that",
+            length(path),
+            length(window)
+        );
+    }
 }
 
 fn describe(TermsVersion { from, terms, program, awaits_program, .. }: &TermsVersion) -> String {
