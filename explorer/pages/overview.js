@@ -27,6 +27,8 @@ export async function overviewPage(_, { signal, draw }) {
   const rules = untilChanged(() => read('rules'));
   const [network, firstCluster] = await Promise.all([read('network').then(networkName), readCluster()]);
   const laterCluster = inBackground(readCluster);
+  // By rollup: its latest batch, and the reader of its quote.
+  const [records, quotes] = [new Map(), new Map()];
   await every(1000, signal, async () => {
     const [market, { rollups }, statusesAtRisk] = await Promise.all([read('market'), read('rollups'), batchesAtRisk()]);
     const atRisk = statusesAtRisk.map(status => assess(status, market.time));
@@ -37,7 +39,11 @@ export async function overviewPage(_, { signal, draw }) {
       .slice(0, ROLLUPS);
     const survey = async rollup => {
       const statuses = await withOldestOpen(rollup, await latest(rollup));
-      return { rollup, batches: statuses.map(status => assess(status, market.time)) };
+      const { name: key } = rollup.registration;
+      if (!quotes.has(key)) quotes.set(key, inBackground(() => quoteLikeLatest(key, records.get(key))));
+      if (statuses.length) records.set(key, statuses[0].record);
+      const quote = statuses.length ? quotes.get(key)(`${rollup.next_sequence} ${Math.floor(market.lease_time / RULES_MS)}`) : null;
+      return { rollup, quote, batches: statuses.map(status => assess(status, market.time)) };
     };
     const [rulebook, { slashes }, ...surveys] = await Promise.all([
       rules(Math.floor(market.lease_time / RULES_MS)),
@@ -57,6 +63,15 @@ export async function overviewPage(_, { signal, draw }) {
       card('Recent slashes', slashes.length > 0 && link('#/slashes', 'All slashes'),
         slashes.length ? slashTable(slashes, market.time) : empty('Nobody has been slashed')));
   });
+}
+
+/** What a batch of the same size as the one with this `record` would get now. */
+const quoteLikeLatest = (rollup, { data, admission }) =>
+  read('rollups/{rollup}/quote', { rollup, data_bytes: data.size, leaf_count: Number(admission.leaves) || null });
+
+function cost({ likely_cost, fee, handling_fee }) {
+  const [likely, most] = [likely_cost, fee].map(it => BigInt(it) + BigInt(handling_fee));
+  return h('p.nothing.cost', {}, `A batch like its latest would now cost about ${money(likely)}, and ${count(most)} at most.`);
 }
 
 /** The genesis file is TOML, and its first `name` is the network's. */
@@ -97,7 +112,7 @@ function capacity({ headroom: { provers, slots, busy_slots, waiting_jobs, open_b
     ['In escrow', count(supply.escrowed), `${money(supply.burnt)} burnt so far`]);
 }
 
-function tile({ rollup, batches }) {
+function tile({ rollup, quote, batches }) {
   const { name, backlog_limit } = { ...rollup.registration, ...termsOf(rollup) };
   const aside = `backlog ${count(backlogOf(rollup))} of ${count(backlog_limit)}`;
   if (!batches.length) return card(rollupLink(name), aside, empty('No batches yet', 'Submit one with `coppice batch submit FILE`.'));
@@ -106,5 +121,6 @@ function tile({ rollup, batches }) {
     mark(BATCH_STATES[batch.state][1]), h('b', {}, `#${batch.id.sequence}`), progress(batch), h('span', {}, timing(batch)));
   return card(rollupLink(name), aside,
     deadlineChart(batches, COLUMNS),
-    h('div.batch-rows', {}, (open.length > ROWS ? open.slice(-ROWS) : batches.slice(0, ROWS)).map(row)));
+    h('div.batch-rows', {}, (open.length > ROWS ? open.slice(-ROWS) : batches.slice(0, ROWS)).map(row)),
+    quote && cost(quote));
 }

@@ -74,6 +74,24 @@ async fn a_rollup_s_totals_are_the_ledger_s_after_an_abandon() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_first_page_says_the_most_that_the_next_batch_then_takes() {
+    let Some(mut browser) = Browser::open().await else { return };
+    let cluster = Cluster::builder(1).genesis(unhurried).start().await;
+    let owner = cluster.signer().await;
+    let mut operator = register(&owner, "heron", 2, Work(1_000)).await;
+    submit_next(&mut operator).await;
+    browser.go(&first_coordinator(&cluster).explorer()).await;
+    browser.sees(".cost", "would now cost").await;
+    let said = browser.evaluate("document.querySelector('.cost').textContent").await;
+
+    let before = balance(&owner).await;
+    submit_next(&mut operator).await;
+    let most = format!("and {} at most", before - balance(&owner).await);
+    assert!(said.as_str().unwrap().replace(',', "").contains(&most), "{said}, {most}");
+    browser.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn each_batch_is_drawn_against_its_own_window() {
     let Some(mut browser) = Browser::open().await else { return };
     let cluster = Cluster::builder(1).genesis(unhurried).start().await;
