@@ -12,6 +12,7 @@ mod coordinator;
 mod dev;
 mod docker;
 mod farm;
+mod farm_books;
 #[cfg(target_os = "linux")]
 mod first_process;
 mod guides;

@@ -13,6 +13,7 @@ use coppice_proof::Address;
 use coppice_protocol::LedgerQuery;
 use serde::{Deserialize, Serialize};
 
+use super::scan::Scan;
 use super::search::first_serial_since;
 use crate::failure::Outcome;
 use crate::files;
@@ -31,9 +32,6 @@ Examples:
   coppice ledger totals 0x5aAe.. --since 2030-01-01 --json";
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
-/// A coordinator charges as much for one account's entry as for so many of the whole ledger. So an
-/// account with a larger share of the entries reads them all.
-const LOOKUP_COST: u64 = 8;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -49,13 +47,13 @@ pub(crate) struct Arguments {
 
 /// What one account's money did in one day.
 #[derive(Default, Serialize, Deserialize)]
-struct Day {
-    received: Amount,
-    paid: Amount,
+pub(super) struct Day {
+    pub(super) received: Amount,
+    pub(super) paid: Amount,
 }
 
 impl Day {
-    fn add(&mut self, account: Address, entry: &Entry) {
+    pub(super) fn add(&mut self, account: Address, entry: &Entry) {
         match [&entry.from, &entry.to].map(|pot| pot.account() == Some(account)) {
             [false, true] => self.received = self.received.saturating_add(entry.amount),
             [true, false] => self.paid = self.paid.saturating_add(entry.amount),
@@ -92,39 +90,37 @@ impl Totals {
     }
 }
 
-fn day_of(time: Timestamp) -> String {
+pub(super) fn start_of_day(time: Timestamp) -> Timestamp {
+    Timestamp(time.0 - time.0 % DAY_MS)
+}
+
+pub(super) fn day_of(time: Timestamp) -> String {
     date(time)[.."2030-01-31".len()].to_owned()
 }
 
 pub(crate) async fn run(Arguments { since, whose, network }: Arguments, output: Output) -> Outcome {
     let (account, client) = (whose.address()?, network.client()?);
-    let since = Timestamp(since.0 - since.0 % DAY_MS);
+    let since = start_of_day(since);
     let folder = network.notes_home().join("totals");
     let path = folder.join(format!("{}-{account}", client.network().await?));
     let saved = Totals::load(&client, &path, since).await?;
     let mut totals = saved.unwrap_or(Totals { since, last: None, days: BTreeMap::new() });
 
     let end = client.market().await?.supply.next_serial;
-    let mut from = match totals.last {
+    let from = match totals.last {
         Some(last) => last.serial + 1,
         None => first_serial_since(&client, since, end).await?,
     };
     let progress = output.spinner("reading the ledger");
-    let mut only = Some(account);
-    while from < end {
-        let query = LedgerQuery { from, account: only, ..LedgerQuery::default() };
-        let mut page = client.ledger(query).await?;
-        page.entries.retain(|it| [it.from.account(), it.to.account()].contains(&Some(account)));
-        let is_sparse = page.entries.len() as u64 * LOOKUP_COST < page.next.saturating_sub(from);
-        only = is_sparse.then_some(account);
-        for entry in page.entries.iter().filter(|entry| entry.made_at() >= totals.since) {
+    let mut scan = Scan::new(&client, account, from, end);
+    while let Some(entries) = scan.next_page().await? {
+        for entry in entries.iter().filter(|entry| entry.made_at() >= totals.since) {
             totals.days.entry(day_of(entry.made_at())).or_default().add(account, entry);
             totals.last = Some(*entry);
         }
         if let Some(last) = totals.last {
             progress.set_message(format!("reading the ledger, at {}", date(last.time)));
         }
-        from = page.next;
     }
     drop(progress);
     if totals.last.is_some()

@@ -1,12 +1,14 @@
 //! `coppice prover`
 
 mod awaited;
+mod drain;
 mod gpus;
 mod init;
 mod run;
 mod settings;
 mod speed;
 mod status;
+mod takings;
 
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -25,6 +27,8 @@ pub(crate) enum Command {
     Run(run::Arguments),
     /// Show what a prover has earned and lost, and whether it is getting work
     Status(status::Arguments),
+    /// Have one machine finish its jobs and stop, from anywhere
+    Drain(drain::Arguments),
 }
 
 impl Command {
@@ -32,6 +36,7 @@ impl Command {
         match self {
             Self::Init(arguments) => init::run(arguments, output).await,
             Self::Run(arguments) => run::run(arguments, output).await,
+            Self::Drain(arguments) => drain::run(arguments, output).await,
             Self::Status(arguments) => status::run(arguments, output).await,
         }
     }

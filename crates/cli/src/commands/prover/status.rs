@@ -2,30 +2,37 @@
 
 use coppice_market::{
     Evidence, MachineReport, Outlook, Performance, ProverReport, ProverView, Slash, Tally,
+    Timestamp,
 };
 use coppice_protocol::RecentQuery;
+use futures::future::OptionFuture;
 use serde::Serialize;
 
 use super::settings::FileOption;
 use super::speed::speed;
+use super::takings::Takings;
 use crate::account::Account;
 use crate::failure::Outcome;
 use crate::options::{NetworkOptions, Whose};
 use crate::output::Output;
 use crate::table::Table;
-use crate::time::{date, length};
+use crate::time::{date, length, parse_since};
 
 const SLASHES_SHOWN: u32 = 5;
 
 const EXAMPLES: &str = "\
 Examples:
   coppice prover status
+  coppice prover status --since 1h   busy time, and rewards for each slot-hour
   coppice prover status 0x5aAe.. --json
   coppice ledger list default      every reward and slash, one to a line";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
+    /// Also add up each machine's busy time and rewards since this time, or for so long, such as 1h
+    #[arg(long, value_name = "TIME", value_parser = parse_since)]
+    since: Option<Timestamp>,
     #[command(flatten)]
     file: FileOption,
     #[command(flatten)]
@@ -44,10 +51,12 @@ struct Status {
     explanation: String,
     machines: Vec<MachineReport>,
     latest_slashes: Vec<Slash>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    takings: Option<Takings>,
 }
 
 pub(crate) async fn run(
-    Arguments { file, whose, mut network }: Arguments,
+    Arguments { since, file, whose, mut network }: Arguments,
     output: Output,
 ) -> Outcome {
     let settings = file.load(&whose.keystore)?;
@@ -59,12 +68,24 @@ pub(crate) async fn run(
     let query = RecentQuery { account: Some(address), before: None, limit: SLASHES_SHOWN };
     let latest_slashes = client.recent_slashes(query).await?.slashes;
 
+    let takings = since.map(|since| Takings::read(&client, address, &machines, since));
+    let takings = OptionFuture::from(takings).await.transpose()?;
+
+    let sums = takings.as_ref().map(Takings::table).unwrap_or_default();
     let account = Account { address, view: account };
-    let status =
-        Status { account, prover, performance, outlook, explanation, machines, latest_slashes };
+    let status = Status {
+        account,
+        prover,
+        performance,
+        outlook,
+        explanation,
+        machines,
+        latest_slashes,
+        takings,
+    };
     output.print(
         &status,
-        format!("{}\n{}{}", status.table(), status.machine_table(), status.explanation),
+        format!("{}\n{}{sums}{}", status.table(), status.machine_table(), status.explanation),
     );
     Ok(())
 }

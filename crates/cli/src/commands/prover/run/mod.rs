@@ -4,6 +4,7 @@ mod last_network;
 mod name;
 mod reporter;
 mod shift;
+mod usage;
 
 use std::convert::Infallible;
 use std::future::pending;

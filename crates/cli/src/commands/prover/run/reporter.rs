@@ -15,6 +15,8 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
+use super::usage::Usage;
+
 /// A coordinator that takes longer over a read is as good as gone.
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// A machine that is reclaimed has only seconds.
@@ -30,6 +32,7 @@ struct Counters {
     spans: BTreeMap<LeaseId, usize>,
     /// The jobs of the leases that it has won.
     jobs_won: u64,
+    usage: Usage,
     earned: Amount,
     lost: Amount,
     /// The bonds that the market still held at the stop, if it said.
@@ -46,6 +49,7 @@ struct Counters {
 impl Observer for Reporter {
     fn observe(&self, lease: LeaseId, step: Step<'_>) {
         let counters = &mut *self.0.lock();
+        counters.usage.note(lease, step);
         if let Step::Offered(it) | Step::Resumed(it) | Step::Retried(it) = step {
             counters.spans.extend(it.span.as_ref().map(|span| (lease, span.jobs.len())));
         }
@@ -132,6 +136,11 @@ impl Reporter {
         self.0.lock().systems = systems.iter().map(Arc::downgrade).collect();
     }
 
+    /// Counts the time of so many `slots` from now on.
+    pub(super) fn set_slots(&self, slots: u32) {
+        self.0.lock().usage.set_slots(slots);
+    }
+
     /// Asks how the machine stands at each `interval`, and logs when the reason for no work changes.
     pub(super) async fn keep_up(
         &self,
@@ -209,7 +218,8 @@ impl Monitored for Reporter {
 
     fn measure(&self, scrape: &mut Scrape) {
         scrape.flag("coppice_prover_ready", "It could be offered a job", self.readiness().is_ok());
-        let counters = self.0.lock();
+        let counters = &mut *self.0.lock();
+        counters.usage.measure(counters.earned.0 as f64, scrape);
         let endings = counters.endings.iter().map(|(ending, count)| (ending, *count));
         scrape.counters(
             "coppice_prover_leases",

@@ -17,9 +17,11 @@ use tokio_util::task::AbortOnDropHandle;
 use super::name::Name;
 use super::reporter::Reporter;
 use crate::commands::prover::awaited::{Requirements, start_when_added};
+use crate::commands::prover::drain::DRAINED;
 use crate::commands::prover::settings::Settings;
 use crate::failure::Outcome;
 use crate::output::Output;
+use coppice_protocol::MachineQuery;
 
 /// The folder in a daemon's home for the inputs of its leases.
 const INPUTS: &str = "inputs";
@@ -113,6 +115,7 @@ impl Shift {
     ) -> Outcome {
         let &Shift { ref settings, account, ref home, ref reporter, .. } = self;
         let slots = settings.slots.unwrap_or(1);
+        reporter.set_slots(slots);
         let signer = Signer::with_hot_key(client.clone(), account, self.key.clone());
         let signer = signer.with_conditions(self.conditions.clone());
         let caution = Caution { max_at_risk: settings.max_at_risk, paces: settings.all_paces() };
@@ -138,6 +141,13 @@ impl Shift {
                 ended = Box::pin(daemon.run(stop.shutdown.clone())) => ended,
                 never = watch => match never {},
             };
+            let ended = match ended {
+                Err(DaemonError::NameTaken) if is_drained(client, query).await => {
+                    tracing::info!(%machine, "it was drained");
+                    Ok(())
+                }
+                ended => ended,
+            };
             if ended != Err(DaemonError::NameTaken)
                 || settings.machine.is_some()
                 || stop.shutdown.is_cancelled()
@@ -157,4 +167,8 @@ impl Shift {
             }
         }
     }
+}
+
+async fn is_drained(client: &Client, machine: MachineQuery) -> bool {
+    client.agreed_machine(machine, |view| view.map(|it| it.instance)).await == Ok(Some(DRAINED))
 }

@@ -1,0 +1,63 @@
+//! An account's entries, each with the lease that it paid or slashed.
+
+use std::collections::BTreeMap;
+
+use coppice_client::{Client, Error};
+use coppice_market::{Entry, LeaseId, LeaseRecord, Reason, Timestamp};
+use coppice_proof::{Address, BatchId};
+use coppice_protocol::AttemptsQuery;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::scan::Scan;
+use super::search::first_serial_since;
+use crate::failure::Outcome;
+
+/// So many of a batch's leases are found sooner by reading all of them.
+const MANY_LEASES: usize = 8;
+const BATCHES_AT_ONCE: usize = 8;
+
+/// Shows each entry of `account` that was made `since` then. Amounts are a majority's word, and leases one coordinator's.
+pub(crate) async fn read_statement(
+    client: &Client,
+    account: Address,
+    since: Timestamp,
+    mut see: impl FnMut(&Entry, Option<&LeaseRecord>),
+) -> Outcome {
+    let end = client.market().await?.supply.next_serial;
+    let mut scan = Scan::new(client, account, first_serial_since(client, since, end).await?, end);
+    while let Some(mut entries) = scan.next_page().await? {
+        entries.retain(|entry| entry.made_at() >= since);
+        let records = records_of(client, &entries).await?;
+        entries.iter().for_each(|it| see(it, lease_of(it).and_then(|id| records.get(&id))));
+    }
+    Ok(())
+}
+
+pub(super) fn lease_of(entry: &Entry) -> Option<LeaseId> {
+    match entry.reason {
+        Reason::Reward(lease) | Reason::Slash(lease) => Some(lease),
+        _ => None,
+    }
+}
+
+/// The leases that these `entries` paid or slashed, and perhaps others.
+pub(super) async fn records_of(
+    client: &Client,
+    entries: &[Entry],
+) -> Result<BTreeMap<LeaseId, LeaseRecord>, Error> {
+    let (client, mut batches) = (&client.trusting_one(), BTreeMap::<BatchId, Vec<_>>::new());
+    for lease in entries.iter().filter_map(lease_of) {
+        batches.entry(lease.job.batch).or_default().push(lease);
+    }
+    let read = async |(batch, leases): (BatchId, Vec<LeaseId>)| -> Result<_, Error> {
+        if leases.len() >= MANY_LEASES {
+            return Ok(client.leases(batch).await?.ended);
+        }
+        let queries = leases.iter().map(|it| AttemptsQuery { job: it.job, from: it.attempt });
+        let pages = futures::future::try_join_all(queries.map(|it| client.attempts(it))).await?;
+        Ok(pages.into_iter().flat_map(|page| page.ended).collect())
+    };
+    let records: Vec<_> =
+        stream::iter(batches).map(read).buffer_unordered(BATCHES_AT_ONCE).try_concat().await?;
+    Ok(records.into_iter().map(|record| (record.lease, record)).collect())
+}
