@@ -12,7 +12,7 @@
 | **Another process opens every file, and lists the folder again** | Chosen. If nothing changed, the open files are one instant's. The node has no new code, and a crash leaves nothing in its directory |
 
 Each store is then as a crash would leave it, but they must also fit each other. The history has to reach the snapshot, and must not pass the log: a rollback writes other entries
-in those places, and the node then disowns its whole history, which may be the last copy. A node applies entries before its own log has written them, so no order of reads is enough.
+in those places, and the node then disowns its whole history, which may be the last copy. A node's log has a writer of its own, so the files may lack an entry that is applied, and no order of reads is enough.
 The log is therefore read once it has a reading that the node made *after* the history was pinned. That also gives the promise: the backup has all that was acknowledged before it began.
 
 Blobs are punched out of open files 30 s after finality. So the segments are copied first, and those that have changed are copied again.
@@ -23,6 +23,18 @@ Blobs are punched out of open files 30 s after finality. So the segments are cop
 - **It never rolls back.** From one machine, a majority that is down looks like one that is lost. The command says both ways, and `rollback` stays the one act that gives writes up.
 - **It replaces no data,** which may be newer, and it moves an anchor only forwards.
 - **The key is in the file,** encrypted, since a forgotten key ends a member. The key also signs the file, because `node.toml` names programs that the node runs. So each backup proves that the password still works.
+
+## Measured
+
+Three nodes on a busy machine, in the test profile, under two batches of 32 leaves a second. The large file is the small one's data with 450 MB of padding. A backup includes its wait of 0.5 s.
+
+| seconds, one run each | 51 MB | 563 MB |
+|---|--:|--:|
+| `backup` | 0.8 | 2.5 |
+| `verify-backup` | 0.08 | 0.28 |
+| `restore` | 0.3 | 1.3 |
+
+25 backups in a row all opened with no damage. A node that release 0.3.0 ran was backed up and restored too.
 
 ## Wrong guesses
 

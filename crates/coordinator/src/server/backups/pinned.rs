@@ -8,6 +8,8 @@ use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{DirEntryExt, FileExt};
 use std::path::{Path, PathBuf};
 
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
 use crate::machine::disk::newest_journal;
 
 /// A folder changes a few times a second at most, and is listed in milliseconds.
@@ -27,6 +29,9 @@ pub(super) struct Pinned {
 impl Pinned {
     /// Pins each file below `root` that `is_wanted`, in folders that are. A missing root is empty.
     pub(super) fn new(root: &Path, is_wanted: fn(&Path) -> bool) -> io::Result<Pinned> {
+        // A long history has more files than a shell allows.
+        let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
         for _ in 0..MOST_TRIES {
             match Self::open(root, is_wanted) {
                 Ok(pinned) if pinned.is_in_place() => return pinned.measured(),

@@ -104,7 +104,6 @@ impl<'a> Restore<'a> {
         }
         durable::create_folder(&draft)?;
         self.backup.unpack_data(&draft)?;
-        _ = self.config.limits.fit_host();
         let written = Pinned::new(&unpacked, |_| true)?;
         for path in written.files.keys().chain(written.folders()) {
             File::open(unpacked.join(path))?.sync_all()?;

@@ -62,8 +62,6 @@ pub async fn back_up(
         return Err(NodeError::NotCoordinator(key.address()).into());
     }
     let (folder, time, written) = (folder_for(path, data_dir)?, now(config), BackupError::at(path));
-    // A long history has more files than a shell allows.
-    _ = config.limits.fit_host();
     let mut draft = Draft::create(path, &folder, time).map_err(&written)?;
     let (data, blobs) = (Path::new(DATA), || pin(&data_dir.join("blobs"), |_| true));
 
