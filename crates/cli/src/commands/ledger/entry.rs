@@ -1,9 +1,11 @@
 //! A ledger entry on one line.
 
-use coppice_client::Client;
-use coppice_market::{Entry, LeaseId, Pot, Reason};
-use coppice_protocol::AttemptsQuery;
+use std::collections::BTreeMap;
 
+use coppice_client::Client;
+use coppice_market::{Entry, LeaseId, LeaseRecord, Pot};
+
+use super::statement::{lease_of, records_of};
 use crate::time::date;
 
 /// The columns have fixed widths, because a stream cannot know its widest row.
@@ -17,22 +19,25 @@ pub(super) fn line(entry: &Entry) -> String {
     columns([serial, date(entry.made_at()), amount, short(from), short(to), reason.to_string()])
 }
 
-/// The same, with the jobs that its lease covered if that was a span.
-pub(super) async fn line_with_span(client: &Client, entry: &Entry) -> String {
-    let span = match entry.reason {
-        Reason::Reward(lease) | Reason::Slash(lease) => describe_span(client, lease).await,
-        _ => None,
-    };
-    line(entry) + &span.map(|it| format!(", {it}")).unwrap_or_default()
+/// The lines of these `entries`, each with the jobs that its lease covered if that was a span, and one
+/// coordinator can tell.
+pub(super) async fn lines_with_spans(client: &Client, entries: &[Entry]) -> Vec<String> {
+    let spans = describe_spans(client, entries.iter().filter_map(lease_of)).await;
+    let span_of = |entry| Some(format!(", {}", spans.get(&lease_of(entry)?)?));
+    entries.iter().map(|entry| line(entry) + &span_of(entry).unwrap_or_default()).collect()
 }
 
-/// Which jobs a lease that has ended covered, if it was a span and one coordinator can tell.
-pub(super) async fn describe_span(client: &Client, lease: LeaseId) -> Option<String> {
-    (!lease.job.position.is_leaf()).then_some(())?;
-    let query = AttemptsQuery { job: lease.job, from: lease.attempt };
-    let page = client.trusting_one().attempts(query).await.ok()?;
-    let span = page.ended.iter().find(|it| it.lease == lease && it.height > 0)?.job_span();
-    Some(format!("with every job under it down to level {}", span.row_level()))
+/// Which jobs each of these `leases` covered, if it has ended and was a span.
+pub(super) async fn describe_spans(
+    client: &Client,
+    leases: impl IntoIterator<Item = LeaseId>,
+) -> BTreeMap<LeaseId, String> {
+    let merges = leases.into_iter().filter(|it| !it.job.position.is_leaf());
+    let records = records_of(client, merges).await.unwrap_or_default().into_values();
+    let describe = |it: LeaseRecord| {
+        (it.lease, format!("with every job under it down to level {}", it.job_span().row_level()))
+    };
+    records.filter(|it| it.height > 0).map(describe).collect()
 }
 
 fn columns([serial, time, amount, from, to, reason]: [String; 6]) -> String {

@@ -4,7 +4,6 @@ use coppice_client::Client;
 use coppice_market::Timestamp;
 use coppice_proof::Address;
 use coppice_protocol::{LedgerPage, LedgerQuery, RecentQuery};
-use futures::{StreamExt, stream};
 
 use super::entry;
 use super::search::first_serial_since;
@@ -27,8 +26,6 @@ Examples:
 const DENSE: u64 = 8;
 /// So few entries are found sooner by short pages that go backwards.
 const SHORT_LIST: u32 = 100;
-/// How many leases are looked up side by side, to say which were spans.
-const LEASES_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -70,8 +67,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
 
     let mut lines = vec![entry::header()];
     if !output.json && has_had_spans(&client).await? {
-        let described = stream::iter(&listed.entries).map(|it| entry::line_with_span(&client, it));
-        lines.extend(described.buffered(LEASES_AT_ONCE).collect::<Vec<_>>().await);
+        lines.extend(entry::lines_with_spans(&client, &listed.entries).await);
     } else {
         lines.extend(listed.entries.iter().map(entry::line));
     }

@@ -44,7 +44,10 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
 
     let (Slash { prover, amount, .. }, time) = (&report.slash, report.slash.made_at());
     let mut table = Table::default();
-    let span = super::entry::describe_span(&client, lease).await.map(|it| format!(", {it}"));
+    let span = super::entry::describe_spans(&client, [lease])
+        .await
+        .remove(&lease)
+        .map(|it| format!(", {it}"));
     table
         .field("lease", format!("{lease}{}", span.unwrap_or_default()))
         .field("prover", prover)

@@ -14,7 +14,7 @@ use crate::failure::Outcome;
 
 /// So many of a batch's leases are found sooner by reading all of them.
 const MANY_LEASES: usize = 8;
-const BATCHES_AT_ONCE: usize = 8;
+const BATCHES_AT_ONCE: usize = 16;
 
 /// Shows each entry of `account` that was made `since` then. Amounts are a majority's word, and leases one coordinator's.
 pub(crate) async fn read_statement(
@@ -27,7 +27,7 @@ pub(crate) async fn read_statement(
     let mut scan = Scan::new(client, account, first_serial_since(client, since, end).await?, end);
     while let Some(mut entries) = scan.next_page().await? {
         entries.retain(|entry| entry.made_at() >= since);
-        let records = records_of(client, &entries).await?;
+        let records = records_of(client, entries.iter().filter_map(lease_of)).await?;
         entries.iter().for_each(|it| see(it, lease_of(it).and_then(|id| records.get(&id))));
     }
     Ok(())
@@ -40,13 +40,13 @@ pub(super) fn lease_of(entry: &Entry) -> Option<LeaseId> {
     }
 }
 
-/// The leases that these `entries` paid or slashed, and perhaps others.
+/// The records of those `leases` that have ended, and perhaps of others.
 pub(super) async fn records_of(
     client: &Client,
-    entries: &[Entry],
+    leases: impl Iterator<Item = LeaseId>,
 ) -> Result<BTreeMap<LeaseId, LeaseRecord>, Error> {
     let (client, mut batches) = (&client.trusting_one(), BTreeMap::<BatchId, Vec<_>>::new());
-    for lease in entries.iter().filter_map(lease_of) {
+    for lease in leases {
         batches.entry(lease.job.batch).or_default().push(lease);
     }
     let read = async |(batch, leases): (BatchId, Vec<LeaseId>)| -> Result<_, Error> {
