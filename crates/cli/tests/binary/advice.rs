@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 
 use crate::farm::{owner, start};
-use crate::network::Network;
+use crate::network::{Network, flags};
 use crate::user::{REFUSED, User, eventually};
 
 fn warnings(user: &User, line: &str) -> String {
@@ -37,4 +37,25 @@ fn an_operator_hears_of_a_window_that_is_too_short_and_of_a_price_that_is_too_lo
 
     network.nodes[0].stop(Signal::SIGTERM);
     assert!(network.nodes[0].log().contains("stopping at a signal"));
+}
+
+#[test]
+fn the_status_of_an_outage_names_who_is_awaited_and_the_ways_out() {
+    let mut network = Network::start(3);
+    let dead = network.founder.run("coppice wallet address node-2");
+    network.nodes[2].stop(Signal::SIGKILL);
+    eventually("the status names the way to move a node", || {
+        let output = network.founder.attempt("coppice status --wait --timeout 2s");
+        String::from_utf8(output.stderr).unwrap().contains("coordinator replace")
+    });
+
+    // With no watermark, a start counts as a reboot.
+    network.nodes[..2].iter_mut().for_each(|node| _ = node.stop(Signal::SIGKILL));
+    let reboot = |node| format!("coppice node {} --watermark false", flags(node));
+    let _rebooted = [0, 1].map(|node| network.founder.start(&reboot(node)));
+    eventually("the status names the dead member, and how to do without it", || {
+        let output = network.founder.attempt("coppice status --timeout 2s");
+        let text = String::from_utf8(output.stdout).unwrap();
+        text.lines().any(|line| line.contains(&dead) && line.contains("--trust-disk"))
+    });
 }
