@@ -42,4 +42,6 @@ be exact outside the market, because offers to two machines are claimed at the s
 | regular connections | 8 | 8 for each minimum stake, as if it were divided, or 2 for each machine with a bond |
 | uncommitted uploads | 256 MiB | one more proof for each further machine with a bond |
 
+**A drain** is an announcement of no slots under an instance that no daemon draws. The daemon is fenced as by a rival, sees that instance, and ends with 0. So the market has no new rule.
+
 **In scenarios** a fault's `share` is of provers, so it cuts off whole farms.
