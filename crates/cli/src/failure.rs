@@ -160,10 +160,11 @@ impl From<QuotedRefusal> for Failure {
 }
 
 /// The network's advice suits a client in any language, so it names no command. These do.
-const REMEDIES: [(RefusalCode, &str); 4] = [
+const REMEDIES: [(RefusalCode, &str); 5] = [
+    (RefusalCode::NoFaucet, "If its money is a token, `coppice wallet deposit` brings some in."),
     (
         RefusalCode::InsufficientFunds,
-        "Try `coppice wallet faucet`, or have money sent to your `coppice wallet address`.",
+        "Try `coppice wallet faucet` or `deposit`, or have money sent to your `coppice wallet address`.",
     ),
     (RefusalCode::InsufficientStake, "`coppice stake deposit` adds some, out of your balance."),
     (RefusalCode::NotUnbonded, "Run `coppice stake unbond`, then `coppice stake withdraw --wait`."),

@@ -18,15 +18,20 @@ pub(crate) struct EthereumOptions {
     /// An Ethereum node's JSON-RPC, over http or https. Put one that holds a key in the variable
     // Clap's errors and help would repeat a URL that it parsed, key and all.
     #[arg(long, env = "COPPICE_ETHEREUM_URL", value_name = "URL", help_heading = "Ethereum")]
-    #[arg(default_value = "http://127.0.0.1:8545", hide_env_values = true)]
-    ethereum_url: String,
+    #[arg(hide_env_values = true)]
+    ethereum_url: Option<String>,
 }
 
 impl EthereumOptions {
+    pub(crate) fn is_given(&self) -> bool {
+        self.ethereum_url.is_some()
+    }
+
     /// Reaches the node, which must be on the `expected` chain if there is one.
     pub(crate) async fn connect(&self, expected: Option<u64>) -> Outcome<Chain> {
-        let url: NodeUrl =
-            self.ethereum_url.trim().parse().map_err(|it| Failure::bad_input("bad_url", it))?;
+        let advice = "name an Ethereum node with --ethereum-url or COPPICE_ETHEREUM_URL";
+        let url = self.ethereum_url.as_ref().ok_or_else(|| Failure::bad_input("usage", advice))?;
+        let url: NodeUrl = url.trim().parse().map_err(|it| Failure::bad_input("bad_url", it))?;
         let advice = format!("Check --ethereum-url, which is {url}.");
         Chain::connect(&url, expected).await.map_err(|it| Failure::from(it).if_unanswered(&advice))
     }

@@ -1,19 +1,24 @@
 //! `coppice wallet deposit`
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use coppice_client::Client;
 use coppice_ethereum::{BridgeReader, Deposited, Progress, deposit, token_decimals};
 use coppice_market::Amount;
 use serde_json::json;
+use tokio::time::{sleep, timeout};
 
 use crate::failure::{Failure, Outcome};
 use crate::options::{EthereumOptions, GasOptions, KeystoreOptions, NetworkOptions};
 use crate::output::Output;
 use crate::runtime::unless_stopped;
 
+const POLL: Duration = Duration::from_millis(500);
+
 const EXAMPLES: &str = "\
-It moves the wallet's tokens into the network's bridge, and waits until Ethereum has finalized that,
-which takes about a quarter of an hour. The coordinators then credit the account. The wallet pays for
+It moves the wallet's tokens into the network's bridge, and waits until the coordinators have credited
+them. Ethereum must finalize the deposit first, which takes about a quarter of an hour. The wallet pays for
 the gas, and should send nothing else meanwhile.
 
 Examples:
@@ -48,7 +53,8 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { amount, tokens, to, nonce, keystore, ethereum, gas, network } = arguments;
     let to = to.map(|it| keystore.resolve_recipient(&it)).transpose()?;
-    let bridge = ethereum.bridge_of(&network.client()?).await?;
+    let client = network.client()?;
+    let bridge = ethereum.bridge_of(&client).await?;
     let amount = match tokens {
         Some(tokens) => in_units(&bridge, &tokens).await?,
         None => amount.expect("clap requires one of the two"),
@@ -70,15 +76,25 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         )),
         _ => failure.advising("This deposit was not made."),
     })?;
+    // The deposit is for good, so coordinators that are slow to see it are no failure of this command.
+    let is_credited = timeout(network.patience(), credit(&client, inflow.number)).await.is_ok();
+    let caveat =
+        if is_credited { "" } else { " The coordinators have yet to credit it. Do not repeat it." };
     output.once_applied().print(
-        &json!({ "deposit": inflow.number, "account": account, "amount": amount, "block": block }),
+        &json!({ "deposit": inflow.number, "account": account, "amount": amount, "block": block, "is_credited": is_credited }),
         format!(
-            "Deposited {amount} for {account} in block {block}. It is deposit {}.",
+            "Deposited {amount} for {account} in block {block}. It is deposit {}.{caveat}",
             inflow.number
         ),
     );
     output.hint("wallet balance");
     Ok(())
+}
+
+async fn credit(client: &Client, number: u64) {
+    while client.bridge().await.ok().flatten().is_none_or(|it| it.deposit_count < number) {
+        sleep(POLL).await;
+    }
 }
 
 async fn in_units(bridge: &BridgeReader, tokens: &str) -> Outcome<Amount> {
