@@ -58,7 +58,7 @@ pub struct GenesisFile {
     /// For each one fewer, a network whose machines have rebooted resumes without one more member.
     /// If more disks than this are old, acknowledged writes may be lost.
     pub old_disks: Option<u8>,
-    /// The contract whose tokens are the network's money. No coordinator reads one yet.
+    /// The contract whose tokens are the network's money.
     pub bridge: Option<BridgeContract>,
 }
 

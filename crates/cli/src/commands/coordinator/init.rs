@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use coppice_coordinator::Config;
+use coppice_ethereum::NodeUrl;
 use coppice_protocol::tcp::bind_address;
 use coppice_protocol::{Key, Member};
 use serde_json::json;
@@ -39,6 +40,9 @@ pub(crate) struct Arguments {
     /// Prepare to join a running network: fetch its genesis file and a trust anchor
     #[arg(long)]
     join: bool,
+    /// This coordinator's own Ethereum node, which a network with a bridge requires
+    #[arg(long, value_name = "URL")]
+    ethereum_url: Option<NodeUrl>,
     #[command(flatten)]
     password: PasswordOptions,
     #[command(flatten)]
@@ -46,7 +50,8 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let Arguments { folder, host, port, peer_port, join, password, network } = arguments;
+    let Arguments { folder, host, port, peer_port, join, ethereum_url, password, network } =
+        arguments;
     let (public, peer) = (format!("{host}:{port}"), format!("{host}:{peer_port}"));
     let [keystore, config, copy] =
         ["key.json", "node.toml", "genesis.toml"].map(|it| folder.join(it));
@@ -75,7 +80,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     if is_new {
         password.lock(&keystore, &key)?;
     }
-    files::create(&config, &Config::template(bind_address(&public), bind_address(&peer)))?;
+    let template = Config::template(bind_address(&public), bind_address(&peer));
+    files::create(&config, &with_ethereum(&template, ethereum_url))?;
     if let Some((genesis, anchor)) = fetched {
         if !copy.exists() {
             files::create(&copy, &genesis.to_toml())?;
@@ -110,4 +116,12 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     }
     output.print(&json!({ "address": address, "card": card, "config": config.to_string() }), &card);
     Ok(())
+}
+
+fn with_ethereum(template: &str, url: Option<NodeUrl>) -> String {
+    let setting = url.map(|url| format!("ethereum = {}\n", toml::Value::from(String::from(url))));
+    let lines = template.split_inclusive('\n');
+    lines
+        .map(|line| setting.as_deref().filter(|_| line.starts_with("#ethereum =")).unwrap_or(line))
+        .collect()
 }

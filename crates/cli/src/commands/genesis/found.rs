@@ -3,6 +3,7 @@
 use coppice_protocol::{GenesisFile, NetworkId};
 use serde_json::json;
 
+use super::bridge;
 use crate::failure::{Failure, Outcome};
 use crate::options::NodeOptions;
 use crate::output::Output;
@@ -26,7 +27,8 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let (config, key) = arguments.node.load()?;
-    let network = GenesisFile::load(&config.genesis)?.id();
+    let genesis = GenesisFile::load(&config.genesis)?;
+    let network = genesis.id();
     if let Some(agreed) = arguments.network.filter(|agreed| *agreed != network) {
         let file = config.genesis.display();
         let advice = format!(
@@ -34,12 +36,14 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         );
         return Err(Failure::bad_input("wrong_network", advice));
     }
+    let terms = bridge::check(&genesis, config.ethereum.as_ref()).await?;
     coppice_coordinator::found(&config, &key).await?;
     let directory = config.data_dir.display().to_string();
     let text = format!(
-        "Founded {directory}, for network {network}.\nNow run `coppice node` with the same settings."
+        "Founded {directory}, for network {network}.\n{}Now run `coppice node` with the same settings.",
+        terms.map(bridge::describe).unwrap_or_default()
     );
-    let data = json!({ "coordinator": key.address(), "network": network, "data_dir": directory });
+    let data = json!({ "coordinator": key.address(), "network": network, "data_dir": directory, "bridge": terms });
     output.print(&data, text);
     Ok(())
 }

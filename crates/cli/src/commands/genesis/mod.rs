@@ -1,6 +1,7 @@
 //! `coppice genesis`
 
 mod annotations;
+mod bridge;
 mod found;
 mod new;
 mod show;
@@ -24,7 +25,7 @@ To start a network, with no key ever leaving its owner's machine:
 #[command(after_help = EXAMPLES)]
 pub(crate) enum Command {
     /// Write the genesis file of a new network
-    New(new::Arguments),
+    New(Box<new::Arguments>),
     /// Check and print a genesis file, or that of a running network
     Show(show::Arguments),
     /// Prepare one coordinator's data directory for the network's first start
@@ -34,7 +35,7 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
-            Self::New(arguments) => new::run(arguments, output),
+            Self::New(arguments) => new::run(*arguments, output).await,
             Self::Show(arguments) => show::run(arguments, output).await,
             Self::Found(arguments) => found::run(*arguments, output).await,
         }

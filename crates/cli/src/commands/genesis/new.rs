@@ -3,12 +3,13 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
-use coppice_market::{Amount, Policy};
+use coppice_market::{Amount, BridgeContract, Policy};
 use coppice_proof::{Address, SystemName, calibrate};
 use coppice_protocol::{GenesisFile, Member};
 use serde_json::json;
 
 use super::annotations::annotated;
+use super::bridge::BridgeOptions;
 use crate::failure::Outcome;
 use crate::files;
 use crate::options::{BackendOptions, parse_card};
@@ -18,9 +19,10 @@ const EXAMPLES: &str = "\
 The file lists every rule of the market. Edit it before founding, and never afterwards.
 Each --backend is run once, to pin the identity of its proof system.
 
-Example:
+Examples:
   coppice genesis new --name solo --faucet 100000000 \\
-    --coordinator \"$(coppice wallet address),127.0.0.1:7400,127.0.0.1:7500\"";
+    --coordinator \"$(coppice wallet address),127.0.0.1:7400,127.0.0.1:7500\"
+  coppice genesis new --name real --token 0x5aAe.. --deployer 0xfB69.. --coordinator CARD ..";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -59,9 +61,11 @@ pub(crate) struct Arguments {
     out: PathBuf,
     #[command(flatten)]
     backends: BackendOptions,
+    #[command(flatten)]
+    bridge: BridgeOptions,
 }
 
-pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let mut genesis = GenesisFile::new(arguments.name, arguments.coordinator);
     genesis.faucet = arguments.faucet;
     genesis.old_disks = arguments.old_disks;
@@ -73,6 +77,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
         let start = Instant::now();
         genesis.stand_in.hashes_per_second = calibrate(|| start.elapsed());
     }
+    arguments.bridge.apply(&mut genesis).await?;
     genesis.validate()?;
 
     // A network cannot start again without its genesis file, so one is never overwritten.
@@ -81,6 +86,13 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
 
     let (id, file) = (genesis.id(), path.display());
     let next = "Give every coordinator a copy, to run `coppice genesis found` with.";
+    let next = match genesis.bridge {
+        Some(BridgeContract { unit, .. }) => format!(
+            "One unit of its money is {unit} of the token's smallest units. Fit the file's prices to that.\n\
+             Then have the deployer run `coppice bridge deploy`, before any other transaction.\n{next}"
+        ),
+        None => next.into(),
+    };
     let urls = genesis.urls();
     let clients = format!("Clients will use:\n  export COPPICE_RPC_URL={}", urls.join(","));
     let text = format!("Wrote {file}, for network {id}.\n{next}\n{clients}");
