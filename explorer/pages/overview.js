@@ -7,6 +7,7 @@ import { count, money, percent, plural } from '../lib/format.js';
 import { to } from '../lib/links.js';
 import { amendmentsOf, amendmentTable } from '../parts/amendments.js';
 import { BATCH_STATES, deadlineChart, progress, timing } from '../parts/batches.js';
+import { bridgeCard, hasBridge } from '../parts/bridge.js';
 import { card, figures, heading, link, meter } from '../parts/layout.js';
 import { badge, mark } from '../parts/marks.js';
 import { batchLink, name, rollupLink } from '../parts/names.js';
@@ -25,7 +26,7 @@ export async function overviewPage(_, { signal, draw }) {
   const latest = latestBatches(COLUMNS);
   const recentSlashes = untilChanged(() => read('slashes', { limit: SLASHES }));
   const rules = untilChanged(() => read('rules'));
-  const [network, firstCluster] = await Promise.all([read('network').then(networkName), readCluster()]);
+  const [network, firstCluster] = await Promise.all([read('network'), readCluster()]);
   const laterCluster = inBackground(readCluster);
   // By rollup: its latest batch, and the reader of its quote.
   const [records, quotes] = [new Map(), new Map()];
@@ -45,21 +46,23 @@ export async function overviewPage(_, { signal, draw }) {
       const quote = statuses.length ? quotes.get(key)(`${rollup.next_sequence} ${Math.floor(market.lease_time / RULES_MS)}`) : null;
       return { rollup, quote, batches: statuses.map(status => assess(status, market.time)) };
     };
-    const [rulebook, { slashes }, ...surveys] = await Promise.all([
+    const [rulebook, { slashes }, bridge, ...surveys] = await Promise.all([
       rules(Math.floor(market.lease_time / RULES_MS)),
       recentSlashes(market.supply.burnt),
+      hasBridge(network) && read('bridge'),
       ...rollups.filter(rollup => shown.includes(rollup)).map(survey),
     ]);
     const cluster = laterCluster(Math.floor(market.lease_time / CLUSTER_MS)) ?? firstCluster;
     const coming = amendmentsOf(rulebook).filter(amendment => amendment.isOpen);
     draw('Overview',
-      heading({ title: ['Overview of ', name(network)], ...verdict(market.headroom, rulebook, cluster, [...atRisk, ...surveys.flatMap(it => it.batches)]) }),
+      heading({ title: ['Overview of ', name(networkName(network))], ...verdict(market.headroom, rulebook, cluster, [...atRisk, ...surveys.flatMap(it => it.batches)]) }),
       capacity(market, rulebook),
       coming.length > 0 && card('Coming amendments', link('#/rules', 'All rules'), amendmentTable(coming)),
       surveys.length
         ? h('div.tiles', {}, surveys.map(tile))
         : h('section.card', {}, empty('No rollups yet', 'Register one with `coppice rollup register NAME`.')),
       rollups.length > ROLLUPS && h('p.more', {}, link('#/rollups', 'All rollups')),
+      bridge && bridgeCard(bridge, market),
       card('Recent slashes', slashes.length > 0 && link('#/slashes', 'All slashes'),
         slashes.length ? slashTable(slashes, market.time) : empty('Nobody has been slashed')));
   });

@@ -156,6 +156,8 @@ function purpose({ reason, from, to: into }, address) {
     case 'handling_fee': return ['Handling fee for ', batchLink(detail)];
     case 'refund': return ['Refund from ', batchLink(from.escrow)];
     case 'registration': return ['Registered ', rollupLink(detail)];
+    case 'deposit': return `Deposit ${count(detail)} on Ethereum`;
+    case 'cash_out': return ['Cashed out to ', hex(into.cashed_out)];
     case 'transfer': return from.balance === address ? ['Paid to ', proverLink(into.balance)] : ['Paid by ', proverLink(from.balance)];
     default: return { genesis: 'Opening balance', faucet: 'Faucet', stake: 'Staked', unbond: 'Began unbonding', withdrawal: 'Withdrew stake', order_fee: 'Order fee' }[kind];
   }

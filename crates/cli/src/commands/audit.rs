@@ -3,12 +3,14 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use coppice_audit::{Audit, SavedAudit, Start, audit_with};
+use coppice_audit::{Audit, SavedAudit, Start, audit_against};
+use coppice_ethereum::BridgeReader;
+use coppice_market::PublishedHoldings;
 use coppice_protocol::{NetworkId, durable};
 
 use crate::failure::{Exit, Failure, Outcome};
 use crate::files;
-use crate::options::{BackendOptions, NetworkOptions};
+use crate::options::{BackendOptions, EthereumOptions, NetworkOptions};
 use crate::output::Output;
 use crate::table::Table;
 
@@ -16,6 +18,9 @@ const EXAMPLES: &str = "\
 An audit that passes is saved, and the next reads only the entries since. It still compares every
 balance, and fails unless the last 100 entries that it saw are still there. After an audit that
 fails, the next reads everything.
+
+If the network has a bridge, give an Ethereum node. Every deposit must then be the contract's, and the
+latest balance sheet there must be the ledger's.
 
 Examples:
   coppice audit
@@ -34,12 +39,19 @@ pub(crate) struct Arguments {
     network: NetworkOptions,
     #[command(flatten)]
     backends: BackendOptions,
+    #[command(flatten)]
+    ethereum: EthereumOptions,
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let Arguments { full, saved, network, backends } = arguments;
+    let Arguments { full, saved, network, backends, ethereum } = arguments;
     let client = network.client()?;
-    let id = client.genesis().await?.id();
+    let genesis = client.genesis().await?;
+    let id = genesis.id();
+    let bridge = match genesis.bridge.is_some() && ethereum.is_given() {
+        true => Some(with_latest_sheet(ethereum.bridge_of(&client).await?).await?),
+        false => None,
+    };
     let usual = network.notes_home().join("audits").join(id.to_string());
     let path = saved.as_ref().unwrap_or(&usual);
     let earlier = load(path, id, saved.is_some())?;
@@ -48,13 +60,23 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         Some(earlier) => Start::After(earlier),
         None => Start::Genesis,
     };
-    let (found, result) =
-        audit_with(&client, &backends.checkers(&client, &[]).await?, start).await?;
-    let result = result.or(earlier.map(SavedAudit::dispute));
+    let (systems, sheet) =
+        (backends.checkers(&client, &[]).await?, bridge.as_ref().map(|it| &it.1));
+    let (mut found, result) = audit_against(&client, &systems, start, sheet).await?;
+    if let Some((reader, _)) = &bridge {
+        let latest = reader.chain().latest().await?;
+        let count = reader.live_state(latest).await?.inflow_count;
+        found.compare_deposits(&reader.inflows(1..=count, latest).await?);
+    }
+    let result =
+        result.filter(|_| found.objections.is_empty()).or(earlier.map(SavedAudit::dispute));
     if let Some(Err(error)) = result.map(|result| save(path, &result)) {
         tracing::warn!("the next audit cannot resume from this one: {}: {error}", path.display());
     }
-    output.print(&found, summary(&found));
+    let sheet = sheet.map(|it| it.sheet().number);
+    let mut data = serde_json::json!(found);
+    data["balance_sheet"] = sheet.into();
+    output.print(&data, summary(&found, genesis.bridge.map(|_| sheet)));
     if found.objections.is_empty() {
         return Ok(());
     }
@@ -70,6 +92,12 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         }
     };
     Err(Failure::new(Exit::Failed, "audit_failed", message))
+}
+
+async fn with_latest_sheet(reader: BridgeReader) -> Outcome<(BridgeReader, PublishedHoldings)> {
+    let latest = reader.chain().latest().await?;
+    let holdings = reader.holdings(reader.live_state(latest).await?.posted.number, latest).await?;
+    Ok((reader, holdings))
 }
 
 /// A file that the user has named may be anything, so it is replaced only if it holds this network's audit.
@@ -99,7 +127,8 @@ fn save(path: &Path, result: &SavedAudit) -> io::Result<()> {
     durable::replace(path, &result.encode())
 }
 
-fn summary(found: &Audit) -> Table {
+/// If there is a `bridge`, that has the number of the sheet that was compared, if any.
+fn summary(found: &Audit, bridge: Option<Option<u64>>) -> Table {
     let mut table = Table::default();
     table
         .field("entries", found.supply.next_serial)
@@ -108,6 +137,13 @@ fn summary(found: &Audit) -> Table {
         .field("jobs paid", found.rewards)
         .field("slashes", found.slashes)
         .field("amendments", found.amendments);
+    if let Some(sheet) = bridge {
+        let unchecked = "not compared; give --ethereum-url".into();
+        let compared = |it| format!("compared with its deposits, and with balance sheet {it}");
+        table
+            .field("deposits", found.credits.len())
+            .field("bridge", sheet.map_or(unchecked, compared));
+    }
     if found.resumed_at > 0 {
         table.field(
             "resumed",

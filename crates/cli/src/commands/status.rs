@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coppice_client::Client;
-use coppice_market::{Headroom, Membership};
+use coppice_market::{
+    BridgeContract, BridgeView, Headroom, MemberSighting, Membership, Span, Timestamp,
+};
 use coppice_protocol::{ApiError, BackendStatus, LinkedWorker, MarketStatus, NodeStatus};
-use futures::future::{OptionFuture, try_join};
+use futures::future::{OptionFuture, try_join3};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,7 +16,7 @@ use crate::failure::{Exit, Failure, Outcome};
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::table::Table;
-use crate::time::date;
+use crate::time::{date, length};
 
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);
@@ -54,16 +56,24 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let split = split.or(split_as_given);
     let waits = waits(&client, &nodes).await;
     // A network that is split has no one market, and to ask for it would be to take a side.
-    let read = split.is_none().then(|| try_join(client.market(), client.rulebook()));
+    let read =
+        split.is_none().then(|| try_join3(client.market(), client.rulebook(), client.bridge()));
     let read = OptionFuture::from(read).await.transpose();
-    let (market, rulebook) = read.as_ref().ok().cloned().flatten().unzip();
+    let (market, rulebook, bridge) = match read.as_ref().ok().cloned().flatten() {
+        Some((market, rulebook, bridge)) => (Some(market), Some(rulebook), bridge),
+        None => Default::default(),
+    };
     drop(progress);
 
     let (table, coordinators) = list(&nodes, &waits);
-    let summary = market.as_ref().map(summary).unwrap_or_default();
+    let mut summary = market.as_ref().map(summary).unwrap_or_default();
+    if let Some((market, bridge)) = market.as_ref().zip(bridge.as_ref()) {
+        add_bridge(&mut summary, bridge, market.time);
+    }
     let news = rulebook.as_ref().map(super::rules::news).unwrap_or_default();
-    let data = json!({ "coordinators": coordinators, "market": market, "rules": news });
-    let notes = [workers, history_stores, losses, forks, abstentions, shortages];
+    let data =
+        json!({ "coordinators": coordinators, "market": market, "bridge": bridge, "rules": news });
+    let notes = [workers, history_stores, losses, forks, ethereum, abstentions, shortages];
     let notes = notes.map(|note| note(&nodes)).concat();
     let notes = waits.iter().fold(notes, |notes, (url, wait)| format!("{notes}{url} is {wait}\n"));
     output.print(&data, format!("{table}\n{notes}{summary}\n{}", news.join("\n")));
@@ -268,6 +278,14 @@ fn forks(nodes: &Statuses) -> String {
     nodes.iter().filter_map(line).collect()
 }
 
+/// A line for each coordinator that cannot read Ethereum, or that the bridge's contract bars.
+fn ethereum(nodes: &Statuses) -> String {
+    let line = |(url, status): &(String, Result<NodeStatus, _>)| {
+        Some(format!("{url}: {}\n", status.as_ref().ok()?.ethereum.as_ref()?))
+    };
+    nodes.iter().filter_map(line).collect()
+}
+
 fn losses(nodes: &Statuses) -> String {
     let line = |(url, status): &(String, Result<NodeStatus, _>)| {
         Some(format!("{url} has written off as lost: {}\n", status.as_ref().ok()?.lost.as_ref()?))
@@ -306,4 +324,31 @@ fn summary(market: &MarketStatus) -> Table {
         .field("backlog", format!("{open_batches} batches; {waiting_jobs} jobs lack a prover"))
         .field("money", market.supply);
     table
+}
+
+fn add_bridge(table: &mut Table, bridge: &BridgeView, now: Timestamp) {
+    // Ethereum counts seconds, and a local chain's clock may run ahead of the coordinators'.
+    let now = bridge.time.max(now.0 / 1_000);
+    let since = |then| length(Span::seconds(now.saturating_sub(then)));
+    let BridgeContract { chain_id, address, token, .. } = bridge.contract;
+    let posted = match bridge.settled.number {
+        0 => "none is posted yet".into(),
+        number => format!("{number} is posted, and {} old", since(bridge.settled.time)),
+    };
+    let pending =
+        bridge.pending.map(|it| format!("; {} has been pending for {}", it.number, since(it.time)));
+    table
+        .field("bridge", format!("{address} on chain {chain_id}, for the token {token}"))
+        .field("deposits", format!("{} credited", bridge.deposit_count))
+        .field("balance sheet", posted + &pending.unwrap_or_default());
+    for MemberSighting { coordinator, time } in &bridge.sightings {
+        let lag = time.map_or("has read nothing".into(), |it| format!("is {} behind", since(it)));
+        table.field("Ethereum", format!("{coordinator} {lag}"));
+    }
+    if bridge.awaits_rotation {
+        table.field("members", "their change waits until a sheet that names them is posted");
+    }
+    if bridge.is_frozen {
+        table.field("FROZEN", "the network has ended; `coppice bridge escape` pays everybody out");
+    }
 }

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod bridge;
 mod browser;
 mod history;
 mod rollup;
