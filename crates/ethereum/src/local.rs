@@ -36,7 +36,16 @@ impl LocalChain {
         port: u16,
         block_time: Option<Duration>,
     ) -> io::Result<Self> {
-        let mut command = Command::new(program);
+        Self::start_with(std::process::Command::new(program), port, block_time).await
+    }
+
+    /// The same with a `command` that passes further arguments on to anvil.
+    pub async fn start_with(
+        command: std::process::Command,
+        port: u16,
+        block_time: Option<Duration>,
+    ) -> io::Result<Self> {
+        let mut command = Command::from(command);
         command.args(["--host", "127.0.0.1", "--port", &port.to_string(), "--threads", "2"]);
         // With so many states in memory, it writes none to the user's home.
         command.args(["--prune-history", "512"]);

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use coppice_backend::Greeting;
 use coppice_lab::dev::{self, DevNetwork, News, Options, Pulse, SetupError};
+use coppice_lab::live::chain::SECONDS_PER_BLOCK;
 use coppice_market::BatchChange;
 use coppice_protocol::RpcUrl;
 use serde_json::json;
@@ -22,6 +23,7 @@ rollups. Other commands find this network without any flag. Ctrl-C stops every p
 
 Examples:
   coppice dev
+  coppice dev --chain                     with a local Ethereum: real deposits, and batches that settle
   coppice dev --data-dir .coppice/dev     keep the network, and carry on with it next time
   coppice dev --backend NAME=PROGRAM      add a real proof system, and three provers that run it
   coppice dev --port 8400                 use ports 8400 to 8409";
@@ -38,17 +40,21 @@ pub(crate) struct Arguments {
     /// Play this scenario's coordinators, rollups and provers instead
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
+    /// Also run anvil, on the next port. The money is then a token, and the rollups settle there
+    #[arg(long)]
+    chain: bool,
     #[command(flatten)]
     backends: BackendOptions,
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let Arguments { data_dir, port, scenario, backends } = arguments;
+    let Arguments { data_dir, port, scenario, chain, backends } = arguments;
     let greetings = backends.greetings()?;
     let backends = backends.with_greetings(&greetings)?;
     let (program, mut signals) = (this_program()?, StopSignals::listen()?);
     // A signal waits for the founding, which is brief, so that it never leaves half a network.
-    let network = DevNetwork::set_up(Options { data_dir, port, scenario, backends }).await?;
+    let options = Options { data_dir, port, scenario, backends, has_chain: chain };
+    let network = DevNetwork::set_up(&program, options).await?;
     let tell = |network: &DevNetwork, news| show(network, &greetings, &news, output);
     tokio::select! {
         breakdown = network.run(&program, tell) => {
@@ -70,6 +76,10 @@ fn show(network: &DevNetwork, backends: &[Greeting], news: &News, output: Output
             format!("{}; its proof checks", batch::describe(event))
         }
         News::Batch(event) => batch::describe(event),
+        News::Settled { rollup, sequence, block } => {
+            format!("{rollup}/{sequence} settled in block {block}")
+        }
+        News::Posted { sheet, block } => format!("balance sheet {sheet} posted in block {block}"),
         News::Pulse(pulse) => describe(pulse),
         News::Restarting { reason, .. } => format!("{reason}; starting it again in a moment"),
     };
@@ -103,6 +113,8 @@ fn welcome(
     } else {
         format!("  export COPPICE_RPC_URL={}\n", urls.join(","))
     };
+    let ethereum_url = network.ethereum_url();
+    let (funding, leaving) = money(ethereum_url.as_deref());
     let text = format!(
         "\
 Coppice is running {coordinators} coordinators and {provers} provers for {names}.
@@ -112,8 +124,7 @@ Watch it all in a browser: {explorer}
 
 In another terminal, make a wallet and fund it:
 {export}  export COPPICE_PASSWORD=play-money
-  {coppice} wallet new
-  {coppice} wallet faucet
+{funding}
 
 Prove a batch of your own, with a transaction on each line:
   {coppice} rollup register demo
@@ -123,7 +134,7 @@ Prove a batch of your own, with a transaction on each line:
 Or join as a prover, and earn:
   {coppice} stake deposit
   {coppice} prover run
-
+{leaving}
 `{coppice} ledger slash LEASE` shows the evidence for any slash below.
 Ctrl-C stops everything. Meanwhile, here is what happens:",
         coordinators = urls.len(),
@@ -134,9 +145,31 @@ Ctrl-C stops everything. Meanwhile, here is what happens:",
     );
     let data = json!({
         "event": "ready", "network": genesis.id(), "rpc_urls": urls, "directory": directory,
-        "provers": provers, "rollups": rollups, "explorer": explorer,
+        "provers": provers, "rollups": rollups, "explorer": explorer, "ethereum_url": ethereum_url,
     });
     output.print_event(&data, text);
+}
+
+/// How a newcomer gets money, and how it takes that away.
+fn money(ethereum_url: Option<&str>) -> (String, String) {
+    let coppice = shell::program();
+    let Some(url) = ethereum_url else {
+        return (format!("  {coppice} wallet new\n  {coppice} wallet faucet"), String::new());
+    };
+    let funding = format!(
+        "  export COPPICE_ETHEREUM_URL={url}
+  {coppice} wallet new
+  {coppice} bridge test-token
+  {coppice} wallet deposit 100000000"
+    );
+    let leaving = format!(
+        "
+Take money out as tokens. This chain's clock runs {SECONDS_PER_BLOCK} times as fast, so the wait is about a minute:
+  {coppice} wallet cash-out 1000000
+  {coppice} wallet claim --wait
+"
+    );
+    (funding, leaving)
 }
 
 fn how_to_use(network: &DevNetwork, greeting: &Greeting) -> String {
@@ -173,10 +206,13 @@ impl From<SetupError> for Failure {
     fn from(error: SetupError) -> Self {
         let code = match error {
             SetupError::Port(..) => "port_taken",
+            SetupError::NoAnvil(_) => "no_anvil",
             SetupError::Scenario(_) => "bad_scenario",
             SetupError::ForeignDirectory(_)
             | SetupError::OtherBackends
             | SetupError::Changed(_)
+            | SetupError::ChainHasEnded(_)
+            | SetupError::HasNoChain
             | SetupError::Disk(_) => "bad_data_dir",
             SetupError::Cluster(error) => return error.into(),
         };

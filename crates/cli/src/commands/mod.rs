@@ -86,6 +86,8 @@ pub(crate) enum Command {
     Bench(bench::Arguments),
     #[command(name = coppice_lab::live::fleet::SUBCOMMAND, hide = true)]
     LabProvers,
+    #[command(name = coppice_lab::live::chain::SUBCOMMAND, hide = true)]
+    LabAnvil { arguments: Vec<std::ffi::OsString> },
     #[command(hide = true)]
     TrialHandover(trial_handover::Arguments),
     /// Print a completion script for your shell
@@ -102,6 +104,7 @@ impl Command {
             Self::Bench(arguments) => block_on(bench::run(arguments, output)),
             Self::Backend(command) => command.run(output),
             Self::LabProvers => Ok(coppice_lab::live::fleet::host()?),
+            Self::LabAnvil { arguments } => Ok(coppice_lab::live::chain::become_anvil(&arguments)?),
             Self::TrialHandover(arguments) => trial_handover::run(arguments),
             Self::Wallet(command) => block_on(command.run(output)),
             Self::Rollup(command) => block_on(command.run(output)),

@@ -4,10 +4,13 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use anyhow::Context;
 use coppice_market::{Amount, Rules};
 use coppice_proof::SystemName;
+use coppice_protocol::GenesisFile;
 
 use super::Options;
+use crate::live::chain::{LocalBridge, NoAnvil, require_anvil};
 use crate::live::cluster::{Cluster, DEFAULT_PORT};
 use crate::live::{Backends, Pace, Stage};
 use crate::scenario::{Overrides, Scenario, ScenarioError};
@@ -35,6 +38,17 @@ pub enum SetupError {
     Changed(&'static str),
     #[error("this network was founded with other backends; give the same, or change --data-dir")]
     OtherBackends,
+    #[error(
+        "{} has a network whose money was on a local chain, which ended with its last run; choose an \
+         empty directory", .0.display()
+    )]
+    ChainHasEnded(PathBuf),
+    #[error(
+        "this network was founded without --chain, and none can be added; leave it out, or change --data-dir"
+    )]
+    HasNoChain,
+    #[error(transparent)]
+    NoAnvil(#[from] NoAnvil),
     #[error(transparent)]
     Scenario(#[from] ScenarioError),
     #[error("cannot use the data directory: {0}; check its path and free space")]
@@ -44,12 +58,14 @@ pub enum SetupError {
 }
 
 pub(super) async fn found_or_open(
+    program: &Path,
     directory: &Path,
     options: &Options,
-) -> Result<(Stage, Cluster), SetupError> {
+) -> Result<(Stage, Cluster, Option<LocalBridge>), SetupError> {
     let chosen = options.scenario.as_deref().map(read).transpose()?;
     if directory.join(SCENARIO).exists() {
-        return open(directory, chosen.as_deref(), options);
+        let (stage, cluster) = open(directory, chosen.as_deref(), options)?;
+        return Ok((stage, cluster, None));
     }
     if fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(SetupError::ForeignDirectory(directory.into()));
@@ -58,14 +74,22 @@ pub(super) async fn found_or_open(
     let port = options.port.unwrap_or(DEFAULT_PORT);
     let stage = stage(&text, &options.backends)?;
     let size = stage.scenario.coordinators;
-    require_free(port, size)?;
+    require_free(port, 2 * size + usize::from(options.has_chain))?;
 
-    let mut genesis = stage.genesis("dev", Rules::default());
-    genesis.faucet = Some(FAUCET);
-    let cluster =
-        Cluster::found(directory, genesis, size, stage.scenario.workers, Some(port)).await?;
+    let genesis = stage.genesis("dev", Rules::default());
+    let workers = stage.scenario.workers;
+    let found = async |genesis| Cluster::found(directory, genesis, size, workers, Some(port)).await;
+    let (cluster, bridge) = if options.has_chain {
+        require_anvil()?;
+        let chain_port = u16::try_from(usize::from(port) + 2 * size);
+        let chain_port = chain_port.with_context(|| format!("port {port} is too high"))?;
+        let (cluster, bridge) = LocalBridge::found(program, chain_port, genesis, found).await?;
+        (cluster, Some(bridge))
+    } else {
+        (found(GenesisFile { faucet: Some(FAUCET), ..genesis }).await?, None)
+    };
     fs::write(directory.join(SCENARIO), text)?;
-    Ok((stage, cluster))
+    Ok((stage, cluster, bridge))
 }
 
 fn open(
@@ -75,6 +99,12 @@ fn open(
 ) -> Result<(Stage, Cluster), SetupError> {
     let (text, cluster) = (read(&directory.join(SCENARIO))?, Cluster::open(directory)?);
     let first_port = cluster.first_port();
+    if cluster.genesis().bridge.is_some() {
+        return Err(SetupError::ChainHasEnded(directory.into()));
+    }
+    if options.has_chain {
+        return Err(SetupError::HasNoChain);
+    }
     if chosen.is_some_and(|chosen| chosen != text) {
         return Err(SetupError::Changed("--scenario"));
     }
@@ -84,7 +114,7 @@ fn open(
     if options.backends.pins() != cluster.genesis().backends {
         return Err(SetupError::OtherBackends);
     }
-    require_free(first_port, cluster.nodes().len())?;
+    require_free(first_port, 2 * cluster.nodes().len())?;
     Ok((stage(&text, &options.backends)?, cluster))
 }
 
@@ -122,8 +152,8 @@ fn stage(text: &str, backends: &Backends) -> Result<Stage, ScenarioError> {
 }
 
 /// Without this, a second network would take the first one's nodes for its own.
-fn require_free(first_port: u16, coordinators: usize) -> Result<(), SetupError> {
-    (first_port..=u16::MAX).take(2 * coordinators).try_for_each(|port| {
+fn require_free(first_port: u16, count: usize) -> Result<(), SetupError> {
+    (first_port..=u16::MAX).take(count).try_for_each(|port| {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port));
         listener.map(drop).map_err(|error| SetupError::Port(port, error))
     })

@@ -2,8 +2,10 @@
 //!
 //! It is a drill that never ends and judges nothing: the same `Cluster`, `Fleet` and operators,
 //! with a faucet for newcomers and ports that other commands can guess. A coordinator that a
-//! curious user kills is started again.
+//! curious user kills is started again. With a chain it has a bridge in place of the faucet, a relay,
+//! and a contract for each rollup.
 
+mod ethereum;
 mod home;
 mod news;
 
@@ -22,6 +24,7 @@ use tokio::time::sleep;
 pub use home::SetupError;
 pub use news::{News, Pulse};
 
+use crate::live::chain::LocalBridge;
 use crate::live::cluster::{Cluster, DEFAULT_PORT, Node};
 use crate::live::fleet::Fleet;
 use crate::live::operator::Operator;
@@ -53,32 +56,41 @@ pub struct Options {
     pub scenario: Option<PathBuf>,
     /// Proof systems that it offers besides the stand-in.
     pub backends: Backends,
+    /// Whether its money is a token on a local chain, which takes the port after the peers'.
+    pub has_chain: bool,
 }
 
 /// A dev network's files. Dropping it kills every process, and then deletes what is temporary.
 #[derive(Debug)]
 pub struct DevNetwork {
     cluster: Cluster,
+    bridge: Option<LocalBridge>,
     stage: Stage,
     directory: PathBuf,
     temporary: Option<RunDirectory>,
 }
 
 impl DevNetwork {
-    /// Founds a network, or finds the one that an earlier run kept. Nothing runs yet.
-    pub async fn set_up(options: Options) -> Result<Self, SetupError> {
+    /// Founds a network, or finds the one that an earlier run kept. Only its chain runs yet.
+    pub async fn set_up(program: &Path, options: Options) -> Result<Self, SetupError> {
         let (directory, temporary) = match &options.data_dir {
             Some(directory) => (directory.clone(), None),
             None => RunDirectory::new("dev").map(|run| (run.path().into(), Some(run)))?,
         };
-        let (stage, mut cluster) = home::found_or_open(&directory, &options).await?;
+        let (stage, mut cluster, bridge) =
+            home::found_or_open(program, &directory, &options).await?;
         cluster.check_with(&stage.backends)?;
-        Ok(Self { cluster, stage, directory, temporary })
+        Ok(Self { cluster, bridge, stage, directory, temporary })
     }
 
     /// The network's founding document.
     pub fn genesis(&self) -> &GenesisFile {
         self.cluster.genesis()
+    }
+
+    /// Where its chain answers, if it has one.
+    pub fn ethereum_url(&self) -> Option<String> {
+        self.bridge.as_ref().map(|it| it.url().to_string())
     }
 
     /// The program for each of its backends.
@@ -107,6 +119,9 @@ impl DevNetwork {
     async fn serve(&self, program: &Path, tell: &impl Fn(News)) -> Result<Infallible> {
         self.cluster.start(program).await?;
         let client = self.cluster.client().patience(Duration::MAX).build()?;
+        if let Some(bridge) = &self.bridge {
+            bridge.wait_for_credits(&client).await?;
+        }
         let operators = Operator::open_all(&self.stage, |_| Ok(client.clone())).await?;
 
         let (stage, genesis) = (&self.stage, self.genesis());
@@ -121,6 +136,7 @@ impl DevNetwork {
             Err(error) = try_join_all(keepers) => Err(error),
             Err(error) = operate(&operators, &client, &recorder, tell) => Err(error),
             Err(error) = news::take_pulse(&client, tell) => Err(error),
+            Err(error) = ethereum::attend(self.bridge.as_ref(), stage, &client, tell) => Err(error),
             never = mind(&fleet, &recorder) => match never {},
         }
     }

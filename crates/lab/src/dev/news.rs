@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use coppice_client::Client;
 use coppice_market::{Amount, BatchChange, Headroom, LeaseId, Reason, RollupEvent};
-use coppice_proof::RollupName;
+use coppice_proof::{RollupName, Sequence};
 use coppice_protocol::LedgerQuery;
 use futures::TryStreamExt;
 use serde::Serialize;
@@ -30,6 +30,22 @@ pub enum News {
     },
     /// A batch was accepted, is late, or is final with a proof that has passed the offline check.
     Batch(Box<RollupEvent>),
+    /// A rollup's contract has taken a batch, in a finalized block.
+    Settled {
+        /// Whose batch.
+        rollup: RollupName,
+        /// Its number.
+        sequence: Sequence,
+        /// The block.
+        block: u64,
+    },
+    /// The bridge has taken a balance sheet, in a finalized block.
+    Posted {
+        /// The sheet's number.
+        sheet: u64,
+        /// The block.
+        block: u64,
+    },
     /// How the fleet is doing.
     Pulse(Pulse),
     /// A coordinator's process ended, and will be started again.

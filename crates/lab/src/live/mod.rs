@@ -5,6 +5,7 @@
 //! if it needs one. Each client writes what it sees to a [`Recorder`], on one shared [`Clock`].
 
 mod backends;
+pub mod chain;
 mod clock;
 pub mod cluster;
 pub mod fleet;

@@ -39,9 +39,9 @@ static SPAWNER: LazyLock<mpsc::Sender<Spawn>> = LazyLock::new(|| {
 pub struct Process(Child);
 
 impl Process {
-    /// Starts `command` in a process group of its own, so that Ctrl-C reaches only the parent.
+    /// Starts `command`, once it is [tied](tie) to this process.
     pub async fn spawn(mut command: Command) -> io::Result<Self> {
-        command.env(PARENT_VARIABLE, std::process::id().to_string()).process_group(0);
+        tie(&mut command);
         let (reply, spawned) = oneshot::channel();
         SPAWNER.send((command, reply)).expect("the spawner runs for ever");
         spawned.await.expect("the spawner answers every request")
@@ -70,6 +70,12 @@ impl Drop for Process {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
+}
+
+/// Has the child die with the thread that spawns it. Its process group is its own, so that Ctrl-C reaches
+/// only the parent.
+pub(crate) fn tie(command: &mut Command) {
+    command.env(PARENT_VARIABLE, std::process::id().to_string()).process_group(0);
 }
 
 /// A command that runs `program` with its errors appended to `log`, and without the user's

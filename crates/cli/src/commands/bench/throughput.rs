@@ -42,6 +42,9 @@ pub(super) struct Arguments {
     /// Start with so many batches open, rounded up to tens, and keep them so. Those at the end are left unproved
     #[arg(long, value_name = "N", conflicts_with = "proof_bytes", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     backlog: Option<u32>,
+    /// Give the network a bridge on a local anvil, with a block each second and a balance sheet every 20
+    #[arg(long)]
+    chain: bool,
 }
 
 fn proof_bytes() -> impl clap::builder::TypedValueParser<Value = u32> {
@@ -60,6 +63,7 @@ pub(super) async fn run(arguments: Arguments, output: Output) -> Outcome {
         backlog: arguments.backlog,
         witness_bytes: arguments.witness_bytes,
         measures_disk: !arguments.no_disk,
+        has_chain: arguments.chain,
         slots: arguments.slots,
         takes_spans: !arguments.no_spans,
     };

@@ -22,6 +22,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use coppice_client::{Builder, Client};
 use coppice_coordinator::Config;
+use coppice_ethereum::NodeUrl;
 use coppice_protocol::{GenesisFile, NodeStatus};
 use futures::future::{join_all, try_join_all};
 use sysinfo::{Pid, System};
@@ -139,6 +140,14 @@ impl Cluster {
     pub(crate) fn set_retention(&mut self, retention: Duration) -> Result<()> {
         self.nodes.iter_mut().try_for_each(|node| {
             node.config.retention = retention;
+            node.save_config()
+        })
+    }
+
+    /// Has every node read this Ethereum node, from its next start.
+    pub(crate) fn read_ethereum_at(&mut self, url: &NodeUrl) -> Result<()> {
+        self.nodes.iter_mut().try_for_each(|node| {
+            node.config.ethereum = Some(url.clone());
             node.save_config()
         })
     }
