@@ -12,6 +12,7 @@ mod inherited;
 mod lone;
 mod moved;
 mod network;
+mod no_bridge;
 mod old_users;
 mod older;
 mod run;

@@ -146,6 +146,7 @@ async fn judge(
     let pause = verdict::longest_pause(&played.observations, &switch.during);
     let pause = pause / network.genesis.rules.speedup;
     narrator.say(&format!("{carried} leases won across the switch; writes paused {pause:.2?}"));
+    crate::no_bridge::check(&network).await?;
     network.check_processes()?;
 
     let (batches, entries) = (played.report.service.finalized, ledger.len());

@@ -84,6 +84,64 @@ fn a_newcomer_who_pastes_what_it_prints_gets_a_proof_and_earns() {
     assert!(!files.any(|name| name.to_string_lossy().starts_with("coppice-dev")));
 }
 
+fn with_a_chain(user: &User, ports: &PortBlock, flags: &str) -> String {
+    user.write("world.toml", WORLD);
+    let port = ports.first();
+    format!(
+        "env PATH=$HOME/bin:$PATH coppice dev --chain --scenario world.toml --port {port} {flags}"
+    )
+}
+
+#[test]
+fn with_a_chain_a_batch_settles_and_a_newcomer_who_pastes_what_it_prints_claims_tokens() {
+    let Some(host) = User::with_anvil() else { return };
+    let (mut newcomer, ports) = (User::new(), PortBlock::reserve(7).unwrap());
+    let line = with_a_chain(&host, &ports, "--data-dir kept");
+    let mut dev = host.start(&line);
+    let welcome = dev.read_until("Ctrl-C");
+    dev.read_until("wren/0 settled in block");
+
+    for line in welcome.iter().filter_map(|line| line.strip_prefix("  ")) {
+        let exported = ["COPPICE_RPC_URL", "COPPICE_ETHEREUM_URL"]
+            .into_iter()
+            .find_map(|name| Some((name, line.strip_prefix(&format!("export {name}="))?)));
+        if let Some((name, value)) = exported {
+            newcomer.export(name, value);
+        } else if line.contains("rollup register") {
+            newcomer.run(&format!("{line} --leaf-work 40ms --merge-work 20ms"));
+        } else if !line.ends_with("prover run") {
+            newcomer.run(line);
+        }
+    }
+    assert_eq!(newcomer.json("coppice wallet balance")["bridge"]["claimed"], 1_000_000);
+    assert!(newcomer.run("coppice audit").contains("and with balance sheet"));
+    dev.read_until("posted in block");
+
+    let started = children(&dev, "");
+    assert_eq!((started.len(), children(&dev, "anvil").len()), (5, 1));
+    dev.stop(Signal::SIGKILL);
+    eventually("the chain and the nodes follow their parent", || !any_alive(&started));
+    for again in [&line, "coppice dev --data-dir kept"] {
+        assert!(host.fails(again, BAD_INPUT, "bad_data_dir").contains("ended with its last run"));
+    }
+}
+
+#[test]
+fn it_says_how_to_get_anvil_and_refuses_any_chain_but_a_local_one() {
+    let Some(host) = User::with_anvil() else { return };
+    let ports = PortBlock::reserve(7).unwrap();
+    let line = with_a_chain(&host, &ports, "--data-dir kept");
+    let without = line.replace("$HOME/bin:$PATH", "$(dirname $(command -v coppice))");
+    assert!(host.fails(&without, BAD_INPUT, "no_anvil").contains("getfoundry"));
+
+    host.run("mv bin/anvil .");
+    host.write("bin/anvil", "#!/bin/sh\nexec $HOME/anvil --chain-id 1 \"$@\"\n");
+    host.run("chmod +x bin/anvil");
+    let said = String::from_utf8(host.attempt(&line).stderr).unwrap();
+    assert!(said.contains("keys are public") && said.contains("is on chain 1,"), "{said}");
+    assert!(!host.path("kept").exists());
+}
+
 #[test]
 fn a_kept_network_survives_sigkill_and_a_move_and_leaves_no_process() {
     let (mut user, ports) = (User::new(), PortBlock::reserve(6).unwrap());
@@ -101,6 +159,7 @@ fn a_kept_network_survives_sigkill_and_a_move_and_leaves_no_process() {
 
     user.fails("coppice dev --data-dir kept --port 9", BAD_INPUT, "bad_data_dir");
     user.fails("coppice dev --data-dir .", BAD_INPUT, "bad_data_dir");
+    user.fails("coppice dev --data-dir kept --chain", BAD_INPUT, "bad_data_dir");
     user.run("cp -r kept moved && rm -r kept");
     let dev = user.start("coppice dev --data-dir moved");
     dev.read_until("wren/1 FINAL");

@@ -107,3 +107,10 @@ fn a_new_network_and_then_the_guide_to_its_rules() {
     let amending = blocks("docs/guides/rules.md").into_iter().chain([AFTER_A_LOST_DISK.into()]);
     play(&User::new(), founding.chain(amending));
 }
+
+#[test]
+fn the_guide_to_ethereum() {
+    let Some(user) = User::with_anvil() else { return };
+    let guide = blocks("docs/guides/ethereum.md");
+    play(&user, ["PATH=$HOME/bin:$PATH\n".into()].into_iter().chain(guide));
+}

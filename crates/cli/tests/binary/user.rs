@@ -46,6 +46,17 @@ impl User {
         Self { home: TempDir::new().unwrap(), variables: variables.into() }
     }
 
+    /// Somebody whose `bin/` has the anvil that `contracts/` pins, on a machine that can install it.
+    pub(crate) fn with_anvil() -> Option<Self> {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(async { coppice_testbed::anvil().await.map(drop) })?;
+        let (user, tools) = (Self::new(), coppice_testbed::CONTRACT_TOOLS);
+        user.run(&format!(
+            "mkdir bin && ln -s {tools}/../node_modules/@foundry-rs/anvil-*/bin/anvil bin/"
+        ));
+        Some(user)
+    }
+
     pub(crate) fn export(&mut self, name: &'static str, value: &str) {
         self.variables.insert(name, value.into());
     }
