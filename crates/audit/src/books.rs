@@ -7,12 +7,11 @@ use coppice_market::{
     AccountView, Amount, DEAD_ADDRESS, Entry, Genesis, LeaseId, Pot, Reason, Slash, Supply,
     Timestamp,
 };
-use coppice_proof::{Address, BatchId, Digest};
+use coppice_proof::{Address, BatchId, Digest, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::RuleHistory;
 use crate::batch_book::BatchBook;
-use crate::rewards::Reward;
 
 /// So many of the latest entries are kept whole. A resumed audit reads them again.
 const TAIL_ENTRIES: usize = 100;
@@ -32,6 +31,15 @@ impl Burn {
     pub(crate) fn of(slash: &Slash) -> Burn {
         Burn { prover: slash.prover, amount: slash.amount, time: slash.made_at() }
     }
+}
+
+/// A reward whose amount has not been judged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Reward {
+    /// That of its entry.
+    pub(crate) serial: u64,
+    pub(crate) top: Position,
+    pub(crate) amount: Amount,
 }
 
 /// A refund that kept part of the fee in escrow for held leases.

@@ -6,19 +6,9 @@
 use coppice_client::Error;
 use coppice_market::{Amount, BatchRecord};
 use coppice_proof::{Position, StandIn, StandInSettings};
-use serde::{Deserialize, Serialize};
 
-use crate::books::Books;
+use crate::books::{Books, Reward};
 use crate::{RuleHistory, Source};
-
-/// A reward whose amount has not been judged.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Reward {
-    /// That of its entry.
-    pub(crate) serial: u64,
-    pub(crate) top: Position,
-    pub(crate) amount: Amount,
-}
 
 /// The rewards of a final batch that are not what their jobs earn, with the premium of a race or without.
 pub(crate) async fn flaws(
