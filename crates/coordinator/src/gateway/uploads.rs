@@ -203,9 +203,13 @@ impl Writes {
             match self.queues.vet(case.clone(), spare, turn.clone()).await? {
                 Ruling::Applied(Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch))
                 | Ruling::TryAgain => {}
-                // An early witness has overtaken its batch on the way to the log.
                 Ruling::Applied(Err(Refusal::NotAwaited))
-                    if self.replica.until_batch_is_accepted(&case.request).await => {}
+                    if self.replica.until_batch_is_accepted(&case.request).await =>
+                {
+                    tracing::debug!(
+                        "an early witness has overtaken its batch on the way to the log"
+                    );
+                }
                 Ruling::Applied(outcome) => return self.conclude(&case.request, outcome).await,
                 Ruling::Unprovable(reason) => return Err(CheckError::Rejected(reason).into()),
                 ruling @ (Ruling::Unpaid(_) | Ruling::NoSpace | Ruling::NoMajority) => {

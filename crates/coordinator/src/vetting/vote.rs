@@ -52,6 +52,9 @@ impl Examiner {
             {
                 return Err(Opinion::NoSpace);
             }
+            if matches!(target, UploadTarget::Witness(batch) if market.is_to_come(batch)) {
+                tracing::debug!("storing an early witness");
+            }
             let kept = self.replica.holdings.lock().keep(&case.request, blob, market);
             kept.map(|()| market.lease_time()).ok_or(Opinion::Abstain)
         };
