@@ -160,6 +160,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [20,000 provers on five machines](scale.md) · `ed98954`
 - [The network measures what its lines carry](full-lines.md)
 - [One rollup could not send 256 witnesses a second across an ocean](witness-window.md)
+- [Cheap witnesses: large groups, one round with their batch, and four crossings](cheap-witnesses.md)
 - [Drills over real TCP, and what they count](drills-over-tcp.md)
 - [Where five coordinators break](breaking-point.md) · `e678a89`
 - [After 100,000 batches](longevity.md) · `6bba395`
