@@ -47,6 +47,9 @@ Now the poster pins only as it sends. It sends nothing on a look during which th
 
 Starved of CPU, a settler once ended at its start, since a reorg took away the block at which it read its contract. It now bears that as it does later.
 
+`bridge escape --all` took 0.8 s for 60 refunds and 2.7 s for 600, and `bridge freeze` 0.7 s for either. Those are single runs of a debug build on a busy machine,
+with ten blocks a second. Nothing was timed against the number of sheets.
+
 ## Limits
 
 - Every claim reads all sheets since the deployment. A year has 8,760.
