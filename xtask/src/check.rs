@@ -28,6 +28,7 @@ pub(crate) const OTHER_SEEDS: &[(u32, u32)] = &[
     (170_000_000, 20),
     (180_000_000, 20),
     (200_000_000, 20),
+    (300_000_000, 40),
 ];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.

@@ -10,6 +10,8 @@
 //! and the network must mend itself and finish its work. The lab's history checker then judges what
 //! the `clients` saw. The seed decides everything, so a run can be replayed exactly.
 
+mod bridge;
+mod chain;
 mod checks;
 mod clients;
 mod faults;
@@ -34,6 +36,7 @@ use coppice_lab::report::{Judge, Run, Violation};
 use coppice_market::BatchChange;
 use coppice_proof::Digest;
 
+use crate::bridge::Bridgework;
 use crate::checks::{Inspector, Recovery, broke};
 use crate::clients::Clients;
 use crate::faults::{Faults, Record};
@@ -112,7 +115,7 @@ fn play(
     record: &RefCell<Record>,
     inspector: &mut Inspector,
 ) -> Result<(), Violation> {
-    let mut faults = Faults::draw(world, record);
+    let (mut faults, mut bridge) = (Faults::draw(world, record), Bridgework::new(&world.plot));
     let (mut recovery, mut clients_have_finished) = (None, false);
     while log_watch::panic().is_none() {
         let now = world.now();
@@ -123,6 +126,7 @@ fn play(
             result.map_err(broke("sound_answers"))?;
             clients_have_finished = true;
         }
+        bridge.run(world)?;
         inspector.inspect(world)?;
         if is_healed {
             let recovery = recovery.get_or_insert(Recovery::starting_at(now));

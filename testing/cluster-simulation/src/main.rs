@@ -30,7 +30,7 @@ struct Arguments {
     /// From 150000000 hosts take up to 1.5 s for each sync. From 160000000 every disk is lost, and the
     /// members roll back. From 170000000 paths drop long packets. From 180000000 lines fill.
     /// From 200000000 jobs are leased in
-    /// spans, and each seed draws any of those kinds
+    /// spans, and each seed draws any of those kinds. From 300000000 it also has a bridge, and may have spans
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// Start no more seeds once one has failed

@@ -15,6 +15,8 @@ use coppice_testbed::Lie;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::chain::Ethereum;
+
 /// How long rollups seal and faults strike.
 pub(crate) const CHAOS: Duration = Duration::from_secs(60);
 pub(crate) const TIMELINE: Timeline = Timeline { epoch: Timestamp(1_800_000_000_000), speedup: 1 };
@@ -62,6 +64,8 @@ const LONG_PACKET_SEEDS: Range<u64> = 170_000_000..180_000_000;
 const THIN_LINE_SEEDS: Range<u64> = 180_000_000..190_000_000;
 /// These lease spans. Each also draws one of the other kinds, and apart from that its slots, uneven trees and witnesses.
 const SPAN_SEEDS: Range<u64> = 200_000_000..300_000_000;
+/// These have a bridge. Each also draws one of the other kinds, and apart from that whether it has spans.
+const BRIDGE_SEEDS: Range<u64> = 300_000_000..400_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -95,6 +99,8 @@ pub(crate) struct Plot {
     pub(crate) sync_time: Duration,
     /// Where checks take time they queue, and those who are not on duty stand by.
     pub(crate) check_time: Duration,
+    /// If the network has a bridge. It is deployed once the genesis file is complete.
+    pub(crate) ethereum: Option<Ethereum>,
 }
 
 impl Plot {
@@ -110,8 +116,8 @@ impl Plot {
         let wide = Widening { casualties, churn, half_disks, relocations, ambushes };
         let size = if has_odd_size { pick(extra, [1, 2, 4, 4, 6]) } else { size };
         let size = if has_restores { pick(extra, [1, 1, 2, 3, 3, 3, 3, 5]) } else { size };
-        // A smaller network is one that release 0.3 founded, which has no spans before an amendment.
-        let size = if SPAN_SEEDS.contains(&seed.0) { size.max(3) } else { size };
+        // A smaller network is one that release 0.3 founded, which has no bridge, and no spans before an amendment.
+        let size = if draws_its_kind(seed) { size.max(3) } else { size };
         let spares = if churn { 2 * SPARES } else { SPARES };
         let [tick, jitter, sync_time] = [[4, 5, 10], [0, 5, 30], [1, 10, 40]]
             .map(|choices| Duration::from_millis(pick(draws, choices)));
@@ -164,6 +170,7 @@ impl Plot {
             jitter,
             sync_time,
             check_time,
+            ethereum: None,
         }
     }
 
@@ -240,7 +247,16 @@ impl Plot {
     }
 
     pub(crate) fn has_spans(&self) -> bool {
-        SPAN_SEEDS.contains(&self.seed.0)
+        has_spans(self.seed)
+    }
+
+    pub(crate) fn has_bridge(&self) -> bool {
+        BRIDGE_SEEDS.contains(&self.seed.0)
+    }
+
+    /// The accounts that begin with money.
+    pub(crate) fn funded(&self) -> impl Iterator<Item = Address> {
+        self.ethereum.as_ref().map_or(&self.genesis.balances, |it| &it.opening).keys().copied()
     }
 
     /// How many times longer `job` takes than its operator has declared.
@@ -267,7 +283,7 @@ impl Plot {
 }
 
 fn stage(mut scenario: Scenario, seed: Seed, draws: &mut Draws) -> Stage {
-    if SPAN_SEEDS.contains(&seed.0) {
+    if has_spans(seed) {
         allow_spans(&mut scenario, &mut seed.draws("spans", 0));
         return Stage::new(scenario, Pace::REAL);
     }
@@ -281,9 +297,17 @@ fn stage(mut scenario: Scenario, seed: Seed, draws: &mut Draws) -> Stage {
     stage
 }
 
-/// The seed itself, or for one with spans a seed of any other kind.
+fn has_spans(seed: Seed) -> bool {
+    SPAN_SEEDS.contains(&seed.0) || draws_its_kind(seed) && seed.draws("has spans", 0).random()
+}
+
+fn draws_its_kind(seed: Seed) -> bool {
+    SPAN_SEEDS.contains(&seed.0) || BRIDGE_SEEDS.contains(&seed.0)
+}
+
+/// The seed itself, or for one with spans or a bridge a seed of any other kind.
 fn kind_of(seed: Seed) -> u64 {
-    if !SPAN_SEEDS.contains(&seed.0) {
+    if !draws_its_kind(seed) {
         return seed.0;
     }
     let draws = &mut seed.draws("kind", 0);
@@ -304,6 +328,10 @@ fn kind_of(seed: Seed) -> u64 {
         ROLLBACK_SEEDS,
         LONG_PACKET_SEEDS,
     ];
+    // A bridge has most to fear from these.
+    let bridged = [AIMED_SEEDS, RESTORE_SEEDS, ROLLBACK_SEEDS, ROLLBACK_SEEDS, ROLLBACK_SEEDS];
+    let added = bridged.into_iter().filter(|_| BRIDGE_SEEDS.contains(&seed.0));
+    let kinds = Vec::from_iter(kinds.into_iter().chain(added));
     let kind = kinds.choose(draws).expect("there are kinds").clone();
     draws.random_range(kind)
 }

@@ -229,10 +229,12 @@ impl World {
         self.administrator.replace(Some(Process::start(self.now(), self.plot.seed.0, work)));
     }
 
-    /// Whether the gateways would take a consent to `members`.
+    /// Whether the gateways would take a consent to `members`, of whom false Ethereum nodes mislead only a minority.
     pub(crate) fn may_change_to(&self, members: &BTreeSet<usize>) -> bool {
         let (known, proposal) = (self.membership.borrow(), self.propose(members));
+        let liars = self.plot.ethereum.iter().flat_map(|it| &it.liars);
         self.plot.genesis.shapes().check(&known.1, &proposal).is_ok()
+            && 2 * liars.filter(|it| members.contains(it)).count() < members.len().max(1)
             && self.may_grow_before(members, |_| true)
     }
 

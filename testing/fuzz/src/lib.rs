@@ -52,10 +52,12 @@ impl Target {
 /// Every target.
 pub const TARGETS: &[Target] = &[
     target("market", market::commands, market::seeds),
+    target("bridged_market", market::bridged_commands, market::bridged_seeds),
     target("protobuf", protobuf::messages, protobuf::message_seeds),
     target("request", protobuf::request, protobuf::request_seeds),
     target("json", protobuf::json, protobuf::json_seeds),
     target("record", replication::record, replication::record_seeds),
+    target("sighting", replication::sighting, replication::sighting_seeds),
     target("snapshot", replication::snapshot, replication::snapshot_seeds),
     target("anchor", anchor::anchor, anchor::seeds),
     target("raft", cluster::raft::messages, cluster::raft::seeds),

@@ -20,10 +20,12 @@ macro_rules! briefly {
 
 briefly! {
     market: 32,
+    bridged_market: 32,
     protobuf: 3_000,
     request: 1_000,
     json: 1_000,
     record: 1_000,
+    sighting: 1_000,
     snapshot: 300,
     anchor: 1_000,
     raft: 300,

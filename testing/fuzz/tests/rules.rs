@@ -17,8 +17,9 @@ const HEADING: &str = "# Written by `cargo xtask rules`. See tests/rules.rs.\n";
 /// Making a release sets this to `VERSION`.
 const RELEASED: u32 = 7;
 /// What chooses the commands.
-const PLAYER: [&str; 5] = [
+const PLAYER: [&str; 6] = [
     include_str!("../src/dice.rs"),
+    include_str!("../src/market/bridge.rs"),
     include_str!("../src/market/clients.rs"),
     include_str!("../src/market/genesis.rs"),
     include_str!("../src/market/membership.rs"),

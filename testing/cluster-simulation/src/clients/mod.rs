@@ -3,6 +3,7 @@
 pub(crate) mod abandons;
 pub(crate) mod administrator;
 mod amendments;
+mod cash_outs;
 pub(crate) mod monitor;
 pub(crate) mod pauper;
 pub(crate) mod payer;
@@ -30,7 +31,9 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use self::cash_outs::Acknowledged;
 use self::payer::Payer;
+use crate::chain::Ethereum;
 use crate::network::{Dialer, Network, Place, SITES};
 use crate::plot::{Plot, TIMELINE};
 use crate::process::Process;
@@ -75,6 +78,9 @@ impl Play {
     /// Ends when every accepted batch is final, every lease has settled and the books are audited.
     async fn perform(&self) -> Result<()> {
         let Self { plot, recorder, .. } = self;
+        if plot.has_bridge() {
+            cash_outs::until_funded(plot, &connect(plot, &self.network, 0)).await?;
+        }
         let (mut provers, drawn) = (JoinSet::new(), plot.clone());
         let true_work: Understatement = Arc::new(move |job| drawn.understatement(job));
         let true_work = plot.is_hostile().then_some(true_work);
@@ -89,21 +95,26 @@ impl Play {
         let readers: Vec<_> =
             (0..plot.size()).map(|node| connect(plot, &self.network, node)).collect();
         let (mut auditor, streamed) = (Auditor::new(&readers, recorder), watch::Sender::new(0));
-        tokio::select! {
+        let cashed_out = tokio::select! {
             biased;
             Some(Ok(Err(error))) = provers.join_next() => return Err(error.context("a prover failed")),
             Err(error) = auditor.follow() => return Err(error.context("the auditor failed")),
             Err(error) = follow_the_ledger(&readers[0], &streamed) => return Err(error),
             traded = self.trade(&readers, &streamed) => traded?,
-        }
+        };
         provers.shutdown().await;
         // An order that a prover sent as it was stopped may still be on its way.
         sleep(SETTLING_INTERVAL).await;
         amendments::audit(plot, &readers[0]).await?;
-        auditor.close(plot.genesis.balances.keys().copied()).await.context("the audit failed")
+        auditor.close(plot.funded()).await.context("the audit failed")?;
+        cash_outs::leave(plot, &readers[0], cashed_out).await
     }
 
-    async fn trade(&self, readers: &[Client], streamed: &watch::Sender<u64>) -> Result<()> {
+    async fn trade(
+        &self,
+        readers: &[Client],
+        streamed: &watch::Sender<u64>,
+    ) -> Result<Acknowledged> {
         let Self { plot, recorder, .. } = self;
         let rollups = plot.stage.cast.rollups.iter().enumerate().map(async |(number, rollup)| {
             let client = connect(plot, &self.network, number);
@@ -113,8 +124,9 @@ impl Play {
             operator.read_during(work, readers, &checked, recorder).await?;
             anyhow::Ok(operator.final_batches())
         });
-        let (batches, ..) = futures::try_join!(
+        let (batches, cashed_out, ..) = futures::try_join!(
             try_join_all(rollups),
+            cash_outs::cash_out(plot, readers, recorder.clock),
             transfers::pay_around(plot, readers, recorder),
             abandons::operate(plot, readers, recorder.clock),
             amendments::amend(plot, readers),
@@ -136,7 +148,7 @@ impl Play {
         // The SDK refuses a page with a gap, so a node that skips an entry only stops the stream.
         tracing::info!(entries, "waiting for the stream of the ledger to reach its end");
         streamed.subscribe().wait_for(|streamed| *streamed >= entries).await?;
-        Ok(())
+        Ok(cashed_out)
     }
 
     /// Final proofs are kept for good, whichever disks have been lost since they were first read.
@@ -161,6 +173,10 @@ pub(crate) fn funded(mut plot: Plot) -> Plot {
     genesis.balances.extend(has_rollbacks.then(|| Payer::funds(seed)).into_iter().flatten());
     genesis.balances.extend([pauper::funds(seed, &genesis.rules)]);
     genesis.balances.extend(has_programs.then(|| programs::funds(seed)));
+    if plot.has_bridge() {
+        plot.genesis.balances.extend([cash_outs::funds(seed)]);
+        plot.ethereum = Some(Ethereum::deploy(&mut plot.genesis, plot.keys.len(), seed));
+    }
     plot
 }
 

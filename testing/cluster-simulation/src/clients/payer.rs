@@ -12,6 +12,7 @@ use coppice_proof::Address;
 use coppice_protocol::{Key, SignedRequest};
 use tokio::time::sleep;
 
+use super::cash_outs::until_funded;
 use super::connect;
 use crate::network::Network;
 use crate::plot::Plot;
@@ -39,6 +40,7 @@ impl Payer {
         let (account, count) = (key.address(), paid.clone());
         let process = Process::start(now, plot.seed.0, async move {
             let client = connect(&plot, &network, 0);
+            until_funded(&plot, &client).await?;
             loop {
                 let instruction = Instruction::Transfer { to: plot.address(0), amount: Amount(1) };
                 let order = Order { nonce: count.get(), id: None, instruction };

@@ -15,6 +15,7 @@ mod casualty;
 mod censor;
 mod churn;
 mod crash;
+mod ethereum;
 mod failed_read;
 mod failed_sync;
 mod full_disk;
@@ -160,9 +161,8 @@ impl<'a> Faults<'a> {
         let restore = world.plot.has_restores().then(|| restore_across_changes(world, record));
         let slowness = world.plot.has_slow_hosts().then(|| slow_down(world, record));
         let of_workers = (!world.plot.has_rollbacks()).then(|| worker::draw(world, record));
-        Self(
-            faults.chain(restore).chain(slowness).chain(of_workers.into_iter().flatten()).collect(),
-        )
+        let faults = faults.chain(restore).chain(slowness).chain(of_workers.into_iter().flatten());
+        Self(faults.chain(trouble_ethereum(world, record)).collect())
     }
 
     /// Starts and ends whatever is due, and says whether all is over.
@@ -196,6 +196,17 @@ fn slow_down<'a>(world: &'a World, record: &'a RefCell<Record>) -> LocalBoxFutur
         slow_hosts::inflict(Strike { world, record, name, number, length, draws }).await;
     };
     fault.boxed_local()
+}
+
+/// It goes on beside the other faults, in a run with a bridge.
+fn trouble_ethereum<'a>(
+    world: &'a World,
+    record: &'a RefCell<Record>,
+) -> Option<LocalBoxFuture<'a, ()>> {
+    let (name, number, length) = ("false_sheet", usize::MAX, Duration::ZERO);
+    let strike =
+        Strike { world, record, name, number, length, draws: world.plot.seed.draws(name, 0) };
+    Some(ethereum::inflict(strike, world.plot.ethereum.as_ref()?).boxed_local())
 }
 
 fn start_after(edge: Duration, is_first: bool, draws: &mut Draws) -> Duration {

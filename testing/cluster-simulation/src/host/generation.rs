@@ -48,6 +48,11 @@ impl Host {
         self.anchor = Arc::new(MemoryAnchors::new(self.anchor.saved()).in_generation(generation));
     }
 
+    /// It counts as unsound until it is next seen to serve.
+    pub(crate) fn forget_service(&mut self) {
+        (self.has_served, self.has_served_since_reboot) = (false, false);
+    }
+
     pub(super) fn enter_generation(&mut self) {
         let (genesis, own) = (&self.plot.genesis, self.plot.address(self.number));
         let Some(entrance) = enter_generation(genesis, own, &*self.anchor, &mut self.disks.log)

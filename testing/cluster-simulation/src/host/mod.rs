@@ -410,7 +410,7 @@ impl Host {
         let (key, stop) = (plot.keys[self.number].clone(), self.stop.clone());
         let (log, mut disk) = (self.disks.log.clone(), self.disks.storage.open());
         disk.history_store = self.store.as_ref().map(|store| store.open(self.number, &plot));
-        let tmpfs = self.tmpfs.clone();
+        let (tmpfs, number) = (self.tmpfs.clone(), self.number);
         let has_to_found = std::mem::take(&mut self.has_to_found);
         let (time, skew) = (TIMELINE.timestamp(now), self.skew.clone());
         let (anchor, last_ledger) = (self.anchor.clone(), self.last_ledger.clone());
@@ -440,7 +440,7 @@ impl Host {
                 log_pool: ThreadPool::inline(),
                 quick_pool: ThreadPool::inline(),
                 check_pool: ThreadPool::simulated(plot.check_time),
-                ethereum: None,
+                ethereum: plot.ethereum.as_ref().map(|it| it.nodes[number].clone() as _),
                 backends: Default::default(),
             };
             let node = Node::start(plot.genesis.clone(), key, plot.settings, machine).await?;

@@ -47,6 +47,11 @@ impl Books {
         self.generation
     }
 
+    /// That of this generation.
+    pub(super) fn payer(&self) -> &Payer {
+        self.payers.last().expect("there is a first generation")
+    }
+
     /// What a backup of `host` would hold now.
     pub(super) fn holdings_of(&self, host: &Host) -> Holdings {
         let applied = |payer: &Payer| {

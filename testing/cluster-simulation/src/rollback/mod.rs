@@ -4,6 +4,7 @@
 //! The usual clients fill the first history with batches and leases, and stop when it is lost.
 
 mod checks;
+mod ending;
 mod operators;
 
 use std::cell::{Cell, RefCell};
@@ -16,6 +17,8 @@ use coppice_telemetry::Monitored;
 use futures::FutureExt;
 
 use self::checks::Books;
+use self::ending::Ending;
+use crate::bridge::Bridgework;
 use crate::checks::broke;
 use crate::clients::Clients;
 use crate::faults::{Faults, Record};
@@ -45,6 +48,7 @@ fn play(world: &World, clients: &mut Clients, record: &RefCell<Record>) -> Resul
     let (books, last_step) = (RefCell::new(Books::new(world)), Cell::default());
     let mut faults = Faults::draw(world, record);
     let mut operators = operators::work(world, &books, &last_step).boxed_local().fuse();
+    let (mut bridge, mut ending) = (Bridgework::new(&world.plot), Ending::default());
     let mut have_finished = false;
     while log_watch::panic().is_none() {
         let now = world.now();
@@ -57,6 +61,10 @@ fn play(world: &World, clients: &mut Clients, record: &RefCell<Record>) -> Resul
             clients.run(now, world.plot.tick);
         }
         books.inspect(world)?;
+        bridge.run(world)?;
+        if ending.inspect(world, books).map_err(broke("the_bridge_is_a_witness"))? {
+            break;
+        }
         let trouble = books.trouble(world).or((!have_finished).then(|| "no rollback ends".into()));
         match trouble {
             None if is_healed && books.close(world)? => break,

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use coppice_market::Market;
-use coppice_protocol::SlashReport;
-use coppice_protocol::log::accusers;
+use coppice_market::{Amount, Command, Inflow, Market, PostedSheet, Sighting};
+use coppice_proof::{Digest, Keccak};
+use coppice_protocol::log::{NodeSigned, Record, accusers};
+use coppice_protocol::{Key, NetworkId, Opener, SlashReport};
 
 use crate::cluster::RECORDING;
 use crate::market;
@@ -29,6 +30,27 @@ pub(crate) fn record_seeds() -> Vec<Vec<u8>> {
     });
     let testimonies = (2..4).map(|kind| [&[vetted[0], kind][..], &[0; 90]].concat());
     requests.chain(testimonies).chain([vetted.clone()]).collect()
+}
+
+/// Only what a member has signed opens, and no change to that makes money.
+pub(crate) fn sighting(input: &[u8]) {
+    let commands = Record::recover(input, &Opener::new(NetworkId(Digest::ZERO)));
+    assert!(commands.into_iter().flatten().all(|it| it == Command::Sighting(true_sighting())));
+}
+
+pub(crate) fn sighting_seeds() -> Vec<Vec<u8>> {
+    let signed = NodeSigned::new(&Key::from_seed(b"oak"), NetworkId(Digest::ZERO), true_sighting());
+    let record = Record::Sighting(signed).encode();
+    assert!(Record::recover(&record, &Opener::new(NetworkId(Digest::ZERO))).is_some());
+    vec![record.to_vec()]
+}
+
+fn true_sighting() -> Sighting {
+    let (coordinator, time) = (Key::from_seed(b"oak").address(), 1_800_000_000);
+    let inflow =
+        Inflow { number: 1, previous: Keccak::ZERO, account: coordinator, amount: Amount(5), time };
+    let posted = PostedSheet { number: 0, short_hash: [1; 27], time };
+    Sighting { coordinator, serial: 3, time, inflows: [inflow].into(), posted, is_frozen: false }
 }
 
 /// A snapshot's checksum vouches for its meaning, so only reading and saving it are tried here.

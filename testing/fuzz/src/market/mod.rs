@@ -7,6 +7,7 @@
 
 mod amendments;
 mod books;
+mod bridge;
 mod clients;
 mod custody;
 mod fleet;
@@ -28,6 +29,7 @@ mod terms;
 use coppice_market::{Market, Rules};
 use coppice_proof::Digest;
 
+use self::bridge::Bridged;
 use self::clients::Clients;
 use crate::dice::Dice;
 use crate::noise;
@@ -35,6 +37,7 @@ use crate::noise;
 /// Bounds the time that one input can take.
 const MOST_COMMANDS: usize = 4_000;
 const PINNED_RUNS: u64 = 128;
+const BRIDGED_RUNS: u64 = 32;
 /// How many seeds open with each story. A bug that one variant in ten shows is then missed once in 800.
 const VARIANTS: u64 = 64;
 
@@ -47,6 +50,16 @@ pub(crate) fn commands(input: &[u8]) {
     {
         clients.finish_every_batch();
     }
+}
+
+pub(crate) fn bridged_commands(input: &[u8]) {
+    let mut bridged = play_bridged(&mut Dice(input));
+    check_handover(bridged.clients.market());
+    bridged.wind_up();
+}
+
+pub(crate) fn bridged_seeds() -> Vec<Vec<u8>> {
+    (0..BRIDGED_RUNS).map(|seed| noise(seed, 1_000)).collect()
 }
 
 /// The next release gets a market as a tree of CBOR values, which cannot tell `Some(None)` from `None`.
@@ -80,11 +93,10 @@ pub(crate) fn specimens() -> Vec<Market> {
 
 /// Commits to every answer, event and final state in the same runs of commands every time.
 pub fn behaviour() -> Digest {
-    let run = |seed| {
-        let clients = play(&mut Dice(&noise(seed, 1_000)));
-        Digest::of_value("run", &(clients.referee.outcomes, clients.market()))
-    };
-    Digest::of_value("behaviour", &Vec::from_iter((0..PINNED_RUNS).map(run)))
+    let plain = (0..PINNED_RUNS).map(|seed| play(&mut Dice(&noise(seed, 1_000))));
+    let bridged = bridged_seeds().into_iter().map(|it| play_bridged(&mut Dice(&it)).clients);
+    let digest = |it: Clients| Digest::of_value("run", &(it.referee.outcomes, it.market()));
+    Digest::of_value("behaviour", &Vec::from_iter(plain.chain(bridged).map(digest)))
 }
 
 fn play(dice: &mut Dice) -> Clients {
@@ -94,4 +106,13 @@ fn play(dice: &mut Dice) -> Clients {
         clients.make_a_move(dice);
     }
     clients
+}
+
+fn play_bridged(dice: &mut Dice) -> Bridged {
+    let mut bridged = Bridged::found(dice);
+    bridged.clients.open_for_business(dice);
+    while !dice.is_spent() && bridged.clients.referee.commands < MOST_COMMANDS {
+        bridged.make_a_move(dice);
+    }
+    bridged
 }

@@ -196,6 +196,7 @@ impl Referee {
         match (just_now, answer) {
             // History answers for what is forgotten, and no client sends what can go stale.
             (None, _) | (_, Err(Refusal::Forgotten | Refusal::StaleReading { .. })) => {}
+            (_, Err(Refusal::StaleSighting { .. })) if matches!(command, Command::Sighting(_)) => {}
             (_, Err(Refusal::StaleConsent)) if matches!(command, Command::Ready(_)) => {}
             (Some(first), second) => assert_eq!(Ok(first), second, "a repeat got another answer"),
         }
