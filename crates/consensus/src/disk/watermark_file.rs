@@ -183,7 +183,7 @@ mod tests {
 
     const LEADER: LeaderId = LeaderId { term: u64::MAX, node_id: NodeId(u64::MAX) };
     const LAST: Option<LogId> = Some(LogId { leader_id: LEADER, index: u64::MAX });
-    const LONGEST: Saved = Saved { mark: LONGEST_MARK, is_witnessed: true };
+    const LONGEST: Saved = Saved { mark: LONGEST_MARK, is_cross_checked: true };
     const LONGEST_MARK: Mark = Mark {
         footnote: Some([u64::MAX; 3]),
         synced: Floor { vote: Some(LEADER), log: LAST },

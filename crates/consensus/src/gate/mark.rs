@@ -24,6 +24,6 @@ pub(crate) struct Mark {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Saved {
     pub(crate) mark: Mark,
-    /// The log's owner has had an outside witness's word that its state is not from an old disk.
-    pub(crate) is_witnessed: bool,
+    /// The log's owner has checked against an outside record that its state is not from an old disk.
+    pub(crate) is_cross_checked: bool,
 }

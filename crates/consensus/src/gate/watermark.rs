@@ -17,7 +17,7 @@
 //! The log takes a copy of that with each sync, for when the machine reboots.
 //!
 //! And it holds a [`Footnote`], by which the log's owner can check what it keeps beside the log, and
-//! whether an outside witness has borne out the state since the last start that had no watermark.
+//! whether an outside record has borne out the state since the last start that had no watermark.
 
 use std::io;
 use std::sync::Arc;
@@ -82,7 +82,7 @@ struct State {
     /// This run's, and that with which the last one ended.
     footnote: Option<Footnote>,
     last_footnote: Option<Footnote>,
-    is_witnessed: bool,
+    is_cross_checked: bool,
 }
 
 impl Watermark {
@@ -123,7 +123,7 @@ impl Watermark {
             attested,
             footnote,
             last_footnote,
-            is_witnessed: is_active && saved.is_some_and(|it| it.is_witnessed),
+            is_cross_checked: is_active && saved.is_some_and(|it| it.is_cross_checked),
         };
         state.save()?;
         Ok((Self(Arc::new(Mutex::new(state))), freshness))
@@ -133,7 +133,7 @@ impl Watermark {
     pub(super) async fn give_up(&self, boot: Boot) -> io::Result<()> {
         self.update(|state| {
             (state.is_active, state.incarnation, state.last_footnote) = (false, 0, None);
-            (state.is_restored, state.is_witnessed) = (false, false);
+            (state.is_restored, state.is_cross_checked) = (false, false);
         })?;
         let Some(mut store) = self.0.lock().store.take() else { return Ok(()) };
         store.erase(boot).await?;
@@ -232,13 +232,17 @@ impl Watermark {
         self.0.lock().last_footnote
     }
 
-    pub(crate) fn set_witnessed(&self, is_witnessed: bool) -> io::Result<()> {
-        let is_news = self.is_witnessed() != is_witnessed;
-        if is_news { self.update(|state| state.is_witnessed = is_witnessed) } else { Ok(()) }
+    pub(crate) fn set_cross_checked(&self, is_cross_checked: bool) -> io::Result<()> {
+        let is_news = self.is_cross_checked() != is_cross_checked;
+        if is_news {
+            self.update(|state| state.is_cross_checked = is_cross_checked)
+        } else {
+            Ok(())
+        }
     }
 
-    pub(crate) fn is_witnessed(&self) -> bool {
-        self.0.lock().is_witnessed
+    pub(crate) fn is_cross_checked(&self) -> bool {
+        self.0.lock().is_cross_checked
     }
 
     fn update(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
@@ -259,9 +263,9 @@ impl State {
 
     fn save(&mut self) -> io::Result<()> {
         let synced = if self.is_restored { BEYOND_EVERY_DISK } else { self.synced() };
-        let Self { applied, incarnation, attested, footnote, is_witnessed, .. } = *self;
+        let Self { applied, incarnation, attested, footnote, is_cross_checked, .. } = *self;
         let mark = Mark { synced, applied, incarnation, attested, footnote };
-        let saved = Saved { mark, is_witnessed };
+        let saved = Saved { mark, is_cross_checked };
         self.store.as_mut().filter(|_| self.is_active).map_or(Ok(()), |store| store.save(saved))
     }
 }

@@ -3,10 +3,10 @@
 //! | | reads | so that |
 //! |---|---|---|
 //! | the [`observer`] | the finalized block | the market credits inflows, and settles and cuts sheets |
-//! | the [`witness`] | the latest block | a market that the contract has left behind serves nobody |
+//! | the [`cross_check`] | the latest block | a market that the contract has left behind serves nobody |
 
+mod cross_check;
 mod observer;
-mod witness;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -18,7 +18,7 @@ impl Reads {
     }
 
     /// The pending sheet, which is signed only once it is an answer: undamaged, confirmed by a majority,
-    /// and with no objection from the witness.
+    /// and not barred by the contract.
     pub async fn pending_sheet(&self) -> Result<SheetSignature, ApiError> {
         let pending = self.consult_bridge(|bridge, _| {
             let pending = bridge.pending_sheet()?;

@@ -19,7 +19,7 @@ pub(crate) fn explain_wait(
 ) -> Option<String> {
     let gate = log.status().borrow().gate.clone();
     // The ways through the gate are no use to a network that lacks a sheet, so that comes first.
-    if let Some(bar) = replica.bar().filter(|it| gate == Gate::Open || *it != Bar::Unwitnessed) {
+    if let Some(bar) = replica.bar().filter(|it| gate == Gate::Open || *it != Bar::Unchecked) {
         return Some(bar.to_string());
     }
     // Any empty disk lacks its own anchor's changes, which explains nothing while the gate has a reason.

@@ -29,7 +29,7 @@ pub(crate) enum Bar {
         "its disk may be old, so it serves only once its Ethereum node shows the bridge in a block \
          under ten minutes old"
     )]
-    Unwitnessed,
+    Unchecked,
     #[error(
         "the bridge has sheet {0}, so it serves only once it has caught up to that. No --trust-disk, \
          resume or rollback lets a network go on from before that sheet"

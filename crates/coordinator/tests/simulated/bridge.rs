@@ -1,4 +1,4 @@
-//! A network with a bridge, beside a model of its contract: deposits, sheets, the witness and rotations.
+//! A network with a bridge, beside a model of its contract: deposits, sheets, the cross-check and rotations.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -62,7 +62,7 @@ fn play(world: &World, clients: &mut Clients, record: &RefCell<Record>) -> Resul
         }
         books.inspect(world)?;
         bridge.run(world)?;
-        if ending.inspect(world, books).map_err(broke("the_bridge_is_a_witness"))? {
+        if ending.inspect(world, books).map_err(broke("no_service_behind_the_bridge"))? {
             break;
         }
         let trouble = books.trouble(world).or((!have_finished).then(|| "no rollback ends".into()));

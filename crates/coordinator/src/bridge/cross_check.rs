@@ -1,9 +1,9 @@
-//! The contract as an outside witness of the market.
+//! Holds the market against the contract, which no restore takes back.
 //!
 //! The contract may have paid by its latest sheet. So a market that lacks that sheet must never serve, or
 //! the same money could be spent here and claimed there. No operator's word overrides this.
 //!
-//! A disk may be old, and so may the Ethereum node that was restored with it. So a node is *witnessed* only
+//! A disk may be old, and so may the Ethereum node that was restored with it. So a node is *cross-checked* only
 //! once a recent block has agreed with its market. That is kept with the watermark: it lasts through restarts
 //! of the process while Ethereum is away, and no restart makes up for its lack.
 
@@ -64,8 +64,8 @@ impl ChainFollower {
                 Some(evidence) => self.weigh(evidence).await,
                 None => None,
             };
-            let is_witnessed = self.log.consensus.is_witnessed();
-            self.replica.set_bar(bar.or((!is_witnessed).then_some(Bar::Unwitnessed)));
+            let is_cross_checked = self.log.consensus.is_cross_checked();
+            self.replica.set_bar(bar.or((!is_cross_checked).then_some(Bar::Unchecked)));
             sleep(JUDGING_INTERVAL).await;
         }
     }
@@ -87,12 +87,12 @@ impl ChainFollower {
                 if !has_caught_up {
                     return Some(Bar::Lacks(posted.number));
                 }
-                self.log.consensus.set_witnessed(false);
+                self.log.consensus.set_cross_checked(false);
                 return Some(Bar::Contradicted(posted.number));
             }
         }
         if is_recent {
-            self.log.consensus.set_witnessed(true);
+            self.log.consensus.set_cross_checked(true);
         }
         None
     }
