@@ -4,7 +4,7 @@
 make, from the log alone, a chain of statements that the contract always accepts and can always pay. Two failures are for good: a wrong
 payment, and a statement that the contract refuses, since no other may be signed under its number and the network then ends at the timeout.
 
-`crates/market/src/bridge/` is that part. It has no I/O, and **no coordinator uses it yet**: see [what is left](#what-is-left-to-wire-up).
+`crates/market/src/bridge/` is that part. It has no I/O. [The coordinators' part](#in-the-coordinators) came later.
 
 ## Names
 
@@ -49,7 +49,7 @@ Only the chosen option of each was built. The others were argued.
 
 ## What it shows
 
-`tests/market/bridge/` has a model of the contract on a chain with reorgs. In each of 1,000 seeded runs of 300 steps a minority lies in concert, in seven ways.
+`tests/market/bridge/` plays against `testing/chain`, a model of the contract on a chain with reorgs. In each of 1,000 seeded runs of 300 steps a minority lies in concert, in seven ways.
 After every step the contract's balance is exactly what it would owe, whichever sheet turned out to be the last mature one, and the credits are a prefix of the
 finalized inflows. Each posted sheet equals a replay of the ledger. At the end everybody escapes twice, gets what the ledger gave it, and leaves 0.
 
@@ -82,31 +82,28 @@ These are three runs of `apply` and `Page::seal` in the optimised dev profile, b
 - Money that arrives between the signing of a whole balance's cash-out and its turn makes it an ordinary one, which needs the fee. The wallet must sign again.
 - A *transfer* to an address that cannot be paid is accepted, as a mistyped one always was. Its tokens never leave.
 - `compare_with_chain` knows two sheets, so it cannot judge an older one. A restore loses what came after the last posted sheet.
-- The seeded runs have no restores, give-backs or amendments, and their model has no timeout, cap or signatures. The vectors have no sheet of several parts.
-  The market's fuzzer founds no bridge. Nobody but its author has reviewed this.
+- The market's seeded runs have no restores, give-backs or amendments: the cluster's do. The model has no timeout or cap. The vectors have no sheet of several parts.
 
-## What is left to wire up
+## In the coordinators
 
-Until 1 to 5 are done, a file with a hand-written `[bridge]` founds a network that has no money and whose members cannot change. `genesis new` does not offer it.
+[The manual](../docs/bridge.md) has the protocol. The pure part was read line by line before it was wired up, and no wrong payment was found in it.
+As above, only the chosen option of each decision was built.
 
-1. **The record.** Append `Record::Sighted(Sealed<Sighting>)` in `protocol/log/record.rs`, with a signing domain of its own, opened to `Command::Sighting`.
-   Freeze `Sighting`, `Inflow` and `PostedSheet`. Add its line to `docs/bounds.md`, and a fuzz target. The market does not limit a member's rate.
-2. **The observer,** a chore behind an `Ethereum` trait of `Machine`. It reads *one* finalized block: the `Queued` logs after `Bridge::inflow_count()`, 256 at most,
-   `checkpointCount`, `checkpoints(count).hash`, `checkpointTime` and `frozenAt`. Its serial is `Bridge::next_sighting`. It checks the chain's id, and logs nothing while the
-   contract has no code at that block. It also logs when the block is the same and more inflows wait. **Learners run it too.**
-3. **The witness.** Give the *latest* block's sheet to `Bridge::compare_with_chain`, and add a `Fitness` (`replica/service.rs`). On `Ahead` and `Differs` a node serves and signs nothing,
-   whatever `--trust-disk`, `resume` or `rollback` say. A follower that lags is `Ahead` too, so it must go on applying the log, and alert only once it has caught up.
-   `Behind` is no evidence. After a start without a watermark it needs `Agrees` from a block under ten minutes old.
-4. **Signing.** An RPC gives `Bridge::pending_sheet()`, its parts by index, and a signature of `BridgeContract::digest_to_sign`. Sign only as one of `PendingSheet::committee`,
-   only from state that is committed and checked for damage, and only while the witness agrees. Signatures ascend by address.
-5. **Changes of members.** In `membership/readiness.rs`, sign no endorsement of the joint stage while `Bridge::awaits_rotation`: the market refuses it, but a signature that exists
-   misleads clients. Retry a `Ready` that gets `stale_sighting`. `coordinator replace` must wait half an hour, and say why. The contract's committee changes when the rotation
-   is *posted*, so from then on certificates need the incoming members' signatures, though the era has not begun. Only `Shapes` keeps a network at three or more.
-6. **The founding.** `genesis new` gains the table, and `genesis found` checks the contract's code, network, founders, token and unit, and that its timeout is far above
-   `Bridge::SHEET_INTERVAL`. A node must refuse a bridged file whose `version` is below 4: `validate` cannot, since the served text always says 1.
-7. **The books.** The audit calls `Reason::Inflow` and `Reason::CashOut` flaws. It must check that inflows are numbered without gaps and are the chain's, and that a cash-out's fee follows it unless it
-   took the whole balance. These do not know `Supply::cashed_out` or `Pot::CashedOut`: `coppice audit`'s and `status`'s totals, the explorer, `lab/checker/conservation.rs`, `testing/fuzz`'s books, and
-   `testing/outside/judge/ledger.py`. `Pot::account` is none for that pot, so history lists a cash-out under its sender only.
-8. **The relay, the watcher and the wallet.** `Instruction::CashOut` is in the API already, and has no command. Feed `PublishedHoldings::after` with each `Posted` log and its `Published` parts, found from
-   `changes` backwards. The watcher alerts on a `SheetFlaw`, and on holdings that do not add up to the sheet's inflows, summed in 128 bits. Somebody must claim for `DEAD_ADDRESS`, or burnt tokens fill the cap.
-9. **The simulation** gets the fake chain, for which `tests/market/bridge/contract.rs` can serve, with restores. The market's fuzzer gets a bridged genesis. Then time `coppice bench` with a bridge and without.
+- **A barred node logs no reading.** The plan only kept it from serving. Then a power cut to all, with Ethereum away, would have run the lease clock while
+  no prover could deliver, and slashed every holder.
+- **A barred node confirms no peer's answer.** It still votes in Raft. So without this, one restored member whose Ethereum node was restored too could have
+  had the others' confirmations, and served alone.
+- **The evidence of a recent block is kept beside the watermark.** The plan let any start with a watermark serve at once. But a barred node passes its gate, and so
+  gets a watermark: one more restart, with Ethereum out of reach, would have let a restored network serve. A file on disk would be restored with the disk.
+  The mark itself is frozen, so the flag lies in the zeros behind it.
+- **Only a node that has caught up loses that evidence.** Each restart replays its log from a snapshot, and lacks the latest sheet for a moment. Beside a stalled
+  Ethereum node it would never have served again. A read barrier tells lag from loss, and also gives a serving follower half a second before it hangs up on its provers.
+- **The judging never waits for Ethereum.** It is a task of its own, over the last answer.
+- **One poll a second suits both chains.** A block that has been read costs one request, and a sighting is logged only when it is news: each 6.4 minutes on Ethereum.
+- **Parts are asked for by link,** and not by index. The client walks back from the signed sheet, checks each part as it comes, and trusts no count.
+- **`resume` and `rollback` do not refuse.** They say that the bridge decides, and the node refuses. Whether a backup has a sheet shows only once its log is applied.
+  A comparison of times would be wrong on a trial chain that runs ahead of the clock.
+- **A sighting is not a frozen type.** Like a reading, it is read only under the rules that logged it, and reaches neither history nor a client.
+- **Certificates during a rotation** name the contract's committee, and the SDK still asks only the present members. That is enough unless a change replaces most of them.
+
+@@RESULTS@@

@@ -8,20 +8,30 @@ use super::later_era::explain_lack;
 use crate::log::Log;
 use crate::machine::AnchorStore;
 use crate::peers::Peers;
-use crate::replica::{Bar, Replica};
+use crate::replica::Replica;
 
-/// Whom or what the node waits for, why, and the ways out. Nothing, if it waits for no change and its gate is open.
+/// Whom or what the node waits for, why, and the ways out. Nothing, if it waits for nothing.
+///
+/// A node behind its gate may lack the bridge's latest sheet only for that reason, so both are told.
 pub(crate) fn explain_wait(
     replica: &Replica,
     log: &Log,
     peers: &Peers,
     anchor: &dyn AnchorStore,
 ) -> Option<String> {
+    let bar = replica.bar().map(|it| it.to_string());
+    let reasons = explain_gate(replica, log, peers, anchor).into_iter().chain(bar);
+    reasons.reduce(|gate, bar| format!("{gate}. Also, {bar}"))
+}
+
+/// Nothing, if it waits for no change and its gate is open.
+fn explain_gate(
+    replica: &Replica,
+    log: &Log,
+    peers: &Peers,
+    anchor: &dyn AnchorStore,
+) -> Option<String> {
     let gate = log.status().borrow().gate.clone();
-    // The ways through the gate are no use to a network that lacks a sheet, so that comes first.
-    if let Some(bar) = replica.bar().filter(|it| gate == Gate::Open || *it != Bar::Unchecked) {
-        return Some(bar.to_string());
-    }
     // Any empty disk lacks its own anchor's changes, which explains nothing while the gate has a reason.
     let is_reason = gate == Gate::Open || !peers.may_lead.load(Ordering::Relaxed);
     if let Some(serial) = replica.lacked_change().filter(|_| is_reason) {

@@ -14,6 +14,7 @@ use coppice_testbed::{Condition, FUNDS, eventually};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::daemon::Line;
+use crate::network::Manner::CutOff;
 use crate::stage::{Stage, first_batch, key, member, proof_for, transactions};
 
 const CONTRACT: BridgeContract = BridgeContract {
@@ -186,6 +187,17 @@ async fn after_a_reboot_a_node_needs_a_recent_block_and_no_restart_stands_in_for
     stage.until_these_serve(&THREE).await;
     let now = stage.nodes[0].reads.market().await.unwrap().lease_time;
     assert!(leases[0].expires_at.is_some_and(|it| now < it), "no lease runs while nobody serves");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lacks_a_sheet_still_says_what_its_gate_waits_for() {
+    let mut stage = Stage::bridged(3).await;
+    stage.post_current_sheet().await;
+    stage.all_behave(&[1, 2], CutOff);
+    stage.swap_disks(0, None).await;
+    sleep(A_WHILE).await;
+    let why = stage.nodes[0].readiness().unwrap_err();
+    assert!(why.contains(". Also, the bridge has sheet 2"), "{why}");
 }
 
 /// Five nodes are restored from before a cash-out that the contract's latest sheet has.
