@@ -106,4 +106,24 @@ As above, only the chosen option of each decision was built.
 - **A sighting is not a frozen type.** Like a reading, it is read only under the rules that logged it, and reaches neither history nor a client.
 - **Certificates during a rotation** name the contract's committee, and the SDK still asks only the present members. That is enough unless a change replaces most of them.
 
-@@RESULTS@@
+### What that shows
+
+The cluster's simulation draws a bridge in its seeds from 300000000, with any other kind of run. The aim was 1,000 seeds. **Only the first 100 were run,** at about 14 s of CPU each
+on a busy machine. None broke a promise about money. The first 40, which are the check's, had these cases:
+
+| | times | seeds | | times | seeds |
+|---|--:|--:|---|--:|--:|
+| a finalized deposit | 28,803 | 40 | a reorg drops a deposit; a sheet | 3,648; 42 | 40; 16 |
+| a sheet; a rotation | 286; 28 | 37; 16 | an outage of Ethereum nodes | 62 | 36 |
+| a cash-out; a claim | 831; 395 | 40; 35 | a lie, in six ways | 101 | at least 12 each |
+| everybody leaves with its due | 32 | 32 | a rollback ends the network | 4 | 4 |
+
+Two of the 100 stood still for 8 s beside a sound majority.
+
+- **300000057 was the bridge's.** A node that needed its operator's word said only that it lacked a sheet, so nobody gave the word. It now says both.
+- **300000069 is open.** No node was barred. A leader's path began to drop long packets just before a partition healed, and 8 s later only one follower had given it up.
+  [Such a leader](long-pings.md) has cost up to 8.2 s without a bridge too. The cause was not traced.
+
+Two planted bugs were tried: one member's word credits a deposit (seed 300000002), and a market that lacks the latest sheet serves (300000028).
+
+Not shown: no simulated prover cashes out, so only the market's own tests have a bond that tries to leave. The simulation has no disk that is an hour old, and no upgrade.
