@@ -124,6 +124,7 @@ Two of the 100 stood still for 8 s beside a sound majority.
 - **300000069 is open.** No node was barred. A leader's path began to drop long packets just before a partition healed, and 8 s later only one follower had given it up.
   [Such a leader](long-pings.md) has cost up to 8.2 s without a bridge too. The cause was not traced.
 
-Two planted bugs were tried: one member's word credits a deposit (seed 300000002), and a market that lacks the latest sheet serves (300000028).
+Three planted bugs were caught: one member's word credits a deposit (seed 300000002), a market that lacks the latest sheet serves (300000028),
+and a restart clears the bar (a test of its own).
 
 Not shown: no simulated prover cashes out, so only the market's own tests have a bond that tries to leave. The simulation has no disk that is an hour old, and no upgrade.

@@ -190,7 +190,8 @@ impl Contract {
             let total: Amount = holdings.iter().map(|it| it.cashed_out + it.held).sum();
             assert_eq!(total, read.iter().map(|it| it.amount).sum());
             for (&owner, &paid) in &self.paid {
-                let (Holding { cashed_out, held, .. }, _) = holdings.proof(owner).unwrap();
+                let (Holding { cashed_out, held, .. }, _) =
+                    holdings.proof(owner).expect("it was paid");
                 assert!(paid <= cashed_out + self.frozen_at.map_or(Amount::ZERO, |_| held));
             }
             let refunds = unread.iter().filter(|it| !self.refunded.contains(&it.number));
