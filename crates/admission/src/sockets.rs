@@ -48,7 +48,7 @@ pub fn arrivals(listener: TcpListener) -> impl Stream<Item = (TcpStream, IpAddr)
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => {
-                    let _ = socket.set_nodelay(true);
+                    let _ = coppice_protocol::tcp::tune(&socket);
                     return Some(((socket, from.ip().to_canonical()), listener));
                 }
                 Err(error) => tracing::warn!(%error, "could not accept a connection"),

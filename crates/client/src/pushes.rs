@@ -5,7 +5,7 @@
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use coppice_protocol::{ApiError, MAX_PUSHED_BYTES, PushedInputs, SignedRequest, Wire};
@@ -28,12 +28,14 @@ pub struct Pushes {
     inbox: Mutex<mpsc::Receiver<PushedInputs>>,
     open_streams: AtomicUsize,
     let_down: Notify,
+    slots: AtomicU32,
 }
 
 impl Default for Pushes {
     fn default() -> Self {
         let (sender, inbox) = mpsc::channel(1);
-        Self { sender, inbox: inbox.into(), open_streams: 0.into(), let_down: Notify::new() }
+        let (open_streams, let_down, slots) = Default::default();
+        Self { sender, inbox: inbox.into(), open_streams, let_down, slots }
     }
 }
 
@@ -41,6 +43,11 @@ impl Pushes {
     /// The next inputs. It is safe to cancel.
     pub async fn next(&self) -> PushedInputs {
         self.inbox.lock().await.recv().await.expect("it holds the sender")
+    }
+
+    /// Has the connections that open from now on warmed for the inputs of so many `slots` at once.
+    pub fn expect_slots(&self, slots: u32) {
+        self.slots.store(slots, Ordering::Relaxed);
     }
 
     /// Whether any can come just now.
@@ -54,7 +61,7 @@ impl Pushes {
     }
 
     /// Keeps a stream open beside the work stream that began with `hello` at the coordinator `index`.
-    /// It takes the road to that coordinator's worker whenever there is one.
+    /// It takes the road to that coordinator's worker whenever there is one, and warms each road once.
     pub(crate) async fn follow(
         self: Arc<Self>,
         transport: Arc<Transport>,
@@ -63,7 +70,7 @@ impl Pushes {
         has_worker: bool,
     ) {
         let ([least, longest], _pin) = (PAUSES, transport.pin_calls());
-        let mut pause = Duration::ZERO;
+        let (mut pause, mut warmed) = (Duration::ZERO, None);
         loop {
             let (began, had_road) = (Instant::now(), transport.has_road(index));
             let road_changes = async {
@@ -75,6 +82,12 @@ impl Pushes {
                     }
                 }
             };
+            let warm = async {
+                if warmed.replace(had_road) != Some(had_road) {
+                    transport.warm(index, &hello, self.slots.load(Ordering::Relaxed)).await;
+                }
+                pending().await
+            };
             tokio::select! {
                 biased;
                 () = road_changes => continue,
@@ -82,6 +95,7 @@ impl Pushes {
                 Err(error) = self.read(&transport, index, hello.clone()) => {
                     tracing::debug!(%error, "fetching inputs, since none are pushed")
                 }
+                never = warm => never,
             }
             pause =
                 if began.elapsed() > longest { least } else { (2 * pause).clamp(least, longest) };

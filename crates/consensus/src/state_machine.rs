@@ -58,9 +58,9 @@ pub trait StateMachine: Send + Sync + 'static {
     /// What a command's proposer is told. It never leaves the process.
     type Response: Send + 'static;
 
-    /// What gets a head start on entries, if anything does.
-    fn lookout(&self) -> Option<Arc<dyn Lookout>> {
-        None
+    /// What gets a head start on entries.
+    fn lookouts(&self) -> Vec<Arc<dyn Lookout>> {
+        Vec::new()
     }
 
     /// What judges the memberships in leaders' appends, if anything does.

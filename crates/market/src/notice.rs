@@ -3,7 +3,7 @@
 //! A notice is the offer that a merge or a crown will probably get, told before its children are in the log. It is
 //! advice: it binds nobody, moves no money, and is no event.
 
-use coppice_proof::{Address, BatchId, JobId, JobSpan, MachineName};
+use coppice_proof::{Address, BatchId, JobId, JobSpan, MachineName, RollupName, Tree};
 use coppice_scheduler::Offer;
 
 use crate::batch::{Batch, Description};
@@ -13,6 +13,19 @@ impl Market {
     /// Whether the batch is open, and its window is so short that every round trip counts.
     pub fn is_tight(&self, batch: BatchId) -> bool {
         self.rollups.find_batch(batch).is_some() && self.scheduler.is_tight(batch)
+    }
+
+    /// Whether the `rollup`'s next batch would be [tight](Self::is_tight), if it had this `tree`.
+    pub fn would_be_tight(&self, rollup: RollupName, tree: Tree) -> bool {
+        let terms =
+            self.rollups.find(rollup).map(|it| it.registration.for_scheduler(&it.next_terms()));
+        terms.is_ok_and(|terms| terms.are_tight_for(tree.depth().get()))
+    }
+
+    /// Whether `job` is the root of a [tight](Self::is_tight) batch.
+    pub fn is_tight_root(&self, job: JobId) -> bool {
+        let root = self.rollups.find_batch(job.batch).map(|batch| batch.tree().root());
+        root == Some(job.position) && self.is_tight(job.batch)
     }
 
     /// Whether some rollup's window is so short that its batches may be [tight](Self::is_tight).
@@ -36,6 +49,24 @@ impl Market {
         Some((prover, self.provers.get(prover).machine(offer.machine.index).name))
     }
 
+    /// Whether the merge above `child` is one of several in the row of a notice.
+    pub fn is_in_noticed_crown(&self, child: JobId) -> bool {
+        let noticed = self.merge_above(child).and_then(|merge| self.noticed(merge));
+        noticed.is_some_and(|(.., offer)| offer.height > 0)
+    }
+
+    /// The merge above `child`, and its inputs, once both are accepted or `checked`.
+    pub fn pair_of(
+        &self,
+        child: JobId,
+        checked: impl Fn(JobId) -> Option<Child>,
+    ) -> Option<(JobId, Inputs)> {
+        let (batch, merge) = (self.rollups.find_batch(child.batch)?, self.merge_above(child)?);
+        let child = |at| batch.child(at).or_else(|| checked(merge.batch.job(at)));
+        let [left, right] = batch.tree().children(merge.position)?.map(child);
+        Some((merge, Inputs::Merge(Box::new([left?, right?]))))
+    }
+
     /// The notice of the merge or crown above `child`, and the inputs of each job of its row, if it can start
     /// now. Each of the row's children must have an accepted proof, or else one that the caller has `checked`.
     pub fn notice_above(
@@ -47,10 +78,7 @@ impl Market {
         let (id, tree) = (child.batch, batch.tree());
         let span = JobSpan { top: offer.job.position, height: offer.height };
         let child = |at| batch.child(at).or_else(|| checked(id.job(at)));
-        let inputs = |merge| {
-            let [left, right] = tree.children(merge)?.map(child);
-            Some((id.job(merge), Inputs::Merge(Box::new([left?, right?]))))
-        };
+        let inputs = |merge| self.pair_of(id.job(tree.children(merge)?[0]), &checked);
         let row = span.row(tree).map(inputs).collect::<Option<Vec<_>>>()?;
 
         // Until the leftmost child is accepted, its lease keeps slots in which nothing runs.

@@ -1,4 +1,5 @@
-//! Dialling a name that may have several addresses, of which some may be silent.
+//! Dialling a name that may have several addresses, of which some may be silent, and making a connection
+//! fit for long messages across an ocean.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -6,17 +7,54 @@ use std::time::Duration;
 
 use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// How long one address has before the next is tried beside it. RFC 8305 recommends this.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// The first round of [`warm`], and the most that one message of ballast has.
+pub const BALLAST_BYTES: usize = 32 << 10;
+/// At a shorter round trip, all of slow start is over before a proof has been checked.
+const NEAR: Duration = Duration::from_millis(10);
+/// A round that takes so many times the quickest has filled the line.
+const FULL_LINE: u32 = 3;
 
-/// Connects to `host:port`, at whichever of its addresses answers first. Small writes leave at once.
+/// Connects to `host:port`, at whichever of its addresses answers first. The socket is [tuned](tune).
 pub async fn connect(place: &str) -> io::Result<TcpStream> {
     let addresses = alternate_families(lookup_host(place).await?.collect());
     let stream = first_to_answer(addresses, TcpStream::connect).await?;
-    stream.set_nodelay(true)?;
+    tune(&stream)?;
     Ok(stream)
+}
+
+/// Has small writes leave at once, and asks for BBR, which keeps its window through the pause between two
+/// batches. Any user may, once the kernel has that module. Without it the socket keeps the host's default.
+pub fn tune(socket: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(socket).set_tcp_congestion(b"bbr");
+    socket.set_nodelay(true)
+}
+
+/// Takes a connection through slow start, so that its window and both ends' buffers hold `most` bytes.
+///
+/// A `round` sends so many bytes, and waits for the answer. Each doubles the last, so all are under twice `most`.
+/// They end early on a line that is thin, busy or short, and so hold up nothing for more than a few round trips.
+/// It gives nothing if a round does.
+pub async fn warm<Round>(most: usize, round: impl Fn(usize) -> Round) -> Option<()>
+where
+    Round: Future<Output = Option<()>>,
+{
+    let (mut bytes, mut quickest) = (BALLAST_BYTES, Duration::MAX);
+    while bytes <= most {
+        let began = Instant::now();
+        round(bytes).await?;
+        let took = began.elapsed();
+        quickest = quickest.min(took);
+        if took < NEAR || took > FULL_LINE * quickest {
+            break;
+        }
+        bytes *= 2;
+    }
+    Some(())
 }
 
 /// Keeps the resolver's order within IPv6 and within IPv4. Often a whole family is out of reach.
@@ -90,6 +128,27 @@ mod tests {
         ] {
             assert_eq!(bind_address(place).to_string(), bound);
         }
+    }
+
+    /// The bytes of the last round that warms a line with this `round_trip`, and this many bytes a second.
+    async fn last_round(round_trip: u64, rate: f64) -> usize {
+        let last = &std::cell::Cell::new(0);
+        let round = |bytes| async move {
+            last.set(bytes);
+            sleep(Duration::from_millis(round_trip) + Duration::from_secs_f64(bytes as f64 / rate))
+                .await;
+            Some(())
+        };
+        warm(4 << 20, round).await;
+        last.get()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_long_and_wide_line_gets_all_its_ballast() {
+        assert_eq!(last_round(150, 1e8).await, 4 << 20);
+        assert_eq!(last_round(150, 1e6).await, 512 << 10);
+        assert_eq!(last_round(150, 1e4).await, 128 << 10);
+        assert_eq!(last_round(1, 1e8).await, BALLAST_BYTES);
     }
 
     /// A port's number is the milliseconds until it answers. Port 0 refuses.

@@ -14,7 +14,7 @@ use crate::batch::Batch;
 use crate::forecast::Forecast;
 use crate::pool::Pool;
 use crate::shape::{Shape, lead};
-use crate::{MachineId, Offer, Purpose, Ratio, placement};
+use crate::{MachineId, Offer, Purpose, Ratio, RollupTerms, placement};
 
 /// A batch is tight if its window has at most this long for each level of its tree. Across continents
 /// a level takes about half of that, beyond its proving, if its prover fetches and claims.
@@ -22,10 +22,16 @@ const TIGHT_LEVEL: Span = Span::seconds(3);
 /// The levels of a tree of 1,024 leaves, which is the largest.
 const MOST_LEVELS: u64 = 11;
 
+impl RollupTerms {
+    /// Whether a batch on these terms, with this `depth`, has so short a window that every round trip counts.
+    pub fn are_tight_for(self, depth: u8) -> bool {
+        self.hurry && self.window <= TIGHT_LEVEL.scaled(u64::from(depth) + 1, 1)
+    }
+}
+
 impl Forecast<'_> {
     pub(crate) fn is_tight(&self, batch: &Batch) -> bool {
-        self.rollup.terms.hurry
-            && batch.window <= TIGHT_LEVEL.scaled(u64::from(batch.depth()) + 1, 1)
+        RollupTerms { window: batch.window, ..self.rollup.terms }.are_tight_for(batch.depth())
     }
 
     /// Until when a job of a tight batch counts on an attempt, by the round trips that the attempt needs.

@@ -11,12 +11,13 @@ use async_trait::async_trait;
 use axum::Router;
 use bytes::Bytes;
 use coppice_admission::http::{
-    Handler, Intake, Outbox, SMALL_MESSAGE_BYTES, open_upload, read_chunks,
+    Handler, Intake, Outbox, SMALL_MESSAGE_BYTES, echo_ballast, open_upload, read_chunks,
 };
 use coppice_admission::{CALL, Class, Role, Visitor};
 use coppice_market::Receipt;
 use coppice_proof::JobId;
 use coppice_protocol::proto::worker_server::{self, WorkerServer};
+use coppice_protocol::tcp::BALLAST_BYTES;
 use coppice_protocol::{
     ApiError, JobInputs, MAX_ENCLOSED_BYTES, PULSE, ProofUpload, PushedInputs, SignedRequest, Wire,
     era_header, proto, release,
@@ -91,6 +92,7 @@ impl Handler for Port {
         let limit = match request.uri().path().rsplit('/').next() {
             Some("Deliver") if call.is_regular() => self.process.max_request_bytes(),
             Some("UploadBlob") => self.process.max_request_bytes(),
+            Some("Warm") => SMALL_MESSAGE_BYTES + BALLAST_BYTES,
             _ => SMALL_MESSAGE_BYTES,
         };
         let request = request.map(|body| Intake::timed(body, call.outbox.visitor.clone()));
@@ -277,6 +279,7 @@ impl Call {
 #[async_trait]
 impl worker_server::Worker for Call {
     type AttendStream = BoxStream<'static, Result<(), Status>>;
+    type WarmStream = BoxStream<'static, Result<proto::Ballast, Status>>;
     type WatchInputsStream = BoxStream<'static, Result<proto::PushedInputs, Status>>;
 
     async fn attend(
@@ -321,6 +324,13 @@ impl worker_server::Worker for Call {
         let answer = process.uplink.next_push(self.demand.clone(), hello.clone(), false).await?;
         self.conclude(answer.era, 0, answer.outcome)?;
         Ok(Response::new(Pushes { process, outbox, hello }.read().err_into().boxed()))
+    }
+
+    async fn warm(
+        &self,
+        ballast: Request<Streaming<proto::Ballast>>,
+    ) -> Result<Response<Self::WarmStream>, Status> {
+        Ok(Response::new(echo_ballast(&self.outbox.visitor, ballast.into_inner())?))
     }
 
     async fn get_inputs(

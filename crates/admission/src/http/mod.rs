@@ -1,5 +1,6 @@
 //! A public port: TLS, then HTTP, then each call to a [`Handler`], priced and metered.
 
+mod ballast;
 mod framing;
 mod intake;
 mod outbox;
@@ -24,6 +25,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tonic::body::Body;
 
+pub use self::ballast::echo_ballast;
 pub use self::framing::PREFIX_BYTES;
 pub use self::intake::{Intake, SMALL_MESSAGE_BYTES};
 pub use self::outbox::{Made, Outbox};

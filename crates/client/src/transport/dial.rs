@@ -45,6 +45,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Connection for T {}
 pub trait Dial: Send + Sync {
     /// Connects to `host:port`.
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>>;
+
+    /// Whether its connections gain speed only as they carry bytes. A prover then warms one before tight batches need it.
+    fn has_slow_start(&self) -> bool {
+        false
+    }
 }
 
 /// Plain TCP, which is the default.
@@ -53,6 +58,10 @@ pub struct Tcp;
 
 #[async_trait]
 impl Dial for Tcp {
+    fn has_slow_start(&self) -> bool {
+        true
+    }
+
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
         Ok(Box::new(BufReader::with_capacity(READ_BUFFER_BYTES, tcp::connect(address).await?)))
     }

@@ -38,7 +38,7 @@ pub(crate) struct Log {
     incarnations: Arc<Mutex<Incarnations>>,
     watermark: Watermark,
     alarm: Alarm,
-    lookout: Option<Arc<dyn Lookout>>,
+    lookouts: Arc<[Arc<dyn Lookout>]>,
     /// Held whenever Raft waits for a sync, since it does nothing else meanwhile.
     truce: Truce,
 }
@@ -56,7 +56,7 @@ impl Log {
             synced_vote: Default::default(),
             watermark: Watermark::default(),
             alarm,
-            lookout: None,
+            lookouts: Arc::default(),
             truce: Truce::default(),
         };
         // What a killed process wrote may have reached no further than the page cache.
@@ -66,8 +66,8 @@ impl Log {
         }
     }
 
-    pub(crate) fn watched_by(self, lookout: Option<Arc<dyn Lookout>>) -> Self {
-        Self { lookout, ..self }
+    pub(crate) fn watched_by(self, lookouts: Vec<Arc<dyn Lookout>>) -> Self {
+        Self { lookouts: lookouts.into(), ..self }
     }
 
     pub(crate) fn with_watermark(self, watermark: Watermark) -> Self {
@@ -286,8 +286,9 @@ impl RaftLogStorage<Types> for Log {
         I: IntoIterator<Item = Entry> + Send,
     {
         let entries = entries.into_iter().inspect(|entry| {
-            if let (Some(lookout), EntryPayload::Normal(bundle)) = (&self.lookout, &entry.payload) {
-                lookout.sight(LogIndex(entry.log_id.index), &bundle.commands);
+            if let EntryPayload::Normal(bundle) = &entry.payload {
+                let index = LogIndex(entry.log_id.index);
+                self.lookouts.iter().for_each(|it| it.sight(index, &bundle.commands));
             }
         });
         self.write(entries.map(Change::Append), |outcome| flushed.io_completed(outcome))

@@ -44,6 +44,9 @@ pub trait Network: Send + Sync {
         false
     }
 
+    /// From now on takes each connection that carries proofs, batches or entries through slow start, before they need it.
+    fn keep_warm(&self) {}
+
     /// How many unsent bytes keep a lane full, if this network drops each message once it is sent.
     fn unsent_limit(&self) -> Option<u32> {
         None

@@ -151,6 +151,9 @@ impl Gatherer {
             if dispatch.is_to_send(part.as_ref()).await {
                 let Group { cases, duties, .. } = &*dispatch.group;
                 let report = gatherer.examiner.examine(cases, duties).await;
+                if let Some(report) = &report {
+                    gatherer.examiner.express.send(gatherer.replica.own, cases, report).await;
+                }
                 dispatch.pass_on(gatherer.replica.own, report, part);
             }
         });

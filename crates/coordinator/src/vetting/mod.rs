@@ -8,7 +8,7 @@
 //!    them to disk. One signature covers all its verdicts on the group ([`examine`]). A batch must
 //!    also be paid for, and fit on the disk ([`vote`]).
 //! 3. As soon as a majority agree on a request ([`tally`]), the request, the finding and their
-//!    attestations go into the log ([`gather`]). Nobody waits for the rest.
+//!    attestations go into the log ([`gather`]). Nobody waits for the rest. A tight batch and its root also go [`express`].
 //!
 //! A majority's checks are enough, so the gateway names one majority ([`duty_rota`]). A long inner proof
 //! goes to that majority alone, until there is a reason for [`widening`]. Everything else goes to every
@@ -32,6 +32,7 @@ mod dispatch;
 mod duty_rota;
 mod early_custody;
 mod examine;
+mod express;
 mod gather;
 mod group;
 mod grouping;
@@ -52,6 +53,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::budget::Budget;
 pub(crate) use self::examine::Examiner;
+pub(crate) use self::express::Express;
 pub(crate) use self::gather::{Gatherer, Ruling};
 pub(crate) use self::queues::{Queues, arrival_holders};
 pub(crate) use self::room::{Turn, UploadPools};

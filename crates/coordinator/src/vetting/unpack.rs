@@ -26,7 +26,9 @@ impl Examiner {
         let (opened, duties) = self.open_parcel(encoded).await?;
         let arrivals = join_all(opened.into_iter().map(|it| self.receive(gateway, it))).await;
         let cases = Vec::from_iter(arrivals.iter().flatten().cloned());
-        let Report { opinions, attestation } = self.examine(&cases, &duties).await?;
+        let report = self.examine(&cases, &duties).await?;
+        self.express.send(gateway, &cases, &report).await;
+        let Report { opinions, attestation } = report;
         let mut opinions = opinions.into_iter();
         let opinion =
             |case: Option<_>| case.and_then(|_| opinions.next()).unwrap_or(Opinion::Abstain);

@@ -34,6 +34,7 @@ mod giving_back;
 mod grace;
 mod growth;
 mod guises;
+mod head_starts;
 mod interruptions;
 mod introductions;
 mod last_report;

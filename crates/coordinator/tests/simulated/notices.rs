@@ -30,17 +30,16 @@ struct Counts {
 impl Observer for Counts {
     fn observe(&self, lease: LeaseId, step: Step<'_>) {
         match step {
-            Step::Claiming if !lease.job.position.is_leaf() => {
-                _ = self.claims.fetch_add(1, Ordering::Relaxed)
-            }
+            _ if lease.job.position.is_leaf() => {}
+            Step::Claiming => _ = self.claims.fetch_add(1, Ordering::Relaxed),
             Step::DeliveringAhead => _ = self.sent_ahead.fetch_add(1, Ordering::Relaxed),
             _ => {}
         }
     }
 }
 
-/// Has a daemon on this `line` prove a tight batch, which must cost it nothing. Says how many proofs
-/// it sent before their offers, and how many merges it claimed.
+/// Has a daemon on this `line` prove a tight batch, which must cost it nothing. Says how many merges
+/// it sent before their offers, and how many it claimed.
 async fn prove_on(line: impl FnOnce(Line) -> Line) -> (usize, usize) {
     prove_at(Stage::new(3, 0, |_| {}).await, line).await
 }

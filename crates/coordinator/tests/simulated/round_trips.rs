@@ -32,7 +32,7 @@ const LONG_PAUSE: Duration = Duration::from_secs(133);
 const PAUSE: Duration = Duration::from_secs(3);
 
 /// A line with a round trip, which counts its connections.
-struct Distant(Line, Arc<AtomicUsize>);
+pub(crate) struct Distant(pub(crate) Line, pub(crate) Arc<AtomicUsize>);
 
 #[async_trait]
 impl Dial for Distant {

@@ -4,7 +4,7 @@ use coppice_market::{
     Anchoring, ArrivalBatch, BatchFinding, Blob, BootId, Checkup, ClearanceVote, Custody,
     DeclarationVote, Hint, LeaseTime, ProofFinding, Readiness, Reading, Sighting, Verdict,
 };
-use coppice_proof::{Address, BatchId, Digest};
+use coppice_proof::{Address, BatchId, Digest, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::MAX_GROUP;
@@ -145,6 +145,12 @@ pub enum Finding {
 }
 
 impl Finding {
+    /// The tree of the batch that was found, if its leaves make one.
+    pub fn tree(&self) -> Option<Tree> {
+        let Finding::Batch(found) = self else { return None };
+        Tree::new(found.manifest.leaves.len().try_into().ok()?)
+    }
+
     /// What a verdict is about: this finding, in the bytes of the request with this digest. The
     /// request names the account, the lease or batch, and the bytes; the finding names the task.
     pub fn subject(&self, request: Digest) -> Digest {

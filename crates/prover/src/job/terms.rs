@@ -37,7 +37,7 @@ impl Terms {
         Self { assignment, later_offer: None, client, taken_at, retry: None, overruns: 0 }
     }
 
-    /// For merges that begin before their offer.
+    /// For jobs that begin before their offer.
     pub(crate) fn on_notice(notice: Assignment, client: Client) -> Self {
         Self { later_offer: Some(Box::default()), ..Self::new(notice, client) }
     }
@@ -58,7 +58,8 @@ impl Terms {
     pub(crate) fn is_for(&self, other: &Assignment) -> bool {
         let own = &self.assignment;
         let [own_jobs, its_jobs] = [own, other].map(|it| it.span.as_ref().map(|span| &span.jobs));
-        (&own.task, own.input_digest, own_jobs) == (&other.task, other.input_digest, its_jobs)
+        let inputs = |it: &Assignment| (it.input_digest, it.input_bytes);
+        (&own.task, inputs(own), own_jobs) == (&other.task, inputs(other), its_jobs)
     }
 
     /// Goes on under the `offer` that its notice foretold.

@@ -46,7 +46,8 @@ impl Session<'_> {
         }
         let mut terms = Terms::new(assignment, self.signer.client().clone());
         (terms.retry, terms.overruns) = (retry, overruns);
-        let mut span = self.prepare(terms);
+        let (mut span, claim_waits) = self.prepare(terms);
+        self.unclaimed.extend(claim_waits.then_some(lease));
         self.resume_debt(&mut span);
         let span = Arc::new(span);
         let (executor, kept) = (Arc::clone(&self.executor), Arc::clone(&span));

@@ -40,12 +40,14 @@ pub(super) struct Kept {
 }
 
 impl Session<'_> {
-    /// Makes the jobs of an assignment, and decides whether its claim waits for their inputs.
-    pub(super) fn prepare(&mut self, terms: Terms) -> HeldSpan {
-        let &Assignment { lease, expires_at, time_allowed, .. } = terms.assignment();
+    /// Makes the jobs of an assignment, and says whether its claim waits for their inputs.
+    pub(super) fn prepare(&mut self, terms: Terms) -> (HeldSpan, bool) {
+        let &Assignment { expires_at, time_allowed, .. } = terms.assignment();
         let (is_offer, until) = (expires_at.is_none(), Instant::now() + time_allowed.into());
         let mut span = HeldSpan::new(terms, self.capacity(), |job, _| self.work.take_inputs(job));
-        let is_urgent = span.row().any(|job| self.work.is_pushed(job.id()));
+        let is_notice = span.terms.is_notice();
+        let is_pushed = |job| is_notice || self.work.is_pushed(job);
+        let is_urgent = span.row().map(Job::id).any(is_pushed);
         span.is_urgent = is_urgent;
         for job in span.row_mut() {
             let id = job.id();
@@ -53,33 +55,39 @@ impl Session<'_> {
                 job.inherit(&kept.arrival);
                 kept.until = until;
             }
-            if self.work.is_pushed(id) {
+            if is_pushed(id) {
                 job.expect_push(self.inbox.expect(self.work.pushes()));
             }
             job.share_programs(&self.programs);
         }
 
-        let fetching = || self.proving.values().map(|(_, it)| &**it).filter(|it| it.is_fetching());
-        let careful = self.risk_policy.as_ref().filter(|_| is_offer && span.is_fetching());
-        if careful.is_some_and(|it| {
-            span.row().any(Job::lacks_program) || !it.is_sure_to_fetch(fetching().chain([&span]))
-        }) {
+        let claim_waits = if is_offer && self.may_lack_inputs(&span) {
             // It takes the link from no download that a bond depends on, and repeats none.
-            for other in fetching().flat_map(HeldSpan::row).filter(|it| it.is_fetching()) {
+            for other in self.fetching().flat_map(HeldSpan::row).filter(|it| it.is_fetching()) {
                 let is_bonded = !self.unclaimed.contains(&other.assignment().lease);
                 let behind = span.row().filter(|job| is_bonded || job.id() == other.id());
                 behind.for_each(|job| job.give_way_to(other));
             }
-            self.unclaimed.insert(lease);
-        } else if span.must_execute() || is_offer && span.download().is_some() {
-            self.unclaimed.insert(lease);
-        }
-        if let Some(input_cache) =
-            self.input_cache.as_ref().filter(|_| !is_offer || self.unclaimed.contains(&lease))
-        {
+            true
+        } else {
+            span.must_execute() || is_offer && span.download().is_some()
+        };
+        if let Some(input_cache) = self.input_cache.as_ref().filter(|_| !is_offer || claim_waits) {
             span.row_mut().for_each(|job| job.keep_inputs_on(Arc::clone(input_cache)));
         }
-        span
+        (span, claim_waits)
+    }
+
+    fn fetching(&self) -> impl Iterator<Item = &HeldSpan> {
+        self.proving.values().map(|(_, span)| &**span).filter(|span| span.is_fetching())
+    }
+
+    /// Whether this daemon is careful, and cannot be sure that the rest of a `span`'s inputs would come in time.
+    pub(super) fn may_lack_inputs(&self, span: &HeldSpan) -> bool {
+        self.risk_policy.as_ref().filter(|_| span.is_fetching()).is_some_and(|it| {
+            span.row().any(Job::lacks_program)
+                || !it.is_sure_to_fetch(self.fetching().chain([span]))
+        })
     }
 
     pub(super) fn claim_or_fetch_first(&mut self, lease: LeaseId) {
@@ -188,7 +196,10 @@ impl Session<'_> {
         self.kept.retain(|kept| needed.contains(&kept.top) || is_doubted(kept));
         if let Some(input_cache) = &self.input_cache {
             let kept = self.kept.iter().map(|kept| kept.job);
-            let in_hand = self.proving.values().map(|(_, span)| span.assignment()).chain(binding);
+            let ahead = || self.spans_ahead().map(HeldSpan::assignment);
+            let needed = needed.into_iter().chain(ahead().map(|it| it.lease.job));
+            let proving = self.proving.values().map(|(_, span)| span.assignment());
+            let in_hand = proving.chain(ahead()).chain(binding);
             let rows = in_hand.flat_map(|it| &it.span).flat_map(|span| span.row());
             let jobs = rows.map(|it| it.task.statement.job).chain(needed).chain(kept);
             tokio::spawn(input_cache.keep_only(jobs.collect()));

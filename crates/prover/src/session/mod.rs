@@ -140,6 +140,7 @@ impl<'a> Session<'a> {
             let look_at = self.promises.next_look(self.book.is_drained());
             let wake_at = self.rests_until();
             let (pushes, stale_at) = (self.work.pushes(), self.first_head_start_ends());
+            pushes.expect_slots(self.slots);
             let with_room = self.postponed.iter().filter(|it| self.has_room_for(it));
             let awaited = Vec::from_iter(with_room.map(|offer| offer.task.profile.system));
             let may_retry = !awaited.is_empty() && self.audits.is_empty();

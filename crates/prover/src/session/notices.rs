@@ -1,7 +1,7 @@
-//! Merges that start on a notice, and deliveries that are their claims. `docs/real-time.md` has the protocol.
+//! Jobs that start on a notice, and deliveries that are their claims. `docs/real-time.md` has the protocol.
 //!
 //! ```text
-//! notice ─ check both children, prove ─┬─ proved first ── deliver, which claims too ─ won
+//! notice ─ check its inputs, prove it ─┬─ proved first ── deliver, which claims too ─ won
 //!                                      └─ offered first ─ claim, and prove on as for any offer
 //! ```
 //!
@@ -20,17 +20,19 @@ use tokio::time::Instant;
 
 use super::{Done, Session, endings};
 use crate::executor::run;
-use crate::job::Terms;
+use crate::job::{Job, Terms};
 use crate::pushed::LIFETIME;
 use crate::retry::until_answered;
 use crate::span::shape;
 use crate::{GaveUp, HeldSpan, Step};
 
-/// A merge that has begun on its notice, and has had no offer yet.
+/// A span that has begun on its notice, and has had no offer yet.
 pub(super) struct HeadStart {
     span: Arc<HeldSpan>,
     task: AbortHandle,
     proof: Option<SpanProof>,
+    /// Whether its claim is to wait for its inputs, or for its leaves' executions.
+    claim_waits: bool,
     /// When to stop waiting for the offer.
     until: Instant,
 }
@@ -66,8 +68,7 @@ impl Session<'_> {
         }
         // The log has accepted a rival's child.
         self.drop_head_start(lease);
-        let is_wanted = notice.job_span().row_level() > 0
-            && notice.expires_at.is_none()
+        let is_wanted = notice.expires_at.is_none()
             && notice.prover() == self.signer.machine().address
             && self.executor.capabilities().contains(Capabilities::NOTICES)
             && self.executor.systems().contains(&notice.task.profile.system)
@@ -78,9 +79,7 @@ impl Session<'_> {
             return;
         }
         let terms = Terms::on_notice(notice, self.signer.client().clone());
-        let mut span =
-            HeldSpan::new(terms, self.capacity(), |_, it| self.inbox.get(it.input_digest));
-        span.row_mut().for_each(|job| job.expect_push(self.inbox.expect(self.work.pushes())));
+        let Some((span, claim_waits)) = self.prepare_ahead(terms) else { return };
         let span = Arc::new(span);
         let (executor, running) = (Arc::clone(&self.executor), Arc::clone(&span));
         let task = self.tasks.spawn(async move {
@@ -94,7 +93,25 @@ impl Session<'_> {
             (lease, Done::HeadStart(running, proof, took))
         });
         let until = Instant::now() + LIFETIME;
-        self.head_starts.insert(lease, HeadStart { span, task, proof: None, until });
+        self.head_starts.insert(lease, HeadStart { span, task, proof: None, claim_waits, until });
+    }
+
+    /// The jobs of a notice, and whether their claim is to wait. Leaves are prepared as for their offer, so that
+    /// a head start risks no bond which the offer would not. A notice alone is no reason to fetch a program.
+    fn prepare_ahead(&mut self, terms: Terms) -> Option<(HeldSpan, bool)> {
+        if terms.assignment().job_span().row_level() == 0 {
+            let (span, claim_waits) = self.prepare(terms);
+            let has_programs = !span.row().any(Job::lacks_program);
+            return has_programs.then_some((span, claim_waits));
+        }
+        let mut span =
+            HeldSpan::new(terms, self.capacity(), |_, it| self.inbox.get(it.input_digest));
+        span.row_mut().for_each(|job| job.expect_push(self.inbox.expect(self.work.pushes())));
+        Some((span, false))
+    }
+
+    pub(super) fn spans_ahead(&self) -> impl Iterator<Item = &HeldSpan> {
+        self.head_starts.values().map(|it| &*it.span)
     }
 
     /// Each with its slots.
@@ -135,7 +152,9 @@ impl Session<'_> {
         if self.claiming.get(&lease).is_some_and(is_stale) {
             self.claiming.remove(&lease);
         }
-        let Some(HeadStart { span, mut task, proof, .. }) = self.head_starts.remove(&lease) else {
+        let Some(HeadStart { span, mut task, proof, claim_waits, .. }) =
+            self.head_starts.remove(&lease)
+        else {
             return false;
         };
         if !span.terms.is_for(offer) {
@@ -143,6 +162,9 @@ impl Session<'_> {
             return false;
         }
         span.terms.take_offer(offer.clone());
+        // Other leases may have taken the line since the notice.
+        let lacks_leaves = offer.job_span().row_level() == 0 && self.may_lack_inputs(&span);
+        self.unclaimed.extend((claim_waits || lacks_leaves).then_some(lease));
         if let Some(proof) = proof {
             let done = Done::HeadStart(Arc::clone(&span), Ok(proof), None);
             task = self.tasks.spawn(async move { (lease, done) });

@@ -17,7 +17,7 @@ pub(super) enum Done {
     /// With the time since the inputs came.
     Proof(Result<SpanProof, GaveUp>, Option<Duration>),
     Delivery(Result<LeaseOutcome, Error>, Duration),
-    /// As `Proof`, for a merge that began on its notice.
+    /// As `Proof`, for a span that began on its notice.
     HeadStart(Arc<HeldSpan>, Result<SpanProof, GaveUp>, Option<Duration>),
     /// A delivery that was its claim too, on these terms, has been answered.
     ClaimingDelivery(Claim, Result<LeaseOutcome, Error>, Duration),

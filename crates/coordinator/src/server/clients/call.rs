@@ -8,6 +8,7 @@ use coppice_admission::http::{Handler, Intake, Outbox, PREFIX_BYTES, SMALL_MESSA
 use coppice_admission::{Class, Role, Visitor};
 use coppice_market::Span;
 use coppice_protocol::proto::coordinator_server::CoordinatorServer;
+use coppice_protocol::tcp::BALLAST_BYTES;
 use coppice_protocol::{
     ApiError, MAX_STREAM_CALL_PROOF_BYTES, Malformed, SignedRequest, tick_header,
 };
@@ -112,6 +113,7 @@ async fn route(
                 Intake::endless(body, visitor),
             )
         }
+        Some("Warm") => (SMALL_MESSAGE_BYTES + BALLAST_BYTES, Intake::endless(body, visitor)),
         Some("Deliver") if visitor.class() == Class::Stranger => {
             let intake = screen_delivery(&service, Intake::timed(body, visitor)).await?;
             (largest, intake)

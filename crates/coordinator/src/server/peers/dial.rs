@@ -14,7 +14,7 @@ use coppice_protocol::tls::{self, Certificate, Port, PortCheck, SERVER_NAME, Ver
 use coppice_worker::Transport;
 use coppice_worker::link::Peers;
 use coppice_worker::server::Dialler as WorkerDialler;
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use http_body_util::Full;
 use hyper::Request;
 use hyper::header::{CONTENT_LENGTH, HeaderValue};
@@ -25,9 +25,11 @@ use rustls::pki_types::ServerName;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::transport::{Channel, Endpoint};
@@ -46,6 +48,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Two full groups. The socket has a buffer of its own behind them.
 const UNSENT_BYTES: u32 = 4 << 20;
+/// What the lanes of proofs and batches are warmed for: a gateway's share of a block's proofs, or of its witnesses.
+const WARM_BYTES: usize = 8 << 20;
+/// The same for the log's lane, whose longest records are the findings in wide batches.
+const WARM_LOG_BYTES: usize = 512 << 10;
 
 /// Connections to the other coordinators, made on first use and again after every loss.
 ///
@@ -58,6 +64,7 @@ pub(in crate::server) struct Dialler {
     /// The places that the config gives. A peer that has one is dialled nowhere else.
     overrides: BTreeMap<Address, String>,
     routes: Mutex<BTreeMap<Address, Route>>,
+    keeps_warm: Arc<SetOnce<()>>,
     urgent: Handle,
     heavy: Handle,
     /// The built-in worker's connections to remote workers.
@@ -68,6 +75,7 @@ pub(in crate::server) struct Dialler {
 struct Route {
     whereabouts: Arc<Mutex<Whereabouts>>,
     lanes: BTreeMap<Lane, Channel>,
+    warmers: Vec<AbortOnDropHandle<()>>,
 }
 
 /// Each new connection reads these, so a change of places breaks no connection that works.
@@ -97,6 +105,7 @@ impl Dialler {
             listens_at: listens_at.to_string().try_into().expect("an address is plain text"),
             overrides,
             routes: Mutex::default(),
+            keeps_warm: Arc::default(),
             urgent: Handle::current(),
             heavy,
         })
@@ -104,13 +113,40 @@ impl Dialler {
 
     fn channel(&self, peer: Address, lane: Lane) -> Option<Channel> {
         let mut routes = self.routes.lock();
-        let Route { whereabouts, lanes } = routes.get_mut(&peer)?;
+        let Route { whereabouts, lanes, warmers } = routes.get_mut(&peer)?;
         if lanes.is_empty() {
             let connect = |lane, opens| self.connect(peer, whereabouts.clone(), lane, opens);
-            lanes.extend([Lane::Log, Lane::Proofs, Lane::Bulk].map(|it| (it, connect(it, vec![]))));
-            lanes.insert(Lane::Control, connect(Lane::Control, lanes.values().cloned().collect()));
+            for (lane, most) in
+                [(Lane::Log, WARM_LOG_BYTES), (Lane::Proofs, WARM_BYTES), (Lane::Bulk, WARM_BYTES)]
+            {
+                let (channel, connected) = connect(lane, Vec::new());
+                warmers.push(self.warmer(channel.clone(), connected, most));
+                lanes.insert(lane, channel);
+            }
+            lanes
+                .insert(Lane::Control, connect(Lane::Control, lanes.values().cloned().collect()).0);
         }
         lanes.get(&lane).cloned()
+    }
+
+    /// Warms each new connection of a `channel`, once that is wanted. The peer reads the zeros, and refuses them.
+    fn warmer(
+        &self,
+        channel: Channel,
+        connected: Arc<Notify>,
+        most: usize,
+    ) -> AbortOnDropHandle<()> {
+        let keeps_warm = self.keeps_warm.clone();
+        AbortOnDropHandle::new(self.heavy.spawn(async move {
+            keeps_warm.wait().await;
+            let round = |bytes| {
+                channel.clone().oneshot(request(vec![0; bytes].into())).map(|it| it.ok().map(drop))
+            };
+            loop {
+                connected.notified().await;
+                tcp::warm(most, round).await;
+            }
+        }))
     }
 
     fn tls_to(&self, peer: Address) -> ClientConfig {
@@ -120,13 +156,14 @@ impl Dialler {
 
     /// After a partition TCP may wait for minutes before it tries again, so a connection that falls
     /// silent is replaced. Releases before 0.3 send no receipts, so busy lanes are given longer.
+    /// The bell that comes with the channel rings at each new connection.
     fn connect(
         &self,
         peer: Address,
         whereabouts: Arc<Mutex<Whereabouts>>,
         lane: Lane,
         opens: Vec<Channel>,
-    ) -> Channel {
+    ) -> (Channel, Arc<Notify>) {
         let patience = match lane {
             Lane::Control | Lane::Log => Duration::from_secs(2),
             Lane::Proofs => Duration::from_secs(3),
@@ -138,18 +175,20 @@ impl Dialler {
         };
         // The connection's tasks stay on the runtime where it is made, whoever calls through it.
         let _inside = runtime.enter();
-        let tls = self.tls_to(peer);
+        let (tls, connected) = (self.tls_to(peer), Arc::new(Notify::new()));
+        let bell = connected.clone();
         let connector = tower::service_fn(move |_| {
-            let opens = opens.clone();
+            let (opens, bell) = (opens.clone(), bell.clone());
             shake_hands(tls.clone(), whereabouts.clone(), name).map_ok(move |stream| {
                 // A channel connects only for a call. The peer refuses an empty message.
                 for channel in opens {
                     tokio::spawn(timeout(CONNECT_TIMEOUT, channel.oneshot(request(Bytes::new()))));
                 }
+                bell.notify_one();
                 TokioIo::new(Line::new(stream.into(), PING_INTERVAL, patience))
             })
         });
-        Endpoint::from_static("http://peer")
+        let channel = Endpoint::from_static("http://peer")
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
@@ -157,7 +196,8 @@ impl Dialler {
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
             .max_frame_size(FRAME_BYTES)
-            .connect_with_connector_lazy(connector)
+            .connect_with_connector_lazy(connector);
+        (channel, connected)
     }
 }
 
@@ -217,6 +257,10 @@ impl Network for Dialler {
 
     fn notices_silence(&self) -> bool {
         true
+    }
+
+    fn keep_warm(&self) {
+        _ = self.keeps_warm.set(());
     }
 
     fn unsent_limit(&self) -> Option<u32> {

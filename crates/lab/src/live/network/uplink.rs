@@ -61,8 +61,9 @@ impl Uplink {
         let Some(source) = self.source else { return Tcp.dial(address).await };
         let socket = TcpSocket::new_v4()?;
         socket.bind((source, 0).into())?;
-        socket.set_nodelay(true)?;
-        Ok(Box::new(socket.connect(address.parse().map_err(io::Error::other)?).await?))
+        let stream = socket.connect(address.parse().map_err(io::Error::other)?).await?;
+        coppice_protocol::tcp::tune(&stream)?;
+        Ok(Box::new(stream))
     }
 
     /// Makes `client` dial through `uplink`, if there is one.
@@ -88,6 +89,10 @@ impl Uplink {
 
 #[async_trait]
 impl Dial for Uplink {
+    fn has_slow_start(&self) -> bool {
+        true
+    }
+
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
         let link = self.link_to(address).clone();
         let silences = self.silences.clone();

@@ -137,6 +137,7 @@ mod tests {
             "UploadBlob",
             "Work",
             "WatchInputs",
+            "Warm",
             "Deliver",
             "ShowPromotion",
         ];
