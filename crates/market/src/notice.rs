@@ -49,24 +49,6 @@ impl Market {
         Some((prover, self.provers.get(prover).machine(offer.machine.index).name))
     }
 
-    /// Whether the merge above `child` is one of several in the row of a notice.
-    pub fn is_in_noticed_crown(&self, child: JobId) -> bool {
-        let noticed = self.merge_above(child).and_then(|merge| self.noticed(merge));
-        noticed.is_some_and(|(.., offer)| offer.height > 0)
-    }
-
-    /// The merge above `child`, and its inputs, once both are accepted or `checked`.
-    pub fn pair_of(
-        &self,
-        child: JobId,
-        checked: impl Fn(JobId) -> Option<Child>,
-    ) -> Option<(JobId, Inputs)> {
-        let (batch, merge) = (self.rollups.find_batch(child.batch)?, self.merge_above(child)?);
-        let child = |at| batch.child(at).or_else(|| checked(merge.batch.job(at)));
-        let [left, right] = batch.tree().children(merge.position)?.map(child);
-        Some((merge, Inputs::Merge(Box::new([left?, right?]))))
-    }
-
     /// The notice of the merge or crown above `child`, and the inputs of each job of its row, if it can start
     /// now. Each of the row's children must have an accepted proof, or else one that the caller has `checked`.
     pub fn notice_above(
@@ -78,7 +60,10 @@ impl Market {
         let (id, tree) = (child.batch, batch.tree());
         let span = JobSpan { top: offer.job.position, height: offer.height };
         let child = |at| batch.child(at).or_else(|| checked(id.job(at)));
-        let inputs = |merge| self.pair_of(id.job(tree.children(merge)?[0]), &checked);
+        let inputs = |merge| {
+            let [left, right] = tree.children(merge)?.map(child);
+            Some((id.job(merge), Inputs::Merge(Box::new([left?, right?]))))
+        };
         let row = span.row(tree).map(inputs).collect::<Option<Vec<_>>>()?;
 
         // Until the leftmost child is accepted, its lease keeps slots in which nothing runs.

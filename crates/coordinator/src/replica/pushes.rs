@@ -1,7 +1,6 @@
 //! The inputs that wait to be pushed to a machine.
 
 use std::collections::VecDeque;
-use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,15 +55,13 @@ pub(crate) fn size_of(inputs: &Inputs) -> u64 {
 /// What waits for one work stream's machine.
 pub(crate) struct PushQueue {
     waiting: Mutex<VecDeque<(Instant, Push)>>,
-    /// The inputs that have lately been pushed ahead of their notice, which therefore need not bring them.
-    ahead: Mutex<Vec<(Instant, (JobId, Inputs))>>,
     /// Has a permit for each that waits, and is closed with the work stream.
     count: Semaphore,
 }
 
 impl Default for PushQueue {
     fn default() -> PushQueue {
-        PushQueue { waiting: Mutex::default(), ahead: Mutex::default(), count: Semaphore::new(0) }
+        PushQueue { waiting: Mutex::default(), count: Semaphore::new(0) }
     }
 }
 
@@ -72,24 +69,6 @@ impl PushQueue {
     /// Says whether the inputs of a lease's `row` will be pushed. They are not if the machine has stopped
     /// taking them. Each job's carry the `notice`, since they may come in any order.
     pub(super) fn add(&self, row: &[(JobId, Inputs)], notice: Option<&Assignment>) -> bool {
-        let ahead = self.ahead.lock();
-        let is_there = |job| ahead.iter().any(|(at, it)| it == job && at.elapsed() < SHELF_LIFE);
-        let lacking = Vec::from_iter(row.iter().filter(|job| !is_there(*job)).cloned());
-        drop(ahead);
-        // A notice travels only with inputs.
-        self.enqueue(if lacking.is_empty() { &row[..row.len().min(1)] } else { &lacking }, notice)
-    }
-
-    /// Pushes the inputs of one `job` of a crown's row, while others are yet to be proved.
-    pub(super) fn add_ahead(&self, job: &(JobId, Inputs)) {
-        let mut ahead = self.ahead.lock();
-        ahead.retain(|(at, _)| at.elapsed() < SHELF_LIFE);
-        if ahead.iter().all(|(_, it)| it != job) && self.enqueue(slice::from_ref(job), None) {
-            ahead.push((Instant::now(), job.clone()));
-        }
-    }
-
-    fn enqueue(&self, row: &[(JobId, Inputs)], notice: Option<&Assignment>) -> bool {
         let mut waiting = self.waiting.lock();
         let is_taken = row.iter().all(|(_, inputs)| size_of(inputs) <= MAX_PUSHED_BYTES)
             && waiting.len() + row.len() <= MAX_QUEUED
@@ -121,35 +100,5 @@ impl PushQueue {
 
     pub(super) fn close(&self) {
         self.count.close();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use coppice_market::LeaseId;
-    use futures::FutureExt;
-
-    use super::*;
-
-    fn job(index: usize) -> (JobId, Inputs) {
-        let lease: LeaseId = format!("swift/0/0.{index}/0").parse().unwrap();
-        (lease.job, Inputs::Leaf { data: Blob::of(b"data"), range: index..index + 1, plan: None })
-    }
-
-    fn pushed(queue: &PushQueue) -> Vec<u16> {
-        let next = || Some(queue.next().now_or_never()?.unwrap().job.position.index);
-        std::iter::from_fn(next).collect()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_row_brings_only_the_inputs_that_have_not_lately_gone_ahead_and_at_least_one() {
-        let (queue, row) = (PushQueue::default(), [0, 1, 2].map(job));
-        [1, 1, 2].into_iter().for_each(|index| queue.add_ahead(&job(index)));
-        assert!(queue.add(&row, None) && queue.add(&row[1..], None));
-        assert_eq!(pushed(&queue), [1, 2, 0, 1]);
-
-        tokio::time::sleep(SHELF_LIFE).await;
-        assert!(queue.add(&row, None));
-        assert_eq!(pushed(&queue), [0, 1, 2]);
     }
 }
