@@ -3,6 +3,7 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::net::{TcpStream, lookup_host};
@@ -18,6 +19,8 @@ const NEAR: Duration = Duration::from_millis(10);
 /// A round that takes so many times the quickest has filled the line.
 const FULL_LINE: u32 = 3;
 
+static LACKS_BBR: AtomicBool = AtomicBool::new(false);
+
 /// Connects to `host:port`, at whichever of its addresses answers first. The socket is [tuned](tune).
 pub async fn connect(place: &str) -> io::Result<TcpStream> {
     let addresses = alternate_families(lookup_host(place).await?.collect());
@@ -30,8 +33,16 @@ pub async fn connect(place: &str) -> io::Result<TcpStream> {
 /// batches. Any user may, once the kernel has that module. Without it the socket keeps the host's default.
 pub fn tune(socket: &TcpStream) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(socket).set_tcp_congestion(b"bbr");
+    LACKS_BBR.store(
+        socket2::SockRef::from(socket).set_tcp_congestion(b"bbr").is_err(),
+        Ordering::Relaxed,
+    );
     socket.set_nodelay(true)
+}
+
+/// Whether the kernel refused BBR to the last socket that was [tuned](tune).
+pub fn lacks_bbr() -> bool {
+    LACKS_BBR.load(Ordering::Relaxed)
 }
 
 /// Takes a connection through slow start, so that its window and both ends' buffers hold `most` bytes.

@@ -73,7 +73,8 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let news = rulebook.as_ref().map(super::rules::news).unwrap_or_default();
     let data =
         json!({ "coordinators": coordinators, "market": market, "bridge": bridge, "rules": news });
-    let notes = [workers, history_stores, losses, forks, ethereum, abstentions, shortages];
+    let notes =
+        [workers, history_stores, losses, slow_starts, forks, ethereum, abstentions, shortages];
     let notes = notes.map(|note| note(&nodes)).concat();
     let notes = waits.iter().fold(notes, |notes, (url, wait)| format!("{notes}{url} is {wait}\n"));
     output.print(&data, format!("{table}\n{notes}{summary}\n{}", news.join("\n")));
@@ -284,6 +285,12 @@ fn ethereum(nodes: &Statuses) -> String {
         Some(format!("{url}: {}\n", status.as_ref().ok()?.ethereum.as_ref()?))
     };
     nodes.iter().filter_map(line).collect()
+}
+
+fn slow_starts(nodes: &Statuses) -> String {
+    let lacking = nodes.iter().filter(|(_, status)| status.as_ref().is_ok_and(|it| it.lacks_bbr));
+    let advice = "so across continents short windows lose seconds; run `modprobe tcp_bbr` there, and restart it";
+    lacking.map(|(url, _)| format!("{url} has no BBR, {advice}\n")).collect()
 }
 
 fn losses(nodes: &Statuses) -> String {

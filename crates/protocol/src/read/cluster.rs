@@ -43,6 +43,8 @@ pub struct NodeStatus {
     pub lost: Option<String>,
     /// Why it cannot read Ethereum, or why the bridge's contract keeps it from serving.
     pub ethereum: Option<String>,
+    /// Whether some rollup's window is short, and its kernel has no BBR for its sockets.
+    pub lacks_bbr: bool,
 }
 
 /// The condition of one coordinator's history store.
