@@ -24,6 +24,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A level in three round trips: pushed inputs, deliveries that claim, and notices](notices.md)
 - [What a span asks of coordinators, history and the audit](spans-in-coordinators.md)
 - [A root's verdicts are its custody](early-custody.md)
+- [A block in eight round trips, on warm connections](eight-round-trips.md)
 - [What drills of real time showed: cold connections, late races, and a coarse clock](real-time-drills.md)
 - [What short windows change in racing](short-windows.md)
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
