@@ -43,8 +43,8 @@ Three regions, at 90, 150 and 220 ms, with lines of 2 Gbit/s and packets of 1,50
 | Release 0.3.0, with `deploy/sysctl/`: two runs | 9.2, 10.1 | 5.67, 4.62 |
 | All, with `deploy/sysctl/`: two runs | 3.2, 3.6 | 2.92, 2.65 |
 | The same without ballast | 6.3 | 3.11 |
-| Release 0.3.0, on stock hosts | 9.2 | 6.63 |
-| All, on stock hosts whose kernel has BBR | 3.5 | 2.92 |
+| Release 0.3.0, on stock hosts: two runs | 9.2, 9.3 | 6.63, 7.67 |
+| All, on stock hosts whose kernel has BBR: two runs | 3.5, 3.6 | 2.92, 2.77 |
 | The same without ballast | 6.9 | 2.62 |
 | All, on stock hosts that refuse BBR | 7.4 | 5.92 |
 
