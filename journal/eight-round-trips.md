@@ -54,7 +54,7 @@ So **BBR on each socket is most of the gain on stock hosts, and ballast most of 
 |---|---|
 | Set the buffers' sizes | Not built. Without root they stop at `wmem_max`, and no longer grow. Ballast makes them grow, and they never shrink |
 | Keep CUBIC's window open with a trickle | Not built. Linux halves a window that goes unused for one timeout, so each connection would have to carry about 1 MB a second |
-| Push a crown's children pair by pair, as they are checked | Built in `PAIRS`, and removed. With it the crown started 0.33 s after the last subtree, in two runs, and without it 0.16 s in one. The places of the machines explain more than it does |
+| Push a crown's children pair by pair, as they are checked | Built in `5815ab0a`, and removed. With it the crown started 0.33 s after the last subtree, in two runs, and without it 0.16 s in one. The places of the machines explain more than it does |
 | Warm an operator's connection, and those between workers | Not built. An operator is a stranger until its first batch, and fifteen workers have 180 connections |
 
 ## Wrong guesses
