@@ -68,7 +68,9 @@ The coordinators took another 8.8 ms, since leaves of 1 ms go as single jobs the
 **The coordinators gained only a tenth, and spans are no more whole.** With enough CPU they had not fallen apart before either, so the order of witnesses was not the cause that we took it for.
 Starved of CPU, both builds fell far behind. The earlier one then moved 16 MB a leaf, so copies and races feed an overload.
 
-Not measured: the outage, the memory and the disk late in it, and one operator's greatest rate. The disks held 13 to 14 GB after a minute.
+**One operator's 384 MB a second is not shown.** Offered that for 26 s, with the whole network on the same 16 cores, it fell behind. Its 10 GB were final within 44 s of the first seal. We did not trace what gave out.
+
+Not measured: the outage, and the memory and the disk late in it. The disks held 13 to 14 GB after a minute.
 
 ## Not built
 
