@@ -3,10 +3,18 @@
 //! Turns go by the need for machines, so a flood would take all of those. Instead this is start-time fair
 //! queueing (Goyal et al., 1996) of the time that offers book, each where it books most. It needs no job's length.
 
-use coppice_proof::RollupName;
+use coppice_proof::{RollupName, SystemName};
 
 use crate::pool::Pool;
-use crate::{Offer, Ratio};
+use crate::{Offer, Ratio, Scheduler};
+
+impl Scheduler {
+    /// The [next offer](Self::next_offer) for a [tight](Self::is_tight) batch that can still be in time, whoever's turn it is.
+    pub fn next_tight_offer(&mut self, is_open: impl Fn(SystemName) -> bool) -> Option<Offer> {
+        let waiting = self.pools.iter_mut().filter(|(_, pool)| pool.waiting_jobs > 0);
+        waiting.filter(|&(&system, _)| is_open(system)).find_map(|it| it.1.next_tight_offer())
+    }
+}
 
 impl Pool {
     /// See [`crate::Scheduler::in_fair_turn`].
