@@ -1,6 +1,6 @@
 # The target, in the simulator
 
-**The question.** [`half-the-cost.toml`](../scenarios/half-the-cost.toml) is 467 leaves a second at round trips of 150 ms, with a region lost for 30 of its 40 minutes. Do spans meet it? Not yet.
+**The question.** [`half-the-cost.toml`](../scenarios/half-the-cost.toml) is 467 leaves a second at round trips of 150 ms, with a region lost for 30 of its 40 minutes. Do spans meet it? They did not by themselves, as this entry shows. [They do now](whole-servers.md#the-whole-target).
 
 **Method.** `coppice sim`, in virtual time, with the scheduler of "Let a span be long where its batch takes many waves anyway". One run of the whole file, on its own seed. It takes under four minutes.
 

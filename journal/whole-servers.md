@@ -51,7 +51,32 @@ A tight batch passes it, with up to a quarter of the rate. Short, with the coord
 So with whole spans the target needs fewer offers than the governor allowed on separate machines at its worst.
 
 **The governor is unchanged.** We guessed that round trips of 150 ms made its gauges long. In 75 s of `drills/quarter-target.toml` on real processes, with each coordinator pinned to one core,
-no gauge passed 30 ms at its 99th percentile, and no limit was ever set. That build lacked the later work on witnesses. Which queue was long on separate machines is still unknown, so the warning now names it.
+no gauge passed 30 ms at its 99th percentile, and no limit was ever set. That build lacked the later work on witnesses.
+With all five on one core, the log's gauge passed 300 ms in up to 6% of the readings, and a tenth of the limits were about 135 a second. That is like the run on separate machines, so the log is our guess for that too.
+The load needed about 20 offers a second, so the limit held nothing up for long. All four blocks were late there, at 12 s, and we did not trace them. The warning now names the longest queue.
+
+## The whole target
+
+| | release 0.3.0 | must reach | seeds 45, 1 and 2 |
+|---|--:|--:|--:|
+| The worst rollup's share on time, with nothing refused | 4% | 99% | 99.5% on each |
+| Bytes moved for a leaf | 10 to 11 MB | 5.5 MB | 4.92, 4.65, 4.68 MB |
+| Extra work | 0.6% | 6% | 2.5, 2.3, 2.4% |
+| Backlog late in the outage | | flat | `giant`'s slowest batch took 38, 41 and 45 s |
+| Cores, memory, disk, and a node with an empty disk | | | The simulator has none of these |
+
+**The margin is one block.** Each stream has 198, and may lose one. The block that is sealed at the moment of the fault is late about one time in three. About one in 2,000 others loses a span and its copy.
+The homes earn only 1 to 2% of the pay, since they are slower than every server.
+
+| 75 s of the quarter, before the later work on witnesses | drill | simulated |
+|---|--:|--:|
+| Late, of 141 | 0 | 0 |
+| The median: all; `giant`; `large-0` | 13.3; 19.6; 20.1 s | 12.4; 19.0; 20.4 s |
+| Proofs a batch | 7.7 | 6.8 |
+| MB a leaf | 5.25 | 4.98 |
+| CPU of coordinators and workers, for a leaf | 0.068 s | |
+
+That is one run. The simulator knows nothing of a coordinator that lacks CPU: with all five on one core the median was 23 s, where it says 12.
 
 ## Smaller fixes
 
