@@ -65,7 +65,7 @@ The load needed about 20 offers a second, so the limit held nothing up for long.
 | Backlog late in the outage | | flat | `giant`'s slowest batch took 38, 41 and 45 s |
 | Cores, memory, disk, and a node with an empty disk | | | The simulator has none of these |
 
-**The margin is one block.** Each stream has 198, and may lose one. The block that is sealed at the moment of the fault is late about one time in three. About one in 2,000 others loses a span and its copy.
+**The margin is one block.** Each stream has 198, and may lose one. The block that is sealed at the moment of the fault is late up to half of the time. About one in 2,000 others loses a span and its copy.
 The homes earn only 1 to 2% of the pay, since they are slower than every server.
 
 | 75 s of the quarter, before the later work on witnesses | drill | simulated |
@@ -88,7 +88,9 @@ That is one run. The simulator knows nothing of a coordinator that lacks CPU: wi
 | The survey's scenario 570192, late batches over 26 seeds. A server that is back has trials on a quarter of its slots | 281 | 67 |
 | The same on half of its slots | | 125 |
 
-In that scenario an outage cost a server of 32 slots so many misses that it idled for 15 minutes, while batches were late.
+Of the seeds 710001 to 710230 with `--servers`, 217 are feasible. Before that last fix only 710012 was late, and now it is not. The others were not played again.
+
+In 570192 an outage cost a server of 32 slots so many misses that it idled for 15 minutes, while batches were late.
 Bearing with an overdue span while the budget is spent gave 6.4% for 6.6%, and was dropped. `storm.toml`'s proofs that make good stay outside the budget, or a staller could use it up for everybody.
 
 ## What is missed
