@@ -98,3 +98,6 @@ Bearing with an overdue span while the budget is spent gave 6.4% for 6.6%, and w
 `drills/quarter-target.toml` is late on two seeds of six, its own among them. Its one stream of blocks keeps 128 slots, and by our count the cut left about 700. `giant` then has 28 to 33% on time.
 As its backlog grows, it may no longer risk a slow span, and takes four leaves on four slots: 6.5 slot-seconds a leaf, where sixteen on four take 4.4.
 Untried: calling servers to standby only just before the next block is due.
+
+**`coppice bench --slots 8` fell by 6%,** in three runs in turn on a very busy machine: 17,320, 17,213 and 15,419 leaves a second, against 18,363, 18,568 and 17,955 before.
+That was an earlier build of these rules, with a few unrelated commits. We did not trace it. Our guess is the extra groups in the index of idle machines.
