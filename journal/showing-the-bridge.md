@@ -40,4 +40,6 @@ A chain is not kept between runs. Anvil saves its state only now and then, so af
 - While anvil seals a block, it can answer for the last one with the next one's state. The deployment then saw no code and a used nonce, and gave up.
 - `wallet deposit` ended when the block was finalized, a moment before the credit. So the next line of a script could find no money. It now waits for the credit.
 
+Repeats on a starved machine met the first of these twice more. Once a claim was paid and reported as refused: it was tried out against the next block's state, which had the payment. That answer now counts as the node's failure.
+
 The restore's test first restores a backup that no later sheet contradicts, which serves. So it is the contract that stops the others, and not the boot gate.

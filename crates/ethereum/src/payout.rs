@@ -183,6 +183,10 @@ impl<'a> Debts<'a> {
         at: Block,
     ) -> Result<Option<String>, Error> {
         match self.transaction(group).try_out(self.bridge.chain(), sender, at).await {
+            // These debts were unpaid at this very block. The token has refused nothing, so look again.
+            Err(Error::Reverted(reason)) if reason.contains("NothingDue") => {
+                Err(Error::Node("it has shown two states of one block".into()))
+            }
             Err(Error::Reverted(reason)) => Ok(Some(reason)),
             tried => tried.map(|()| None),
         }
