@@ -106,3 +106,6 @@ Three more runs in turn, at `b3144401`, after the scheduler's price for spans ha
 | 1.3 MB | 99, 91, 88 | 2,699, 2,712, 2,677 | 30 |
 
 Release 0.3.0 did 138 to 176 at 1.3 MB on the first host, and we did not find out why it was slower on this one. Against those runs the ratio is 17.
+
+The first three runs, at `b44d59df`, gave 15,328 to 21,397 leaves a second with tiny proofs, 7,573 to 9,179 at 250 kB and 1,529 to 1,867 at 1.3 MB. Release 0.3.0 did 2,817 to 3,283, 706 to 754 and 138 to 176 beside them.
+At `802b1b2c`, which checks each span's inner jobs, a coordinator's CPU for a leaf with tiny proofs was the same 0.76 ms.
