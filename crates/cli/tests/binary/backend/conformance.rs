@@ -29,7 +29,7 @@ fn the_example_passes_every_test() {
 #[test]
 fn a_zkvm_is_tested_with_its_own_program_and_plan() {
     let report = User::new().run("coppice backend test coppice backend example --vm");
-    assert!(report.ends_with("All 36 tests passed."), "{report}");
+    assert!(report.ends_with("All 37 tests passed."), "{report}");
 }
 
 #[test]
