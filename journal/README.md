@@ -12,6 +12,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [Random scenarios found what the tuned ones hid](survey.md) · `8ad212d`
 - [A survey of feasible scenarios, with a separate reference scheduler](feasible-survey.md)
 - [Attacking the market's money and records](economics.md) · `56f0070`
+- [What each attack on the market costs and buys](attack-figures.md)
 - [One state machine for the lease, and making good](making-good.md)
 - [Scheduling spans: a price for each shape, and the tail that stayed](scheduling-spans.md)
 - [Spans in the market: money job by job, one lease by its top](spans.md)

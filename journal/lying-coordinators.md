@@ -62,3 +62,33 @@ These were open then. Each has its own entry now: [kept requests](bugs/refused-t
 - Under the `timeout` and `duplicate` policies a lease is too short to do a job twice.
 - The ledger does not hold the signed orders behind transfers, nor past hot keys. One coordinator's
   wholly consistent false ledger shows only against an audit of another.
+
+## Why each of the rest stays
+
+This is the list at release 0.4.0, with its reasons. [The manual](../docs/outside-the-model.md#a-lying-coordinator) has the short form.
+
+One liar can still:
+
+- lie inside Raft about what is not yet committed, or as leader order commands to its liking. It can delay a command by some seconds,
+  or all of them for as long as it likes, which cannot be told from being slow. Nor can a leader that answers ever more slowly, the longer
+  a message is, be told from one behind a saturated link. So it can hold back a bundle over 1 KiB for some minutes, until it is replaced for that;
+- give a false estimate, or a false answer to curl, the explorer or `--trust-one`, since reads are not signed. In the SDK and the command line,
+  writes, a batch's end and [every amount](../docs/api.md#amounts) go by a majority;
+- name an early head of history, so that its client does not notice a restore that loses only later writes;
+- if it was once a majority, alone or with other liars, give any false answer to a client that has never seen a later era and hears
+  from nobody who shows one, since [that looks like a network that never changed](bugs/former-majority.md). They can also stop a client
+  that is given one of their URLs, since it cannot tell which of two signed chains is the true one;
+- vote as any member at a URL that the user gave, if that names no address and was never a member's published one. A member's own proxy
+  looks the same. So if such URLs give liars a majority of a client's votes, they decide for that client;
+- make up a whole network for a client that is given neither the network's id nor a second URL that answers. That client has nothing to compare it with;
+- have a prover slashed that does not sign
+  its `terms` and confirm endings elsewhere as the daemon does. To the others, that prover has just broken its word;
+- hide offers from the daemons that use it as their gateway, for a minute or two. That looks like a quiet market until a daemon asks another coordinator, and moves;
+- have about one job in 33 done twice, by falsely reporting that provers' heartbeats have stopped, or delay proofs by half a second, or more under a backlog, while checks are costly.
+  Only a prover's gateway hears its heartbeats, and only a wait shows that a checker is silent;
+- as leader, give different records to two halves of the others, and confirm both. To catch that would take more than a majority
+  for each answer, and any majority must serve
+  (`a_leader_that_gives_two_halves_different_records_and_confirms_both_is_believed`);
+- as leader of three members, have a false snapshot served for as long as the third is down or silent. To the node that takes it,
+  that is [just like](bugs/one-peers-word.md) an honest leader and a third that is gone for good, and then it must serve.
+  The liar can also keep the third member from serving, since that member cannot tell the lie from [a fault of its own](bugs/diverged-replica-serves.md).
