@@ -58,6 +58,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A stand-in that carries its seals, and what spans leave of the profile](recursive-stand-in.md)
 - [What single jobs cost since spans](single-jobs-cost.md)
+- [How SP1 and RISC Zero would fit the backend protocol](sp1-and-risc-zero.md)
 - [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
 - [When a checker gives no answer](backend-failures.md) · `95fa13f`
 - [A real proof system, and what it showed to be wrong with the interface](plonky2.md) · `87bde6c`

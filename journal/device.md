@@ -79,3 +79,19 @@ Release 0.3.0 lost 10, 2, 3, 7 and 11 bonds in those five cases, and one in each
 `mishaps workers` held on 0.3.0 too, since its lease was long enough.
 
 In `fleet_cut`, a third of 120 daemons are cut off for 45 s. 26 leases expired with either release. Release 0.3.0 lost all 26 bonds, and this one none.
+
+## The exact bounds
+
+These add to [the manual](../docs/backends.md#a-provers-device), as of release 0.4.0.
+
+Some jobs go back sooner, and the backend is mended afterwards:
+
+- One that is larger than any the backend has proved, if it fails alone on a new process while its give-back is free. It may be too large for this machine.
+- One that is `rejected`, from whichever coordinator its inputs come.
+- One that has run for four fifths of its lease's length, when that lease expires. The backend may be stuck.
+  A later try to make it good has the lease's length, which doubles each time that it is not enough.
+
+Any operator can submit jobs that fail, so what they cost is bounded. A batch starts one self-test at most, and its jobs get one try each from then on.
+After a restart that mends no job, the next waits for 10 s, which doubles up to 10 minutes. Only a job that another machine has proved overrides that wait.
+Meanwhile a job that fails twice gets the self-test in place of a new process.
+A backend that has never proved a leaf, or a merge, takes no offers for 10 s once those of two batches have failed. Each further batch doubles that, up to 10 minutes.
