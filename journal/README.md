@@ -8,6 +8,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 ## The main job
 
 - [The scheduler: measured time, shares with lending, and what each rule is worth](scheduler.md) · `9f40f53`
+- [Every rule of the scheduler, at release 0.4.0](scheduler-rules.md)
 - [Racing: a last call for each job, inside a budget](racing.md) · `cf865f3`
 - [Random scenarios found what the tuned ones hid](survey.md) · `8ad212d`
 - [A survey of feasible scenarios, with a separate reference scheduler](feasible-survey.md)
@@ -42,6 +43,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A quote is a queue model, and a measured slowdown](quotes.md)
 - [A majority's copies, and why long proofs collapsed](majority-copies.md)
 - [Long proofs were held back by the governor, by holes and by fresh pages](data-plane-speed.md)
+- [The data plane's exact rules, at release 0.4.0](data-plane-rules.md)
 - [A worker has one link, and a credential that is not a coordinator's](worker-link.md)
 - [A drill's provers wait out their own checks](load-for-workers.md) · `d660bdf`
 

@@ -72,3 +72,15 @@ Each drill had 20 cores, while the outside check ran on 12 others. Provers slept
 | `real-time.toml`, the rollup `block`. All 343 batches were on time | 7.6 s | 9.7 s |
 
 The checked proof came 0.1 s after finality. [Over real TCP](real-tcp.md) a block takes longer.
+
+## The round trips of one level, at release 0.4.0
+
+| round trips | the later child | its merge |
+|--:|---|---|
+| 0 | Its gateway sends it to every member | |
+| 0.5 | Each member syncs and checks it | The merge's gateway sends the notice, with both children |
+| 1 | A majority's verdicts go to the leader | The prover checks both children, and starts |
+| | | The prover delivers. Its gateway holds the proof |
+| 3 | Every member has applied it, and the merge is offered | The gateway sends the proof to every member: this is 0 for the next level |
+
+So a level takes 3 round trips, or 1.5 and its proving if that is longer.
