@@ -79,4 +79,11 @@ NVIDIA's MPS would let processes run side by side with no new code. It was not c
 
 The trial found that segments of 4 GiB make a leaf a third slower, and that 40 GiB gain nothing over 15. That stands.
 
+## Huge pages, after all
+
+They were left out because the limits on a hostile program count resident memory. But those limits are on the runners that execute, and no limit on the process that proves blames a program. So that process alone now has them.
+The pinned copies stay out. **No card could be had to measure this,** so 4.37 s and 112 GPUs stand.
+
+That figure is of one batch, with its cold start and its last merges, during which a busy fleet's card has other work. `on-gpu FOLDER 2` now keeps two batches in flight. Run it first, with 7 slots and with 14 on the seven lanes.
+
 The experiments, with their variables, are commit `db81a571`.

@@ -33,6 +33,8 @@ impl Zkvm for OpenVm {
     const SAMPLE_ELF: &[u8] = include_bytes!("../sample.elf");
     #[cfg(feature = "cuda")]
     const GPUS: Option<coppice_zkvm::ListGpus> = Some(gpu::list);
+    /// Each proof faults in gigabytes of records and traces, which huge pages make cheaper.
+    const GPU_ENVIRONMENT: &[(&str, &str)] = &[("_RJEM_MALLOC_CONF", "thp:always")];
 
     type Verifier = OpenVmVerifier;
     type Prover = OpenVmProver;

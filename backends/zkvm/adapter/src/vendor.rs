@@ -18,6 +18,8 @@ pub trait Zkvm: 'static {
     const SAMPLE_ELF: &[u8];
     /// Set in a build that proves on a GPU. It must have the identity of the build that does not.
     const GPUS: Option<ListGpus> = None;
+    /// Variables for the process that makes a GPU's proofs. No limit on that process blames a program.
+    const GPU_ENVIRONMENT: &[(&str, &str)] = &[];
 
     /// Checks proofs, in the backend's own process.
     type Verifier: Verifier;

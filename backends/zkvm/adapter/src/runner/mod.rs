@@ -45,6 +45,8 @@ pub struct Limits {
     pub cancel_time: Duration,
     /// Whether runners load and prove on a GPU. No failure of those steps then blames a program.
     pub uses_gpu: bool,
+    /// [`Zkvm::GPU_ENVIRONMENT`].
+    pub gpu_environment: &'static [(&'static str, &'static str)],
 }
 
 /// Such an execution takes well under a second.
@@ -67,6 +69,7 @@ impl Limits {
             shows_guest_output: false,
             cancel_time: CANCEL_TIME,
             uses_gpu: Vendor::GPUS.is_some(),
+            gpu_environment: Vendor::GPU_ENVIRONMENT,
         })
     }
 }

@@ -147,7 +147,7 @@ pub(crate) struct Runner<'a> {
 impl Runner<'_> {
     fn start(&mut self) -> Result<(), ProveError> {
         let failure = |error| ProveError::Unable(format!("no runner can be started: {error}"));
-        self.process = Some(Process::spawn(&self.pool.limits).map_err(failure)?);
+        self.process = Some(Process::spawn(&self.pool.limits, &[]).map_err(failure)?);
         self.prove(&Request::Start).map(drop)
     }
 

@@ -46,7 +46,7 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub(super) fn spawn(limits: &Limits) -> io::Result<Self> {
+    pub(super) fn spawn(limits: &Limits, environment: &[(&str, &str)]) -> io::Result<Self> {
         let (socket, theirs) = UnixStream::pair()?;
         let (output, errors) = if limits.shows_guest_output {
             (io::stderr().into(), Stdio::inherit())
@@ -58,6 +58,7 @@ impl Process {
         let child = Command::new(&limits.executable)
             .arg("runner")
             .env("RAYON_NUM_THREADS", limits.threads.to_string())
+            .envs(environment.iter().copied())
             .stdin(OwnedFd::from(theirs))
             .stdout(output)
             .stderr(errors)

@@ -100,7 +100,7 @@ impl Drop for SharedRunner {
 
 impl Link {
     fn start(limits: &Limits) -> io::Result<Arc<Self>> {
-        let process = Process::spawn(limits)?;
+        let process = Process::spawn(limits, limits.gpu_environment)?;
         let (requests, replies) = (process.socket.try_clone()?.into(), process.socket.try_clone()?);
         let lanes = (0..limits.jobs.get()).map(|_| LaneState::Free).collect();
         let (state, cancel_time) = (State { process, lanes, end: None }.into(), limits.cancel_time);
