@@ -10,6 +10,8 @@ mod program;
 mod prover;
 mod verifier;
 mod vm;
+#[cfg(feature = "wrap")]
+pub mod wrap;
 
 use coppice_zkvm::{Costs, Zkvm};
 
