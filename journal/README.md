@@ -72,6 +72,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 - [A GPU proves, and only the CPU judges a program](gpu-build.md)
 - [One daemon drives all of a server's GPUs](several-gpus.md)
 - [Keeping a GPU busy](gpu-speed.md)
+- [A contract verifies the final proof](wrap.md)
 - [The EVM rollup's state is a block hash](evm-state.md)
 - [The EVM batcher has no database](evm-batcher.md)
 - [What a client signs, and how errors travel](signed-requests.md) · `cce2f08`

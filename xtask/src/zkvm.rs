@@ -67,13 +67,20 @@ fn lint(root: &Path) -> Result<()> {
     }
     // The last two compile only for the zkVM.
     for home in [SHARED, MERGE, COUNTER, OPENVM, EVM] {
-        run(&mut clippy(root, home, "")).with_context(|| {
+        let features = if home == OPENVM { "--features wrap" } else { "" };
+        run(&mut clippy(root, home, features)).with_context(|| {
             format!("{home}; if its lock file is stale, run `cargo xtask locks`")
         })?;
     }
     lint_gpu_build(root).context("the build for GPUs")?;
     run(&mut Command::new(root.join("contracts/tools/install")))?;
-    run(Command::new("node").arg(root.join(EVM).join("tools/compile.js")).arg("--check"))?;
+    for verifier in [None, Some("batcher/tests/recorded/Verifier.txt")] {
+        let mut compile = Command::new("node");
+        run(compile
+            .current_dir(root.join(EVM))
+            .args(["tools/compile.js", "--check"])
+            .args(verifier))?;
+    }
     run(&mut cargo(root, EVM, "test --locked --no-run"))
 }
 
@@ -90,7 +97,11 @@ fn clippy(root: &Path, home: &str, flags: &str) -> Command {
 }
 
 fn openvm_tests(root: &Path, filter: &str) -> Command {
-    cargo(root, OPENVM, &format!("test --release --locked --lib --test proofs -- {filter}"))
+    cargo(
+        root,
+        OPENVM,
+        &format!("test --release --locked --features wrap --lib --test proofs -- {filter}"),
+    )
 }
 
 /// The EVM rollup's tests, with each leaf also executed in the zkVM. Nothing is proved.

@@ -27,7 +27,7 @@ use serde_json::json;
 use tokio::task::block_in_place;
 
 use crate::saved_proof::SavedProof;
-use crate::{Guest, Leaf, Node, Report, Shape, gather_leaves};
+use crate::{Guest, Leaf, Node, ProvedBatch, Report, Shape, gather_leaves};
 
 /// Between steps. It adds at most three times this to a batch, whose proving takes minutes.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -357,7 +357,7 @@ impl Batcher {
         let mined = Box::new(mined.context("the chain has reorganised")?.into_inner());
         ensure!(proved == mined, "the chain has reorganised");
 
-        saved.save(&proof.bytes)?;
+        saved.save(&proof.bytes, &ProvedBatch::new(batch, &proof, transactions)?)?;
         self.passed_over.take_if(|it| is_past(*it));
         self.sealed.retain(|_, other| other.blocks.end() > sealed.blocks.end());
         (self.report)(Report::Verified { batch, file: saved.file, proved, mined });

@@ -1,4 +1,5 @@
 //! A verified proof on the disk, and the receipt beside it that says what it was verified for.
+//! The [batch](ProvedBatch) is beside them too.
 //!
 //! A file's name shows nothing: it may be cut short, or be of another network, or of a history that was rolled back.
 
@@ -9,6 +10,8 @@ use std::{fs, io};
 use alloy_primitives::keccak256;
 use coppice_market::Admission;
 use tempfile::NamedTempFile;
+
+use crate::ProvedBatch;
 
 pub(crate) struct SavedProof {
     folder: PathBuf,
@@ -30,7 +33,7 @@ impl SavedProof {
     }
 
     /// Saves a `proof` that has just been verified. Another file of that name is set aside.
-    pub(crate) fn save(&self, proof: &[u8]) -> io::Result<()> {
+    pub(crate) fn save(&self, proof: &[u8], batch: &ProvedBatch) -> io::Result<()> {
         match fs::read(&self.file) {
             Ok(other) if other != proof => {
                 let aside = self.file.with_added_extension(keccak256(other).to_string());
@@ -40,6 +43,7 @@ impl SavedProof {
             _ => {}
         }
         self.write(&self.file, proof)?;
+        self.write(&self.file.with_extension("batch"), &serde_json::to_vec_pretty(batch)?)?;
         self.write(&self.receipt_file(), self.receipt(proof).as_bytes())
     }
 

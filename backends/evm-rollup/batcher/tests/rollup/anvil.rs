@@ -19,9 +19,14 @@ pub(crate) struct Anvil {
 
 impl Anvil {
     pub(crate) fn start() -> Self {
+        Self::with(&[])
+    }
+
+    pub(crate) fn with(arguments: &[&str]) -> Self {
         let mut process =
             Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../contracts/tools/anvil"))
                 .args(["--port", "0", "--threads", "2"])
+                .args(arguments)
                 .stdout(Stdio::piped())
                 .spawn()
                 .unwrap();

@@ -7,6 +7,7 @@ use serde_json::json;
 
 use crate::anvil::Anvil;
 use crate::network::{Network, Running};
+use crate::settlement;
 
 /// Mines a block that funds new senders, and then `blocks` blocks of their transactions.
 fn traffic(anvil: &Anvil, blocks: usize) {
@@ -85,6 +86,9 @@ fn the_rollup_follows_its_chain_through_restarts_and_reorgs() {
     assert!(batcher.wait_for("heron/7@2 is submitted").contains(" 3 leaves"));
     assert_verified(&mut batcher, &anvil, "heron/7@2", 26);
     assert!(batcher.finish(), "{:?}", batcher.seen);
+    settlement::assert_claim_ids_agree(
+        [0, 4, 7].map(|it| network.path(&format!("heron-{it}.batch"))),
+    );
 
     // Another chain is refused, and nothing of the rollup's is abandoned for it.
     let other = Anvil::start();

@@ -10,4 +10,5 @@ mod network;
 mod probe;
 mod random;
 mod refusals;
+mod settlement;
 mod zkvm;
